@@ -1,7 +1,40 @@
 //! What travels between clients and nodes: etcd's v3 messages, gRPC framing and errors.
 
+pub mod errors;
+pub mod frame;
 mod ids;
 mod key_range;
+mod method;
+mod status;
 
+pub use generated::{
+    authpb, etcdserverpb as pb, healthpb, mvccpb, v3electionpb as electionpb, v3lockpb as lockpb,
+};
 pub use ids::{ClusterId, LeaseId, LogIndex, NodeId, Revision, Term};
 pub use key_range::KeyRange;
+pub use method::{Method, MethodKind};
+pub use status::{Code, Status};
+
+/// An encoded `FileDescriptorSet` of the whole API, for translating messages to and from JSON.
+pub const DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the shapes are fixed by the protocol"
+)]
+mod generated {
+    macro_rules! package {
+        ($module:ident, $file:literal) => {
+            pub mod $module {
+                include!(concat!(env!("OUT_DIR"), "/", $file, ".rs"));
+            }
+        };
+    }
+
+    package!(authpb, "authpb");
+    package!(etcdserverpb, "etcdserverpb");
+    package!(healthpb, "grpc.health.v1");
+    package!(mvccpb, "mvccpb");
+    package!(v3electionpb, "v3electionpb");
+    package!(v3lockpb, "v3lockpb");
+}
