@@ -1,0 +1,324 @@
+// Package cluster runs a cluster of real server processes on loopback and does to it what the
+// world does: kills, pauses, partitions, and lost or rolled-back disks.
+//
+// It works with any command that takes etcd's flags, so one test can drive Tidewater and etcd:
+//
+//	c := cluster.StartT(t, cluster.Config{Size: 3}) // the server named by TIDEWATER_BIN
+//	client, err := c.Client()
+//	leader, err := c.Leader(ctx)
+//	c.Isolate(leader)
+//
+// Each cluster takes a random 127.x.y.0/24, so clusters can run side by side and a restarted
+// node always gets its ports back. Peers advertise the address of a proxy (see network.go).
+// Linux only.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+)
+
+const (
+	// BinaryEnv names the variable that holds the path of the server under test.
+	BinaryEnv = "TIDEWATER_BIN"
+
+	// The ports lie below the ephemeral range, so no outgoing connection can take one.
+	clientPort    = 12379
+	peerPort      = 12380
+	peerProxyPort = 12381
+
+	startTimeout = 60 * time.Second
+	probeTimeout = time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// Config describes a cluster to start.
+type Config struct {
+	// Command is the server and its leading arguments. The default is Command($TIDEWATER_BIN).
+	Command []string
+	// Size is the number of founding voters.
+	Size int
+	// Dir receives each node's data folder and log.
+	Dir string
+	// Flags are passed to every node.
+	Flags []string
+	// Prepare, if set, may change each node's Flags and Env before its first start.
+	Prepare func(*Node) error
+}
+
+// Cluster is a set of nodes and the network between them.
+type Cluster struct {
+	*network
+	config Config
+	subnet string
+
+	mu    sync.Mutex
+	nodes []*Node
+}
+
+// Command returns the command that serves: a binary named etcd as it is, any other with "serve".
+func Command(binary string) []string {
+	if filepath.Base(binary) == "etcd" {
+		return []string{binary}
+	}
+	return []string{binary, "serve"}
+}
+
+// New lays out a cluster without starting any process.
+func New(config Config) (*Cluster, error) {
+	if config.Command == nil {
+		binary := os.Getenv(BinaryEnv)
+		if binary == "" {
+			return nil, fmt.Errorf("set %s to the path of the server to test", BinaryEnv)
+		}
+		config.Command = Command(binary)
+	}
+	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	c := &Cluster{
+		config: config,
+		subnet: fmt.Sprintf("127.%d.%d", 128+rand.IntN(127), rand.IntN(256)),
+	}
+	c.network = newNetwork(c.Nodes)
+	for range config.Size {
+		if _, err := c.newNode(); err != nil {
+			c.Close()
+			return nil, err
+		}
+	}
+	for _, node := range c.nodes {
+		node.Flags = append(node.Flags, c.memberFlags(node, c.nodes, "new")...)
+	}
+	return c, nil
+}
+
+// Start starts a cluster and waits until every node serves linearizable reads.
+func Start(config Config) (*Cluster, error) {
+	c, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	if err = c.StartAll(); err == nil {
+		err = c.WaitReady(ctx)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// StartT starts a cluster that ends with the test. If the test fails, it prints the end of each log.
+func StartT(t testing.TB, config Config) *Cluster {
+	t.Helper()
+	if config.Dir == "" {
+		config.Dir = t.TempDir()
+	}
+	c, err := Start(config)
+	if err != nil {
+		t.Fatalf("start cluster: %v", err)
+	}
+	t.Cleanup(func() {
+		c.Close()
+		if t.Failed() {
+			for _, node := range c.Nodes() {
+				t.Logf("end of the log of %s:\n%s", node.Name, node.LogTail())
+			}
+		}
+	})
+	return c
+}
+
+func (c *Cluster) newNode() (*Node, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	index := len(c.nodes)
+	host := fmt.Sprintf("%s.%d", c.subnet, index+1)
+	name := fmt.Sprintf("n%d", index)
+	node := &Node{
+		Index:     index,
+		Name:      name,
+		ClientURL: fmt.Sprintf("http://%s:%d", host, clientPort),
+		PeerURL:   fmt.Sprintf("http://%s:%d", host, peerProxyPort),
+		DataDir:   filepath.Join(c.config.Dir, name),
+		LogPath:   filepath.Join(c.config.Dir, name+".log"),
+		command:   c.config.Command,
+	}
+	peerAddress := fmt.Sprintf("%s:%d", host, peerPort)
+	node.Flags = append([]string{
+		"--name=" + name,
+		"--data-dir=" + node.DataDir,
+		"--listen-client-urls=" + node.ClientURL,
+		"--advertise-client-urls=" + node.ClientURL,
+		"--listen-peer-urls=http://" + peerAddress,
+		"--initial-advertise-peer-urls=" + node.PeerURL,
+	}, c.config.Flags...)
+	if c.config.Prepare != nil {
+		if err := c.config.Prepare(node); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.proxy(node, strings.TrimPrefix(node.PeerURL, "http://"), peerAddress); err != nil {
+		return nil, err
+	}
+	c.nodes = append(c.nodes, node)
+	return node, nil
+}
+
+func (c *Cluster) memberFlags(node *Node, members []*Node, state string) []string {
+	var pairs []string
+	for _, member := range members {
+		pairs = append(pairs, member.Name+"="+member.PeerURL)
+	}
+	if !slices.Contains(members, node) {
+		pairs = append(pairs, node.Name+"="+node.PeerURL)
+	}
+	return []string{
+		"--initial-cluster=" + strings.Join(pairs, ","),
+		"--initial-cluster-state=" + state,
+		"--initial-cluster-token=" + c.subnet,
+	}
+}
+
+// NewMember lays out a node that will join the given members. The caller announces its PeerURL
+// with MemberAdd and then starts it.
+func (c *Cluster) NewMember(members []*Node) (*Node, error) {
+	node, err := c.newNode()
+	if err != nil {
+		return nil, err
+	}
+	node.Flags = append(node.Flags, c.memberFlags(node, members, "existing")...)
+	return node, nil
+}
+
+// NewReplica lays out a non-voting replica that follows the given nodes. The caller starts it.
+func (c *Cluster) NewReplica(upstreams []*Node) (*Node, error) {
+	node, err := c.newNode()
+	if err != nil {
+		return nil, err
+	}
+	var urls []string
+	for _, upstream := range upstreams {
+		urls = append(urls, upstream.PeerURL)
+	}
+	node.Flags = append(node.Flags, "--replica-of="+strings.Join(urls, ","))
+	return node, nil
+}
+
+// Nodes returns every node ever laid out, in order of Index.
+func (c *Cluster) Nodes() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Endpoints returns the client URLs of all nodes.
+func (c *Cluster) Endpoints() []string {
+	return Endpoints(c.Nodes())
+}
+
+// Endpoints returns the client URLs of the given nodes.
+func Endpoints(nodes []*Node) []string {
+	var urls []string
+	for _, node := range nodes {
+		urls = append(urls, node.ClientURL)
+	}
+	return urls
+}
+
+// Except returns nodes without the excluded ones.
+func Except(nodes []*Node, excluded ...*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return slices.Contains(excluded, n) })
+}
+
+// Client connects to all nodes. The caller closes it.
+func (c *Cluster) Client() (*clientv3.Client, error) {
+	return Dial(c.Endpoints()...)
+}
+
+// Dial returns a quiet client with default settings. It connects on first use.
+func Dial(endpoints ...string) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
+}
+
+// StartAll starts every node that is not running.
+func (c *Cluster) StartAll() error {
+	var errs []error
+	for _, node := range c.Nodes() {
+		errs = append(errs, node.Start())
+	}
+	return errors.Join(errs...)
+}
+
+// WaitReady waits until every node serves a linearizable read.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for _, node := range c.Nodes() {
+		if err := node.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Leader waits for a node that says it leads. A deposed leader may still say so, so the claim
+// must come from the highest term that any node reports.
+func (c *Cluster) Leader(ctx context.Context) (*Node, error) {
+	for {
+		if leader := c.claimant(ctx); leader != nil {
+			return leader, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no node leads: %w", ctx.Err())
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (c *Cluster) claimant(ctx context.Context) *Node {
+	nodes := c.Nodes()
+	statuses := make([]*clientv3.StatusResponse, len(nodes))
+	var probes sync.WaitGroup
+	for i, node := range nodes {
+		if node.Running() && !node.Paused() {
+			// A node that does not answer makes no claim.
+			probes.Go(func() { statuses[i], _ = node.Status(ctx) })
+		}
+	}
+	probes.Wait()
+	var leader *Node
+	var term uint64
+	for i, status := range statuses {
+		if status == nil || status.RaftTerm < term {
+			continue
+		}
+		if status.RaftTerm > term {
+			leader, term = nil, status.RaftTerm
+		}
+		if status.Leader != 0 && status.Leader == status.Header.GetMemberId() {
+			leader = nodes[i]
+		}
+	}
+	return leader
+}
+
+// Close kills every node and closes the proxies. The files stay.
+func (c *Cluster) Close() {
+	Kill(c.Nodes()...)
+	c.network.close()
+}

@@ -1,0 +1,219 @@
+package cluster
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	chunkBytes = 32 << 10
+	// chunksInFlight bounds what one direction of a connection holds, like a TCP window.
+	chunksInFlight = 32
+)
+
+// Link is the state of one direction between two nodes. The zero value is a perfect link.
+type Link struct {
+	// Cut holds all bytes back. As on a real network, neither end is told, and a connection that
+	// outlives the cut delivers its old bytes afterwards.
+	Cut bool
+	// Delay is added to every byte.
+	Delay time.Duration
+	// BytesPerSecond, if not zero, caps each connection.
+	BytesPerSecond int
+}
+
+type direction struct{ from, to *Node }
+
+// network carries peer traffic through one TCP proxy in front of each node. The proxy knows
+// nothing of the protocol: it learns who dialled from which process holds the other end of the
+// socket. Client traffic does not pass through it.
+type network struct {
+	nodes func() []*Node
+
+	mu        sync.Mutex
+	changed   *sync.Cond
+	links     map[direction]Link
+	listeners []net.Listener
+	circuits  map[*circuit]struct{}
+}
+
+// circuit is one proxied connection.
+type circuit struct {
+	direction
+	dialler, listener net.Conn
+}
+
+func newNetwork(nodes func() []*Node) *network {
+	n := &network{nodes: nodes, links: map[direction]Link{}, circuits: map[*circuit]struct{}{}}
+	n.changed = sync.NewCond(&n.mu)
+	return n
+}
+
+// SetLink sets the state of what from sends to to, whichever of them dialled.
+func (n *network) SetLink(from, to *Node, link Link) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.links[direction{from, to}] = link
+	n.changed.Broadcast()
+}
+
+// SetLinks sets the state of everything that one group sends to another.
+func (n *network) SetLinks(from, to []*Node, link Link) {
+	for _, sender := range from {
+		for _, receiver := range to {
+			n.SetLink(sender, receiver, link)
+		}
+	}
+}
+
+// Partition cuts both directions between two groups. Nodes in neither still reach both.
+func (n *network) Partition(a, b []*Node) {
+	n.SetLinks(a, b, Link{Cut: true})
+	n.SetLinks(b, a, Link{Cut: true})
+}
+
+// Isolate cuts the given nodes off from all the others. Clients still reach them.
+func (n *network) Isolate(nodes ...*Node) {
+	n.Partition(nodes, Except(n.nodes(), nodes...))
+}
+
+// Heal makes every link perfect.
+func (n *network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.links)
+	n.changed.Broadcast()
+}
+
+// ResetConnections breaks the node's peer connections and drops the bytes that they hold.
+func (n *network) ResetConnections(node *Node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for c := range n.circuits {
+		if c.from == node || c.to == node {
+			n.dropLocked(c)
+		}
+	}
+}
+
+func (n *network) close() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, listener := range n.listeners {
+		listener.Close()
+	}
+	for c := range n.circuits {
+		n.dropLocked(c)
+	}
+}
+
+func (n *network) dropLocked(c *circuit) {
+	delete(n.circuits, c)
+	c.dialler.Close()
+	c.listener.Close()
+	n.changed.Broadcast()
+}
+
+// proxy forwards connections made to the advertised address to the one where node listens.
+func (n *network) proxy(node *Node, advertised, actual string) error {
+	listener, err := net.Listen("tcp", advertised)
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	n.listeners = append(n.listeners, listener)
+	n.mu.Unlock()
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.serve(conn, node, actual)
+		}
+	}()
+	return nil
+}
+
+func (n *network) serve(dialler net.Conn, to *Node, address string) {
+	defer dialler.Close()
+	from := n.owner(dialler)
+	if from == nil { // It closed already. Letting its bytes pass could cross a partition.
+		return
+	}
+	listener, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	c := &circuit{direction{from, to}, dialler, listener}
+	n.mu.Lock()
+	n.circuits[c] = struct{}{}
+	n.mu.Unlock()
+	go n.pump(c, direction{to, from}, listener, dialler)
+	n.pump(c, c.direction, dialler, listener)
+}
+
+// owner returns the node that holds the other end of conn.
+func (n *network) owner(conn net.Conn) *Node {
+	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
+	if err != nil {
+		return nil
+	}
+	for _, node := range n.nodes() {
+		if holdsSocket(node.PID(), inode) {
+			return node
+		}
+	}
+	return nil
+}
+
+type chunk struct {
+	bytes []byte
+	read  time.Time
+}
+
+// pump copies one direction of a circuit, and ends the circuit when that direction ends.
+func (n *network) pump(c *circuit, way direction, source, sink net.Conn) {
+	chunks := make(chan chunk, chunksInFlight)
+	go func() {
+		defer close(chunks)
+		buffer := make([]byte, chunkBytes)
+		for {
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			chunks <- chunk{append([]byte(nil), buffer[:size]...), time.Now()}
+		}
+	}()
+	for next := range chunks {
+		link := n.awaitOpen(c, way)
+		time.Sleep(time.Until(next.read.Add(link.Delay)))
+		if link.BytesPerSecond != 0 {
+			time.Sleep(time.Duration(len(next.bytes)) * time.Second / time.Duration(link.BytesPerSecond))
+		}
+		if _, err := sink.Write(next.bytes); err != nil {
+			source.Close() // Ends the reader, and with it this loop.
+		}
+	}
+	n.awaitOpen(c, way) // The news of a close cannot cross a cut either.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.dropLocked(c)
+}
+
+// awaitOpen waits until the link carries bytes or the circuit is gone.
+func (n *network) awaitOpen(c *circuit, way direction) Link {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for {
+		if _, alive := n.circuits[c]; !alive {
+			return Link{}
+		}
+		if link := n.links[way]; !link.Cut {
+			return link
+		}
+		n.changed.Wait()
+	}
+}

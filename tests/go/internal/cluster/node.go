@@ -1,0 +1,260 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const logTailBytes = 4096
+
+// Node is one server: its addresses, its data folder and, while it runs, its process.
+type Node struct {
+	Index     int
+	Name      string
+	ClientURL string
+	PeerURL   string
+	DataDir   string
+	LogPath   string
+	// Flags and Env apply from the next start.
+	Flags []string
+	Env   []string
+
+	command []string
+
+	mu      sync.Mutex
+	process *process
+}
+
+type process struct {
+	handle *os.Process
+	exited chan struct{}
+	// state is valid once exited is closed.
+	state *os.ProcessState
+	// ended means that the test asked for the exit.
+	ended  bool
+	paused bool
+}
+
+func (p *process) running() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Start starts the process, unless it is running. It does not wait for the node to serve.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process.running() {
+		return nil
+	}
+	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "=== started at %s\n", time.Now().UTC().Format(time.RFC3339Nano))
+	cmd := exec.Command(n.command[0], slices.Concat(n.command[1:], n.Flags)...)
+	cmd.Env = append(os.Environ(), n.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	// A test that panics or times out must leave no server behind.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	p := &process{handle: cmd.Process, exited: make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // ProcessState says all that the error would.
+		p.state = cmd.ProcessState
+		close(p.exited)
+	}()
+	n.process = p
+	return nil
+}
+
+// signal sends sig to a running process and returns a channel that is closed once it has exited.
+func (n *Node) signal(sig syscall.Signal) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := n.process
+	if !p.running() {
+		gone := make(chan struct{})
+		close(gone)
+		return gone
+	}
+	p.paused = sig == syscall.SIGSTOP
+	p.ended = p.ended || sig == syscall.SIGKILL || sig == syscall.SIGTERM
+	_ = p.handle.Signal(sig) // It fails only if the process has just exited.
+	return p.exited
+}
+
+// Kill sends SIGKILL to all the nodes at once and waits until they are gone.
+func Kill(nodes ...*Node) {
+	var exits []<-chan struct{}
+	for _, node := range nodes {
+		exits = append(exits, node.signal(syscall.SIGKILL))
+	}
+	for _, exited := range exits {
+		<-exited
+	}
+}
+
+// Kill sends SIGKILL and waits until the process is gone.
+func (n *Node) Kill() { Kill(n) }
+
+// Stop sends SIGTERM and waits for the exit. If ctx ends first, it kills the node and says so.
+func (n *Node) Stop(ctx context.Context) error {
+	select {
+	case <-n.signal(syscall.SIGTERM):
+		return nil
+	case <-ctx.Done():
+		n.Kill()
+		return fmt.Errorf("%s did not stop on SIGTERM: %w", n.Name, ctx.Err())
+	}
+}
+
+// Restart kills the process and starts it again.
+func (n *Node) Restart() error {
+	n.Kill()
+	return n.Start()
+}
+
+// Pause freezes the process. Its sockets stay open.
+func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+
+// Resume wakes a paused process.
+func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+
+// Running reports whether the process exists, paused or not.
+func (n *Node) Running() bool { return n.PID() != 0 }
+
+// Paused reports whether the process is frozen.
+func (n *Node) Paused() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process.running() && n.process.paused
+}
+
+// PID returns the process id, or 0 if the node is not running.
+func (n *Node) PID() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.process.running() {
+		return 0
+	}
+	return n.process.handle.Pid
+}
+
+// Crashed returns an error if the last process exited without being asked to.
+func (n *Node) Crashed() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil || n.process.running() || n.process.ended {
+		return nil
+	}
+	return fmt.Errorf("%s exited by itself (%s); its log ends:\n%s", n.Name, n.process.state, n.LogTail())
+}
+
+// LogTail returns the end of what the node has printed.
+func (n *Node) LogTail() string {
+	log, err := os.ReadFile(n.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	return string(log[max(0, len(log)-logTailBytes):])
+}
+
+// Client connects to this node alone. The caller closes it.
+func (n *Node) Client() (*clientv3.Client, error) { return Dial(n.ClientURL) }
+
+// Status asks the node for its status once, over a new connection.
+func (n *Node) Status(ctx context.Context) (*clientv3.StatusResponse, error) {
+	var status *clientv3.StatusResponse
+	err := n.probe(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		status, err = client.Status(ctx, n.ClientURL)
+		return err
+	})
+	return status, err
+}
+
+// probe uses a new connection, because gRPC backs off for long on one that has failed.
+func (n *Node) probe(ctx context.Context, call func(context.Context, *clientv3.Client) error) error {
+	client, err := n.Client()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return call(ctx, client)
+}
+
+// WaitReady waits until the node serves a linearizable read. It fails at once if the node exits.
+func (n *Node) WaitReady(ctx context.Context) error {
+	for {
+		err := n.probe(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			_, err := client.Get(ctx, "ready")
+			return err
+		})
+		if err == nil {
+			return nil
+		}
+		if crash := n.Crashed(); crash != nil {
+			return crash
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s does not serve (%w); its log ends:\n%s", n.Name, err, n.LogTail())
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// Wipe kills the node and deletes its data folder.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.DataDir)
+}
+
+// SaveData copies the data folder to a new folder. A running node is frozen meanwhile, so the
+// copy is what a volume snapshot would hold.
+func (n *Node) SaveData(to string) error {
+	if n.Running() && !n.Paused() {
+		n.Pause()
+		defer n.Resume()
+		if err := waitFrozen(n.PID()); err != nil {
+			return err
+		}
+	}
+	return copyFolder(n.DataDir, to)
+}
+
+// RollBack kills the node and replaces its data folder with a copy made by SaveData.
+func (n *Node) RollBack(from string) error {
+	if err := n.Wipe(); err != nil {
+		return err
+	}
+	return copyFolder(from, n.DataDir)
+}
+
+func copyFolder(from, to string) error {
+	if output, err := exec.Command("cp", "-a", "-T", from, to).CombinedOutput(); err != nil {
+		return errors.Join(err, errors.New(string(output)))
+	}
+	return nil
+}
