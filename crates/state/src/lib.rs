@@ -1,1 +1,7 @@
-//! Tidewater's state crate.
+//! The deterministic state machine: keys, revisions, leases and access rules.
+
+mod past;
+mod record;
+
+pub use past::Past;
+pub use record::{Change, MalformedRecord, Record};

@@ -1,0 +1,18 @@
+//! How a read at an old revision reaches history, which lives outside the state machine.
+
+use bytes::Bytes;
+use tidewater_wire::{KeyRange, Revision, Status};
+
+use crate::Record;
+
+/// Retained history. An old view is the live keys with the later changes undone.
+pub trait Past {
+    /// For each key in `range` that changed in `(after, through]`, its record as of `after`, or
+    /// `None` if it did not exist then. Sorted by key, each key once.
+    fn undo(
+        &self,
+        range: &KeyRange,
+        after: Revision,
+        through: Revision,
+    ) -> Result<Vec<(Bytes, Option<Record>)>, Status>;
+}

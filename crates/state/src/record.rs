@@ -1,0 +1,237 @@
+//! One version of one key, kept in the form in which clients receive it.
+//!
+//! A record is a single allocation behind a one-word pointer. It holds the encoded
+//! `mvccpb.KeyValue`, so replies, watch events, history and checkpoints all copy bytes and
+//! encode nothing. It never borrows from the request that made it, so a small key cannot keep a
+//! large network buffer alive.
+
+use std::fmt;
+
+use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
+use smallvec::SmallVec;
+use tidewater_wire::{LeaseId, Revision};
+use triomphe::ThinArc;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// One version of one key, or its deletion. Cloning copies a pointer.
+#[derive(Clone)]
+pub struct Record(ThinArc<Fields, u8>);
+
+/// What happened to one key in one revision, which is `record.mod_revision()`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The new version, or a tombstone.
+    pub record: Record,
+    /// The version that it replaced, if the key existed.
+    pub prev: Option<Record>,
+}
+
+/// The bytes are not an `mvccpb.KeyValue` with its fields in order and its zeros left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed key-value record")]
+pub struct MalformedRecord;
+
+/// The decoded numbers, stored in front of the encoding.
+struct Fields {
+    created: Revision,
+    modified: Revision,
+    version: i64,
+    lease: LeaseId,
+    digest: u64,
+    value_len: u32,
+    key_len: u32,
+}
+
+// The tag byte of each field of `mvccpb.KeyValue`.
+const KEY: u8 = 1 << 3 | 2;
+const CREATED: u8 = 2 << 3;
+const MODIFIED: u8 = 3 << 3;
+const VERSION: u8 = 4 << 3;
+const VALUE: u8 = 5 << 3 | 2;
+const LEASE: u8 = 6 << 3;
+
+/// Records up to this size are assembled on the stack, so that they cost one allocation.
+type Scratch = SmallVec<[u8; 2048]>;
+
+impl Record {
+    /// # Panics
+    /// If the key or the value is 4 GiB or longer.
+    pub fn new(
+        key: &[u8],
+        value: &[u8],
+        created: Revision,
+        modified: Revision,
+        version: i64,
+        lease: LeaseId,
+    ) -> Self {
+        let mut wire = Scratch::new();
+        wire.reserve(key.len() + value.len() + 6 * number_len(-1));
+        put_bytes(&mut wire, KEY, key);
+        put_number(&mut wire, CREATED, created.0);
+        put_number(&mut wire, MODIFIED, modified.0);
+        put_number(&mut wire, VERSION, version);
+        put_bytes(&mut wire, VALUE, value);
+        put_number(&mut wire, LEASE, lease.0);
+        let fields = Fields {
+            created,
+            modified,
+            version,
+            lease,
+            digest: xxh3_64(&wire),
+            value_len: value.len().try_into().expect("a value under 4 GiB"),
+            key_len: key.len().try_into().expect("a key under 4 GiB"),
+        };
+        Self(ThinArc::from_header_and_slice(fields, &wire))
+    }
+
+    /// The mark that `key` was deleted at `revision`.
+    pub fn tombstone(key: &[u8], revision: Revision) -> Self {
+        Self::new(key, &[], Revision(0), revision, 0, LeaseId(0))
+    }
+
+    /// Copies bytes that [`Record::wire`] returned.
+    pub fn from_wire(wire: &[u8]) -> Result<Self, MalformedRecord> {
+        let rest = &mut &wire[..];
+        let key_len = skip_bytes(rest, KEY)?;
+        let created = Revision(take_number(rest, CREATED)?);
+        let modified = Revision(take_number(rest, MODIFIED)?);
+        let version = take_number(rest, VERSION)?;
+        let value_len = skip_bytes(rest, VALUE)?;
+        let lease = LeaseId(take_number(rest, LEASE)?);
+        if !rest.is_empty() {
+            return Err(MalformedRecord);
+        }
+        let fields = Fields {
+            created,
+            modified,
+            version,
+            lease,
+            digest: xxh3_64(wire),
+            value_len,
+            key_len,
+        };
+        Ok(Self(ThinArc::from_header_and_slice(fields, wire)))
+    }
+
+    /// The encoded `mvccpb.KeyValue`. A tombstone has only the key and `mod_revision`.
+    #[inline]
+    pub fn wire(&self) -> &[u8] {
+        &self.0.slice
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        let len = self.fields().key_len as usize;
+        let start = number_len(len as i64);
+        &self.wire()[start..start + len]
+    }
+
+    #[inline]
+    pub fn value(&self) -> &[u8] {
+        let end = self.wire().len() - number_len(self.lease().0);
+        &self.wire()[end - self.fields().value_len as usize..end]
+    }
+
+    #[inline]
+    pub fn create_revision(&self) -> Revision {
+        self.fields().created
+    }
+
+    #[inline]
+    pub fn mod_revision(&self) -> Revision {
+        self.fields().modified
+    }
+
+    #[inline]
+    pub fn version(&self) -> i64 {
+        self.fields().version
+    }
+
+    #[inline]
+    pub fn lease(&self) -> LeaseId {
+        self.fields().lease
+    }
+
+    #[inline]
+    pub fn is_tombstone(&self) -> bool {
+        self.version() == 0
+    }
+
+    /// A hash of the encoding, taken when the record was made.
+    #[inline]
+    pub fn digest(&self) -> u64 {
+        self.fields().digest
+    }
+
+    #[inline]
+    fn fields(&self) -> &Fields {
+        &self.0.header.header
+    }
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Self) -> bool {
+        self.wire() == other.wire()
+    }
+}
+
+impl Eq for Record {}
+
+/// Shows the value's length only, since values may be secret and this may reach a log.
+impl fmt::Debug for Record {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Record")
+            .field("key", &format_args!("{}", self.key().escape_ascii()))
+            .field("value_len", &self.value().len())
+            .field("created", &self.create_revision().0)
+            .field("modified", &self.mod_revision().0)
+            .field("version", &self.version())
+            .field("lease", &self.lease().0)
+            .finish()
+    }
+}
+
+/// The size of a number with its tag. Protobuf leaves zeros out.
+#[inline]
+fn number_len(number: i64) -> usize {
+    match number {
+        0 => 0,
+        _ => 1 + encoded_len_varint(number as u64),
+    }
+}
+
+fn put_number(out: &mut Scratch, tag: u8, number: i64) {
+    if number != 0 {
+        let mut field = [tag; 11];
+        encode_varint(number as u64, &mut &mut field[1..]);
+        out.extend_from_slice(&field[..number_len(number)]);
+    }
+}
+
+fn put_bytes(out: &mut Scratch, tag: u8, bytes: &[u8]) {
+    put_number(out, tag, bytes.len() as i64);
+    out.extend_from_slice(bytes);
+}
+
+/// Reads the field `tag` if it comes next. Only the shortest encoding passes, because
+/// [`Record::key`] and [`Record::value`] work their offsets out from the numbers.
+fn take_number(rest: &mut &[u8], tag: u8) -> Result<i64, MalformedRecord> {
+    if rest.first() != Some(&tag) {
+        return Ok(0);
+    }
+    let before = rest.len();
+    *rest = &rest[1..];
+    let number = decode_varint(rest).map_err(|_| MalformedRecord)? as i64;
+    if before - rest.len() == number_len(number) {
+        Ok(number)
+    } else {
+        Err(MalformedRecord)
+    }
+}
+
+/// Steps over the field `tag` if it comes next, and returns its length.
+fn skip_bytes(rest: &mut &[u8], tag: u8) -> Result<u32, MalformedRecord> {
+    let len = u32::try_from(take_number(rest, tag)?).map_err(|_| MalformedRecord)?;
+    *rest = rest.get(len as usize..).ok_or(MalformedRecord)?;
+    Ok(len)
+}
