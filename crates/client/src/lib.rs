@@ -1,1 +1,3 @@
-//! Tidewater's client crate.
+//! A client for Tidewater, and for any other server of etcd's v3 API.
+
+pub mod transport;

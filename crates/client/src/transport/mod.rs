@@ -1,0 +1,261 @@
+//! One gRPC connection to one node, directly on `h2`.
+//!
+//! Nothing here retries, reconnects or times a call out. Every failure is a [`Status`], and one
+//! distinction matters: [`errors::REFUSED`] means that the request had no effect, because the
+//! server said so or because it never left this process. After any other `Unavailable`, the
+//! outcome is unknown.
+//!
+//! ```no_run
+//! use tidewater_client::transport::{Connection, Metadata, Options};
+//! use tidewater_wire::{Method, pb};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let connection = Connection::connect(&"127.0.0.1:2379".parse()?, &Options::default()).await?;
+//! let request = pb::RangeRequest { key: "greeting".into(), ..Default::default() };
+//! let reply: pb::RangeResponse =
+//!     connection.unary(Method::Range, &request, &Metadata::default()).await?;
+//! # Ok(()) }
+//! ```
+
+mod endpoint;
+mod liveness;
+mod stream;
+mod tls;
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use http::{HeaderName, HeaderValue, Request, Uri, header, uri::PathAndQuery};
+use prost::Message;
+use tidewater_wire::{Code, Method, Status, errors, frame};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpSocket, TcpStream, lookup_host},
+};
+use tokio_rustls::TlsConnector;
+
+pub use endpoint::{Endpoint, InvalidEndpoint};
+pub use liveness::Keepalive;
+use liveness::Liveness;
+pub use stream::{Receiver, Sender};
+pub use tls::{TlsError, TlsFiles};
+
+/// The largest window that HTTP/2 allows. Each stream has its own limit, and a shared one would
+/// let a few unread watches hold up the renewals behind them.
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+
+const TOKEN: HeaderName = HeaderName::from_static("token");
+const HAS_LEADER: HeaderName = HeaderName::from_static("hasleader");
+
+/// An HTTP/2 connection. Clones share it, and it closes once they and its calls are dropped.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    requests: h2::client::SendRequest<Bytes>,
+    endpoint: Endpoint,
+    liveness: Arc<Liveness>,
+}
+
+/// How to connect.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Needed for `https` endpoints, and unused for others. See [`TlsFiles`].
+    pub tls: Option<Arc<rustls::ClientConfig>>,
+    /// The local address to connect from.
+    pub bind: Option<IpAddr>,
+    /// How to notice a peer that vanished without closing the connection.
+    pub keepalive: Option<Keepalive>,
+    /// How much the server may send on a stream that nobody is reading.
+    pub stream_window_bytes: u32,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            tls: None,
+            bind: None,
+            keepalive: Some(Keepalive::default()),
+            stream_window_bytes: 1 << 20,
+        }
+    }
+}
+
+/// What a call carries besides its messages.
+#[derive(Clone, Debug, Default)]
+pub struct Metadata {
+    /// The token from `Authenticate`.
+    pub token: Option<HeaderValue>,
+    /// Fail rather than wait while the node has no leader.
+    pub require_leader: bool,
+}
+
+impl Connection {
+    /// Connects over TCP, with TLS if the endpoint is `https`.
+    pub async fn connect(endpoint: &Endpoint, options: &Options) -> io::Result<Self> {
+        Self::over(dial(endpoint, options.bind).await?, endpoint, options).await
+    }
+
+    /// Speaks over the caller's own stream, adding TLS if the endpoint is `https`.
+    pub async fn over<Io>(io: Io, endpoint: &Endpoint, options: &Options) -> io::Result<Self>
+    where
+        Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        if !endpoint.is_tls() {
+            return Self::handshake(io, endpoint, options).await;
+        }
+        let config = options.tls.clone().ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidInput, "https needs TLS settings")
+        })?;
+        let name = endpoint.host().to_owned().try_into();
+        // Boxed, so that the futures of plain connections do not carry its kilobytes.
+        let connect = TlsConnector::from(config).connect(name.map_err(io::Error::other)?, io);
+        Self::handshake(Box::new(Box::pin(connect).await?), endpoint, options).await
+    }
+
+    async fn handshake<Io>(io: Io, endpoint: &Endpoint, options: &Options) -> io::Result<Self>
+    where
+        Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let (requests, connection) = h2::client::Builder::new()
+            .enable_push(false)
+            .initial_window_size(options.stream_window_bytes)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            // A slow reader of small events must not lose its connection. The stream window
+            // bounds what it buffers.
+            .data_frame_budget(usize::MAX / 2)
+            .handshake(io)
+            .await
+            .map_err(io::Error::other)?;
+        Ok(Self {
+            requests,
+            endpoint: endpoint.clone(),
+            liveness: Liveness::spawn(connection, options.keepalive),
+        })
+    }
+
+    /// Where this connection leads.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Whether new calls are bound to fail, because either side has closed or is closing it.
+    pub fn is_closed(&self) -> bool {
+        self.liveness.is_closed()
+    }
+
+    /// Drops the socket at once, failing every call in progress.
+    pub fn abort(&self) {
+        self.liveness.abort();
+    }
+
+    /// Sends one message and waits for one reply.
+    pub async fn unary<Reply: Message + Default>(
+        &self,
+        method: Method,
+        request: &impl Message,
+        metadata: &Metadata,
+    ) -> Result<Reply, Status> {
+        stream::decode(
+            self.unary_raw(method, frame::encode(request), metadata)
+                .await?,
+        )
+    }
+
+    /// Sends a request from [`frame::encode`], and returns the reply without its prefix.
+    pub async fn unary_raw(
+        &self,
+        method: Method,
+        framed: Bytes,
+        metadata: &Metadata,
+    ) -> Result<Bytes, Status> {
+        let mut replies = self.request(method, framed, metadata)?;
+        match (replies.next_raw().await?, replies.next_raw().await?) {
+            (Some(reply), None) => Ok(reply),
+            _ => Err(Status::constant(
+                Code::Internal,
+                "the server did not send exactly one reply",
+            )),
+        }
+    }
+
+    /// Starts a call whose only request is `framed`, from [`frame::encode`].
+    pub fn request(
+        &self,
+        method: Method,
+        framed: Bytes,
+        metadata: &Metadata,
+    ) -> Result<Receiver, Status> {
+        let (sender, receiver) = self.stream(method, metadata)?;
+        sender.finish_with(framed);
+        Ok(receiver)
+    }
+
+    /// Starts a call that streams both ways. Dropping both halves cancels it.
+    pub fn stream(
+        &self,
+        method: Method,
+        metadata: &Metadata,
+    ) -> Result<(Sender, Receiver), Status> {
+        let started = self
+            .requests
+            .clone()
+            .send_request(self.head(method, metadata), false);
+        let Ok((response, body)) = started else {
+            self.liveness.mark_closed();
+            return Err(errors::REFUSED);
+        };
+        Ok((
+            Sender::new(body),
+            Receiver::new(response, self.liveness.begin_call()),
+        ))
+    }
+
+    fn head(&self, method: Method, metadata: &Metadata) -> Request<()> {
+        let mut request = Request::new(());
+        *request.method_mut() = http::Method::POST;
+        *request.uri_mut() = Uri::builder()
+            .scheme(self.endpoint.scheme())
+            .authority(self.endpoint.authority().clone())
+            .path_and_query(PathAndQuery::from_static(method.path()))
+            .build()
+            .expect("each part is already valid");
+        let headers = request.headers_mut();
+        headers.insert(
+            header::CONTENT_TYPE,
+            HeaderValue::from_static("application/grpc"),
+        );
+        headers.insert(header::TE, HeaderValue::from_static("trailers"));
+        if let Some(token) = &metadata.token {
+            headers.insert(TOKEN, token.clone());
+        }
+        if metadata.require_leader {
+            headers.insert(HAS_LEADER, HeaderValue::from_static("true"));
+        }
+        request
+    }
+}
+
+/// Opens the TCP connection that [`Connection::connect`] uses, for callers that wrap it.
+pub async fn dial(endpoint: &Endpoint, bind: Option<IpAddr>) -> io::Result<TcpStream> {
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    for address in lookup_host((endpoint.host(), endpoint.port())).await? {
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        if let Some(local) = bind {
+            socket.bind(SocketAddr::new(local, 0))?;
+        }
+        match socket.connect(address).await {
+            Ok(stream) => {
+                stream.set_nodelay(true)?;
+                return Ok(stream);
+            }
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}

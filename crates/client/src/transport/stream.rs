@@ -1,0 +1,156 @@
+//! The two halves of one call.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use h2::{Reason, RecvStream, SendStream, client::ResponseFuture};
+use prost::Message;
+use tidewater_wire::{
+    Code, Status, errors,
+    frame::{self, Deframer},
+};
+
+use super::liveness::OpenCall;
+
+/// gRPC's own ceiling. A list of a large prefix is one message.
+const MAX_REPLY_BYTES: usize = i32::MAX as usize;
+
+/// Sends a call's requests.
+///
+/// Sending never waits, so callers bound what they have outstanding. Nor does it fail: if the
+/// call has ended, the [`Receiver`] says why.
+#[derive(Debug)]
+pub struct Sender(SendStream<Bytes>);
+
+impl Sender {
+    pub(super) fn new(body: SendStream<Bytes>) -> Self {
+        Self(body)
+    }
+
+    /// Queues one message.
+    pub fn send(&mut self, message: &impl Message) {
+        self.send_raw(frame::encode(message));
+    }
+
+    /// Queues one or more messages from [`frame::encode`].
+    pub fn send_raw(&mut self, framed: Bytes) {
+        let _ = self.0.send_data(framed, false);
+    }
+
+    /// Queues the last messages, if any, and closes this half.
+    pub fn finish_with(mut self, framed: Bytes) {
+        let _ = self.0.send_data(framed, true);
+    }
+}
+
+/// Receives a call's replies. Waiting is cancel-safe.
+#[derive(Debug)]
+pub struct Receiver {
+    stage: Stage,
+    deframer: Deframer,
+    call: OpenCall,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Head(ResponseFuture),
+    Body(RecvStream),
+    Ended(Box<Status>),
+    Succeeded,
+}
+
+impl Receiver {
+    pub(super) fn new(response: ResponseFuture, call: OpenCall) -> Self {
+        Self {
+            stage: Stage::Head(response),
+            deframer: Deframer::new(MAX_REPLY_BYTES),
+            call,
+        }
+    }
+
+    /// The next reply, or `None` once the call has ended well.
+    pub async fn next<Reply: Message + Default>(&mut self) -> Result<Option<Reply>, Status> {
+        self.next_raw().await?.map(decode).transpose()
+    }
+
+    /// The next reply's bytes, without the prefix.
+    pub async fn next_raw(&mut self) -> Result<Option<Bytes>, Status> {
+        poll_fn(|cx| self.poll_raw(cx)).await
+    }
+
+    /// [`Self::next_raw`], for hand-written futures.
+    pub fn poll_raw(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Status>> {
+        loop {
+            if let Some(message) = self.deframer.next_message()? {
+                self.call.heard_from_peer();
+                return Poll::Ready(Ok(Some(message)));
+            }
+            let status = match &mut self.stage {
+                Stage::Succeeded => return Poll::Ready(Ok(None)),
+                Stage::Ended(status) => return Poll::Ready(Err(Status::clone(status))),
+                Stage::Head(response) => match ready!(Pin::new(response).poll(cx)) {
+                    Ok(response) => match early_status(&response) {
+                        Some(status) => status,
+                        None => {
+                            self.stage = Stage::Body(response.into_body());
+                            continue;
+                        }
+                    },
+                    Err(error) if was_never_processed(&error) => errors::REFUSED,
+                    Err(error) => lost(&error),
+                },
+                Stage::Body(body) => match ready!(body.poll_data(cx)) {
+                    Some(Ok(chunk)) => {
+                        let _ = body.flow_control().release_capacity(chunk.len());
+                        self.deframer.push(chunk);
+                        continue;
+                    }
+                    Some(Err(error)) => lost(&error),
+                    None => match ready!(body.poll_trailers(cx)) {
+                        Ok(trailers) => trailers
+                            .and_then(|trailers| Status::from_trailers(&trailers))
+                            .unwrap_or_else(|| lost(&"the reply has no status")),
+                        Err(error) => lost(&error),
+                    },
+                },
+            };
+            self.stage = match status.code {
+                Code::Ok if self.deframer.is_empty() => Stage::Succeeded,
+                Code::Ok => Stage::Ended(Box::new(lost(&"the reply was cut short"))),
+                _ => Stage::Ended(Box::new(status)),
+            };
+        }
+    }
+}
+
+pub(super) fn decode<Reply: Message + Default>(bytes: Bytes) -> Result<Reply, Status> {
+    // Not `InvalidArgument`, which would claim that the request had no effect.
+    Reply::decode(bytes)
+        .map_err(|error| Status::new(Code::Internal, format!("unreadable reply: {error}")))
+}
+
+/// The outcome of a call that ends with its headers.
+fn early_status(response: &http::Response<RecvStream>) -> Option<Status> {
+    Status::from_trailers(response.headers()).or_else(|| {
+        let http = response.status();
+        (http != http::StatusCode::OK).then(|| lost(&format_args!("HTTP status {http}")))
+    })
+}
+
+/// HTTP/2 promises this for refused streams, and for those beyond a graceful GOAWAY.
+fn was_never_processed(error: &h2::Error) -> bool {
+    error.is_remote()
+        && match error.reason() {
+            Some(Reason::REFUSED_STREAM) => error.is_reset(),
+            Some(Reason::NO_ERROR) => error.is_go_away(),
+            _ => false,
+        }
+}
+
+fn lost(cause: &dyn std::fmt::Display) -> Status {
+    Status::new(Code::Unavailable, format!("connection lost: {cause}"))
+}
