@@ -1,1 +1,7 @@
-//! Tidewater's node crate.
+//! A running node: consensus, state and storage, joined by threads and peer sockets.
+
+mod config;
+mod status;
+
+pub use config::{NodeConfig, PeerTls, Retention};
+pub use status::{Health, NodeStatus, Role};

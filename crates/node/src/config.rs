@@ -1,0 +1,79 @@
+//! What an operator decides about a node.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+/// A node's settings. The default is one node on loopback.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub name: String,
+    pub data_dir: PathBuf,
+    /// Where the log goes, if not under `data_dir`.
+    pub wal_dir: Option<PathBuf>,
+    pub listen_peer_urls: Vec<String>,
+    pub advertise_peer_urls: Vec<String>,
+    pub advertise_client_urls: Vec<String>,
+    /// Each member's name and peer URLs; empty means this node alone. Read only while the data
+    /// folder is empty.
+    pub initial_cluster: Vec<(String, Vec<String>)>,
+    /// Join a running cluster after `member add`, and never found one.
+    pub cluster_state_existing: bool,
+    /// Tells apart clusters that are founded on the same addresses.
+    pub cluster_token: String,
+    pub heartbeat: Duration,
+    pub election_timeout: Duration,
+    /// The most live data that the store accepts.
+    pub quota_bytes: u64,
+    /// Also write a checkpoint after this many writes, however cheap they are to replay, and
+    /// keep no more than this many log entries behind it.
+    pub snapshot_count: Option<u64>,
+    pub retention: Retention,
+    /// Peer URLs to follow as a non-voting replica. Empty for a member.
+    pub replica_of: Vec<String>,
+    /// Used for every `https` peer URL.
+    pub peer_tls: Option<PeerTls>,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            name: "default".into(),
+            data_dir: "default.tidewater".into(),
+            wal_dir: None,
+            listen_peer_urls: vec!["http://127.0.0.1:2380".into()],
+            advertise_peer_urls: vec!["http://127.0.0.1:2380".into()],
+            advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
+            initial_cluster: Vec::new(),
+            cluster_state_existing: false,
+            cluster_token: "etcd-cluster".into(),
+            heartbeat: Duration::from_millis(100),
+            election_timeout: Duration::from_secs(1),
+            quota_bytes: 8 << 30,
+            snapshot_count: None,
+            retention: Retention::default(),
+            replica_of: Vec::new(),
+            peer_tls: None,
+        }
+    }
+}
+
+/// How much history automatic compaction keeps. The tightest limit wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    pub age: Option<Duration>,
+    pub revisions: Option<u64>,
+    /// The most disk that history may take on a node.
+    pub disk_bytes: Option<u64>,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self {
+            age: Some(Duration::from_secs(4 * 3600)),
+            revisions: None,
+            disk_bytes: Some(32 << 30),
+        }
+    }
+}
+
+/// The two halves of peer TLS: for accepting and for dialling.
+pub type PeerTls = (Arc<rustls::ServerConfig>, Arc<rustls::ClientConfig>);

@@ -1,0 +1,52 @@
+//! What a node says about itself.
+
+use std::time::Duration;
+
+use tidewater_wire::{LogIndex, NodeId, Revision, Term};
+
+/// The facts that the front end acts on. They change rarely.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    pub leader: Option<NodeId>,
+    pub role: Role,
+    /// The node has caught up since it started, and has lately been in touch with a leader.
+    /// While this is false the front end ends its streams and answers nothing from local state.
+    pub serving: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+    /// A member that does not vote yet.
+    Learner,
+    /// Follows the log without being a member.
+    Replica,
+}
+
+/// A node's positions and sizes at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct NodeStatus {
+    pub health: Health,
+    pub term: Term,
+    pub committed: LogIndex,
+    pub applied: LogIndex,
+    /// The last entry that the newest checkpoint covers.
+    pub checkpointed: LogIndex,
+    /// Writes taken from the front end and not yet answered.
+    pub proposals_pending: u64,
+    pub quota_bytes: u64,
+    pub log_bytes: u64,
+    pub checkpoint_bytes: u64,
+    pub history_bytes: u64,
+    /// The oldest revision that a watch may start from.
+    pub oldest_revision: Revision,
+    /// Part of the retained history is still being fetched from peers.
+    pub backfilling: bool,
+    /// Writes are refused until there is room on the disk.
+    pub disk_full: bool,
+    /// How long the latest group of committed entries waited to be applied.
+    pub apply_lag: Duration,
+}
