@@ -1,6 +1,8 @@
 //! What an operator decides about a node.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{fmt, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
 
 /// A node's settings. The default is one node on loopback.
 #[derive(Clone, Debug)]
@@ -75,5 +77,19 @@ impl Default for Retention {
     }
 }
 
-/// The two halves of peer TLS: for accepting and for dialling.
-pub type PeerTls = (Arc<rustls::ServerConfig>, Arc<rustls::ClientConfig>);
+#[derive(Clone)]
+pub struct PeerTls {
+    pub server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+    pub admits: Arc<PeerCheck>,
+}
+
+/// Whether a caller with this verified certificate, at this address, is a peer. Without the
+/// check, any client certificate from a shared authority would do. It may block.
+pub type PeerCheck = dyn Fn(&CertificateDer, IpAddr) -> bool + Send + Sync;
+
+impl fmt::Debug for PeerTls {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("PeerTls").finish_non_exhaustive()
+    }
+}

@@ -3,5 +3,5 @@
 mod config;
 mod status;
 
-pub use config::{NodeConfig, PeerTls, Retention};
+pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
 pub use status::{Health, NodeStatus, Role};
