@@ -1,0 +1,206 @@
+//! What goes into a [`Core`](crate::Core) at start, and what comes out of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use crate::{Committed, Membership, Message};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: NodeId,
+    /// Must differ at every start. It names this run of the node and seeds its timeouts.
+    pub incarnation: u64,
+    pub heartbeat: Duration,
+    pub election_timeout: Duration,
+    /// Whether this node is a replica, which follows the log without being a member.
+    pub replica: bool,
+    pub limits: Limits,
+}
+
+/// The caps on memory, in bytes. The simulator shrinks them to reach them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// One entry, message or read from disk. A larger batch travels alone.
+    pub message: usize,
+    /// Sent to one peer and not yet acknowledged. The sender waits.
+    pub window: usize,
+    /// Each queue: own batches, batches waiting at the leader, entries not yet synced,
+    /// not yet committed or not yet applied. Own batches are refused; the others wait.
+    pub queue: usize,
+    /// Committed entries kept for peers that are a little behind. Older ones come from disk.
+    pub cache: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        const MIB: usize = 1 << 20;
+        Self {
+            message: MIB,
+            window: 8 * MIB,
+            queue: 32 * MIB,
+            cache: 32 * MIB,
+        }
+    }
+}
+
+/// Names an entry. The order is Raft's: a log that ends at a greater position is a better log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+/// An entry as the disk holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub index: LogIndex,
+    pub term: Term,
+    pub data: Bytes,
+}
+
+/// What must survive a restart besides the entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HardState {
+    pub term: Term,
+    pub vote: Option<NodeId>,
+    /// Everything up to here is committed. It may be out of date.
+    pub commit: LogIndex,
+    /// The highest term for which this node has granted a pre-vote.
+    pub polled: Term,
+    /// This node may have acknowledged something that it no longer holds. Set it for an empty
+    /// disk, and make it durable *before* cutting damage out of a log.
+    pub lost: bool,
+}
+
+/// What the disk held at start.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub state: HardState,
+    /// The last entry that the loaded checkpoint includes; zero if there is none.
+    pub applied: Position,
+    /// The checkpoint's membership, or else the configured or fetched one.
+    pub membership: Membership,
+    /// The first entry that can be read from the log. Ignored if `terms` is empty.
+    pub first: LogIndex,
+    /// The last entry of each term in the log, in order. If the log does not lead on from
+    /// `applied`, the first [`Write`] resets it.
+    pub terms: Vec<Position>,
+    /// At least every entry of the log after both `state.commit` and `applied`, up to its end.
+    pub tail: Vec<Entry>,
+    /// The flags ask for a new cluster. An empty node founds one only if its peers are empty too.
+    pub may_found: bool,
+}
+
+/// Counts a core's writes, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteId(pub u64);
+
+/// Work for the log. Do the parts in the order of the fields, and the writes in the order given,
+/// sync, and then call [`Core::handle_synced`](crate::Core::handle_synced) with the last id.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub id: WriteId,
+    /// Drop every entry; the log goes on after this position.
+    pub reset: Option<Position>,
+    /// Consecutive entries, which replace any at or after the first one's index.
+    pub entries: Vec<Entry>,
+    /// Must not survive a crash that the entries before it do not: its `commit` refers to them.
+    pub state: HardState,
+}
+
+/// Counts a core's reads, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// Counts a core's batches, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Seq(pub u64);
+
+/// Work for the node, to be started in the order given.
+#[derive(Debug)]
+pub enum Output {
+    /// Messages may be lost, repeated or reordered, but are fastest in order within their lane.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    Write(Write),
+    /// Apply these, then call [`Core::handle_applied`](crate::Core::handle_applied). A majority
+    /// has synced them, but this node may not have, so a checkpoint can be ahead of the log.
+    Apply(Vec<Committed>),
+    /// Reads up to `through` may be answered once `index` is applied.
+    ReadReady {
+        through: Ticket,
+        index: LogIndex,
+    },
+    /// This node will never see its batch in [`Output::Apply`] as one that it waits for.
+    Abandoned {
+        seq: Seq,
+        fate: Fate,
+    },
+    /// Read entries from the log, at least one and about `max_bytes` at most, and pass them to
+    /// [`Core::handle_fetched`](crate::Core::handle_fetched). They are synced and committed.
+    Fetch {
+        from: LogIndex,
+        through: LogIndex,
+        max_bytes: usize,
+    },
+    /// Pull a checkpoint that includes `at_least`, and call
+    /// [`Core::handle_snapshot`](crate::Core::handle_snapshot). Repeated about once an election
+    /// timeout while the need lasts; ignore it while a transfer is making progress.
+    FetchSnapshot {
+        from: NodeId,
+        at_least: LogIndex,
+    },
+    /// The newest membership known, for dialling. It can be ahead of what has been applied.
+    Peers(Membership),
+    /// The status has changed.
+    Status(Status),
+}
+
+/// What became of an abandoned batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    NotApplied,
+    /// It may have been applied, or may yet be.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub role: Role,
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    /// Within the last three election timeouts, this node has applied everything that a leader
+    /// confirmed as committed. While false, it must answer no client.
+    pub serving: bool,
+    /// This node has not yet shown that its log holds everything it ever acknowledged.
+    pub recovering: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+    Learner,
+    Replica,
+    /// No longer a member. The node should stop.
+    Removed,
+}
+
+/// Too many of this node's batches are waiting. The batch was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too many writes are waiting for the log")]
+pub struct Overloaded;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    #[error("this node is not the leader")]
+    NotLeader,
+    #[error("the target is not a voting member")]
+    NotAVoter,
+}

@@ -1,0 +1,80 @@
+//! What a log entry says: how far the lease clock moves, and whose batches come next.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message as _;
+use tidewater_wire::NodeId;
+
+use crate::{DecodeError, Entry, Membership, Position, Refusal, Seq, proto};
+
+/// A committed entry. Advance the lease clock, apply the batches in order, then expire leases.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committed {
+    pub position: Position,
+    pub advance: Duration,
+    pub batches: Vec<Batch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    pub origin: Origin,
+    pub seq: Seq,
+    pub content: Content,
+}
+
+/// One run of one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Origin {
+    pub node: NodeId,
+    pub incarnation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Content {
+    Payload(Bytes),
+    /// A change was accepted, and this is the membership from here on.
+    Membership(Membership),
+    /// A change was refused.
+    Refused(Refusal),
+}
+
+impl Committed {
+    pub fn decode(entry: &Entry) -> Result<Self, DecodeError> {
+        let body = proto::EntryBody::decode(entry.data.clone())?;
+        let batches = body
+            .batches
+            .into_iter()
+            .map(Batch::try_from)
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            position: Position {
+                term: entry.term,
+                index: entry.index,
+            },
+            advance: Duration::from_millis(body.advance_ms),
+            batches,
+        })
+    }
+}
+
+impl TryFrom<proto::Batch> for Batch {
+    type Error = DecodeError;
+
+    fn try_from(batch: proto::Batch) -> Result<Self, DecodeError> {
+        let content = match batch.content {
+            Some(proto::Content::Payload(payload)) => Content::Payload(payload),
+            Some(proto::Content::Membership(membership)) => Content::Membership(membership.into()),
+            Some(proto::Content::Refused(code)) => Content::Refused(
+                code.try_into()
+                    .map_err(|_| DecodeError::Invalid("refusal"))?,
+            ),
+            Some(proto::Content::Change(_)) | None => return Err(DecodeError::Invalid("batch")),
+        };
+        Ok(Self {
+            origin: batch.origin.into(),
+            seq: Seq(batch.seq),
+            content,
+        })
+    }
+}

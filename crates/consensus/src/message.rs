@@ -1,0 +1,64 @@
+//! A message between two cores, and its versioned encoding.
+
+use bytes::{Buf, BufMut, Bytes};
+use prost::Message as _;
+use raft::eraftpb::MessageType;
+
+use crate::proto::{Body, Envelope};
+
+/// The first byte of every message. New fields need no new version; a new meaning does.
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Message(pub(crate) Body);
+
+/// Each lane has its own connection, so that a heartbeat never waits behind entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the peer speaks version {0} of the consensus protocol, not {VERSION}")]
+    Version(u8),
+    #[error("invalid {0}")]
+    Invalid(&'static str),
+    #[error(transparent)]
+    Protobuf(#[from] prost::DecodeError),
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match &self.0 {
+            Body::Raft(raft) if raft.kind == MessageType::MsgAppend as i32 => Lane::Bulk,
+            // A commit that overtook its entry would be ignored.
+            Body::Commit(_) | Body::Forward(_) | Body::Feed(_) => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        size_of_val(&VERSION) + self.0.encoded_len()
+    }
+
+    /// Appends [`encoded_len`](Self::encoded_len) bytes. Framing is the caller's.
+    pub fn encode(&self, out: &mut impl BufMut) {
+        out.put_u8(VERSION);
+        self.0.encode(out);
+    }
+
+    /// Entries and batches in the message share `bytes` rather than copy them.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, DecodeError> {
+        match bytes.try_get_u8() {
+            Ok(VERSION) => {}
+            Ok(version) => return Err(DecodeError::Version(version)),
+            Err(_) => return Err(DecodeError::Invalid("empty message")),
+        }
+        let body = Envelope::decode(bytes)?
+            .body
+            .ok_or(DecodeError::Invalid("kind of message"))?;
+        Ok(Self(body))
+    }
+}

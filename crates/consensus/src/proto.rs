@@ -1,0 +1,382 @@
+//! The encoded form of entries and peer messages.
+//!
+//! raft-rs has protobuf types of its own, but their parser recurses without limit on unknown
+//! fields. Peers' bytes are parsed by prost into these types instead, and copied field by field.
+
+use bytes::Bytes;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct EntryBody {
+    #[prost(uint64, tag = "1")]
+    pub advance_ms: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub batches: Vec<Batch>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Batch {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
+    #[prost(uint64, tag = "2")]
+    pub seq: u64,
+    #[prost(oneof = "Content", tags = "3, 4, 5, 6")]
+    pub content: Option<Content>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum Content {
+    #[prost(bytes = "bytes", tag = "3")]
+    Payload(Bytes),
+    /// Only on the way to the leader, which logs one of the next two in its place.
+    #[prost(message, tag = "4")]
+    Change(Change),
+    #[prost(message, tag = "5")]
+    Membership(Membership),
+    #[prost(int32, tag = "6")]
+    Refused(i32),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
+pub struct Origin {
+    #[prost(fixed64, tag = "1")]
+    pub node: u64,
+    #[prost(fixed64, tag = "2")]
+    pub incarnation: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Position {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Member {
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "2")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "3")]
+    pub learner: bool,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Membership {
+    #[prost(uint64, tag = "1")]
+    pub version: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum ChangeKind {
+    Update = 0,
+    Add = 1,
+    Remove = 2,
+    Promote = 3,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Change {
+    #[prost(enumeration = "ChangeKind", tag = "1")]
+    pub kind: i32,
+    #[prost(message, required, tag = "2")]
+    pub member: Member,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Envelope {
+    #[prost(oneof = "Body", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    pub body: Option<Body>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum Body {
+    #[prost(message, tag = "1")]
+    Raft(Raft),
+    /// This entry is committed. It names its term, so a log that went backwards cannot mistake it.
+    #[prost(message, tag = "2")]
+    Commit(Position),
+    #[prost(message, tag = "3")]
+    Forward(Forward),
+    #[prost(message, tag = "4")]
+    Read(Read),
+    #[prost(message, tag = "5")]
+    ReadReply(Read),
+    #[prost(message, tag = "6")]
+    Survey(Survey),
+    #[prost(message, tag = "7")]
+    Answer(Answer),
+    /// A committed membership that the receiver seems not to know.
+    #[prost(message, tag = "8")]
+    Members(Membership),
+    /// The sender's log starts after this entry, so the receiver needs a snapshot.
+    #[prost(message, tag = "9")]
+    Trimmed(Position),
+    #[prost(message, tag = "10")]
+    Pull(Pull),
+    #[prost(message, tag = "11")]
+    Feed(Feed),
+    #[prost(message, tag = "12")]
+    Load(Load),
+}
+
+/// An entry whose index follows from its place in a message.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Entry {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub data: Bytes,
+}
+
+/// The fields of a raft-rs message that Tidewater uses.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Raft {
+    #[prost(int32, tag = "1")]
+    pub kind: i32,
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    #[prost(uint64, tag = "3")]
+    pub log_term: u64,
+    #[prost(uint64, tag = "4")]
+    pub index: u64,
+    #[prost(message, repeated, tag = "5")]
+    pub entries: Vec<Entry>,
+    #[prost(uint64, tag = "6")]
+    pub commit: u64,
+    #[prost(bool, tag = "7")]
+    pub reject: bool,
+    #[prost(uint64, tag = "8")]
+    pub reject_hint: u64,
+    #[prost(bytes = "bytes", tag = "9")]
+    pub context: Bytes,
+    /// The version of the sender's membership.
+    #[prost(uint64, tag = "10")]
+    pub members: u64,
+}
+
+/// Batches on their way to the leader, from the sender and from the replicas behind it.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Forward {
+    #[prost(message, repeated, tag = "1")]
+    pub runs: Vec<Run>,
+}
+
+/// Consecutive batches of one origin.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Run {
+    /// Only the leader of this term may log them.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// The origin no longer waits for any batch before this one.
+    #[prost(uint64, tag = "2")]
+    pub oldest: u64,
+    #[prost(message, repeated, tag = "3")]
+    pub batches: Vec<Batch>,
+    /// How many nodes have relayed them.
+    #[prost(uint32, tag = "4")]
+    pub hops: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Read {
+    /// The asker's, so that a reply to an earlier run confirms nothing.
+    #[prost(fixed64, tag = "1")]
+    pub incarnation: u64,
+    #[prost(uint64, tag = "2")]
+    pub through: u64,
+    /// In the reply: what the asker must apply first.
+    #[prost(uint64, tag = "3")]
+    pub index: u64,
+}
+
+/// How the clients of a node, and of the replicas behind it, are doing.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Load {
+    #[prost(bool, tag = "1")]
+    pub has_clients: bool,
+    /// Renewals may be held up on the way to the log.
+    #[prost(bool, tag = "2")]
+    pub lagging: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Survey {
+    #[prost(fixed64, tag = "1")]
+    pub incarnation: u64,
+    /// Move to this term before answering, unless a leader is in touch.
+    #[prost(uint64, tag = "2")]
+    pub fence: u64,
+}
+
+/// How far a node's log can be trusted to hold all that it ever acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum Standing {
+    Lost = 0,
+    Unchecked = 1,
+    Sound = 2,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Answer {
+    /// The asker's.
+    #[prost(fixed64, tag = "1")]
+    pub incarnation: u64,
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    #[prost(uint64, tag = "3")]
+    pub polled: u64,
+    #[prost(message, required, tag = "4")]
+    pub last: Position,
+    #[prost(enumeration = "Standing", tag = "5")]
+    pub standing: i32,
+    #[prost(bool, tag = "6")]
+    pub leading: bool,
+    /// From a leader: how far the asker has acknowledged its log.
+    #[prost(uint64, tag = "7")]
+    pub acknowledged: u64,
+    #[prost(message, required, tag = "8")]
+    pub membership: Membership,
+    /// The log holds a change of membership that may have committed.
+    #[prost(bool, tag = "9")]
+    pub changing: bool,
+}
+
+/// A replica asks for the committed entries after `after`, and acknowledges those before.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Pull {
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+    /// Something was lost: send again from `after`.
+    #[prost(bool, tag = "2")]
+    pub rewind: bool,
+    /// The version of the replica's membership.
+    #[prost(uint64, tag = "3")]
+    pub members: u64,
+}
+
+/// Committed entries for a replica; none in a reply to a pull.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Feed {
+    #[prost(uint64, tag = "1")]
+    pub after: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub entries: Vec<Entry>,
+    #[prost(uint64, tag = "3")]
+    pub term: u64,
+    #[prost(fixed64, tag = "4")]
+    pub leader: u64,
+}
+
+impl From<Origin> for crate::Origin {
+    fn from(origin: Origin) -> Self {
+        Self {
+            node: NodeId(origin.node),
+            incarnation: origin.incarnation,
+        }
+    }
+}
+
+impl From<crate::Origin> for Origin {
+    fn from(origin: crate::Origin) -> Self {
+        Self {
+            node: origin.node.0,
+            incarnation: origin.incarnation,
+        }
+    }
+}
+
+impl From<Position> for crate::Position {
+    fn from(position: Position) -> Self {
+        Self {
+            term: Term(position.term),
+            index: LogIndex(position.index),
+        }
+    }
+}
+
+impl From<crate::Position> for Position {
+    fn from(position: crate::Position) -> Self {
+        Self {
+            term: position.term.0,
+            index: position.index.0,
+        }
+    }
+}
+
+impl From<&crate::Membership> for Membership {
+    fn from(membership: &crate::Membership) -> Self {
+        let members = membership.members.iter().map(|(id, member)| Member {
+            id: id.0,
+            peer_urls: member.peer_urls.clone(),
+            learner: member.learner,
+        });
+        Self {
+            version: membership.version,
+            members: members.collect(),
+        }
+    }
+}
+
+impl From<Membership> for crate::Membership {
+    fn from(membership: Membership) -> Self {
+        let members = membership.members.into_iter().map(
+            |Member {
+                 id,
+                 peer_urls,
+                 learner,
+             }| { (NodeId(id), crate::Member { peer_urls, learner }) },
+        );
+        Self {
+            version: membership.version,
+            members: members.collect(),
+        }
+    }
+}
+
+impl From<crate::MemberChange> for Change {
+    fn from(change: crate::MemberChange) -> Self {
+        use crate::MemberChange::{Add, Promote, Remove, Update};
+        let (kind, id, peer_urls, learner) = match change {
+            Add { id, member } => (ChangeKind::Add, id, member.peer_urls, member.learner),
+            Remove { id } => (ChangeKind::Remove, id, Vec::new(), false),
+            Update { id, peer_urls } => (ChangeKind::Update, id, peer_urls, false),
+            Promote { id } => (ChangeKind::Promote, id, Vec::new(), false),
+        };
+        Self {
+            kind: kind.into(),
+            member: Member {
+                id: id.0,
+                peer_urls,
+                learner,
+            },
+        }
+    }
+}
+
+impl From<Change> for crate::MemberChange {
+    fn from(change: Change) -> Self {
+        let kind = change.kind();
+        let Member {
+            id,
+            peer_urls,
+            learner,
+        } = change.member;
+        let id = NodeId(id);
+        match kind {
+            ChangeKind::Add => Self::Add {
+                id,
+                member: crate::Member { peer_urls, learner },
+            },
+            ChangeKind::Remove => Self::Remove { id },
+            ChangeKind::Update => Self::Update { id, peer_urls },
+            ChangeKind::Promote => Self::Promote { id },
+        }
+    }
+}
