@@ -1,1 +1,4 @@
 //! Tidewater's server crate.
+
+pub mod config;
+pub mod tls;

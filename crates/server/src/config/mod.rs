@@ -1,0 +1,230 @@
+//! Turns what an operator wrote into a checked [`Config`].
+//!
+//! Settings arrive as etcd's flags, `ETCD_*` variables or YAML file. None is dropped silently: it
+//! is used, ignored with a notice, or, if ignoring it could make the node less safe, refused.
+
+mod args;
+mod file;
+mod flags;
+mod node;
+mod security;
+mod settings;
+#[cfg(test)]
+mod tests;
+mod url;
+
+use std::{env, path::PathBuf, time::Duration};
+
+use tidewater_node::NodeConfig;
+use tracing::Level;
+
+pub use args::ServeArgs;
+use node::PeerUrls;
+pub use security::{AuthConfig, GatewayConfig, Identity, TlsConfig, TlsVersion};
+use settings::Settings;
+pub use url::Url;
+
+const DEFAULT_MAX_REQUEST_BYTES: usize = 1536 * 1024;
+/// A request travels in one log entry, and heartbeats wait while it is written.
+const LARGEST_MAX_REQUEST_BYTES: usize = 64 << 20;
+const DEFAULT_PROGRESS_INTERVAL: Duration = Duration::from_mins(10);
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Everything that one node needs to start.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Lacks its `peer_tls`, which [`crate::tls::peer_port`] builds from the files.
+    pub node: NodeConfig,
+    /// Every listen URL has a [`Url::socket_addr`].
+    pub listen_client_urls: Vec<Url>,
+    pub advertise_client_urls: Vec<Url>,
+    pub listen_metrics_urls: Vec<Url>,
+    pub limits: Limits,
+    pub client_tls: Option<TlsConfig>,
+    pub peer_tls: Option<TlsConfig>,
+    pub auth: AuthConfig,
+    pub gateway: GatewayConfig,
+    pub log: LogConfig,
+    /// What to tell the operator about settings that have no effect.
+    pub notices: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    pub max_request_bytes: usize,
+    pub max_txn_ops: usize,
+    pub max_concurrent_streams: Option<u32>,
+    pub watch_progress_interval: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct LogConfig {
+    pub level: Level,
+    /// `None` is JSON unless a person is watching.
+    pub json: Option<bool>,
+    /// `stderr`, `stdout` or file names. Empty is `stderr`.
+    pub outputs: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("{origin} cannot be {value:?}: {problem}")]
+    BadValue {
+        origin: String,
+        value: String,
+        problem: String,
+    },
+    #[error("{origin} is not supported: {reason}")]
+    Refused {
+        origin: String,
+        reason: &'static str,
+    },
+    #[error("{0}")]
+    Conflict(String),
+    #[error("configuration file {}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error(
+        "anyone who can reach the peer URL {0} could read and change all data. Use https with --peer-cert-file, --peer-key-file and --peer-trusted-ca-file, or pass --allow-unauthenticated if the network is trusted"
+    )]
+    OpenPeerPort(Url),
+    #[error(
+        "anyone who can reach the client URL {0} could read and change all data. Use https with --cert-file, --key-file and --trusted-ca-file, or run `etcdctl auth enable` over loopback first, or pass --allow-unauthenticated if the network is trusted"
+    )]
+    OpenClientPort(Url),
+}
+
+impl Config {
+    /// Reads `args`, this process's environment, and the configuration file if one is named.
+    pub fn load(args: &ServeArgs) -> Result<Self, ConfigError> {
+        let text = |os: std::ffi::OsString| os.to_string_lossy().into_owned();
+        Self::from_sources(
+            args,
+            env::vars_os().map(|(name, value)| (text(name), text(value))),
+        )
+    }
+
+    /// As [`Config::load`], with the environment given.
+    pub fn from_sources(
+        args: &ServeArgs,
+        environment: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Self, ConfigError> {
+        let settings = Settings::gather(args, environment)?;
+        let mut listen_client_urls = listen_urls(&settings, "listen-client-urls", Some(2379))?;
+        let advertise_client_urls =
+            advertised_urls(&settings, "advertise-client-urls", &listen_client_urls)?;
+        listen_client_urls.extend(listen_urls(&settings, "listen-client-http-urls", None)?);
+        let listen_metrics_urls = listen_urls(&settings, "listen-metrics-urls", None)?;
+        let client_tls = TlsConfig::for_clients(
+            &settings,
+            listen_client_urls.iter().chain(&listen_metrics_urls),
+        )?;
+        let auth = AuthConfig::read(&settings, &listen_client_urls, client_tls.as_ref())?;
+        let peers = PeerUrls::read(&settings)?;
+
+        let mut config = Self {
+            node: node::read(&settings, &peers, &advertise_client_urls)?,
+            listen_client_urls,
+            advertise_client_urls,
+            listen_metrics_urls,
+            peer_tls: TlsConfig::for_peers(&settings, &peers)?,
+            limits: Limits::read(&settings)?,
+            client_tls,
+            auth,
+            gateway: GatewayConfig::read(&settings)?,
+            log: LogConfig::read(&settings)?,
+            notices: settings.notices,
+        };
+        if config.client_tls.is_some() {
+            let plain = config.listen_client_urls.iter().filter(|url| !url.tls);
+            config
+                .notices
+                .extend(plain.map(|url| {
+                    format!("{url} is plain HTTP: the TLS settings do not apply to it")
+                }));
+        }
+        Ok(config)
+    }
+}
+
+impl Limits {
+    fn read(settings: &Settings) -> Result<Self, ConfigError> {
+        let progress = settings
+            .get("watch-progress-notify-interval", parse_duration)?
+            .filter(|interval| !interval.is_zero());
+        Ok(Self {
+            max_request_bytes: settings
+                .number("max-request-bytes", 1..=LARGEST_MAX_REQUEST_BYTES)?
+                .unwrap_or(DEFAULT_MAX_REQUEST_BYTES),
+            max_txn_ops: settings
+                .number("max-txn-ops", 1..=u32::MAX as usize)?
+                .unwrap_or(128),
+            max_concurrent_streams: settings.number("max-concurrent-streams", 1..=u32::MAX)?,
+            watch_progress_interval: progress
+                .unwrap_or(DEFAULT_PROGRESS_INTERVAL)
+                .max(MIN_PROGRESS_INTERVAL),
+        })
+    }
+}
+
+impl LogConfig {
+    fn read(settings: &Settings) -> Result<Self, ConfigError> {
+        let levels = [
+            ("debug", Level::DEBUG),
+            ("info", Level::INFO),
+            ("warn", Level::WARN),
+            ("error", Level::ERROR),
+            ("panic", Level::ERROR),
+            ("fatal", Level::ERROR),
+        ];
+        Ok(Self {
+            level: settings
+                .choice("log-level", &levels)?
+                .unwrap_or(Level::INFO),
+            json: settings.choice("log-format", &[("json", true), ("console", false)])?,
+            outputs: settings.list("log-outputs")?,
+        })
+    }
+}
+
+fn listen_urls(
+    settings: &Settings,
+    name: &str,
+    default_port: Option<u16>,
+) -> Result<Vec<Url>, ConfigError> {
+    let mut urls: Vec<Url> = settings.list(name)?;
+    if let Some(url) = urls.iter().find(|url| url.socket_addr().is_none()) {
+        return Err(ConfigError::Conflict(format!(
+            "--{name} needs an IP address or localhost, but {url} has a host name"
+        )));
+    }
+    if urls.is_empty() {
+        urls.extend(default_port.map(|port| Url {
+            tls: false,
+            host: "localhost".into(),
+            port,
+        }));
+    }
+    Ok(urls)
+}
+
+fn advertised_urls(
+    settings: &Settings,
+    name: &str,
+    listening: &[Url],
+) -> Result<Vec<Url>, ConfigError> {
+    let given: Vec<Url> = settings.list(name)?;
+    if !given.is_empty() {
+        return Ok(given);
+    }
+    match listening.iter().find(|url| url.is_wildcard()) {
+        Some(url) => Err(ConfigError::Conflict(format!(
+            "--{name} is needed, because others cannot dial {url}"
+        ))),
+        None => Ok(listening.to_vec()),
+    }
+}
+
+/// Reads a duration as Go writes it: `90s`, `1h30m`, `0.5s`.
+fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text).map_err(|_| "expected a duration such as 500ms, 30s or 1h30m")
+}

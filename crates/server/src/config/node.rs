@@ -1,0 +1,231 @@
+//! Settings of the node beneath the front end: its place in the cluster, and its storage.
+
+use std::{
+    path::{Path, PathBuf},
+    str::FromStr,
+    time::Duration,
+};
+
+use tidewater_node::{NodeConfig, Retention};
+
+use super::{ConfigError, Url, advertised_urls, listen_urls, parse_duration, settings::Settings};
+
+/// etcd's limit, beyond which a failover takes longer than most leases last.
+const MAX_ELECTION_MS: u64 = 50_000;
+/// With fewer heartbeats in an election timeout, one lost packet could depose a leader.
+const MIN_HEARTBEATS_PER_ELECTION: u32 = 5;
+
+/// Every peer URL that the settings mention.
+pub struct PeerUrls {
+    pub listen: Vec<Url>,
+    advertise: Vec<Url>,
+    members: Vec<(String, Vec<Url>)>,
+    replica_of: Vec<Url>,
+}
+
+impl PeerUrls {
+    pub fn read(settings: &Settings) -> Result<Self, ConfigError> {
+        let listen = listen_urls(settings, "listen-peer-urls", Some(2380))?;
+        let advertise = advertised_urls(settings, "initial-advertise-peer-urls", &listen)?;
+        let replica_of: Vec<Url> = settings.list("replica-of")?;
+        let listed: Vec<MemberUrl> = settings.list("initial-cluster")?;
+        let members =
+            match (listed.is_empty(), replica_of.is_empty()) {
+                (true, _) => Vec::new(),
+                (false, true) => group_members(listed, name(settings), &advertise)?,
+                (false, false) => return Err(ConfigError::Conflict(
+                    "a replica is not a member: give --replica-of or --initial-cluster, not both"
+                        .into(),
+                )),
+            };
+        Ok(Self {
+            listen,
+            advertise,
+            members,
+            replica_of,
+        })
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Url> {
+        let members = self.members.iter().flat_map(|(_, urls)| urls);
+        self.listen
+            .iter()
+            .chain(&self.advertise)
+            .chain(&self.replica_of)
+            .chain(members)
+    }
+}
+
+pub fn read(
+    settings: &Settings,
+    peers: &PeerUrls,
+    advertise_client_urls: &[Url],
+) -> Result<NodeConfig, ConfigError> {
+    let defaults = NodeConfig::default();
+    let millis = |name| {
+        Ok(settings
+            .number(name, 1..=MAX_ELECTION_MS)?
+            .map(Duration::from_millis))
+    };
+    let heartbeat = millis("heartbeat-interval")?.unwrap_or(defaults.heartbeat);
+    let election_timeout = millis("election-timeout")?.unwrap_or(defaults.election_timeout);
+    if election_timeout < MIN_HEARTBEATS_PER_ELECTION * heartbeat {
+        return Err(ConfigError::Conflict(format!(
+            "--election-timeout ({election_timeout:?}) must be at least {MIN_HEARTBEATS_PER_ELECTION} times --heartbeat-interval ({heartbeat:?})"
+        )));
+    }
+    let data_dir = data_dir(settings)?;
+    let texts = |urls: &[Url]| urls.iter().map(Url::to_string).collect();
+    Ok(NodeConfig {
+        name: name(settings).to_owned(),
+        retention: retention(settings, &data_dir)?,
+        data_dir,
+        wal_dir: settings.path("wal-dir"),
+        listen_peer_urls: texts(&peers.listen),
+        advertise_peer_urls: texts(&peers.advertise),
+        advertise_client_urls: texts(advertise_client_urls),
+        initial_cluster: peers
+            .members
+            .iter()
+            .map(|(name, urls)| (name.clone(), texts(urls)))
+            .collect(),
+        cluster_state_existing: settings
+            .choice(
+                "initial-cluster-state",
+                &[("new", false), ("existing", true)],
+            )?
+            .unwrap_or(false),
+        cluster_token: settings
+            .text("initial-cluster-token")
+            .map_or(defaults.cluster_token.clone(), str::to_owned),
+        heartbeat,
+        election_timeout,
+        // As in etcd, zero is the default and a negative quota is none.
+        quota_bytes: match settings.number("quota-backend-bytes", -1..=i64::MAX)? {
+            None | Some(0) => defaults.quota_bytes,
+            Some(bytes) => bytes.try_into().unwrap_or(i64::MAX as u64),
+        },
+        snapshot_count: settings
+            .number("snapshot-count", 0..=u64::MAX)?
+            .filter(|&count| count > 0),
+        replica_of: texts(&peers.replica_of),
+        ..defaults
+    })
+}
+
+fn name(settings: &Settings) -> &str {
+    settings.text("name").unwrap_or("default")
+}
+
+/// Started in etcd's place, a node must not come up empty beside etcd's data.
+fn data_dir(settings: &Settings) -> Result<PathBuf, ConfigError> {
+    let dir = |default_suffix| {
+        settings
+            .path("data-dir")
+            .unwrap_or_else(|| format!("{}.{default_suffix}", name(settings)).into())
+    };
+    let (ours, etcds) = (dir("tidewater"), dir("etcd"));
+    if etcds.join("member/snap/db").exists() && (ours == etcds || !ours.exists()) {
+        return Err(ConfigError::Conflict(format!(
+            "{} holds etcd's data. Move it over with `tidewater import`, or name another --data-dir",
+            etcds.display()
+        )));
+    }
+    Ok(ours)
+}
+
+fn retention(settings: &Settings, data_dir: &Path) -> Result<Retention, ConfigError> {
+    let defaults = Retention::default();
+    let by_revision = settings
+        .choice(
+            "auto-compaction-mode",
+            &[("periodic", false), ("revision", true)],
+        )?
+        .unwrap_or(false);
+    let given = settings.get("auto-compaction-retention", |text| {
+        match (text.parse::<u32>(), by_revision) {
+            (Ok(count), true) => Ok((None, Some(u64::from(count)))),
+            (Err(_), true) => Err("expected a number of revisions"),
+            (Ok(hours), false) => Ok((Some(Duration::from_hours(hours.into())), None)),
+            (Err(_), false) => Ok((Some(parse_duration(text)?), None)),
+        }
+    })?;
+    let (age, revisions) = given.unwrap_or((defaults.age, defaults.revisions));
+    let fitting_the_disk = || {
+        defaults
+            .disk_bytes
+            .into_iter()
+            .chain(disk_size(data_dir).map(|size| size / 2))
+            .min()
+    };
+    Ok(Retention {
+        age: age.filter(|age| !age.is_zero()),
+        revisions: revisions.filter(|&count| count > 0),
+        disk_bytes: settings
+            .number("history-budget-bytes", 1 << 20..=u64::MAX)?
+            .or_else(fitting_the_disk),
+    })
+}
+
+/// The size of the file system that `dir` is on, or will be on once it is made.
+fn disk_size(dir: &Path) -> Option<u64> {
+    let disk = std::path::absolute(dir)
+        .ok()?
+        .ancestors()
+        .find_map(|dir| rustix::fs::statvfs(dir).ok())?;
+    Some(disk.f_blocks * disk.f_frsize)
+}
+
+/// One `name=url` of `--initial-cluster`. A name is repeated for each of its URLs.
+struct MemberUrl(String, Url);
+
+impl FromStr for MemberUrl {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (name, url) = text
+            .split_once('=')
+            .ok_or_else(|| format!("{text:?} is not of the form name=url"))?;
+        Ok(Self(name.trim().to_owned(), url.trim().parse()?))
+    }
+}
+
+fn group_members(
+    listed: Vec<MemberUrl>,
+    own_name: &str,
+    own_urls: &[Url],
+) -> Result<Vec<(String, Vec<Url>)>, ConfigError> {
+    let mut members: Vec<(String, Vec<Url>)> = Vec::new();
+    for MemberUrl(name, url) in listed {
+        if members.iter().any(|(_, urls)| urls.contains(&url)) {
+            return Err(ConfigError::Conflict(format!(
+                "--initial-cluster lists {url} twice"
+            )));
+        }
+        match members.iter_mut().find(|(known, _)| *known == name) {
+            Some((_, urls)) => urls.push(url),
+            None => members.push((name, vec![url])),
+        }
+    }
+    let Some((_, listed_urls)) = members.iter().find(|(name, _)| name == own_name) else {
+        return Err(ConfigError::Conflict(format!(
+            "--initial-cluster has no member called {own_name:?}; check --name"
+        )));
+    };
+    // A name and an address may be the same host, so only ports and addresses can be compared.
+    let may_be_same = |a: &Url, b: &Url| {
+        a.port == b.port
+            && a.socket_addr()
+                .zip(b.socket_addr())
+                .is_none_or(|(a, b)| a == b)
+    };
+    if let Some(url) = listed_urls
+        .iter()
+        .find(|url| !own_urls.iter().any(|own| may_be_same(own, url)))
+    {
+        return Err(ConfigError::Conflict(format!(
+            "--initial-cluster puts {own_name:?} at {url}, which is not among its --initial-advertise-peer-urls"
+        )));
+    }
+    Ok(members)
+}

@@ -1,0 +1,231 @@
+use std::io::Write;
+
+use super::*;
+
+fn load(flags: &str, variables: &[(&str, &str)]) -> Result<Config, String> {
+    let args = ServeArgs::parse(flags.split_whitespace()).map_err(|error| error.to_string())?;
+    let environment = variables
+        .iter()
+        .map(|&(name, value)| (name.to_owned(), value.to_owned()));
+    Config::from_sources(&args, environment).map_err(|error| error.to_string())
+}
+
+fn load_file(text: &str, flags: &str) -> Result<Config, String> {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(text.as_bytes()).unwrap();
+    load(
+        &format!("--config-file {} {flags}", file.path().display()),
+        &[],
+    )
+}
+
+#[test]
+fn no_flags_means_one_node_on_loopback() {
+    let config = load("", &[]).unwrap();
+    assert_eq!(
+        config.listen_client_urls[0].socket_addr(),
+        "127.0.0.1:2379".parse().ok()
+    );
+    assert_eq!(config.node.listen_peer_urls, ["http://localhost:2380"]);
+    assert_eq!(config.auth.exposed_url, None);
+    assert!(config.notices.is_empty());
+}
+
+#[test]
+fn a_mistake_is_refused_by_name() {
+    let cases = [
+        ("--no-such-flag", "--no-such-flag"),
+        (
+            "--heartbeat-interval fast",
+            "--heartbeat-interval cannot be \"fast\"",
+        ),
+        ("--election-timeout 200", "at least 5 times"),
+        ("--listen-client-urls localhost:2379", "http://host:port"),
+        ("--listen-client-urls http://example.com:2379", "IP address"),
+        (
+            "--listen-client-urls http://0.0.0.0:2379",
+            "--advertise-client-urls is needed",
+        ),
+        (
+            "--initial-cluster a=http://localhost:2380",
+            "no member called \"default\"",
+        ),
+        (
+            "--initial-cluster default=http://localhost:1",
+            "--initial-advertise-peer-urls",
+        ),
+        (
+            "--initial-cluster default=http://a:2380,b=http://a:2380",
+            "twice",
+        ),
+        (
+            "--initial-cluster default=http://a:2380,b=https://b:2380",
+            "all http or all https",
+        ),
+        (
+            "--initial-cluster default=http://a:2380 --replica-of http://b:1",
+            "not both",
+        ),
+        (
+            "--auto-compaction-mode revision --auto-compaction-retention 1h",
+            "number of revisions",
+        ),
+        ("--unsafe-no-fsync", "--unsafe-no-fsync is not supported"),
+        ("--force-new-cluster=true", "tidewater restore"),
+        ("--discovery-srv example.com", "--initial-cluster"),
+        ("--client-cert-auth", "needs --trusted-ca-file"),
+        ("--peer-cert-allowed-cn x", "needs --peer-trusted-ca-file"),
+        ("--cert-file a", "together"),
+        ("--cert-file a --key-file b", "no https URL"),
+        ("--listen-client-urls https://127.0.0.1:2379", "--cert-file"),
+        (
+            "--listen-peer-urls http://192.0.2.1:2380",
+            "--allow-unauthenticated",
+        ),
+        (
+            "--listen-peer-urls https://192.0.2.1:2380 --peer-auto-tls",
+            "--allow-unauthenticated",
+        ),
+    ];
+    for (flags, expected) in cases {
+        let error = load(flags, &[]).unwrap_err();
+        assert!(error.contains(expected), "{flags}: {error}");
+    }
+}
+
+#[test]
+fn a_client_url_is_exposed_unless_certificates_guard_it_or_the_operator_allows_it() {
+    let tls = "--cert-file c --key-file k";
+    for (flags, exposed) in [
+        ("http://192.0.2.1:1".to_owned(), true),
+        (
+            "http://192.0.2.1:1 --allow-unauthenticated".to_owned(),
+            false,
+        ),
+        ("http://[::1]:1".to_owned(), false),
+        (format!("https://192.0.2.1:1 {tls}"), true),
+        (
+            format!("https://192.0.2.1:1 {tls} --trusted-ca-file ca"),
+            false,
+        ),
+        (
+            format!("https://192.0.2.1:1,http://192.0.2.1:2 {tls} --trusted-ca-file ca"),
+            true,
+        ),
+    ] {
+        let config = load(&format!("--listen-client-urls {flags}"), &[]).unwrap();
+        assert_eq!(config.auth.exposed_url.is_some(), exposed, "{flags}");
+    }
+}
+
+#[test]
+fn variables_work_like_flags_but_may_not_repeat_one() {
+    let config = load(
+        "",
+        &[
+            ("ETCD_NAME", "a\r"),
+            ("ETCD_NAEM", "b"),
+            ("ETCD_UNSAFE_NO_FSYNC", "false"),
+        ],
+    )
+    .unwrap();
+    assert_eq!(config.node.name, "a");
+    assert_eq!(
+        config.notices,
+        ["ETCD_NAEM is not a known setting and is ignored"]
+    );
+    assert!(
+        load("--name a", &[("ETCD_NAME", "b")])
+            .unwrap_err()
+            .contains("--name and ETCD_NAME")
+    );
+}
+
+#[test]
+fn flags_that_mean_nothing_here_get_a_notice_without_their_value() {
+    let config = load(
+        "--enable-v2=true --experimental-initial-corrupt-check --discovery-password hunter2",
+        &[],
+    )
+    .unwrap();
+    assert_eq!(config.notices.len(), 3);
+    assert!(!config.notices.concat().contains("hunter2"));
+}
+
+#[test]
+fn retention_is_read_as_etcd_reads_it() {
+    for (flags, expected) in [
+        ("2", (Some(Duration::from_hours(2)), None)),
+        ("1h30m", (Some(Duration::from_mins(90)), None)),
+        ("0.5h", (Some(Duration::from_mins(30)), None)),
+        ("0", (None, None)),
+        ("1000 --auto-compaction-mode revision", (None, Some(1000))),
+    ] {
+        let config = load(&format!("--auto-compaction-retention {flags}"), &[]).unwrap();
+        let kept = config.node.retention;
+        assert_eq!((kept.age, kept.revisions), expected);
+    }
+}
+
+const FILE: &str = "\
+name: 'one'
+wal-dir:
+listen-client-urls: https://127.0.0.1:2379
+watch-progress-notify-interval: 5000000000
+proxy: 'off'
+log-outputs: [stderr]
+client-transport-security:
+  cert-file: c
+  key-file: k
+  trusted-ca-file: ca
+  client-cert-auth: true
+  allowed-cn: [a, b]
+peer-transport-security:
+  auto-tls: false
+";
+
+#[test]
+fn a_file_is_read_however_it_was_saved() {
+    for text in [
+        FILE.to_owned(),
+        format!("\u{feff}{}", FILE.replace('\n', "\r\n")),
+    ] {
+        let config = load_file(&text, "").unwrap();
+        assert_eq!(config.node.name, "one");
+        assert_eq!(
+            config.limits.watch_progress_interval,
+            Duration::from_secs(5)
+        );
+        assert!(config.auth.trusts_common_name);
+        assert_eq!(config.client_tls.unwrap().allowed_common_names, ["a", "b"]);
+    }
+}
+
+#[test]
+fn a_file_replaces_flags_but_never_silently() {
+    let config = load_file(FILE, "--name two --allow-unauthenticated").unwrap();
+    assert_eq!(config.node.name, "one");
+    assert_eq!(
+        config.notices,
+        ["--name is ignored because --config-file is given"]
+    );
+    assert!(
+        load_file(FILE, "--peer-client-cert-auth")
+            .unwrap_err()
+            .contains("move it into the file")
+    );
+    let typo = FILE.replace("client-cert-auth", "client-cert-auht");
+    assert!(
+        load_file(&typo, "")
+            .unwrap_err()
+            .contains("client-transport-security.client-cert-auht")
+    );
+}
+
+#[test]
+fn a_folder_of_etcds_is_not_taken_for_an_empty_one() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(dir.path().join("member/snap/db")).unwrap();
+    let error = load(&format!("--data-dir {}", dir.path().display()), &[]).unwrap_err();
+    assert!(error.contains("tidewater import"), "{error}");
+}

@@ -1,0 +1,165 @@
+//! TLS for the client port and the peer port.
+//!
+//! Certificates, keys, authorities and revocation lists are read again when their files change,
+//! so rotating them needs no restart. Sessions are never resumed: a resumed session would skip
+//! the check against the current files. Connections that are already open are left alone.
+
+mod identity;
+mod reloading;
+mod verify;
+
+use std::{
+    fmt::Display,
+    fs,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rustls::{
+    ClientConfig, ServerConfig, SupportedCipherSuite, SupportedProtocolVersion,
+    client::Resumption,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, pem::PemObject},
+    server::NoServerSessionStorage,
+    version,
+};
+
+use crate::config::{Config, TlsConfig, TlsVersion, Url};
+use identity::OwnCertificate;
+use verify::Verifier;
+pub use verify::common_name;
+
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("{}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error("--cipher-suites names none that is supported; choose from {0}")]
+    CipherSuites(String),
+    #[error("cannot make a self-signed certificate: {0}")]
+    SelfSigned(#[from] rcgen::Error),
+    #[error("unusable TLS settings: {0}")]
+    Settings(#[from] rustls::Error),
+}
+
+impl TlsError {
+    fn file(path: &Path, problem: impl Display) -> Self {
+        Self::File {
+            path: path.to_owned(),
+            problem: problem.to_string(),
+        }
+    }
+}
+
+/// What https client and metrics URLs accept connections with.
+pub fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsError> {
+    let Some(tls) = &config.client_tls else {
+        return Ok(None);
+    };
+    let mut server = server_config(tls, &config.advertise_client_urls)?;
+    // gRPC clients offer only h2. Those that offer both, such as curl and Prometheus, want the
+    // JSON gateway or the metrics, which are served over HTTP/1.1.
+    server.alpn_protocols = vec![b"http/1.1".to_vec(), b"h2".to_vec()];
+    Ok(Some(Arc::new(server)))
+}
+
+pub struct PeerTls {
+    pub server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+    pub admits: Arc<dyn Fn(&CertificateDer<'_>, IpAddr) -> bool + Send + Sync>,
+}
+
+/// What nodes accept and dial each other with.
+pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
+    let Some(tls) = &config.peer_tls else {
+        return Ok(None);
+    };
+    // Nobody checks the names on a self-signed peer certificate.
+    let urls = &[];
+    let provider = provider(tls)?;
+    let identity = tls.dial_identity.as_ref().unwrap_or(&tls.identity);
+    let mut client = ClientConfig::builder_with_provider(Arc::clone(&provider))
+        .with_protocol_versions(&versions(tls))?
+        .dangerous()
+        .with_custom_certificate_verifier(Verifier::new(tls, &provider)?)
+        .with_client_cert_resolver(OwnCertificate::new(identity, urls, &provider)?);
+    client.resumption = Resumption::disabled();
+    // Where one authority signs for clients and peers alike, any client could otherwise dial the
+    // peer port and bypass access control. A list of allowed names closes that door too.
+    let checks_address = tls.checks_address
+        && tls.allowed_common_names.is_empty()
+        && tls.allowed_hostnames.is_empty();
+    Ok(Some(PeerTls {
+        server: Arc::new(server_config(tls, urls)?),
+        client: Arc::new(client),
+        admits: Arc::new(move |certificate, address| {
+            !checks_address || verify::names_address(certificate, address)
+        }),
+    }))
+}
+
+fn server_config(tls: &TlsConfig, urls: &[Url]) -> Result<ServerConfig, TlsError> {
+    let provider = provider(tls)?;
+    let mut server = ServerConfig::builder_with_provider(Arc::clone(&provider))
+        .with_protocol_versions(&versions(tls))?
+        .with_client_cert_verifier(Verifier::new(tls, &provider)?)
+        .with_cert_resolver(OwnCertificate::new(&tls.identity, urls, &provider)?);
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+    server.send_tls13_tickets = 0;
+    Ok(server)
+}
+
+fn versions(tls: &TlsConfig) -> Vec<&'static SupportedProtocolVersion> {
+    [
+        (TlsVersion::Tls12, &version::TLS12),
+        (TlsVersion::Tls13, &version::TLS13),
+    ]
+    .into_iter()
+    .filter(|(version, _)| (tls.min_version..=tls.max_version).contains(version))
+    .map(|(_, supported)| supported)
+    .collect()
+}
+
+/// As in etcd, `--cipher-suites` narrows TLS 1.2 only.
+fn provider(tls: &TlsConfig) -> Result<Arc<CryptoProvider>, TlsError> {
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange, but builds quickly anywhere"
+    )]
+    let mut provider = ring::default_provider();
+    let name = |suite: &SupportedCipherSuite| format!("{:?}", suite.suite());
+    if !tls.cipher_suites.is_empty() {
+        let (modern, older): (Vec<_>, Vec<_>) = provider
+            .cipher_suites
+            .into_iter()
+            .partition(|suite| suite.tls13().is_some());
+        // Go also knows the ChaCha20 suites by names without the hash.
+        let is_named = |suite: &&SupportedCipherSuite| {
+            tls.cipher_suites
+                .iter()
+                .any(|wanted| [wanted.clone(), format!("{wanted}_SHA256")].contains(&name(suite)))
+        };
+        let chosen: Vec<_> = older.iter().filter(is_named).copied().collect();
+        if chosen.is_empty() && tls.min_version == TlsVersion::Tls12 {
+            return Err(TlsError::CipherSuites(
+                older.iter().map(name).collect::<Vec<_>>().join(", "),
+            ));
+        }
+        provider.cipher_suites = [modern, chosen].concat();
+    }
+    Ok(Arc::new(provider))
+}
+
+/// Every `T` in a PEM file; at least one.
+fn read_pem<T: PemObject>(path: &Path, what: &str) -> Result<Vec<T>, TlsError> {
+    let bytes = fs::read(path).map_err(|error| TlsError::file(path, error))?;
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    // The parser's own error may quote a line of the file, which could be part of a key.
+    match T::pem_slice_iter(text).collect::<Result<Vec<_>, _>>() {
+        Ok(items) if !items.is_empty() => Ok(items),
+        _ => Err(TlsError::file(
+            path,
+            format!("holds no {what} in PEM format"),
+        )),
+    }
+}

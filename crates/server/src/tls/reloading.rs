@@ -1,0 +1,89 @@
+//! A value that follows the files it was built from.
+
+use std::{
+    fmt, fs,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use super::TlsError;
+
+/// A storm of handshakes looks at the files no more often than this.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+type Build<T> = Box<dyn Fn() -> Result<Arc<T>, TlsError> + Send + Sync>;
+
+/// Rebuilds its value when one of its files changes.
+///
+/// A certificate and its key are replaced one after the other, so for a moment they do not match.
+/// The last good value stays in use until the files make sense again.
+pub struct Reloading<T: ?Sized> {
+    files: Vec<PathBuf>,
+    build: Build<T>,
+    current: Mutex<Current<T>>,
+}
+
+struct Current<T: ?Sized> {
+    value: Arc<T>,
+    versions: Vec<Option<Version>>,
+    checked: Instant,
+}
+
+/// Inode, length and change time: one of them differs however a file is replaced.
+type Version = (u64, u64, i64, i64);
+
+impl<T: ?Sized> Reloading<T> {
+    pub fn new(
+        files: Vec<PathBuf>,
+        build: impl Fn() -> Result<Arc<T>, TlsError> + Send + Sync + 'static,
+    ) -> Result<Self, TlsError> {
+        let versions = versions(&files);
+        let current = Mutex::new(Current {
+            value: build()?,
+            versions,
+            checked: Instant::now(),
+        });
+        Ok(Self {
+            files,
+            build: Box::new(build),
+            current,
+        })
+    }
+
+    pub fn get(&self) -> Arc<T> {
+        let mut current = self.current.lock();
+        if current.checked.elapsed() >= CHECK_INTERVAL {
+            current.checked = Instant::now();
+            let versions = versions(&self.files);
+            if versions != current.versions {
+                match (self.build)() {
+                    Ok(value) => {
+                        tracing::info!(files = ?self.files, "reloaded TLS files");
+                        current.value = value;
+                    }
+                    Err(error) => tracing::warn!(%error, "keeping the previous TLS files"),
+                }
+                current.versions = versions;
+            }
+        }
+        Arc::clone(&current.value)
+    }
+}
+
+impl<T: ?Sized> fmt::Debug for Reloading<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Reloading").field(&self.files).finish()
+    }
+}
+
+fn versions(files: &[PathBuf]) -> Vec<Option<Version>> {
+    let version = |file: fs::Metadata| (file.ino(), file.len(), file.ctime(), file.ctime_nsec());
+    files
+        .iter()
+        .map(|path| fs::metadata(path).ok().map(version))
+        .collect()
+}
