@@ -1,3 +1,64 @@
 //! A client for Tidewater, and for any other server of etcd's v3 API.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use tidewater_client::{Client, Config};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(Config::new(["10.0.0.1:2379", "10.0.0.2:2379"])?)?;
+//! client.put("greeting", "hello").await?;
+//!
+//! let session = client.session(Duration::from_secs(8)).await?;
+//! let lock = session.lock("/locks/report").await?;
+//! // Applied only if the lock is still ours when the write commits.
+//! lock.put("report/owner", format!("token {}", lock.token())).await?;
+//! lock.release().await?;
+//! session.close().await?;
+//! # Ok(()) }
+//! ```
+//!
+//! | To | Use |
+//! |---|---|
+//! | Read and write keys | [`Client::get`], [`Client::list`], [`Client::put`], [`Client::txn`] |
+//! | Follow changes, across nodes | [`Client::watch`], [`Client::view`] |
+//! | Stay alive, and know when that is in doubt | [`Client::session`] |
+//! | Take a lock or a leadership | [`Session::lock`], [`Session::campaign`], [`Grant`] |
+//! | Announce and find instances | [`Client::register`], [`Client::discover`] |
+//! | Make any other call | [`Client::read`], [`Client::write`] |
+//!
+//! # Retries
+//!
+//! A client keeps one connection, to an endpoint chosen at random, and moves when that node
+//! fails. Reads and refused writes are sent again until [`Config::timeout`], no sooner than the
+//! server's hint. A write that may have been applied is not: it ends in
+//! [`Error::OutcomeUnknown`], and the caller decides.
 
+#![warn(missing_docs)]
+
+mod client;
+mod error;
+mod grant;
+mod kv;
+mod queue;
+mod retry;
+mod route;
+mod service;
+mod session;
 pub mod transport;
+mod txn;
+mod view;
+mod watch;
+
+pub use client::{Client, Config, Credentials};
+pub use error::{Error, Result};
+pub use grant::{Fence, Grant, Leaders};
+pub use kv::{Listing, Scan};
+pub use service::{Instance, Registration, Service};
+pub use session::{Session, SessionState};
+pub use tidewater_wire::{
+    self as wire, KeyRange, LeaseId, Revision,
+    mvccpb::{Event, KeyValue, event::EventType},
+};
+pub use txn::{Condition, Operation, Txn};
+pub use view::View;
+pub use watch::{Changes, Watch, WatchOptions};

@@ -41,6 +41,7 @@ use tokio_rustls::TlsConnector;
 pub use endpoint::{Endpoint, InvalidEndpoint};
 pub use liveness::Keepalive;
 use liveness::Liveness;
+pub(crate) use stream::decode;
 pub use stream::{Receiver, Sender};
 pub use tls::{TlsError, TlsFiles};
 
@@ -158,7 +159,7 @@ impl Connection {
         request: &impl Message,
         metadata: &Metadata,
     ) -> Result<Reply, Status> {
-        stream::decode(
+        decode(
             self.unary_raw(method, frame::encode(request), metadata)
                 .await?,
         )

@@ -127,7 +127,7 @@ impl Receiver {
     }
 }
 
-pub(super) fn decode<Reply: Message + Default>(bytes: Bytes) -> Result<Reply, Status> {
+pub(crate) fn decode<Reply: Message + Default>(bytes: Bytes) -> Result<Reply, Status> {
     // Not `InvalidArgument`, which would claim that the request had no effect.
     Reply::decode(bytes)
         .map_err(|error| Status::new(Code::Internal, format!("unreadable reply: {error}")))

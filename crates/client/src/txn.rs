@@ -1,0 +1,176 @@
+//! Building transactions.
+
+use bytes::Bytes;
+use tidewater_wire::pb::{
+    self,
+    compare::{CompareResult, CompareTarget, TargetUnion},
+    request_op::Request,
+};
+
+use crate::{KeyRange, LeaseId, Revision};
+
+/// Operations that run as one step, chosen by conditions.
+///
+/// ```
+/// use tidewater_client::{Condition, KeyRange, Operation, Txn};
+///
+/// let create = Txn::new()
+///     .when(Condition::absent("owner"))
+///     .then(Operation::put("owner", "me"))
+///     .otherwise(Operation::get(KeyRange::Key("owner".into())));
+/// ```
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct Txn(pub pb::TxnRequest);
+
+/// Something that a [`Txn`] checks about a key.
+#[derive(Clone, Debug)]
+pub struct Condition(pub pb::Compare);
+
+/// Something that a [`Txn`] does.
+#[derive(Clone, Debug)]
+pub struct Operation(pub Request);
+
+impl Txn {
+    /// A transaction with no conditions, which does nothing.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds a condition. All must hold.
+    pub fn when(mut self, condition: Condition) -> Self {
+        self.0.compare.push(condition.0);
+        self
+    }
+
+    /// Adds an operation for when the conditions hold.
+    pub fn then(mut self, operation: Operation) -> Self {
+        self.0.success.push(operation.into_wire());
+        self
+    }
+
+    /// Adds an operation for when they do not.
+    pub fn otherwise(mut self, operation: Operation) -> Self {
+        self.0.failure.push(operation.into_wire());
+        self
+    }
+
+    pub(crate) fn only_reads(&self) -> bool {
+        only_reads(&self.0)
+    }
+}
+
+fn only_reads(txn: &pb::TxnRequest) -> bool {
+    let mut operations = txn.success.iter().chain(&txn.failure);
+    operations.all(|operation| match &operation.request {
+        Some(Request::RequestTxn(nested)) => only_reads(nested),
+        request => matches!(request, Some(Request::RequestRange(_))),
+    })
+}
+
+impl Condition {
+    /// The key does not exist.
+    pub fn absent(key: impl Into<Bytes>) -> Self {
+        Self::created_at(key, Revision(0))
+    }
+
+    /// The key was created at `revision`, and has existed ever since.
+    pub fn created_at(key: impl Into<Bytes>, revision: Revision) -> Self {
+        let value = TargetUnion::CreateRevision(revision.0);
+        Self::equal(key.into(), CompareTarget::Create, value)
+    }
+
+    /// The key was last changed at `revision`.
+    pub fn modified_at(key: impl Into<Bytes>, revision: Revision) -> Self {
+        let value = TargetUnion::ModRevision(revision.0);
+        Self::equal(key.into(), CompareTarget::Mod, value)
+    }
+
+    /// The key exists and holds `value`.
+    pub fn holds(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        let value = TargetUnion::Value(value.into());
+        Self::equal(key.into(), CompareTarget::Value, value)
+    }
+
+    /// The key is attached to `lease`.
+    pub fn leased_to(key: impl Into<Bytes>, lease: LeaseId) -> Self {
+        let value = TargetUnion::Lease(lease.0);
+        Self::equal(key.into(), CompareTarget::Lease, value)
+    }
+
+    fn equal(key: Bytes, target: CompareTarget, value: TargetUnion) -> Self {
+        Self(pb::Compare {
+            result: CompareResult::Equal.into(),
+            target: target.into(),
+            key,
+            target_union: Some(value),
+            range_end: Bytes::new(),
+        })
+    }
+}
+
+impl Operation {
+    /// Reads keys.
+    pub fn get(range: KeyRange) -> Self {
+        Self(Request::RequestRange(range_request(range)))
+    }
+
+    /// Sets a key.
+    pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        Self::put_leased(key, value, LeaseId(0))
+    }
+
+    /// Sets a key that is deleted when `lease` ends.
+    pub fn put_leased(key: impl Into<Bytes>, value: impl Into<Bytes>, lease: LeaseId) -> Self {
+        let request = put_request(key.into(), value.into(), lease);
+        Self(Request::RequestPut(request))
+    }
+
+    /// Deletes keys.
+    pub fn delete(range: KeyRange) -> Self {
+        Self(Request::RequestDeleteRange(delete_request(range)))
+    }
+
+    /// Runs a nested transaction.
+    pub fn txn(txn: Txn) -> Self {
+        Self(Request::RequestTxn(txn.0))
+    }
+
+    fn into_wire(self) -> pb::RequestOp {
+        pb::RequestOp {
+            request: Some(self.0),
+        }
+    }
+}
+
+pub(crate) fn range_request(range: KeyRange) -> pb::RangeRequest {
+    let (key, range_end) = range.into_wire();
+    pb::RangeRequest {
+        key,
+        range_end,
+        ..Default::default()
+    }
+}
+
+pub(crate) fn put_request(key: Bytes, value: Bytes, lease: LeaseId) -> pb::PutRequest {
+    pb::PutRequest {
+        key,
+        value,
+        lease: lease.0,
+        ..Default::default()
+    }
+}
+
+pub(crate) fn delete_request(range: KeyRange) -> pb::DeleteRangeRequest {
+    let (key, range_end) = range.into_wire();
+    pb::DeleteRangeRequest {
+        key,
+        range_end,
+        prev_kv: false,
+    }
+}
+
+/// The reply to a transaction's first operation.
+pub(crate) fn first_reply(reply: pb::TxnResponse) -> Option<pb::response_op::Response> {
+    reply.responses.into_iter().next()?.response
+}
