@@ -1,7 +1,60 @@
 //! The deterministic state machine: keys, revisions, leases and access rules.
+//!
+//! [`State`] is a pure function of the log. It has no I/O, clock or randomness, and the one thread
+//! that applies entries is its only writer. For each entry that thread calls
+//! [`State::advance_clock`], then [`State::renew`] and [`State::apply`] for what the entry's
+//! proposals hold, then [`State::expire_next`] until nothing is due.
+//!
+//! Only the present lives here. Each write hands out its [`Change`]s, storage keeps them, and a
+//! read at an old revision undoes them through [`Past`].
+//!
+//! ```
+//! use tidewater_state::{Caller, Command, Op, State, Terms};
+//! use tidewater_wire::{Revision, pb};
+//!
+//! let mut state = State::default();
+//! let before = state.clone();
+//! let put = pb::PutRequest { key: "colour".into(), value: "teal".into(), ..Default::default() };
+//! let command = Command { caller: Caller::Anonymous, op: Op::Put(put) };
+//! let mut changes = Vec::new();
+//! let reply = state.apply(command, Terms::default(), true, &mut changes)?;
+//!
+//! assert_eq!(reply.revision, Revision(2));
+//! assert_eq!(state.get(b"colour"), Some(&changes[0].record));
+//! assert_eq!(before.get(b"colour"), None);
+//! # Ok::<(), tidewater_wire::Status>(())
+//! ```
 
+mod apply;
+mod auth;
+mod body;
+mod builder;
+mod checkpoint;
+mod command;
+mod keys;
+mod lease;
 mod past;
+mod range;
 mod record;
+mod reply;
+mod state;
+mod tree;
+mod txn;
+mod validate;
+mod write;
 
+pub use auth::Auth;
+pub use body::Body;
+pub use builder::Builder;
+pub use checkpoint::{CheckpointError, Chunk};
+pub use command::{
+    AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
+};
+pub use lease::{MAX_TTL, MIN_TTL};
 pub use past::Past;
 pub use record::{Change, MalformedRecord, Record};
+pub use reply::Reply;
+pub use state::State;
+pub use validate::{
+    Limits, MAX_TXN_DEPTH, is_read_only, is_serializable, validate, validate_range, validate_txn,
+};

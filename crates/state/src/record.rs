@@ -119,6 +119,13 @@ impl Record {
         &self.0.slice
     }
 
+    /// The encoding up to the value, which is what a `keys_only` range returns.
+    pub(crate) fn wire_before_value(&self) -> &[u8] {
+        let value_len = self.fields().value_len as usize;
+        let rest = number_len(value_len as i64) + value_len + number_len(self.lease().0);
+        &self.wire()[..self.wire().len() - rest]
+    }
+
     #[inline]
     pub fn key(&self) -> &[u8] {
         let len = self.fields().key_len as usize;
@@ -159,7 +166,7 @@ impl Record {
 
     /// A hash of the encoding, taken when the record was made.
     #[inline]
-    pub fn digest(&self) -> u64 {
+    pub(crate) fn digest(&self) -> u64 {
         self.fields().digest
     }
 

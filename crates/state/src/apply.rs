@@ -1,0 +1,212 @@
+//! Everything that changes the state. A command that fails has changed nothing.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_wire::{
+    Code, LeaseId, Revision, Status, errors,
+    pb::{self, AlarmType, alarm_request::AlarmAction},
+};
+
+use crate::{
+    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Terms, state::LEASE_BYTES,
+    validate::require, write::Writer,
+};
+
+/// The longest wait that a refusal during a restore's hold suggests.
+const MAX_HOLD_HINT: Duration = Duration::from_secs(1);
+
+impl State {
+    /// Moves the lease clock by whole milliseconds, rounding down.
+    pub fn advance_clock(&mut self, elapsed: Duration) {
+        let elapsed_ms = u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX);
+        self.leases.clock_ms = self.leases.clock_ms.saturating_add(elapsed_ms);
+    }
+
+    /// Returns the lease's TTL, or 0 if it is gone. Front ends check [`State::may_renew`] first.
+    pub fn renew(&mut self, id: LeaseId, slack: Duration) -> i64 {
+        self.leases.renew(id, slack).unwrap_or(0)
+    }
+
+    /// Ends the lease that is longest overdue, in one revision. False if none is due.
+    pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
+        let due = self.leases.next_due();
+        due.is_some_and(|id| self.end_lease(id, changes))
+    }
+
+    /// Applies one command, and appends what it did to keys to `changes`. Without `want_reply`
+    /// the reply is empty, and the effect and any error are the same.
+    pub fn apply(
+        &mut self,
+        command: Command,
+        terms: Terms,
+        want_reply: bool,
+        changes: &mut Vec<Change>,
+    ) -> Result<Reply, Status> {
+        let Command { caller, op } = command;
+        if !matches!(op, Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_)) {
+            require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
+        }
+        let mut body = Body::default();
+        match op {
+            Op::Put(put) => {
+                self.authorize_put(&caller, &put)?;
+                self.check_put(&put)?;
+                self.admit_puts(&[&put], terms)?;
+                return Ok(Writer::new(self, want_reply, changes).put(&put));
+            }
+            Op::DeleteRange(delete) => {
+                self.authorize_delete(&caller, &delete)?;
+                return Ok(Writer::new(self, want_reply, changes).delete(&delete));
+            }
+            Op::Txn(txn) => {
+                let plan = self.plan(&caller, &txn)?;
+                self.admit_puts(&plan.puts(), terms)?;
+                return Ok(Writer::new(self, want_reply, changes).txn(&plan));
+            }
+            Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
+            Op::LeaseGrant(request) => body = Body::of(&self.grant(&caller, &request, terms)?),
+            Op::LeaseRevoke(request) => {
+                let id = LeaseId(request.id);
+                self.may_renew(&caller, id)?;
+                require(self.end_lease(id, changes), errors::LEASE_NOT_FOUND)?;
+            }
+            Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
+            Op::Auth(change) => {
+                let op = change.op.ok_or(errors::INVALID_AUTH_MANAGEMENT)?;
+                self.auth.apply(&caller, op)?;
+            }
+            Op::PublishMember(member) => self.set_member(member),
+        }
+        Ok(Reply::ready(self.revision, body))
+    }
+
+    fn compact(&mut self, caller: &Caller, revision: Revision) -> Result<(), Status> {
+        self.auth.require_root(caller)?;
+        require(revision > self.compacted, errors::compacted(self.compacted))?;
+        require(revision <= self.revision, errors::FUTURE_REVISION)?;
+        self.compacted = revision;
+        Ok(())
+    }
+
+    fn grant(
+        &mut self,
+        caller: &Caller,
+        request: &pb::LeaseGrantRequest,
+        terms: Terms,
+    ) -> Result<pb::LeaseGrantResponse, Status> {
+        self.auth.require_user(caller)?;
+        require(request.ttl <= MAX_TTL, errors::LEASE_TTL_TOO_LARGE)?;
+        require(
+            self.lease_ttl(LeaseId(request.id)).is_none(),
+            errors::LEASE_EXISTS,
+        )?;
+        self.check_hold()?;
+        let fits = self.has_room_for(LEASE_BYTES, terms) && !self.alarmed(AlarmType::Nospace);
+        require(fits, errors::NO_SPACE)?;
+        let id = match request.id {
+            0 => self.leases.pick_id(),
+            id => LeaseId(id),
+        };
+        Ok(pb::LeaseGrantResponse {
+            id: id.0,
+            ttl: self.leases.grant(id, request.ttl, terms.slack),
+            ..Default::default()
+        })
+    }
+
+    /// Deletes a lease and its keys. False if there is no such lease.
+    fn end_lease(&mut self, id: LeaseId, changes: &mut Vec<Change>) -> bool {
+        let Some(lease) = self.leases.remove(id) else {
+            return false;
+        };
+        let mut writer = Writer::new(self, false, changes);
+        for record in lease.keys.iter() {
+            writer.remove(record.key());
+        }
+        true
+    }
+
+    /// Refuses puts that would grow the live data past the quota. Nothing latches, so writes
+    /// resume as soon as deletes or expiry have made room.
+    fn admit_puts(&self, puts: &[&pb::PutRequest], terms: Terms) -> Result<(), Status> {
+        require(
+            puts.is_empty() || !self.alarmed(AlarmType::Nospace),
+            errors::NO_SPACE,
+        )?;
+        if let Err(held) = self.check_hold() {
+            // A leased key is how a lock is taken, and a restored lease could take one.
+            let creates_leased =
+                |put: &&pb::PutRequest| put.lease != 0 && self.get(&put.key).is_none();
+            require(!puts.iter().any(creates_leased), held)?;
+        }
+        let cost = |put: &&pb::PutRequest| crate::keys::cost(&put.key, &put.value);
+        let added = puts.iter().map(cost).sum();
+        if self.has_room_for(added, terms) {
+            return Ok(());
+        }
+        let freed = puts.iter().filter_map(|put| {
+            let old = self.get(&put.key)?;
+            let value = if put.ignore_value { &[] } else { old.value() };
+            Some(crate::keys::cost(old.key(), value))
+        });
+        let growth = added.saturating_sub(freed.sum());
+        require(
+            growth == 0 || self.has_room_for(growth, terms),
+            errors::NO_SPACE,
+        )
+    }
+
+    fn has_room_for(&self, bytes: u64, terms: Terms) -> bool {
+        terms.quota_bytes == 0 || self.live_bytes() + bytes <= terms.quota_bytes
+    }
+
+    fn check_hold(&self) -> Result<(), Status> {
+        match self.grants_from_ms.saturating_sub(self.leases.clock_ms) {
+            0 => Ok(()),
+            left_ms => Err(errors::refused(
+                Duration::from_millis(left_ms).min(MAX_HOLD_HINT),
+            )),
+        }
+    }
+
+    fn alarmed(&self, kind: AlarmType) -> bool {
+        self.alarms.iter().any(|alarm| alarm.alarm() == kind)
+    }
+
+    fn alarm(
+        &mut self,
+        caller: &Caller,
+        request: &pb::AlarmRequest,
+    ) -> Result<pb::AlarmResponse, Status> {
+        let unknown = |_| Status::new(Code::InvalidArgument, "unknown alarm type or action");
+        let action = AlarmAction::try_from(request.action).map_err(unknown)?;
+        let kind = AlarmType::try_from(request.alarm).map_err(unknown)?;
+        match action {
+            AlarmAction::Get => self.auth.require_user(caller)?,
+            _ => self.auth.require_root(caller)?,
+        }
+        let named = pb::AlarmMember {
+            member_id: request.member_id,
+            alarm: request.alarm,
+        };
+        let raised = self.alarms.iter().position(|alarm| *alarm == named);
+        let alarms = match (action, raised) {
+            (AlarmAction::Get, _) => {
+                let asked =
+                    |alarm: &&pb::AlarmMember| kind == AlarmType::None || alarm.alarm() == kind;
+                self.alarms.iter().filter(asked).copied().collect()
+            }
+            (AlarmAction::Activate, Some(_)) => vec![named],
+            (AlarmAction::Activate, None) if kind != AlarmType::None => {
+                Arc::make_mut(&mut self.alarms).push(named);
+                vec![named]
+            }
+            (AlarmAction::Deactivate, Some(at)) => vec![Arc::make_mut(&mut self.alarms).remove(at)],
+            (_, None) => Vec::new(),
+        };
+        Ok(pb::AlarmResponse {
+            header: None,
+            alarms,
+        })
+    }
+}

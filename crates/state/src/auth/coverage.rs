@@ -1,0 +1,76 @@
+//! The keys that a role opens for one kind of access.
+
+use bytes::Bytes;
+use tidewater_wire::{
+    KeyRange,
+    authpb::{Permission, permission::Type},
+};
+
+use crate::range::key_range;
+
+/// Half-open intervals in order, none touching another.
+#[derive(Clone)]
+pub(super) struct Coverage(Vec<(Bytes, End)>);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum End {
+    Before(Bytes),
+    Never,
+}
+
+impl Coverage {
+    pub fn new(permissions: &[Permission], access: Type) -> Self {
+        let granting = [access.into(), i32::from(Type::Readwrite)];
+        let mut intervals: Vec<_> = permissions
+            .iter()
+            .filter(|permission| granting.contains(&permission.perm_type))
+            .map(
+                |permission| match key_range(&permission.key, &permission.range_end) {
+                    KeyRange::Key(key) => {
+                        let successor = [&key[..], &[0]].concat();
+                        (key, End::Before(successor.into()))
+                    }
+                    KeyRange::Between(start, end) => (start, End::Before(end)),
+                    KeyRange::From(start) => (start, End::Never),
+                },
+            )
+            .collect();
+        intervals.sort();
+        intervals.dedup_by(|(start, end), (_, reach)| {
+            let touches = End::Before(start.clone()) <= *reach;
+            if touches && end > reach {
+                std::mem::swap(end, reach);
+            }
+            touches
+        });
+        Self(intervals)
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.reach_from(key).is_some()
+    }
+
+    /// The end of the interval that holds `key`.
+    fn reach_from(&self, key: &[u8]) -> Option<&End> {
+        let started = self.0.partition_point(|(start, _)| &start[..] <= key);
+        match &self.0[..started].last()?.1 {
+            End::Before(end) if &end[..] <= key => None,
+            end => Some(end),
+        }
+    }
+}
+
+/// Whether the roles together cover all of `range`. An empty range is judged by its start.
+pub(super) fn covers<'a>(
+    roles: impl Iterator<Item = &'a Coverage> + Clone,
+    range: &KeyRange,
+) -> bool {
+    let mut next = range.start();
+    loop {
+        match roles.clone().filter_map(|role| role.reach_from(next)).max() {
+            None => return false,
+            Some(End::Before(end)) if range.contains(end) => next = end,
+            Some(_) => return true,
+        }
+    }
+}

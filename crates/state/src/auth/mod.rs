@@ -1,0 +1,309 @@
+//! etcd's access model: users hold roles, and roles permit ranges of keys.
+//!
+//! Writes are checked when they are applied, against the rules as of that log entry, so a
+//! withdrawn permission cannot be used by a request that was already on its way. While
+//! authentication is off, every check passes.
+
+mod change;
+mod coverage;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use prost::Message;
+use tidewater_wire::{
+    KeyRange, Status,
+    authpb::{self, permission::Type},
+    errors, pb,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::coverage::Coverage;
+use crate::{Caller, Record, validate::require};
+
+/// The user who must exist while authentication is on, and the role that may do anything.
+const ROOT: &str = "root";
+
+/// The access rules.
+#[derive(Clone)]
+pub struct Auth {
+    pub(crate) settings: AuthSettings,
+    users: OrdMap<String, User>,
+    roles: OrdMap<String, Role>,
+    /// The sum of every user's and role's digest.
+    digest: u64,
+}
+
+#[derive(Clone, Message)]
+#[prost(skip_debug)]
+pub(crate) struct AuthSettings {
+    #[prost(bool, tag = "1")]
+    pub enabled: bool,
+    #[prost(uint64, tag = "2")]
+    pub revision: u64,
+    #[prost(bytes = "vec", tag = "3")]
+    pub token_secret: Vec<u8>,
+}
+
+#[derive(Clone, Message)]
+#[prost(skip_debug)]
+pub(crate) struct User {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(bytes = "vec", tag = "2")]
+    pub password_hash: Vec<u8>,
+    #[prost(bool, tag = "3")]
+    pub no_password: bool,
+    /// Sorted.
+    #[prost(string, repeated, tag = "4")]
+    pub roles: Vec<String>,
+    /// The auth revision that set the password. Older tokens are invalid.
+    #[prost(uint64, tag = "5")]
+    pub password_revision: u64,
+}
+
+#[derive(Clone)]
+struct Role {
+    definition: authpb::Role,
+    read: Coverage,
+    write: Coverage,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+impl Default for Auth {
+    fn default() -> Self {
+        Self {
+            settings: AuthSettings {
+                revision: 1,
+                ..AuthSettings::default()
+            },
+            users: OrdMap::new(),
+            roles: OrdMap::new(),
+            digest: 0,
+        }
+    }
+}
+
+impl Auth {
+    pub fn enabled(&self) -> bool {
+        self.settings.enabled
+    }
+
+    /// Counts changes to the rules. As in etcd, enabling authentication is not one.
+    pub fn revision(&self) -> u64 {
+        self.settings.revision
+    }
+
+    /// The key that signs tokens on every node. Each enabling brings a new one.
+    pub fn token_secret(&self) -> &[u8] {
+        &self.settings.token_secret
+    }
+
+    /// `None` if there is no such user, or the user cannot log in with a password.
+    pub fn password_hash(&self, user: &str) -> Option<&[u8]> {
+        let user = self.users.get(user)?;
+        (!user.no_password).then_some(&user.password_hash)
+    }
+
+    pub fn may_read(&self, caller: &Caller, range: &KeyRange) -> Result<(), Status> {
+        self.may(caller, Access::Read, range)
+    }
+
+    pub fn may_write(&self, caller: &Caller, range: &KeyRange) -> Result<(), Status> {
+        self.may(caller, Access::Write, range)
+    }
+
+    /// Passes any caller who has logged in.
+    pub fn require_user(&self, caller: &Caller) -> Result<(), Status> {
+        self.restricted(caller).map(drop)
+    }
+
+    pub fn require_root(&self, caller: &Caller) -> Result<(), Status> {
+        require(
+            self.restricted(caller)?.is_none(),
+            errors::PERMISSION_DENIED,
+        )
+    }
+
+    pub fn status(&self) -> pb::AuthStatusResponse {
+        pb::AuthStatusResponse {
+            header: None,
+            enabled: self.enabled(),
+            auth_revision: self.revision(),
+        }
+    }
+
+    /// Users may look themselves up.
+    pub fn user_get(&self, caller: &Caller, name: &str) -> Result<pb::AuthUserGetResponse, Status> {
+        let allowed = self
+            .restricted(caller)?
+            .is_none_or(|user| user.name == name);
+        require(allowed, errors::PERMISSION_DENIED)?;
+        Ok(pb::AuthUserGetResponse {
+            header: None,
+            roles: self.user(name)?.roles.clone(),
+        })
+    }
+
+    pub fn user_list(&self, caller: &Caller) -> Result<pb::AuthUserListResponse, Status> {
+        self.require_root(caller)?;
+        Ok(pb::AuthUserListResponse {
+            header: None,
+            users: self.users.keys().cloned().collect(),
+        })
+    }
+
+    /// Users may look up the roles that they hold.
+    pub fn role_get(&self, caller: &Caller, name: &str) -> Result<pb::AuthRoleGetResponse, Status> {
+        let allowed = self.restricted(caller)?.is_none_or(|user| user.holds(name));
+        require(allowed, errors::PERMISSION_DENIED)?;
+        let role = self.role(name)?;
+        let perm = match name {
+            ROOT => vec![authpb::Permission {
+                perm_type: Type::Readwrite.into(),
+                key: Bytes::new(),
+                range_end: Bytes::from_static(&[0]),
+            }],
+            _ => role.key_permission.clone(),
+        };
+        Ok(pb::AuthRoleGetResponse { header: None, perm })
+    }
+
+    pub fn role_list(&self, caller: &Caller) -> Result<pb::AuthRoleListResponse, Status> {
+        self.require_root(caller)?;
+        Ok(pb::AuthRoleListResponse {
+            header: None,
+            roles: self.roles.keys().cloned().collect(),
+        })
+    }
+
+    pub(crate) fn may(
+        &self,
+        caller: &Caller,
+        access: Access,
+        range: &KeyRange,
+    ) -> Result<(), Status> {
+        let Some(user) = self.restricted(caller)? else {
+            return Ok(());
+        };
+        let covered = coverage::covers(self.coverages(user, access), range);
+        require(covered, errors::PERMISSION_DENIED)
+    }
+
+    /// Checks every one of `records`. They are not looked at if the caller is unrestricted.
+    pub(crate) fn may_each<'a>(
+        &self,
+        caller: &Caller,
+        access: Access,
+        mut records: impl Iterator<Item = &'a Record>,
+    ) -> Result<(), Status> {
+        let Some(user) = self.restricted(caller)? else {
+            return Ok(());
+        };
+        let covered = records.all(|record| {
+            self.coverages(user, access)
+                .any(|coverage| coverage.contains(record.key()))
+        });
+        require(covered, errors::PERMISSION_DENIED)
+    }
+
+    pub(crate) fn users(&self) -> impl Iterator<Item = &User> {
+        self.users.values()
+    }
+
+    pub(crate) fn roles(&self) -> impl Iterator<Item = &authpb::Role> {
+        self.roles.values().map(|role| &role.definition)
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        xxh3_64_with_seed(&self.settings.encode_to_vec(), self.digest)
+    }
+
+    pub(crate) fn put_user(&mut self, user: User) {
+        self.remove_user(&user.name);
+        self.digest = self.digest.wrapping_add(digest(&user));
+        self.users.insert(user.name.clone(), user);
+    }
+
+    pub(crate) fn put_role(&mut self, definition: authpb::Role) {
+        let name = String::from_utf8_lossy(&definition.name).into_owned();
+        self.remove_role(&name);
+        self.digest = self.digest.wrapping_add(digest(&definition));
+        let role = Role {
+            read: Coverage::new(&definition.key_permission, Type::Read),
+            write: Coverage::new(&definition.key_permission, Type::Write),
+            definition,
+        };
+        self.roles.insert(name, role);
+    }
+
+    fn remove_user(&mut self, name: &str) {
+        if let Some(user) = self.users.remove(name) {
+            self.digest = self.digest.wrapping_sub(digest(&user));
+        }
+    }
+
+    fn remove_role(&mut self, name: &str) {
+        if let Some(role) = self.roles.remove(name) {
+            self.digest = self.digest.wrapping_sub(digest(&role.definition));
+        }
+    }
+
+    fn user(&self, name: &str) -> Result<&User, Status> {
+        self.users.get(name).ok_or(errors::USER_NOT_FOUND)
+    }
+
+    fn role(&self, name: &str) -> Result<&authpb::Role, Status> {
+        let role = self.roles.get(name).ok_or(errors::ROLE_NOT_FOUND)?;
+        Ok(&role.definition)
+    }
+
+    /// The user whose roles limit `caller`, or `None` if nothing does.
+    fn restricted(&self, caller: &Caller) -> Result<Option<&User>, Status> {
+        if !self.enabled() {
+            return Ok(None);
+        }
+        let user = match caller {
+            Caller::Server => return Ok(None),
+            Caller::Anonymous => return Err(errors::USER_EMPTY),
+            Caller::Certificate { user } => {
+                self.users.get(&**user).ok_or(errors::PERMISSION_DENIED)?
+            }
+            Caller::Token {
+                user,
+                auth_revision,
+            } => self
+                .users
+                .get(&**user)
+                .filter(|user| user.password_revision <= *auth_revision)
+                .ok_or(errors::INVALID_AUTH_TOKEN)?,
+        };
+        Ok((!user.holds(ROOT)).then_some(user))
+    }
+
+    fn coverages<'a>(
+        &'a self,
+        user: &'a User,
+        access: Access,
+    ) -> impl Iterator<Item = &'a Coverage> + Clone {
+        let roles = user.roles.iter().filter_map(|name| self.roles.get(name));
+        roles.map(move |role| match access {
+            Access::Read => &role.read,
+            Access::Write => &role.write,
+        })
+    }
+}
+
+impl User {
+    fn holds(&self, role: &str) -> bool {
+        self.roles.iter().any(|held| held == role)
+    }
+}
+
+fn digest(message: &impl Message) -> u64 {
+    xxh3_64(&message.encode_to_vec())
+}

@@ -1,0 +1,208 @@
+//! A response message, without its header, that is encoded as it is sent.
+//!
+//! Small parts are bytes. A long list stays a list of records until the client has room for it,
+//! so a slow reader of gigabytes holds eight bytes a key.
+
+use std::{collections::VecDeque, mem, vec};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use prost::{
+    DecodeError, Message,
+    encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len},
+};
+
+use crate::Record;
+
+/// The fields of a response after its header. Taking bytes from the front consumes them.
+#[derive(Clone, Debug, Default)]
+pub struct Body {
+    pieces: VecDeque<Piece>,
+    /// The bytes that follow the pieces. For most replies this is everything.
+    tail: Vec<u8>,
+    len: usize,
+}
+
+#[derive(Clone, Debug)]
+enum Piece {
+    Bytes(Bytes),
+    Records(RecordField, vec::IntoIter<Record>),
+}
+
+/// How to encode records as a field of a response.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RecordField {
+    pub number: u32,
+    pub keys_only: bool,
+}
+
+impl Body {
+    /// The bytes still to come.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Moves the next `max` bytes to `out`, or all that remain if they are fewer.
+    pub fn write_next(&mut self, out: &mut BytesMut, max: usize) {
+        let mut room = max.min(self.len);
+        self.len -= room;
+        out.reserve(room);
+        if self.pieces.is_empty() && self.len == 0 {
+            return out.put_slice(&mem::take(&mut self.tail));
+        }
+        self.seal_tail();
+        while room > 0 {
+            match self.pieces.front_mut().expect("`len` counts the pieces") {
+                Piece::Bytes(bytes) if !bytes.is_empty() => {
+                    let taken = room.min(bytes.len());
+                    out.put_slice(&bytes[..taken]);
+                    bytes.advance(taken);
+                    room -= taken;
+                }
+                Piece::Records(field, records) if records.len() > 0 => {
+                    let record = records.next().expect("a record remains");
+                    let len = field.len(&record);
+                    if len <= room {
+                        field.encode(&record, out);
+                        room -= len;
+                    } else {
+                        let mut whole = Vec::with_capacity(len);
+                        field.encode(&record, &mut whole);
+                        self.pieces.push_front(Piece::Bytes(whole.into()));
+                    }
+                }
+                _ => drop(self.pieces.pop_front()),
+            }
+        }
+    }
+
+    /// Everything at once. A small reply is not copied.
+    pub fn into_bytes(mut self) -> Bytes {
+        if self.pieces.is_empty() {
+            return self.tail.into();
+        }
+        let mut out = BytesMut::new();
+        self.write_next(&mut out, usize::MAX);
+        out.freeze()
+    }
+
+    /// The response as a message, with no header.
+    pub fn decode<M: Message + Default>(self) -> Result<M, DecodeError> {
+        M::decode(self.into_bytes())
+    }
+
+    /// Splits about `max` bytes of whole records off a `RangeResponse`, as one chunk of a
+    /// `RangeStream`. `None` means that the rest, with `count` and `more`, is the last chunk.
+    pub fn split_records(&mut self, max: usize) -> Option<Self> {
+        let Some(Piece::Records(field, records)) = self.pieces.front_mut() else {
+            return None;
+        };
+        if self.len <= max || records.len() <= 1 {
+            return None;
+        }
+        let mut chunk = Self::default();
+        while chunk.len < max && records.len() > 1 {
+            field.encode(&records.next()?, &mut chunk.tail);
+            chunk.len = chunk.tail.len();
+        }
+        self.len -= chunk.len;
+        Some(chunk)
+    }
+
+    pub(crate) fn of(message: &impl Message) -> Self {
+        let mut body = Self::default();
+        body.push_message_fields(message);
+        body
+    }
+
+    pub(crate) fn push_message_fields(&mut self, message: &impl Message) {
+        self.len += message.encoded_len();
+        message.encode(&mut self.tail).expect("a vector grows");
+    }
+
+    /// Adds `records`. They are copied now if they fit in `copy_budget`, which is cheaper than
+    /// counting references to records that other cores are reading too.
+    pub(crate) fn push_records<'a>(
+        &mut self,
+        field: RecordField,
+        records: impl Iterator<Item = &'a Record> + Clone,
+        copy_budget: &mut usize,
+    ) {
+        /// Room for the numbers that follow a list, so that adding them moves nothing.
+        const TRAILER_BYTES: usize = 16;
+        let len: usize = records.clone().map(|record| field.len(record)).sum();
+        self.len += len;
+        if len <= *copy_budget {
+            *copy_budget -= len;
+            self.tail.reserve(len + TRAILER_BYTES);
+            records.for_each(|record| field.encode(record, &mut self.tail));
+        } else {
+            self.seal_tail();
+            let records: Vec<_> = records.cloned().collect();
+            let piece = Piece::Records(field, records.into_iter());
+            self.pieces.push_back(piece);
+        }
+    }
+
+    /// Adds the tag and length of a nested message, whose `len` bytes must be added next.
+    pub(crate) fn open_field(&mut self, number: u32, len: usize) {
+        self.len += field_len(number, len) - len;
+        open_field(number, len, &mut self.tail);
+    }
+
+    pub(crate) fn append(&mut self, other: Self) {
+        if !other.pieces.is_empty() {
+            self.seal_tail();
+        }
+        self.pieces.extend(other.pieces);
+        self.tail.extend_from_slice(&other.tail);
+        self.len += other.len;
+    }
+
+    fn seal_tail(&mut self) {
+        if !self.tail.is_empty() {
+            let tail = mem::take(&mut self.tail);
+            self.pieces.push_back(Piece::Bytes(tail.into()));
+        }
+    }
+}
+
+impl RecordField {
+    pub const fn whole(number: u32) -> Self {
+        Self {
+            number,
+            keys_only: false,
+        }
+    }
+
+    pub fn len(self, record: &Record) -> usize {
+        field_len(self.number, self.bytes(record).len())
+    }
+
+    pub fn encode(self, record: &Record, out: &mut impl BufMut) {
+        let bytes = self.bytes(record);
+        open_field(self.number, bytes.len(), out);
+        out.put_slice(bytes);
+    }
+
+    fn bytes(self, record: &Record) -> &[u8] {
+        if self.keys_only {
+            record.wire_before_value()
+        } else {
+            record.wire()
+        }
+    }
+}
+
+/// The size of a nested message of `len` bytes with its tag and length.
+pub(crate) fn field_len(number: u32, len: usize) -> usize {
+    key_len(number) + encoded_len_varint(len as u64) + len
+}
+
+pub(crate) fn open_field(number: u32, len: usize, out: &mut impl BufMut) {
+    encode_key(number, WireType::LengthDelimited, out);
+    encode_varint(len as u64, out);
+}

@@ -1,0 +1,135 @@
+//! Making a state outside the log, for an import from etcd or a restore from a backup.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tidewater_wire::{LeaseId, Revision, authpb};
+
+use crate::{
+    Auth, Change, MIN_TTL, Record, State,
+    auth::{AuthSettings, User},
+    lease::{Leases, millis_up},
+};
+
+/// The first state of a new cluster. It has no members and no alarms, and every lease starts
+/// with its full TTL.
+#[derive(Clone, Default)]
+pub struct Builder {
+    /// Without leases, which join their keys at the end.
+    state: State,
+    ttls: BTreeMap<LeaseId, i64>,
+}
+
+impl From<State> for Builder {
+    /// Starts from a backup's state.
+    fn from(old: State) -> Self {
+        Self {
+            ttls: old
+                .leases
+                .iter()
+                .map(|(id, lease)| (id, lease.ttl))
+                .collect(),
+            state: State {
+                keys: old.keys,
+                auth: old.auth,
+                revision: old.revision,
+                compacted: old.compacted,
+                ..State::default()
+            },
+        }
+    }
+}
+
+impl Builder {
+    pub fn revision(&self) -> Revision {
+        self.state.revision
+    }
+
+    /// The longest TTL among the leases, in seconds, or 0 without any.
+    pub fn longest_ttl(&self) -> i64 {
+        self.ttls.values().copied().max().unwrap_or(0)
+    }
+
+    /// Replays a put or a tombstone with its original numbers. One key's versions must come in
+    /// order. Returns the change, for history.
+    pub fn replay(&mut self, record: Record) -> Change {
+        self.advance_to(record.mod_revision());
+        if record.is_tombstone() {
+            let prev = self.state.keys.remove(record.key());
+            Change { record, prev }
+        } else {
+            self.state.keys.put(record.key(), |_| record.clone())
+        }
+    }
+
+    /// Raises the revision to at least `revision`.
+    pub fn advance_to(&mut self, revision: Revision) {
+        self.state.revision = self.state.revision.max(revision);
+    }
+
+    /// Marks everything before `revision` compacted, raising the store's revision to it if it is
+    /// lower. This is a restore's jump.
+    pub fn compact_to(&mut self, revision: Revision) {
+        self.advance_to(revision);
+        self.state.compacted = self.state.compacted.max(revision);
+    }
+
+    /// Replaces all leases with these ids and TTLs in seconds.
+    pub fn set_leases(&mut self, leases: impl IntoIterator<Item = (LeaseId, i64)>) {
+        self.ttls = leases.into_iter().filter(|(id, _)| id.0 != 0).collect();
+    }
+
+    /// Replaces the access rules with etcd's. `token_secret` must be fresh random bytes.
+    pub fn set_auth(
+        &mut self,
+        enabled: bool,
+        revision: u64,
+        users: impl IntoIterator<Item = authpb::User>,
+        roles: impl IntoIterator<Item = authpb::Role>,
+        token_secret: &[u8],
+    ) {
+        let mut auth = Auth::default();
+        auth.settings = AuthSettings {
+            enabled,
+            revision: revision.max(1),
+            token_secret: token_secret.to_vec(),
+        };
+        for mut user in users {
+            user.roles.sort();
+            auth.put_user(User {
+                name: String::from_utf8_lossy(&user.name).into_owned(),
+                password_hash: user.password.into(),
+                no_password: user.options.is_some_and(|options| options.no_password),
+                roles: user.roles,
+                password_revision: 0,
+            });
+        }
+        roles.into_iter().for_each(|role| auth.put_role(role));
+        self.state.auth = auth;
+    }
+
+    /// Refuses new leases and new leased keys until the cluster has run for `hold`, so that
+    /// holders whom a backup does not know have lapsed before anyone takes their place.
+    pub fn hold_grants(&mut self, hold: Duration) {
+        self.state.grants_from_ms = millis_up(hold);
+    }
+
+    /// `seed` is as for [`State::new`], and must differ from the old cluster's. A key whose lease
+    /// is unknown was about to be deleted, so that lease gets the shortest TTL.
+    pub fn finish(self, seed: u64) -> State {
+        let mut leases = Leases::default();
+        leases.seed(seed);
+        for (id, ttl) in self.ttls {
+            leases.grant(id, ttl, Duration::ZERO);
+        }
+        for record in self.state.keys.tree.iter() {
+            if !leases.attach(record) {
+                leases.grant(record.lease(), MIN_TTL, Duration::ZERO);
+                leases.attach(record);
+            }
+        }
+        State {
+            leases,
+            ..self.state
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! The state as a series of chunks that decode independently.
+//!
+//! | First byte | Chunk | Then |
+//! |---|---|---|
+//! | 1 | head, first and once | protobuf: revisions, clock, members, access rules, the state's hash |
+//! | 2 | leases | protobuf: id, TTL and deadline of each |
+//! | 3 | records, in key order | each one's length as a varint, then its encoding |
+//!
+//! Decoding a chunk does all the work per record, down to packing the tree's leaves, so loading
+//! scales with cores. Checksums are the file's business. The hash in the head catches what they
+//! cannot: a chunk left out or repeated, or memory that went bad before it was written.
+
+use std::sync::Arc;
+
+use prost::{
+    Message,
+    encoding::{decode_varint, encode_varint},
+};
+use tidewater_wire::{LeaseId, Revision, authpb, pb};
+
+use crate::{
+    MAX_TTL, MIN_TTL, Record, State,
+    auth::{AuthSettings, User},
+    keys::Totals,
+    tree::{Child, Tree},
+};
+
+const FORMAT_VERSION: u32 = 1;
+/// A chunk of records ends with the one that passes this size.
+const CHUNK_BYTES: usize = 1 << 20;
+const LEASES_PER_CHUNK: usize = 32 << 10;
+
+const HEAD: u8 = 1;
+const LEASES: u8 = 2;
+const RECORDS: u8 = 3;
+
+/// One decoded chunk, for [`State::from_chunks`].
+pub struct Chunk(Decoded);
+
+enum Decoded {
+    Head(Box<Head>),
+    Leases(LeaseList),
+    Records(Run),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("checkpoint is malformed: {0}")]
+    Malformed(&'static str),
+    #[error("checkpoint has state format {0}, and this version reads only {FORMAT_VERSION}")]
+    UnknownVersion(u32),
+    #[error("checkpoint does not match the hash of the state that it was taken from")]
+    HashMismatch,
+}
+
+use CheckpointError::Malformed;
+
+#[derive(Message)]
+#[prost(skip_debug)]
+struct Head {
+    #[prost(uint32, tag = "1")]
+    version: u32,
+    #[prost(fixed64, tag = "2")]
+    hash: u64,
+    #[prost(int64, tag = "3")]
+    revision: i64,
+    #[prost(int64, tag = "4")]
+    compacted: i64,
+    #[prost(uint64, tag = "5")]
+    clock_ms: u64,
+    #[prost(int64, tag = "6")]
+    last_picked_lease: i64,
+    #[prost(uint64, tag = "7")]
+    grants_from_ms: u64,
+    #[prost(message, repeated, tag = "8")]
+    members: Vec<pb::Member>,
+    #[prost(message, repeated, tag = "9")]
+    alarms: Vec<pb::AlarmMember>,
+    #[prost(message, required, tag = "10")]
+    auth: AuthSettings,
+    #[prost(message, repeated, tag = "11")]
+    users: Vec<User>,
+    #[prost(message, repeated, tag = "12")]
+    roles: Vec<authpb::Role>,
+}
+
+#[derive(Message)]
+struct LeaseList {
+    #[prost(message, repeated, tag = "1")]
+    leases: Vec<SavedLease>,
+}
+
+#[derive(Message)]
+struct SavedLease {
+    #[prost(sfixed64, tag = "1")]
+    id: i64,
+    #[prost(int64, tag = "2")]
+    ttl: i64,
+    #[prost(uint64, tag = "3")]
+    deadline_ms: u64,
+}
+
+/// Adjacent records.
+struct Run {
+    leaves: Vec<Child>,
+    totals: Totals,
+    leased: Vec<Record>,
+    first: Record,
+    last: Record,
+}
+
+impl State {
+    /// Encodes this snapshot lazily, about 1 MiB at a time.
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+        let head = tagged(HEAD, &self.head());
+        let Self { leases, keys, .. } = self;
+        let mut next_lease = Some(LeaseId(i64::MIN));
+        let lease_chunks = std::iter::from_fn(move || {
+            let mut rest = leases.starting_at(next_lease?);
+            let saved = rest
+                .by_ref()
+                .take(LEASES_PER_CHUNK)
+                .map(|(id, lease)| SavedLease {
+                    id: id.0,
+                    ttl: lease.ttl,
+                    deadline_ms: lease.deadline_ms,
+                });
+            let list = LeaseList {
+                leases: saved.collect(),
+            };
+            next_lease = rest.next().map(|(id, _)| id);
+            Some(tagged(LEASES, &list))
+        });
+        let mut position = 0;
+        let record_chunks = std::iter::from_fn(move || encode_records(&keys.tree, &mut position));
+        [head].into_iter().chain(lease_chunks).chain(record_chunks)
+    }
+
+    /// Puts a state back together from its chunks, in the order in which they were made.
+    pub fn from_chunks(chunks: impl IntoIterator<Item = Chunk>) -> Result<Self, CheckpointError> {
+        let mut chunks = chunks.into_iter();
+        let Some(Chunk(Decoded::Head(head))) = chunks.next() else {
+            return Err(Malformed("it does not start with a head"));
+        };
+        let hash = head.hash;
+        let mut state = Self::from_head(*head);
+        let mut leaves = Vec::new();
+        let mut last: Option<Record> = None;
+        for Chunk(chunk) in chunks {
+            match chunk {
+                Decoded::Head(_) => return Err(Malformed("it has two heads")),
+                Decoded::Leases(list) => {
+                    for SavedLease {
+                        id,
+                        ttl,
+                        deadline_ms,
+                    } in list.leases
+                    {
+                        let fresh = id != 0 && state.leases.get(LeaseId(id)).is_none();
+                        if !fresh || !(MIN_TTL..=MAX_TTL).contains(&ttl) {
+                            return Err(Malformed("a lease is repeated or out of range"));
+                        }
+                        state.leases.insert(LeaseId(id), ttl, deadline_ms);
+                    }
+                }
+                Decoded::Records(run) => {
+                    if last.is_some_and(|last| last.key() >= run.first.key()) {
+                        return Err(Malformed("chunks are out of order"));
+                    }
+                    if !run.leased.iter().all(|record| state.leases.attach(record)) {
+                        return Err(Malformed("a key names a lease that is missing"));
+                    }
+                    last = Some(run.last);
+                    state.keys.totals.merge(run.totals);
+                    leaves.extend(run.leaves);
+                }
+            }
+        }
+        state.keys.tree = Tree::from_leaves(leaves);
+        if state.hash() != hash {
+            return Err(CheckpointError::HashMismatch);
+        }
+        Ok(state)
+    }
+
+    fn head(&self) -> Head {
+        Head {
+            version: FORMAT_VERSION,
+            hash: self.hash(),
+            revision: self.revision.0,
+            compacted: self.compacted.0,
+            clock_ms: self.leases.clock_ms,
+            last_picked_lease: self.leases.last_picked.0,
+            grants_from_ms: self.grants_from_ms,
+            members: self.members.to_vec(),
+            alarms: self.alarms.to_vec(),
+            auth: self.auth.settings.clone(),
+            users: self.auth.users().cloned().collect(),
+            roles: self.auth.roles().cloned().collect(),
+        }
+    }
+
+    fn from_head(head: Head) -> Self {
+        let mut state = Self {
+            revision: Revision(head.revision),
+            compacted: Revision(head.compacted),
+            grants_from_ms: head.grants_from_ms,
+            members: Arc::new(head.members),
+            alarms: Arc::new(head.alarms),
+            ..Self::default()
+        };
+        state.leases.clock_ms = head.clock_ms;
+        state.leases.last_picked = LeaseId(head.last_picked_lease);
+        state.auth.settings = head.auth;
+        head.users
+            .into_iter()
+            .for_each(|user| state.auth.put_user(user));
+        head.roles
+            .into_iter()
+            .for_each(|role| state.auth.put_role(role));
+        state
+    }
+}
+
+impl Chunk {
+    pub fn decode(chunk: &[u8]) -> Result<Self, CheckpointError> {
+        let decoded = match chunk {
+            [HEAD, rest @ ..] => {
+                let head = Head::decode(rest).map_err(|_| Malformed("unreadable head"))?;
+                if head.version != FORMAT_VERSION {
+                    return Err(CheckpointError::UnknownVersion(head.version));
+                }
+                Decoded::Head(Box::new(head))
+            }
+            [LEASES, rest @ ..] => Decoded::Leases(
+                LeaseList::decode(rest).map_err(|_| Malformed("unreadable leases"))?,
+            ),
+            [RECORDS, rest @ ..] => {
+                Decoded::Records(decode_records(rest).ok_or(Malformed("unreadable records"))?)
+            }
+            _ => return Err(Malformed("unknown kind of chunk")),
+        };
+        Ok(Self(decoded))
+    }
+}
+
+fn tagged(kind: u8, message: &impl Message) -> Vec<u8> {
+    let mut chunk = vec![kind];
+    message.encode(&mut chunk).expect("a vector grows");
+    chunk
+}
+
+/// Encodes the records from `position` on, and moves it past them. `None` at the end.
+fn encode_records(tree: &Tree, position: &mut usize) -> Option<Vec<u8>> {
+    if *position == tree.len() {
+        return None;
+    }
+    let mut chunk = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 8);
+    chunk.push(RECORDS);
+    for record in tree.records(*position..tree.len()) {
+        encode_varint(record.wire().len() as u64, &mut chunk);
+        chunk.extend_from_slice(record.wire());
+        *position += 1;
+        if chunk.len() >= CHUNK_BYTES {
+            break;
+        }
+    }
+    Some(chunk)
+}
+
+fn decode_records(mut rest: &[u8]) -> Option<Run> {
+    let mut records: Vec<Record> = Vec::new();
+    let mut leased = Vec::new();
+    let mut totals = Totals::default();
+    while !rest.is_empty() {
+        let len = usize::try_from(decode_varint(&mut rest).ok()?).ok()?;
+        let record = Record::from_wire(rest.split_off(..len)?).ok()?;
+        if record.is_tombstone()
+            || records
+                .last()
+                .is_some_and(|last| last.key() >= record.key())
+        {
+            return None;
+        }
+        totals.add(&record);
+        if record.lease().0 != 0 {
+            leased.push(record.clone());
+        }
+        records.push(record);
+    }
+    Some(Run {
+        first: records.first()?.clone(),
+        last: records.last()?.clone(),
+        leaves: Tree::pack(records),
+        totals,
+        leased,
+    })
+}

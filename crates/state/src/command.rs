@@ -1,0 +1,278 @@
+//! What nodes propose and the log carries.
+//!
+//! A proposal is encoded as protobuf fields, so two encodings side by side are the encoding of
+//! both. Unlike protobuf, an unknown field is an error: a node that skipped a command from a
+//! newer version would diverge in silence.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use prost::{
+    DecodeError, Message, Oneof,
+    encoding::{self, DecodeContext, WireType},
+};
+use tidewater_wire::{LeaseId, pb};
+
+use crate::lease::millis_up;
+
+/// The renewals and commands that one front end sends in one round.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Proposal {
+    pub renewals: Vec<LeaseId>,
+    /// Added to the TTL of each renewal and grant, to cover the acknowledgement's way back.
+    pub slack: Duration,
+    /// The proposing node's limit on live bytes, or 0 for none. It travels in the log so that
+    /// nodes with different flags still refuse the same writes.
+    pub quota_bytes: u64,
+    pub commands: Vec<Command>,
+}
+
+/// The settings of a [`Proposal`], under which each of its commands is applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    pub slack: Duration,
+    pub quota_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Command {
+    pub caller: Caller,
+    pub op: Op,
+}
+
+/// Who is asking. The front end establishes this; the state decides what it permits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Caller {
+    #[default]
+    Anonymous,
+    /// A user whose password was checked at `auth_revision`. A later change of that password, or
+    /// deletion of the user, makes the token invalid.
+    Token { user: Arc<str>, auth_revision: u64 },
+    /// The common name of a verified client certificate.
+    Certificate { user: Arc<str> },
+    /// The node itself, as in automatic compaction. It may do anything.
+    Server,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub enum Op {
+    #[prost(message, tag = "1")]
+    Put(pb::PutRequest),
+    #[prost(message, tag = "2")]
+    DeleteRange(pb::DeleteRangeRequest),
+    #[prost(message, tag = "3")]
+    Txn(pb::TxnRequest),
+    #[prost(message, tag = "4")]
+    Compact(pb::CompactionRequest),
+    /// With id 0 the state picks one that it has never picked before.
+    #[prost(message, tag = "5")]
+    LeaseGrant(pb::LeaseGrantRequest),
+    #[prost(message, tag = "6")]
+    LeaseRevoke(pb::LeaseRevokeRequest),
+    #[prost(message, tag = "7")]
+    Alarm(pb::AlarmRequest),
+    /// Build with [`Op::auth`].
+    #[prost(message, tag = "8")]
+    Auth(AuthChange),
+    /// Records a node's name and client URLs. Who is a member is for consensus to say.
+    #[prost(message, tag = "9")]
+    PublishMember(pb::Member),
+}
+
+impl Op {
+    pub fn auth(op: AuthOp) -> Self {
+        Self::Auth(AuthChange { op: Some(op) })
+    }
+}
+
+/// The message around an [`AuthOp`].
+#[derive(Clone, PartialEq, Message)]
+#[prost(skip_debug)]
+pub struct AuthChange {
+    #[prost(oneof = "AuthOp", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    pub(crate) op: Option<AuthOp>,
+}
+
+/// A change to the access rules. It has no `Debug`, so that no secret can reach a log.
+#[derive(Clone, PartialEq, Oneof)]
+#[prost(skip_debug)]
+pub enum AuthOp {
+    /// Carries a fresh random secret for signing tokens. If already enabled, the old one stays.
+    #[prost(bytes = "bytes", tag = "1")]
+    Enable(Bytes),
+    #[prost(message, tag = "2")]
+    Disable(()),
+    #[prost(message, tag = "3")]
+    UserAdd(Credentials),
+    #[prost(message, tag = "4")]
+    UserDelete(pb::AuthUserDeleteRequest),
+    /// `no_password` is ignored: a user made without a password stays without.
+    #[prost(message, tag = "5")]
+    UserChangePassword(Credentials),
+    #[prost(message, tag = "6")]
+    UserGrantRole(pb::AuthUserGrantRoleRequest),
+    #[prost(message, tag = "7")]
+    UserRevokeRole(pb::AuthUserRevokeRoleRequest),
+    #[prost(message, tag = "8")]
+    RoleAdd(pb::AuthRoleAddRequest),
+    #[prost(message, tag = "9")]
+    RoleDelete(pb::AuthRoleDeleteRequest),
+    #[prost(message, tag = "10")]
+    RoleGrantPermission(pb::AuthRoleGrantPermissionRequest),
+    #[prost(message, tag = "11")]
+    RoleRevokePermission(pb::AuthRoleRevokePermissionRequest),
+}
+
+#[derive(Clone, PartialEq, Message)]
+#[prost(skip_debug)]
+pub struct Credentials {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    /// bcrypt's text form.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub password_hash: Bytes,
+    #[prost(bool, tag = "3")]
+    pub no_password: bool,
+}
+
+impl fmt::Debug for AuthChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("AuthChange").finish_non_exhaustive()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MalformedProposal {
+    #[error("malformed proposal: {0}")]
+    Encoding(#[from] DecodeError),
+    #[error("a proposal has unknown field {0}; a newer version may have written it")]
+    UnknownField(u32),
+}
+
+// The fields of an encoded proposal. Those up to `LAST_OP` are the variants of `Op`, each one a
+// command. A caller field applies to the next command only; without one it is anonymous.
+const LAST_OP: u32 = 9;
+const RENEWALS: u32 = 10;
+const SLACK_MS: u32 = 11;
+const QUOTA_BYTES: u32 = 12;
+const CALLER_AUTH_REVISION: u32 = 13;
+const CALLER_TOKEN: u32 = 14;
+const CALLER_CERTIFICATE: u32 = 15;
+const CALLER_SERVER: u32 = 16;
+
+impl Proposal {
+    pub fn terms(&self) -> Terms {
+        Terms {
+            slack: self.slack,
+            quota_bytes: self.quota_bytes,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.renewals.is_empty() && self.commands.is_empty()
+    }
+
+    pub fn encode(&self) -> Bytes {
+        /// Enough for the settings, and for most callers.
+        const EXTRA_BYTES: usize = 32;
+        let sizes = self.commands.iter().map(|command| command.op.encoded_len());
+        let commands: usize = sizes.map(|size| size + EXTRA_BYTES).sum();
+        let mut out = Vec::with_capacity(EXTRA_BYTES + self.renewals.len() * 8 + commands);
+        encoding::uint64::encode(SLACK_MS, &millis_up(self.slack), &mut out);
+        encoding::uint64::encode(QUOTA_BYTES, &self.quota_bytes, &mut out);
+        let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
+        encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
+        for Command { caller, op } in &self.commands {
+            caller.encode(&mut out);
+            op.encode(&mut out);
+        }
+        out.into()
+    }
+
+    /// Of several encodings side by side, the largest slack and the last quota hold for all.
+    /// Given `Bytes`, the commands' keys and values share its buffer.
+    pub fn decode(mut encoded: impl Buf) -> Result<Self, MalformedProposal> {
+        let input = &mut encoded;
+        let mut proposal = Self::default();
+        let mut renewals = Vec::new();
+        let mut caller = Caller::Anonymous;
+        let mut auth_revision = 0;
+        while input.has_remaining() {
+            let (field, kind) = encoding::decode_key(input)?;
+            let context = DecodeContext::default();
+            match field {
+                1..=LAST_OP => {
+                    let mut op = None;
+                    Op::merge(&mut op, field, kind, input, context)?;
+                    match op {
+                        None | Some(Op::Auth(AuthChange { op: None })) => {
+                            return Err(MalformedProposal::UnknownField(field));
+                        }
+                        Some(op) => proposal.commands.push(Command {
+                            caller: std::mem::take(&mut caller),
+                            op,
+                        }),
+                    }
+                }
+                RENEWALS => {
+                    encoding::sfixed64::merge_repeated(kind, &mut renewals, input, context)?
+                }
+                SLACK_MS => {
+                    let slack = Duration::from_millis(number(kind, input)?);
+                    proposal.slack = proposal.slack.max(slack);
+                }
+                QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
+                CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,
+                CALLER_TOKEN => {
+                    let user = text(kind, input)?;
+                    caller = Caller::Token {
+                        user,
+                        auth_revision,
+                    };
+                }
+                CALLER_CERTIFICATE => {
+                    caller = Caller::Certificate {
+                        user: text(kind, input)?,
+                    }
+                }
+                CALLER_SERVER => {
+                    number(kind, input)?;
+                    caller = Caller::Server;
+                }
+                _ => return Err(MalformedProposal::UnknownField(field)),
+            }
+        }
+        proposal.renewals = renewals.into_iter().map(LeaseId).collect();
+        Ok(proposal)
+    }
+}
+
+impl Caller {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let (field, user) = match self {
+            Self::Anonymous => return,
+            Self::Server => return encoding::uint64::encode(CALLER_SERVER, &1, out),
+            Self::Token {
+                user,
+                auth_revision,
+            } => {
+                encoding::uint64::encode(CALLER_AUTH_REVISION, auth_revision, out);
+                (CALLER_TOKEN, user)
+            }
+            Self::Certificate { user } => (CALLER_CERTIFICATE, user),
+        };
+        crate::body::open_field(field, user.len(), out);
+        out.extend_from_slice(user.as_bytes());
+    }
+}
+
+fn number(kind: WireType, input: &mut impl Buf) -> Result<u64, DecodeError> {
+    encoding::check_wire_type(WireType::Varint, kind)?;
+    encoding::decode_varint(input)
+}
+
+fn text(kind: WireType, input: &mut impl Buf) -> Result<Arc<str>, DecodeError> {
+    let mut text = String::new();
+    encoding::string::merge(kind, &mut text, input, DecodeContext::default())?;
+    Ok(text.into())
+}

@@ -1,0 +1,63 @@
+//! The live keys, with running totals that make the quota and the state hash free to read.
+
+use crate::{Change, Record, tree::Tree};
+
+/// What a key costs against the quota beyond its own bytes and its value's.
+const RECORD_OVERHEAD_BYTES: u64 = 64;
+
+#[derive(Clone, Default)]
+pub(crate) struct Keys {
+    pub tree: Tree,
+    pub totals: Totals,
+}
+
+/// Sums over a set of records. Neither depends on the order in which they came and went.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Totals {
+    pub bytes: u64,
+    pub digest: u64,
+}
+
+impl Keys {
+    /// Stores what `make` returns for the present record of `key`.
+    pub fn put(&mut self, key: &[u8], make: impl FnOnce(Option<&Record>) -> Record) -> Change {
+        let mut made = None;
+        let prev = self.tree.upsert(key, |old| made.insert(make(old)).clone());
+        let record = made.expect("upsert makes a record");
+        self.totals.add(&record);
+        if let Some(prev) = &prev {
+            self.totals.subtract(prev);
+        }
+        Change { record, prev }
+    }
+
+    pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
+        let removed = self.tree.remove(key)?;
+        self.totals.subtract(&removed);
+        Some(removed)
+    }
+}
+
+impl Totals {
+    pub fn add(&mut self, record: &Record) {
+        self.merge(Self {
+            bytes: cost(record.key(), record.value()),
+            digest: record.digest(),
+        });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.digest = self.digest.wrapping_add(other.digest);
+    }
+
+    pub fn subtract(&mut self, record: &Record) {
+        self.bytes -= cost(record.key(), record.value());
+        self.digest = self.digest.wrapping_sub(record.digest());
+    }
+}
+
+/// What a key and its value count against the quota.
+pub(crate) fn cost(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len()) as u64 + RECORD_OVERHEAD_BYTES
+}

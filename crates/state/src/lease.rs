@@ -1,0 +1,181 @@
+//! Leases and the clock that ends them.
+//!
+//! The clock moves only when the log says so. Every node therefore expires the same leases at the
+//! same entry, and time in which the cluster could not take renewals does not count.
+
+use std::time::Duration;
+
+use imbl::{OrdMap, OrdSet};
+use tidewater_wire::LeaseId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Record, tree::Tree};
+
+/// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
+pub const MIN_TTL: i64 = 2;
+/// etcd's longest TTL, in seconds.
+pub const MAX_TTL: i64 = 9_000_000_000;
+
+/// Picked ids start above this, so that all have 16 hex digits and lock keys sort by age.
+const FIRST_PICKED_ID: i64 = 1 << 60;
+
+#[derive(Clone)]
+pub(crate) struct Leases {
+    by_id: OrdMap<LeaseId, Lease>,
+    by_deadline: OrdSet<(u64, LeaseId)>,
+    /// The sum of every lease's digest.
+    digest: u64,
+    pub clock_ms: u64,
+    pub last_picked: LeaseId,
+}
+
+#[derive(Clone)]
+pub(crate) struct Lease {
+    /// In seconds.
+    pub ttl: i64,
+    pub deadline_ms: u64,
+    pub keys: Tree,
+}
+
+impl Default for Leases {
+    fn default() -> Self {
+        Self {
+            by_id: OrdMap::new(),
+            by_deadline: OrdSet::new(),
+            digest: 0,
+            clock_ms: 0,
+            last_picked: LeaseId(FIRST_PICKED_ID),
+        }
+    }
+}
+
+impl Leases {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn get(&self, id: LeaseId) -> Option<&Lease> {
+        self.by_id.get(&id)
+    }
+
+    /// The leases with an id of `first` or more, in id order.
+    pub fn starting_at(&self, first: LeaseId) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        self.by_id.range(first..).map(|(id, lease)| (*id, lease))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        self.starting_at(LeaseId(i64::MIN))
+    }
+
+    /// The keys attached to a lease, or none if it does not exist.
+    pub fn keys(&self, id: LeaseId) -> impl Iterator<Item = &Record> {
+        self.get(id).into_iter().flat_map(|lease| lease.keys.iter())
+    }
+
+    /// Moves id picking to a stretch of 2^32 ids that `seed` chooses.
+    pub fn seed(&mut self, seed: u64) {
+        let stretch = xxh3_64(&seed.to_le_bytes()) >> 34;
+        self.last_picked = LeaseId(FIRST_PICKED_ID + (stretch << 32) as i64);
+    }
+
+    pub fn pick_id(&mut self) -> LeaseId {
+        loop {
+            self.last_picked.0 += 1;
+            if self.get(self.last_picked).is_none() {
+                return self.last_picked;
+            }
+        }
+    }
+
+    /// Adds a lease that does not exist, and returns its TTL.
+    pub fn grant(&mut self, id: LeaseId, ttl: i64, slack: Duration) -> i64 {
+        let ttl = ttl.clamp(MIN_TTL, MAX_TTL);
+        self.insert(id, ttl, deadline_ms(self.clock_ms, ttl, slack));
+        ttl
+    }
+
+    pub fn insert(&mut self, id: LeaseId, ttl: i64, deadline_ms: u64) {
+        let lease = Lease {
+            ttl,
+            deadline_ms,
+            keys: Tree::default(),
+        };
+        self.digest = self.digest.wrapping_add(lease.digest(id));
+        self.by_deadline.insert((deadline_ms, id));
+        self.by_id.insert(id, lease);
+    }
+
+    /// Returns the TTL. A deadline never moves closer: an earlier renewal with more slack was
+    /// acknowledged too.
+    pub fn renew(&mut self, id: LeaseId, slack: Duration) -> Option<i64> {
+        let lease = self.by_id.get_mut(&id)?;
+        let deadline_ms = deadline_ms(self.clock_ms, lease.ttl, slack);
+        if deadline_ms > lease.deadline_ms {
+            self.digest = self.digest.wrapping_sub(lease.digest(id));
+            self.by_deadline.remove(&(lease.deadline_ms, id));
+            lease.deadline_ms = deadline_ms;
+            self.by_deadline.insert((deadline_ms, id));
+            self.digest = self.digest.wrapping_add(lease.digest(id));
+        }
+        Some(lease.ttl)
+    }
+
+    pub fn remove(&mut self, id: LeaseId) -> Option<Lease> {
+        let lease = self.by_id.remove(&id)?;
+        self.by_deadline.remove(&(lease.deadline_ms, id));
+        self.digest = self.digest.wrapping_sub(lease.digest(id));
+        Some(lease)
+    }
+
+    /// The clock must have passed the deadline, because it counts in whole milliseconds.
+    pub fn next_due(&self) -> Option<LeaseId> {
+        let &(deadline_ms, id) = self.by_deadline.get_min()?;
+        (deadline_ms < self.clock_ms).then_some(id)
+    }
+
+    /// Files `record` under its lease. Returns false if it names one that does not exist.
+    pub fn attach(&mut self, record: &Record) -> bool {
+        record.lease().0 == 0
+            || self
+                .by_id
+                .get_mut(&record.lease())
+                .map(|lease| lease.keys.insert(record.clone()))
+                .is_some()
+    }
+
+    pub fn detach(&mut self, record: &Record) {
+        if record.lease().0 != 0
+            && let Some(lease) = self.by_id.get_mut(&record.lease())
+        {
+            lease.keys.remove(record.key());
+        }
+    }
+}
+
+impl Lease {
+    /// Whole seconds left, with the slack hidden.
+    pub fn remaining(&self, clock_ms: u64) -> i64 {
+        let seconds = self.deadline_ms.saturating_sub(clock_ms) / 1000;
+        self.ttl.min(seconds as i64)
+    }
+
+    fn digest(&self, id: LeaseId) -> u64 {
+        let numbers = [id.0 as u64, self.ttl as u64, self.deadline_ms];
+        xxh3_64(numbers.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+fn deadline_ms(clock_ms: u64, ttl: i64, slack: Duration) -> u64 {
+    clock_ms
+        .saturating_add(ttl as u64 * 1000)
+        .saturating_add(millis_up(slack))
+}
+
+/// Rounds up, so that no lease ends early.
+pub(crate) fn millis_up(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX)
+}

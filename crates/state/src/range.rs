@@ -1,0 +1,261 @@
+//! Range reads: filter, sort, then limit, at the present revision or an old one.
+//!
+//! A read that touches few keys is answered at once. Any other takes a snapshot of the tree and
+//! is finished later, so that no read holds up apply for longer than [`Budget`] allows.
+
+use std::{cmp::Ordering, iter, ops::RangeInclusive};
+
+use bytes::Bytes;
+use tidewater_wire::{
+    KeyRange, Revision, Status,
+    pb::{
+        self,
+        range_request::{SortOrder, SortTarget},
+    },
+};
+
+use crate::{
+    Body, Past, Record, Reply,
+    body::RecordField,
+    reply::Content,
+    tree::{Span, Tree},
+};
+
+/// `RangeResponse.kvs`.
+const KVS: u32 = 2;
+
+/// What one request may still spend while it holds the state.
+pub(crate) struct Budget {
+    /// Keys to look at.
+    keys: usize,
+    /// Bytes to copy into the reply. Records past this are held by reference.
+    pub bytes: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self {
+            keys: 1024,
+            bytes: 64 << 10,
+        }
+    }
+}
+
+/// A read that is too slow to do under the lock.
+pub(crate) struct DeferredRange {
+    query: Query,
+    keys: Tree,
+    /// The revision that `keys` shows.
+    current: Revision,
+    wanted: Revision,
+}
+
+struct Query {
+    range: KeyRange,
+    limit: usize,
+    target: SortTarget,
+    descending: bool,
+    created: RangeInclusive<Revision>,
+    modified: RangeInclusive<Revision>,
+    keys_only: bool,
+    count_only: bool,
+}
+
+const ANY_REVISION: RangeInclusive<Revision> = Revision(i64::MIN)..=Revision::MAX;
+
+/// Reads from `keys`, which show revision `current`. The caller has checked the request's revision.
+pub(crate) fn read(
+    keys: &Tree,
+    current: Revision,
+    request: &pb::RangeRequest,
+    budget: &mut Budget,
+) -> Reply {
+    let query = Query::from(request);
+    let wanted = match request.revision {
+        ..=0 => current,
+        revision => Revision(revision),
+    };
+    if wanted == current
+        && let Some(body) = query.read_live(keys, budget)
+    {
+        return Reply::ready(current, body);
+    }
+    let deferred = DeferredRange {
+        query,
+        keys: keys.clone(),
+        current,
+        wanted,
+    };
+    Reply {
+        revision: current,
+        content: Content::Range(Box::new(deferred)),
+    }
+}
+
+impl DeferredRange {
+    pub fn finish(self, past: &dyn Past) -> Result<Body, Status> {
+        let Self { query, keys, .. } = &self;
+        let budget = &mut Budget {
+            keys: usize::MAX,
+            ..Budget::default()
+        };
+        if self.wanted == self.current {
+            return Ok(query.read_live(keys, budget).expect("no limit on keys"));
+        }
+        let undone = past.undo(&query.range, self.wanted, self.current)?;
+        let span = keys.span(&query.range);
+        let restored = undone.iter().filter(|(_, old)| old.is_some()).count();
+        let replaced = undone.iter().filter(|(key, _)| keys.get(key).is_some());
+        let count = span.len() + restored - replaced.count();
+        Ok(query.select(overlay(keys.records(span), &undone), count, budget))
+    }
+}
+
+/// The live records with the undone ones in their place.
+fn overlay<'a>(
+    live: impl Iterator<Item = &'a Record>,
+    undone: &'a [(Bytes, Option<Record>)],
+) -> impl Iterator<Item = &'a Record> {
+    let mut live = live.peekable();
+    let mut undone = undone.iter().peekable();
+    let versions = iter::from_fn(move || {
+        let due = |(key, _): &&(Bytes, _)| live.peek().is_none_or(|next| &key[..] <= next.key());
+        match undone.next_if(due) {
+            Some((key, old)) => {
+                live.next_if(|next| next.key() == key);
+                Some(old.as_ref())
+            }
+            None => live.next().map(Some),
+        }
+    });
+    versions.flatten()
+}
+
+impl Query {
+    /// `None` if that would take more keys than the budget has.
+    fn read_live(&self, keys: &Tree, budget: &mut Budget) -> Option<Body> {
+        if let KeyRange::Key(key) = &self.range {
+            let found = keys.get(key);
+            return Some(self.select(found.into_iter(), found.iter().len(), budget));
+        }
+        let span = keys.span(&self.range);
+        let count = span.len();
+        if self.count_only {
+            return Some(self.encode(&[], false, count, budget));
+        }
+        if self.target == SortTarget::Create && self.limit == 1 && self.modified == ANY_REVISION {
+            let matches = keys.summarize(span.clone(), &self.created);
+            let created = if self.descending {
+                matches.newest
+            } else {
+                matches.oldest
+            };
+            let first = keys.created_at(span, created);
+            return Some(self.encode(first.as_slice(), matches.count > 1, count, budget));
+        }
+        let span = self.narrow(span);
+        budget.keys = budget.keys.checked_sub(span.len())?;
+        Some(self.select(keys.records(span), count, budget))
+    }
+
+    /// The part of `span` that can affect the answer: a plain page needs one key past its limit.
+    fn narrow(&self, span: Span) -> Span {
+        if self.target != SortTarget::Key || self.filters() {
+            return span;
+        }
+        let len = span.len().min(self.limit.saturating_add(1));
+        if self.descending {
+            span.end - len..span.end
+        } else {
+            span.start..span.start + len
+        }
+    }
+
+    fn filters(&self) -> bool {
+        self.created != ANY_REVISION || self.modified != ANY_REVISION
+    }
+
+    /// Filters, sorts and limits `records`, which come in key order.
+    fn select<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+        count: usize,
+        budget: &mut Budget,
+    ) -> Body {
+        let in_order = self.target == SortTarget::Key && !self.descending;
+        let needed = match (self.count_only, in_order) {
+            (true, _) => 0,
+            (false, true) => self.limit.saturating_add(1),
+            (false, false) => usize::MAX,
+        };
+        let passes = |record: &&Record| {
+            self.created.contains(&record.create_revision())
+                && self.modified.contains(&record.mod_revision())
+        };
+        let mut chosen = Vec::with_capacity(needed.min(count));
+        chosen.extend(records.filter(passes).take(needed));
+        let more = chosen.len() > self.limit;
+        if more && !in_order {
+            chosen.select_nth_unstable_by(self.limit, |a, b| self.order(a, b));
+        }
+        chosen.truncate(self.limit);
+        if !in_order {
+            chosen.sort_by(|a, b| self.order(a, b));
+        }
+        self.encode(&chosen, more, count, budget)
+    }
+
+    /// Ties go by rising key in both directions.
+    fn order(&self, a: &Record, b: &Record) -> Ordering {
+        let (low, high) = if self.descending { (b, a) } else { (a, b) };
+        match self.target {
+            SortTarget::Key => low.key().cmp(high.key()),
+            SortTarget::Version => low.version().cmp(&high.version()),
+            SortTarget::Create => low.create_revision().cmp(&high.create_revision()),
+            SortTarget::Mod => low.mod_revision().cmp(&high.mod_revision()),
+            SortTarget::Value => low.value().cmp(high.value()),
+        }
+        .then_with(|| a.key().cmp(b.key()))
+    }
+
+    fn encode(&self, records: &[&Record], more: bool, count: usize, budget: &mut Budget) -> Body {
+        let mut body = Body::default();
+        let field = RecordField {
+            number: KVS,
+            keys_only: self.keys_only,
+        };
+        body.push_records(field, records.iter().copied(), &mut budget.bytes);
+        body.push_message_fields(&pb::RangeResponse {
+            more,
+            count: count as i64,
+            ..Default::default()
+        });
+        body
+    }
+}
+
+impl From<&pb::RangeRequest> for Query {
+    fn from(request: &pb::RangeRequest) -> Self {
+        let window = |min: i64, max: i64| {
+            let or = |bound, open| if bound == 0 { open } else { Revision(bound) };
+            or(min, *ANY_REVISION.start())..=or(max, *ANY_REVISION.end())
+        };
+        Self {
+            range: key_range(&request.key, &request.range_end),
+            limit: match usize::try_from(request.limit) {
+                Ok(limit @ 1..) => limit,
+                _ => usize::MAX,
+            },
+            target: request.sort_target(),
+            descending: request.sort_order() == SortOrder::Descend,
+            created: window(request.min_create_revision, request.max_create_revision),
+            modified: window(request.min_mod_revision, request.max_mod_revision),
+            keys_only: request.keys_only,
+            count_only: request.count_only,
+        }
+    }
+}
+
+pub(crate) fn key_range(key: &Bytes, range_end: &Bytes) -> KeyRange {
+    KeyRange::new(key.clone(), range_end.clone())
+}

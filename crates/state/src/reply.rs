@@ -1,0 +1,123 @@
+//! The answer to a request, which may still have slow work to do away from the state's lock.
+
+use prost::Message;
+use tidewater_wire::{Revision, Status, errors, pb};
+
+use crate::{Body, Past, body::field_len, range::DeferredRange};
+
+/// `TxnResponse.responses`.
+const RESPONSES: u32 = 3;
+
+/// A response as of `revision`. Later changes to the state do not affect it.
+pub struct Reply {
+    /// The revision for the response's header.
+    pub revision: Revision,
+    pub(crate) content: Content,
+}
+
+pub(crate) enum Content {
+    Ready(Body),
+    Range(Box<DeferredRange>),
+    Txn {
+        succeeded: bool,
+        wrote: bool,
+        responses: Vec<(ResponseKind, Reply)>,
+    },
+}
+
+/// The fields of `ResponseOp`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ResponseKind {
+    Range = 1,
+    Put = 2,
+    DeleteRange = 3,
+    Txn = 4,
+}
+
+impl Reply {
+    pub(crate) fn ready(revision: Revision, body: Body) -> Self {
+        Self {
+            revision,
+            content: Content::Ready(body),
+        }
+    }
+
+    pub(crate) fn of(revision: Revision, message: &impl Message) -> Self {
+        Self::ready(revision, Body::of(message))
+    }
+
+    /// Whether [`Reply::finish`] takes microseconds and leaves history alone. If not, the reply
+    /// holds a snapshot and belongs on a thread that may block.
+    pub fn is_cheap(&self) -> bool {
+        match &self.content {
+            Content::Ready(_) => true,
+            Content::Range(_) => false,
+            Content::Txn { responses, .. } => responses.iter().all(|(_, reply)| reply.is_cheap()),
+        }
+    }
+
+    /// False only for a transaction whose comparison failed.
+    pub fn succeeded(&self) -> bool {
+        !matches!(
+            self.content,
+            Content::Txn {
+                succeeded: false,
+                ..
+            }
+        )
+    }
+
+    pub fn finish(self, past: &dyn Past) -> Result<Body, Status> {
+        match self.content {
+            Content::Ready(body) => Ok(body),
+            Content::Range(range) => range.finish(past),
+            Content::Txn {
+                succeeded,
+                wrote,
+                responses,
+            } => {
+                let mut body = Body::of(&pb::TxnResponse {
+                    succeeded,
+                    ..Default::default()
+                });
+                for (kind, reply) in responses {
+                    // Any other error would tell the client that its writes were not applied.
+                    reply
+                        .nest(kind, past, &mut body)
+                        .map_err(|error| if wrote { errors::TIMED_OUT } else { error })?;
+                }
+                Ok(body)
+            }
+        }
+    }
+
+    /// Adds this reply to a transaction's, under a header of its own.
+    fn nest(self, kind: ResponseKind, past: &dyn Past, outer: &mut Body) -> Result<(), Status> {
+        // etcd leaves the header of a nested transaction empty.
+        let revision = match kind {
+            ResponseKind::Txn => 0,
+            _ => self.revision.0,
+        };
+        let only_header = pb::CompactionResponse {
+            header: Some(pb::ResponseHeader {
+                revision,
+                ..Default::default()
+            }),
+        };
+        let body = self.finish(past)?;
+        let len = only_header.encoded_len() + body.len();
+        outer.open_field(RESPONSES, field_len(kind as u32, len));
+        outer.open_field(kind as u32, len);
+        outer.push_message_fields(&only_header);
+        outer.append(body);
+        Ok(())
+    }
+}
+
+impl std::fmt::Debug for Reply {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Reply")
+            .field("revision", &self.revision)
+            .finish_non_exhaustive()
+    }
+}

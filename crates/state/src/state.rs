@@ -1,0 +1,265 @@
+//! The state, and everything that reads it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_wire::{KeyRange, LeaseId, NodeId, Revision, Status, errors, pb};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{
+    Auth, Caller, Past, Record, Reply,
+    auth::Access,
+    keys::Keys,
+    lease::Leases,
+    range::{self, Budget, key_range},
+    tree::Summary,
+};
+
+/// What a lease counts against the quota.
+pub(crate) const LEASE_BYTES: u64 = 256;
+
+/// Everything that the log determines. A clone is a snapshot and costs a few pointers.
+///
+/// Every lease that a key names exists, and lists that key.
+#[derive(Clone)]
+pub struct State {
+    pub(crate) keys: Keys,
+    pub(crate) leases: Leases,
+    pub(crate) auth: Auth,
+    pub(crate) revision: Revision,
+    pub(crate) compacted: Revision,
+    /// Until the lease clock reaches this, no lease or lock is granted. Only a restore sets it.
+    pub(crate) grants_from_ms: u64,
+    /// Sorted by id.
+    pub(crate) members: Arc<Vec<pb::Member>>,
+    pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self {
+            keys: Keys::default(),
+            leases: Leases::default(),
+            auth: Auth::default(),
+            revision: Revision(1),
+            compacted: Revision(-1),
+            grants_from_ms: 0,
+            members: Arc::default(),
+            alarms: Arc::default(),
+        }
+    }
+}
+
+impl State {
+    /// An empty store. `seed` decides which lease ids it picks, so that a client left over from
+    /// another cluster does not renew a stranger's lease. All nodes must pass the same one.
+    pub fn new(seed: u64) -> Self {
+        let mut state = Self::default();
+        state.leases.seed(seed);
+        state
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// The oldest revision that can be read or watched from; -1 if never compacted.
+    pub fn compact_revision(&self) -> Revision {
+        self.compacted
+    }
+
+    /// What counts against the quota: live keys and leases, with a fixed overhead for each.
+    pub fn live_bytes(&self) -> u64 {
+        self.keys.totals.bytes + self.leases.len() as u64 * LEASE_BYTES
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.keys.tree.len()
+    }
+
+    pub fn lease_count(&self) -> usize {
+        self.leases.len()
+    }
+
+    /// Whether anything waits for the lease clock, so that an idle leader must log ticks.
+    pub fn needs_ticks(&self) -> bool {
+        self.leases.len() > 0 || self.leases.clock_ms < self.grants_from_ms
+    }
+
+    pub fn auth(&self) -> &Auth {
+        &self.auth
+    }
+
+    pub fn alarms(&self) -> &[pb::AlarmMember] {
+        &self.alarms
+    }
+
+    /// What nodes have published about themselves, sorted by id.
+    pub fn members(&self) -> &[pb::Member] {
+        &self.members
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&pb::Member> {
+        self.members.iter().find(|member| member.id == id.0)
+    }
+
+    pub(crate) fn set_member(&mut self, member: pb::Member) {
+        let members = Arc::make_mut(&mut self.members);
+        match members.binary_search_by_key(&member.id, |known| known.id) {
+            Ok(at) => members[at] = member,
+            Err(at) => members.insert(at, member),
+        }
+    }
+
+    /// Forgets what a removed member published, and its alarms.
+    pub fn remove_member(&mut self, id: NodeId) {
+        Arc::make_mut(&mut self.members).retain(|member| member.id != id.0);
+        Arc::make_mut(&mut self.alarms).retain(|alarm| alarm.member_id != id.0);
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Record> {
+        self.keys.tree.get(key)
+    }
+
+    /// The live records in `range`, in key order.
+    pub fn records<'a>(&'a self, range: &KeyRange) -> impl Iterator<Item = &'a Record> + use<'a> {
+        self.keys.tree.records(self.keys.tree.span(range))
+    }
+
+    /// The first key created under `prefix`: a lock's holder.
+    pub fn oldest(&self, prefix: &[u8]) -> Option<&Record> {
+        self.in_queue(prefix, Revision::MAX, |queue| queue.oldest)
+    }
+
+    /// The last key under `prefix` that was created before `revision`: a waiter's predecessor.
+    pub fn newest_before(&self, prefix: &[u8], revision: Revision) -> Option<&Record> {
+        self.in_queue(prefix, revision.previous(), |queue| queue.newest)
+    }
+
+    fn in_queue(
+        &self,
+        prefix: &[u8],
+        through: Revision,
+        pick: fn(Summary) -> Revision,
+    ) -> Option<&Record> {
+        let tree = &self.keys.tree;
+        let span = tree.span(&KeyRange::prefix(Bytes::copy_from_slice(prefix)));
+        let queue = tree.summarize(span.clone(), &(Revision(0)..=through));
+        tree.created_at(span, pick(queue))
+    }
+
+    pub fn range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<Reply, Status> {
+        if self.auth.enabled() {
+            let range = key_range(&request.key, &request.range_end);
+            self.auth.may_read(caller, &range)?;
+        }
+        self.check_readable(request.revision)?;
+        let budget = &mut Budget::default();
+        Ok(range::read(&self.keys.tree, self.revision, request, budget))
+    }
+
+    /// Zero and less mean the present.
+    pub(crate) fn check_readable(&self, revision: i64) -> Result<(), Status> {
+        if revision > self.revision.0 {
+            Err(errors::FUTURE_REVISION)
+        } else if revision > 0 && revision < self.compacted.0 {
+            Err(errors::compacted(self.compacted))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The granted TTL of a lease that exists.
+    pub fn lease_ttl(&self, id: LeaseId) -> Option<i64> {
+        self.leases.get(id).map(|lease| lease.ttl)
+    }
+
+    /// Renewing a lease, revoking it or adding a key to it takes write access to all its keys.
+    pub fn may_renew(&self, caller: &Caller, id: LeaseId) -> Result<(), Status> {
+        if !self.auth.enabled() {
+            return Ok(());
+        }
+        self.auth
+            .may_each(caller, Access::Write, self.leases.keys(id))
+    }
+
+    pub fn time_to_live(
+        &self,
+        caller: &Caller,
+        request: &pb::LeaseTimeToLiveRequest,
+    ) -> Result<Reply, Status> {
+        let id = LeaseId(request.id);
+        let listed = || self.leases.keys(id).take_while(|_| request.keys);
+        self.auth.may_each(caller, Access::Read, listed())?;
+        let lease = self.leases.get(id);
+        let response = pb::LeaseTimeToLiveResponse {
+            header: None,
+            id: id.0,
+            ttl: lease.map_or(-1, |lease| lease.remaining(self.leases.clock_ms)),
+            granted_ttl: lease.map_or(0, |lease| lease.ttl),
+            keys: listed()
+                .map(|record| Bytes::copy_from_slice(record.key()))
+                .collect(),
+        };
+        Ok(Reply::of(self.revision, &response))
+    }
+
+    /// In id order. As in etcd, this takes read access to every leased key.
+    pub fn list_leases(&self, caller: &Caller) -> Result<Reply, Status> {
+        let leased = self.leases.iter().flat_map(|(_, lease)| lease.keys.iter());
+        self.auth.may_each(caller, Access::Read, leased)?;
+        let response = pb::LeaseLeasesResponse {
+            header: None,
+            leases: self
+                .leases
+                .iter()
+                .map(|(id, _)| pb::LeaseStatus { id: id.0 })
+                .collect(),
+        };
+        Ok(Reply::of(self.revision, &response))
+    }
+
+    /// Equal on all nodes that have applied the same entries. Takes about a microsecond.
+    pub fn hash(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        for number in [
+            self.keys.totals.digest,
+            self.leases.digest(),
+            self.leases.clock_ms,
+            self.leases.last_picked.0 as u64,
+            self.auth.digest(),
+            self.revision.0 as u64,
+            self.compacted.0 as u64,
+            self.grants_from_ms,
+        ] {
+            hasher.update(&number.to_le_bytes());
+        }
+        for member in self.members() {
+            hasher.update(&member.encode_length_delimited_to_vec());
+        }
+        for alarm in self.alarms() {
+            hasher.update(&alarm.encode_length_delimited_to_vec());
+        }
+        hasher.digest()
+    }
+
+    /// A hash of the keys as of `revision`, or of the present ones for 0. An old revision reads
+    /// all history since, so ask a snapshot.
+    pub fn hash_keys(&self, revision: Revision, past: &dyn Past) -> Result<u64, Status> {
+        self.check_readable(revision.0)?;
+        let mut totals = self.keys.totals;
+        if revision.0 > 0 && revision < self.revision {
+            let everything = KeyRange::prefix(Bytes::new());
+            for (key, old) in past.undo(&everything, revision, self.revision)? {
+                if let Some(live) = self.get(&key) {
+                    totals.subtract(live);
+                }
+                if let Some(old) = &old {
+                    totals.add(old);
+                }
+            }
+        }
+        Ok(totals.digest)
+    }
+}

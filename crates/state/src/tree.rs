@@ -1,0 +1,419 @@
+//! Records in key order: a copy-on-write B+tree whose branches summarize their subtrees.
+//!
+//! Cloning a tree copies one pointer. A write copies only those nodes on its path that a clone
+//! still shares, so with no snapshot outstanding it changes the tree in place.
+//!
+//! Each child carries the count of its records and the span of their create revisions. Counts
+//! turn a key range into a [`Span`] of positions in two descents, which answers `count` and
+//! `limit` without a scan. Create revisions find a lock's holder and a waiter's predecessor with
+//! no second index: a search enters only subtrees that hold records on both sides of the revision
+//! it asks about. That is one path at either end of a queue, and anywhere in a queue whose keys
+//! rise with time, as they do when the store picks the lease ids. In the middle of a shuffled
+//! queue it reads every leaf's revisions, though never a record.
+
+use std::ops::{Range, RangeInclusive};
+
+use smallvec::SmallVec;
+use tidewater_wire::{KeyRange, Revision};
+use triomphe::Arc;
+
+use crate::Record;
+
+/// A node that reaches this many entries or children splits.
+const FULL: usize = 32;
+/// A node that a removal leaves with fewer than this merges with a neighbour.
+const SPARSE: usize = FULL / 4;
+
+/// Records by key, each key once.
+#[derive(Clone, Default)]
+pub(crate) struct Tree {
+    root: Arc<Node>,
+    summary: Summary,
+}
+
+/// Positions in key order.
+pub(crate) type Span = Range<usize>;
+
+/// How many records a set has, and the bounds of their create revisions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Summary {
+    pub count: usize,
+    pub oldest: Revision,
+    pub newest: Revision,
+}
+
+/// A subtree and what its parent knows about it.
+#[derive(Clone)]
+pub(crate) struct Child {
+    /// No key in the subtree is lower, and every key of the left neighbour is. Searches never
+    /// read a first child's floor, so keys may be added below that one.
+    floor: SmallVec<[u8; 32]>,
+    tree: Tree,
+}
+
+#[derive(Clone)]
+enum Node {
+    Leaf(Vec<Entry>),
+    Branch(Vec<Child>),
+}
+
+#[derive(Clone)]
+struct Entry {
+    record: Record,
+    /// Copied from the record, so that summing up a leaf does not miss the cache per record.
+    created: Revision,
+}
+
+impl Tree {
+    /// Packs records that are in key order into leaves for [`Tree::from_leaves`].
+    pub fn pack(records: Vec<Record>) -> Vec<Child> {
+        group(records.into_iter().map(Entry::from), Node::Leaf)
+    }
+
+    /// Builds the branches above leaves that are in key order.
+    pub fn from_leaves(mut level: Vec<Child>) -> Self {
+        while level.len() > 1 {
+            level = group(level.into_iter(), Node::Branch);
+        }
+        level.pop().map(|root| root.tree).unwrap_or_default()
+    }
+
+    pub fn len(&self) -> usize {
+        self.summary.count
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&Record> {
+        match &*self.root {
+            Node::Leaf(entries) => search(entries, key).ok().map(|at| &entries[at].record),
+            Node::Branch(children) => children[route(children, key)].tree.get(key),
+        }
+    }
+
+    /// The positions of the keys in `range`.
+    pub fn span(&self, range: &KeyRange) -> Span {
+        let (start, found) = self.position(range.start());
+        match range {
+            KeyRange::Key(_) => start..start + usize::from(found),
+            KeyRange::Between(_, end) => start..self.position(end).0.max(start),
+            KeyRange::From(_) => start..self.len(),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Record> + Clone {
+        self.records(0..self.len())
+    }
+
+    pub fn records(&self, mut span: Span) -> impl Iterator<Item = &Record> + Clone {
+        let leaves = std::iter::from_fn(move || {
+            let entries = (!span.is_empty()).then(|| self.leaf_from(span.start))?;
+            let wanted = entries.len().min(span.len());
+            span.start += wanted;
+            Some(&entries[..wanted])
+        });
+        leaves.flatten().map(|entry| &entry.record)
+    }
+
+    /// Stores what `make` returns for the present record of `key`, and returns the replaced one.
+    pub fn upsert(
+        &mut self,
+        key: &[u8],
+        make: impl FnOnce(Option<&Record>) -> Record,
+    ) -> Option<Record> {
+        let replaced = self.upsert_below(key, make);
+        if let Some(right) = self.split_if_full() {
+            let left = Child {
+                floor: SmallVec::new(),
+                tree: std::mem::take(self),
+            };
+            *self = Self::from(Node::Branch(vec![left, right]));
+        }
+        replaced
+    }
+
+    pub fn insert(&mut self, record: Record) -> Option<Record> {
+        self.upsert(record.key(), |_| record.clone())
+    }
+
+    pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
+        let removed = self.remove_below(key);
+        while let Node::Branch(children) = &*self.root
+            && let [only] = &children[..]
+        {
+            *self = only.tree.clone();
+        }
+        removed
+    }
+
+    /// Sums up the records in `span` that were created within `window`.
+    pub fn summarize(&self, span: Span, window: &RangeInclusive<Revision>) -> Summary {
+        let Summary { oldest, newest, .. } = self.summary;
+        if newest < *window.start() || oldest > *window.end() {
+            return Summary::default();
+        }
+        if span.len() == self.len() && window.contains(&oldest) && window.contains(&newest) {
+            return self.summary;
+        }
+        match &*self.root {
+            Node::Leaf(entries) => entries[span]
+                .iter()
+                .filter(|entry| window.contains(&entry.created))
+                .map(Entry::summary)
+                .sum(),
+            Node::Branch(children) => overlapping(children, span)
+                .map(|(tree, span)| tree.summarize(span, window))
+                .sum(),
+        }
+    }
+
+    /// The first record in `span` that was created at `revision`.
+    pub fn created_at(&self, span: Span, revision: Revision) -> Option<&Record> {
+        if revision < self.summary.oldest || revision > self.summary.newest {
+            return None;
+        }
+        match &*self.root {
+            Node::Leaf(entries) => entries[span]
+                .iter()
+                .find(|entry| entry.created == revision)
+                .map(|entry| &entry.record),
+            Node::Branch(children) => {
+                overlapping(children, span).find_map(|(tree, span)| tree.created_at(span, revision))
+            }
+        }
+    }
+
+    /// How many keys are lower than `key`, and whether it is present.
+    fn position(&self, key: &[u8]) -> (usize, bool) {
+        match &*self.root {
+            Node::Leaf(entries) => match search(entries, key) {
+                Ok(at) => (at, true),
+                Err(at) => (at, false),
+            },
+            Node::Branch(children) => {
+                let at = route(children, key);
+                let before: usize = children[..at].iter().map(|child| child.tree.len()).sum();
+                let (within, found) = children[at].tree.position(key);
+                (before + within, found)
+            }
+        }
+    }
+
+    /// The entries from `position` to the end of its leaf.
+    fn leaf_from(&self, position: usize) -> &[Entry] {
+        match &*self.root {
+            Node::Leaf(entries) => &entries[position..],
+            Node::Branch(children) => {
+                let (tree, span) = overlapping(children, position..position + 1)
+                    .next()
+                    .expect("the position is within the tree");
+                tree.leaf_from(span.start)
+            }
+        }
+    }
+
+    fn upsert_below(
+        &mut self,
+        key: &[u8],
+        make: impl FnOnce(Option<&Record>) -> Record,
+    ) -> Option<Record> {
+        let node = Arc::make_mut(&mut self.root);
+        let (replaced, summary_changed) = match node {
+            Node::Leaf(entries) => match search(entries, key) {
+                Ok(at) => {
+                    let entry = Entry::from(make(Some(&entries[at].record)));
+                    let old = std::mem::replace(&mut entries[at], entry);
+                    (Some(old.record), old.created != entries[at].created)
+                }
+                Err(at) => {
+                    entries.insert(at, make(None).into());
+                    (None, true)
+                }
+            },
+            Node::Branch(children) => {
+                let at = route(children, key);
+                let child = &mut children[at].tree;
+                let before = child.summary;
+                let replaced = child.upsert_below(key, make);
+                let changed = child.summary != before;
+                if changed && let Some(right) = child.split_if_full() {
+                    children.insert(at + 1, right);
+                }
+                (replaced, changed)
+            }
+        };
+        if summary_changed {
+            self.summary = node.summary();
+        }
+        replaced
+    }
+
+    fn remove_below(&mut self, key: &[u8]) -> Option<Record> {
+        let node = Arc::make_mut(&mut self.root);
+        let removed = match node {
+            Node::Leaf(entries) => entries.remove(search(entries, key).ok()?).record,
+            Node::Branch(children) => {
+                let at = route(children, key);
+                let removed = children[at].tree.remove_below(key)?;
+                if children[at].tree.root.width() < SPARSE && children.len() > 1 {
+                    merge(children, at.saturating_sub(1));
+                }
+                removed
+            }
+        };
+        self.summary = node.summary();
+        Some(removed)
+    }
+
+    fn split_if_full(&mut self) -> Option<Child> {
+        let width = self.root.width();
+        if width < FULL {
+            return None;
+        }
+        let node = Arc::make_mut(&mut self.root);
+        let right = match node {
+            Node::Leaf(entries) => Node::Leaf(entries.split_off(width / 2)),
+            Node::Branch(children) => Node::Branch(children.split_off(width / 2)),
+        };
+        self.summary = node.summary();
+        Some(right.into())
+    }
+}
+
+fn search(entries: &[Entry], key: &[u8]) -> Result<usize, usize> {
+    entries.binary_search_by(|entry| entry.record.key().cmp(key))
+}
+
+fn route(children: &[Child], key: &[u8]) -> usize {
+    children[1..].partition_point(|child| &child.floor[..] <= key)
+}
+
+/// The children that `span` touches, each with its own part of the span.
+fn overlapping(children: &[Child], span: Span) -> impl Iterator<Item = (&Tree, Span)> {
+    let mut next = 0;
+    children
+        .iter()
+        .map_while(move |Child { tree, .. }| {
+            let first = next;
+            next += tree.len();
+            (first < span.end).then(|| {
+                (
+                    tree,
+                    span.start.saturating_sub(first)..span.end.min(next) - first,
+                )
+            })
+        })
+        .filter(|(_, part)| !part.is_empty())
+}
+
+/// Joins the children at `left` and `left + 1`, and halves the result if it is too wide.
+fn merge(children: &mut Vec<Child>, left: usize) {
+    let right = children.remove(left + 1);
+    let joined = &mut children[left].tree;
+    joined.summary = [joined.summary, right.tree.summary].into_iter().sum();
+    match (
+        Arc::make_mut(&mut joined.root),
+        Arc::unwrap_or_clone(right.tree.root),
+    ) {
+        (Node::Leaf(entries), Node::Leaf(more)) => entries.extend(more),
+        (Node::Branch(children), Node::Branch(more)) => children.extend(more),
+        _ => unreachable!("every leaf is at the same depth"),
+    }
+    if let Some(half) = joined.split_if_full() {
+        children.insert(left + 1, half);
+    }
+}
+
+/// Makes nodes of even width, none of them full, out of `items`.
+fn group<T>(mut items: impl ExactSizeIterator<Item = T>, node: fn(Vec<T>) -> Node) -> Vec<Child> {
+    (1..=items.len().div_ceil(FULL - 1))
+        .rev()
+        .map(|nodes_left| {
+            let width = items.len().div_ceil(nodes_left);
+            let mut members = Vec::with_capacity(FULL);
+            members.extend(items.by_ref().take(width));
+            node(members).into()
+        })
+        .collect()
+}
+
+impl Node {
+    fn width(&self) -> usize {
+        match self {
+            Self::Leaf(entries) => entries.len(),
+            Self::Branch(children) => children.len(),
+        }
+    }
+
+    fn summary(&self) -> Summary {
+        match self {
+            Self::Leaf(entries) => entries.iter().map(Entry::summary).sum(),
+            Self::Branch(children) => children.iter().map(|child| child.tree.summary).sum(),
+        }
+    }
+}
+
+impl Default for Node {
+    fn default() -> Self {
+        Self::Leaf(Vec::new())
+    }
+}
+
+impl From<Node> for Tree {
+    fn from(node: Node) -> Self {
+        Self {
+            summary: node.summary(),
+            root: Arc::new(node),
+        }
+    }
+}
+
+impl From<Node> for Child {
+    fn from(node: Node) -> Self {
+        let floor = match &node {
+            Node::Leaf(entries) => SmallVec::from_slice(entries[0].record.key()),
+            Node::Branch(children) => children[0].floor.clone(),
+        };
+        Self {
+            floor,
+            tree: node.into(),
+        }
+    }
+}
+
+impl Entry {
+    fn summary(&self) -> Summary {
+        Summary {
+            count: 1,
+            oldest: self.created,
+            newest: self.created,
+        }
+    }
+}
+
+impl From<Record> for Entry {
+    fn from(record: Record) -> Self {
+        Self {
+            created: record.create_revision(),
+            record,
+        }
+    }
+}
+
+impl Default for Summary {
+    fn default() -> Self {
+        Self {
+            count: 0,
+            oldest: Revision::MAX,
+            newest: Revision(i64::MIN),
+        }
+    }
+}
+
+impl std::iter::Sum for Summary {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |all, part| Self {
+            count: all.count + part.count,
+            oldest: all.oldest.min(part.oldest),
+            newest: all.newest.max(part.newest),
+        })
+    }
+}

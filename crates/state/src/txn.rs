@@ -1,0 +1,212 @@
+//! Deciding a transaction before any of it runs.
+//!
+//! Permissions are checked for both branches at every depth. Every comparison, however deeply
+//! nested, sees the state from before the transaction. What remains is a [`Plan`] that cannot
+//! fail, so there is never anything to roll back.
+
+use std::cmp::Ordering;
+
+use tidewater_wire::{
+    Code, KeyRange, LeaseId, Status, errors,
+    pb::{
+        self,
+        compare::{CompareResult, CompareTarget, TargetUnion},
+        request_op::Request,
+    },
+};
+
+use crate::{
+    Caller, Record, Reply, State,
+    range::{self, Budget, key_range},
+    reply::{Content, ResponseKind},
+    validate::{both_branches, requests, require},
+};
+
+/// The branch that a transaction takes.
+pub(crate) struct Plan<'a> {
+    pub succeeded: bool,
+    pub steps: Vec<Step<'a>>,
+}
+
+pub(crate) enum Step<'a> {
+    Range(&'a pb::RangeRequest),
+    Put(&'a pb::PutRequest),
+    Delete(&'a pb::DeleteRangeRequest),
+    Txn(Plan<'a>),
+}
+
+impl<'a> Plan<'a> {
+    pub fn puts(&self) -> Vec<&'a pb::PutRequest> {
+        let mut puts = Vec::new();
+        for step in &self.steps {
+            match step {
+                Step::Put(put) => puts.push(*put),
+                Step::Txn(nested) => puts.extend(nested.puts()),
+                Step::Range(_) | Step::Delete(_) => {}
+            }
+        }
+        puts
+    }
+}
+
+impl State {
+    /// Answers a transaction for which [`crate::is_read_only`] holds.
+    pub fn read_txn(&self, caller: &Caller, txn: &pb::TxnRequest) -> Result<Reply, Status> {
+        self.read_plan(&self.plan(caller, txn)?, &mut Budget::default())
+    }
+
+    fn read_plan(&self, plan: &Plan, budget: &mut Budget) -> Result<Reply, Status> {
+        let responses = plan.steps.iter().map(|step| match step {
+            Step::Range(request) => {
+                let reply = range::read(&self.keys.tree, self.revision, request, budget);
+                Ok((ResponseKind::Range, reply))
+            }
+            Step::Txn(nested) => Ok((ResponseKind::Txn, self.read_plan(nested, budget)?)),
+            Step::Put(_) | Step::Delete(_) => Err(Status::new(
+                Code::Internal,
+                "a read-only transaction tried to write",
+            )),
+        });
+        Ok(Reply {
+            revision: self.revision,
+            content: Content::Txn {
+                succeeded: plan.succeeded,
+                wrote: false,
+                responses: responses.collect::<Result<_, _>>()?,
+            },
+        })
+    }
+
+    pub(crate) fn plan<'a>(
+        &self,
+        caller: &Caller,
+        txn: &'a pb::TxnRequest,
+    ) -> Result<Plan<'a>, Status> {
+        if self.auth.enabled() {
+            self.auth.require_user(caller)?;
+            self.authorize_txn(caller, txn)?;
+        }
+        self.choose(txn)
+    }
+
+    fn choose<'a>(&self, txn: &'a pb::TxnRequest) -> Result<Plan<'a>, Status> {
+        let succeeded = txn.compare.iter().all(|compare| self.holds(compare));
+        let branch = if succeeded {
+            &txn.success
+        } else {
+            &txn.failure
+        };
+        let steps = requests(branch).map(|request| match request {
+            Request::RequestRange(range) => self
+                .check_readable(range.revision)
+                .map(|()| Step::Range(range)),
+            Request::RequestPut(put) => self.check_put(put).map(|()| Step::Put(put)),
+            Request::RequestDeleteRange(delete) => Ok(Step::Delete(delete)),
+            Request::RequestTxn(nested) => self.choose(nested).map(Step::Txn),
+        });
+        Ok(Plan {
+            succeeded,
+            steps: steps.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// A comparison over a range must hold for every key in it.
+    fn holds(&self, compare: &pb::Compare) -> bool {
+        if compare.range_end.is_empty() {
+            return holds_for(compare, self.get(&compare.key));
+        }
+        let mut records = self.records(&key_range(&compare.key, &compare.range_end));
+        holds_for(compare, records.next()) && records.all(|record| holds_for(compare, Some(record)))
+    }
+
+    pub(crate) fn check_put(&self, put: &pb::PutRequest) -> Result<(), Status> {
+        let lease_exists = put.lease == 0 || self.lease_ttl(LeaseId(put.lease)).is_some();
+        require(lease_exists, errors::LEASE_NOT_FOUND)?;
+        let needs_key = put.ignore_value || put.ignore_lease;
+        require(
+            !needs_key || self.get(&put.key).is_some(),
+            errors::KEY_NOT_FOUND,
+        )
+    }
+
+    fn authorize_txn(&self, caller: &Caller, txn: &pb::TxnRequest) -> Result<(), Status> {
+        let may_read = |key, range_end| self.auth.may_read(caller, &key_range(key, range_end));
+        for compare in &txn.compare {
+            may_read(&compare.key, &compare.range_end)?;
+        }
+        both_branches(txn).try_for_each(|request| match request {
+            Request::RequestRange(range) => may_read(&range.key, &range.range_end),
+            Request::RequestPut(put) => self.authorize_put(caller, put),
+            Request::RequestDeleteRange(delete) => self.authorize_delete(caller, delete),
+            Request::RequestTxn(nested) => self.authorize_txn(caller, nested),
+        })
+    }
+
+    pub(crate) fn authorize_put(
+        &self,
+        caller: &Caller,
+        put: &pb::PutRequest,
+    ) -> Result<(), Status> {
+        if !self.auth.enabled() {
+            return Ok(());
+        }
+        self.authorize_write(caller, &KeyRange::Key(put.key.clone()), put.prev_kv)?;
+        self.may_renew(caller, LeaseId(put.lease))
+    }
+
+    pub(crate) fn authorize_delete(
+        &self,
+        caller: &Caller,
+        delete: &pb::DeleteRangeRequest,
+    ) -> Result<(), Status> {
+        let range = key_range(&delete.key, &delete.range_end);
+        self.authorize_write(caller, &range, delete.prev_kv)
+    }
+
+    fn authorize_write(
+        &self,
+        caller: &Caller,
+        range: &KeyRange,
+        prev_kv: bool,
+    ) -> Result<(), Status> {
+        if prev_kv {
+            self.auth.may_read(caller, range)?;
+        }
+        self.auth.may_write(caller, range)
+    }
+}
+
+/// A missing key has zeros for its numbers and fails every comparison of values. An operand of
+/// the wrong kind counts as zero, and unknown enum values behave as they do in etcd.
+fn holds_for(compare: &pb::Compare, record: Option<&Record>) -> bool {
+    use {CompareTarget as Target, TargetUnion as Operand};
+
+    let target = Target::try_from(compare.target);
+    let operand = match (target, &compare.target_union) {
+        (Ok(Target::Version), Some(Operand::Version(number)))
+        | (Ok(Target::Create), Some(Operand::CreateRevision(number)))
+        | (Ok(Target::Mod), Some(Operand::ModRevision(number)))
+        | (Ok(Target::Lease), Some(Operand::Lease(number))) => *number,
+        _ => 0,
+    };
+    let against = |field: fn(&Record) -> i64| record.map_or(0, field).cmp(&operand);
+    let ordering = match target {
+        Ok(Target::Version) => against(Record::version),
+        Ok(Target::Create) => against(|record| record.create_revision().0),
+        Ok(Target::Mod) => against(|record| record.mod_revision().0),
+        Ok(Target::Lease) => against(|record| record.lease().0),
+        Ok(Target::Value) => match (record, &compare.target_union) {
+            (None, _) => return false,
+            (Some(record), Some(Operand::Value(value))) => record.value().cmp(value),
+            (Some(record), _) => record.value().cmp(&[]),
+        },
+        Err(_) => Ordering::Equal,
+    };
+    match CompareResult::try_from(compare.result) {
+        Ok(CompareResult::Equal) => ordering.is_eq(),
+        Ok(CompareResult::NotEqual) => ordering.is_ne(),
+        Ok(CompareResult::Greater) => ordering.is_gt(),
+        Ok(CompareResult::Less) => ordering.is_lt(),
+        Err(_) => true,
+    }
+}

@@ -1,0 +1,186 @@
+//! The checks that need only the request. Front ends run them, so bad requests never reach the log.
+
+use std::collections::BTreeSet;
+
+use prost::Message;
+use tidewater_wire::{
+    Code, KeyRange, Status, errors,
+    pb::{
+        self,
+        range_request::{SortOrder, SortTarget},
+        request_op::Request,
+    },
+};
+
+use crate::{MAX_TTL, Op, range::key_range};
+
+/// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
+pub const MAX_TXN_DEPTH: usize = 32;
+
+/// etcd's `--max-txn-ops` and `--max-request-bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub max_txn_ops: usize,
+    pub max_request_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_txn_ops: 128,
+            max_request_bytes: 1536 << 10,
+        }
+    }
+}
+
+pub fn validate(op: &Op, limits: &Limits) -> Result<(), Status> {
+    match op {
+        Op::Put(put) => validate_put(put)?,
+        Op::DeleteRange(delete) => require_key(&delete.key)?,
+        Op::Txn(txn) => return validate_txn(txn, limits),
+        Op::LeaseGrant(grant) if grant.ttl > MAX_TTL => return Err(errors::LEASE_TTL_TOO_LARGE),
+        _ => {}
+    }
+    require(
+        op.encoded_len() <= limits.max_request_bytes,
+        errors::REQUEST_TOO_LARGE,
+    )
+}
+
+pub fn validate_range(range: &pb::RangeRequest) -> Result<(), Status> {
+    require_key(&range.key)?;
+    let known = SortOrder::try_from(range.sort_order).is_ok()
+        && SortTarget::try_from(range.sort_target).is_ok();
+    require(known, errors::INVALID_SORT_OPTION)
+}
+
+pub fn validate_txn(txn: &pb::TxnRequest, limits: &Limits) -> Result<(), Status> {
+    validate_level(txn, limits.max_txn_ops, MAX_TXN_DEPTH)?;
+    Writes::of_txn(txn)?;
+    require(
+        txn.encoded_len() <= limits.max_request_bytes,
+        errors::REQUEST_TOO_LARGE,
+    )
+}
+
+/// Whether no branch at any depth can write, so that [`crate::State::read_txn`] can answer.
+pub fn is_read_only(txn: &pb::TxnRequest) -> bool {
+    all_ranges(txn, |_| true)
+}
+
+/// Whether the transaction only reads, and each of its ranges allows a stale answer.
+pub fn is_serializable(txn: &pb::TxnRequest) -> bool {
+    // etcd also takes a transaction with no operations for serializable, and then answers its
+    // comparisons from stale data although nobody asked for that.
+    let asks = |op: &pb::RequestOp| matches!(op.request, Some(Request::RequestRange(_)));
+    txn.success.iter().chain(&txn.failure).any(asks) && all_ranges(txn, |range| range.serializable)
+}
+
+fn all_ranges(txn: &pb::TxnRequest, test: fn(&pb::RangeRequest) -> bool) -> bool {
+    both_branches(txn).all(|request| match request {
+        Request::RequestRange(range) => test(range),
+        Request::RequestTxn(nested) => all_ranges(nested, test),
+        Request::RequestPut(_) | Request::RequestDeleteRange(_) => false,
+    })
+}
+
+pub(crate) fn requests(branch: &[pb::RequestOp]) -> impl Iterator<Item = &Request> {
+    branch.iter().filter_map(|op| op.request.as_ref())
+}
+
+pub(crate) fn both_branches(txn: &pb::TxnRequest) -> impl Iterator<Item = &Request> {
+    requests(&txn.success).chain(requests(&txn.failure))
+}
+
+pub(crate) fn require(condition: bool, otherwise: Status) -> Result<(), Status> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+fn require_key(key: &[u8]) -> Result<(), Status> {
+    require(!key.is_empty(), errors::EMPTY_KEY)
+}
+
+fn validate_put(put: &pb::PutRequest) -> Result<(), Status> {
+    require_key(&put.key)?;
+    require(
+        !put.ignore_value || put.value.is_empty(),
+        errors::VALUE_PROVIDED,
+    )?;
+    require(!put.ignore_lease || put.lease == 0, errors::LEASE_PROVIDED)
+}
+
+/// A nested transaction may use the operations that its parent's longest list leaves over.
+fn validate_level(txn: &pb::TxnRequest, max_ops: usize, depth_left: usize) -> Result<(), Status> {
+    let longest = txn
+        .compare
+        .len()
+        .max(txn.success.len())
+        .max(txn.failure.len());
+    let ops_left = max_ops.checked_sub(longest).ok_or(errors::TOO_MANY_OPS)?;
+    let depth_left = depth_left.checked_sub(1).ok_or_else(|| {
+        let message = format!("transactions are nested more than {MAX_TXN_DEPTH} deep");
+        Status::new(Code::InvalidArgument, message)
+    })?;
+    for compare in &txn.compare {
+        require_key(&compare.key)?;
+    }
+    for op in txn.success.iter().chain(&txn.failure) {
+        match op.request.as_ref().ok_or(errors::KEY_NOT_FOUND)? {
+            Request::RequestRange(range) => validate_range(range)?,
+            Request::RequestPut(put) => validate_put(put)?,
+            Request::RequestDeleteRange(delete) => require_key(&delete.key)?,
+            Request::RequestTxn(nested) => validate_level(nested, ops_left, depth_left)?,
+        }
+    }
+    Ok(())
+}
+
+/// What a part of a transaction may write. No key may change twice in one revision.
+#[derive(Default)]
+struct Writes<'a> {
+    puts: BTreeSet<&'a [u8]>,
+    deletes: Vec<KeyRange>,
+}
+
+impl<'a> Writes<'a> {
+    /// Only one branch runs, so the two cannot clash with each other.
+    fn of_txn(txn: &'a pb::TxnRequest) -> Result<Self, Status> {
+        let mut either = Self::of_branch(&txn.success)?;
+        either.absorb(Self::of_branch(&txn.failure)?);
+        Ok(either)
+    }
+
+    fn of_branch(branch: &'a [pb::RequestOp]) -> Result<Self, Status> {
+        let mut all = Self::default();
+        for request in requests(branch) {
+            let mut next = Self::default();
+            match request {
+                Request::RequestRange(_) => continue,
+                Request::RequestPut(put) => next.puts = BTreeSet::from([&put.key[..]]),
+                Request::RequestDeleteRange(delete) => {
+                    next.deletes.push(key_range(&delete.key, &delete.range_end));
+                }
+                Request::RequestTxn(nested) => next = Self::of_txn(nested)?,
+            }
+            let clash = !all.puts.is_disjoint(&next.puts)
+                || all.deletes_a_put_of(&next)
+                || next.deletes_a_put_of(&all);
+            require(!clash, errors::DUPLICATE_KEY)?;
+            all.absorb(next);
+        }
+        Ok(all)
+    }
+
+    fn deletes_a_put_of(&self, other: &Self) -> bool {
+        !other.puts.is_empty()
+            && self.deletes.iter().any(|range| {
+                let first = other.puts.range(range.start()..).next();
+                first.is_some_and(|key| range.contains(key))
+            })
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.puts.extend(other.puts);
+        self.deletes.extend(other.deletes);
+    }
+}
