@@ -10,7 +10,7 @@ use crate::{
     Error, Result, Revision,
     retry::{Backoff, Failure},
     route::Router,
-    transport::{Endpoint, Options, decode},
+    transport::{Endpoint, Options, Receiver, decode},
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -167,12 +167,28 @@ impl Client {
         }
     }
 
-    /// Starts a call with one request and a stream of replies, such as a backup. It is not retried.
-    pub async fn replies(
+    /// Reads from one particular node, even if it is not serving. It is not retried.
+    pub async fn ask<Reply: Message + Default>(
         &self,
+        endpoint: &Endpoint,
         method: Method,
         request: &impl Message,
-    ) -> Result<crate::transport::Receiver> {
+    ) -> Result<Reply> {
+        let call = async {
+            let (connection, metadata) = self.router.visit(endpoint).await?;
+            connection.unary(method, request, &metadata).await
+        };
+        let reply = timeout_at(Instant::now() + self.timeout, call).await;
+        reply
+            .unwrap_or(Err(NO_ANSWER))
+            .map_err(|status| match Failure::of(&status) {
+                Failure::Final | Failure::LoginExpired => Error::rejected(status),
+                Failure::TurnedAway | Failure::Broken => Error::Unavailable(status),
+            })
+    }
+
+    /// Starts a call with one request and a stream of replies, such as a backup. It is not retried.
+    pub async fn replies(&self, method: Method, request: &impl Message) -> Result<Receiver> {
         // A read first, because it finds a working node and renews an expired login.
         let _: pb::StatusResponse = self.read(Method::Status, &pb::StatusRequest {}).await?;
         let route = self.router.route().await.map_err(Error::Unavailable)?;

@@ -10,7 +10,7 @@ use tidewater_wire::pb::{self, response_op::Response};
 use crate::{
     Client, Condition, Error, EventType, KeyRange, KeyValue, Operation, Result, Revision, Session,
     SessionState, Txn, View,
-    client::revision_of,
+    client::{NO_ANSWER, revision_of},
     queue::{self, Claim},
     txn::first_reply,
 };
@@ -43,10 +43,23 @@ impl Session {
 
     /// Takes a lock if nobody holds it.
     pub async fn try_lock(&self, name: impl AsRef<[u8]>) -> Result<Option<Grant>> {
+        self.try_campaign(name, Bytes::new()).await
+    }
+
+    /// Becomes the leader if there is none.
+    pub async fn try_campaign(
+        &self,
+        name: impl AsRef<[u8]>,
+        value: impl Into<Bytes>,
+    ) -> Result<Option<Grant>> {
         let client = &self.lease().client;
-        let claim = Claim::join(client, self, name.as_ref(), Bytes::new()).await?;
+        let claim = Claim::join(client, self, name.as_ref(), value.into()).await?;
         if claim.ahead(client).await?.is_none() {
-            return Ok(Some(Grant(claim)));
+            return match self.state() {
+                SessionState::Alive => Ok(Some(Grant(claim))),
+                SessionState::InDoubt => Err(Error::Unavailable(NO_ANSWER)),
+                SessionState::Lost => Err(Error::SessionLost),
+            };
         }
         claim.withdraw().await?;
         Ok(None)

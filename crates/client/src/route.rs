@@ -112,6 +112,18 @@ impl Router {
         Ok(choice.route.insert(route).clone())
     }
 
+    /// A connection to one node, apart from the route in use.
+    pub async fn visit(&self, endpoint: &Endpoint) -> Result<(Connection, Metadata), Status> {
+        let connection = Connection::connect(endpoint, &self.options)
+            .await
+            .map_err(|error| Status::new(Code::Unavailable, error.to_string()))?;
+        let metadata = Metadata {
+            token: self.log_in(&connection).await?,
+            require_leader: false,
+        };
+        Ok((connection, metadata))
+    }
+
     /// Connects to the first endpoint that proves to be serving.
     async fn dial(&self, endpoints: &mut [Endpoint]) -> Result<Arc<Link>, Status> {
         let mut untried = endpoints.iter().cloned().enumerate();

@@ -1,8 +1,19 @@
 //! The `tidewater` command: the server, the client commands and the operator's tools.
 
-use std::{io, process::ExitCode};
+mod commands;
+mod connect;
+mod exit;
+mod interrupt;
+mod job;
+mod output;
+
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use clap::{CommandFactory, Parser};
+use commands::{dev, keys, lock, service, status, watch};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -11,27 +22,73 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[derive(Parser)]
 #[command(name = "tidewater", version)]
 enum Command {
+    /// Run a whole cluster on this machine until Ctrl-C
+    Dev(dev::DevArgs),
+    /// Print a key's value, or the keys under a prefix
+    Get(keys::GetArgs),
+    /// Set a key
+    Put(keys::PutArgs),
+    /// Delete a key, or the keys under a prefix
+    Del(keys::DelArgs),
+    /// Print every change to a key, or to the keys under a prefix
+    Watch(watch::WatchArgs),
+    /// Take a lock, and run a command while it is held
+    Lock(lock::LockArgs),
+    /// Stand in an election, or observe one
+    Elect(lock::ElectArgs),
+    /// List an instance of a service until interrupted
+    Register(service::RegisterArgs),
+    /// Print the instances of a service
+    Discover(service::DiscoverArgs),
+    /// Show each node's role, lag, sessions, watches and history, or a lock's queue
+    Status(status::StatusArgs),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    run(Command::parse()).unwrap_or_else(|error| exit::report(&error))
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Dev(args) => block_on(dev::run(args)),
+        Command::Get(args) => block_on(keys::get(args)),
+        Command::Put(args) => block_on(keys::put(args)),
+        Command::Del(args) => block_on(keys::del(args)),
+        Command::Watch(args) => block_on(watch::run(args)),
+        Command::Lock(args) => block_on(lock::lock(args)),
+        Command::Elect(args) => block_on(lock::elect(args)),
+        Command::Register(args) => block_on(service::register(args)),
+        Command::Discover(args) => block_on(service::discover(args)),
+        Command::Status(args) => block_on(status::run(args)),
         Command::Completions { shell } => {
-            clap_complete::generate(
-                shell,
-                &mut Command::command(),
-                "tidewater",
-                &mut io::stdout(),
-            );
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);
+            io::stdout().write_all(&script)?;
+            Ok(ExitCode::SUCCESS)
         }
     }
-    Ok(ExitCode::SUCCESS)
+}
+
+/// The worker thread keeps renewing sessions while this one is blocked on a slow reader.
+fn block_on(command: impl Future<Output = anyhow::Result<ExitCode>>) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(command);
+    // A name look-up that hangs must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_arguments_are_consistent() {
+        Command::command().debug_assert();
+    }
 }

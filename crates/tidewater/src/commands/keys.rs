@@ -1,0 +1,190 @@
+//! `get`, `put` and `del`.
+
+use std::{
+    ffi::OsString,
+    io::{self, IsTerminal, Read, Write},
+    process::ExitCode,
+};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use serde_json::json;
+use tidewater_client::{
+    Client, Fence, LeaseId, Operation, Revision, Txn,
+    wire::pb::{self, response_op::Response},
+};
+
+use super::{Keys, bytes, parse_revision};
+use crate::{
+    connect::ConnectArgs,
+    exit,
+    output::{Format, entry_json, entry_text, escape},
+};
+
+/// Far above what a server accepts by default. It stops an endless input from filling memory.
+const MAX_INPUT_BYTES: u64 = 64 << 20;
+
+#[derive(clap::Args)]
+pub struct GetArgs {
+    #[command(flatten)]
+    keys: Keys,
+    /// Read as of this revision
+    #[arg(long, value_parser = parse_revision)]
+    rev: Option<Revision>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Args)]
+pub struct PutArgs {
+    key: OsString,
+    /// Read from standard input if it is left out
+    #[arg(allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Attach the key to this lease, given in hex
+    #[arg(long, value_parser = parse_lease)]
+    lease: Option<LeaseId>,
+    #[command(flatten)]
+    guard: Guard,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Args)]
+pub struct DelArgs {
+    #[command(flatten)]
+    keys: Keys,
+    /// Allow an empty prefix, which deletes every key
+    #[arg(long, requires = "prefix")]
+    everything: bool,
+    #[command(flatten)]
+    guard: Guard,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Args)]
+struct Guard {
+    /// Write only while this lock is held. `lock` and `elect` put it in $TIDEWATER_FENCE
+    #[arg(long, value_name = "TOKEN:KEY")]
+    fence: Option<OsString>,
+}
+
+pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
+    let mut scan = args.connect.client()?.scan(args.keys.range(), args.rev);
+    let mut printer = args.format.printer();
+    while let Some(page) = scan.next_page().await? {
+        match &page.entries[..] {
+            [] if !args.keys.prefix => {
+                eprintln!("no such key: {}", escape(&bytes(&args.keys.key)));
+                return Ok(exit::NOT_THERE.into());
+            }
+            [only] if !args.keys.prefix && !args.format.json => print_value(&only.value)?,
+            entries => {
+                for entry in entries {
+                    let json = || {
+                        let mut object = entry_json(entry);
+                        object["revision"] = page.revision.0.into();
+                        object
+                    };
+                    printer.record(|| entry_text(entry), json)?;
+                }
+            }
+        }
+    }
+    printer.flush()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A pipe or a file gets the exact bytes, so that `get` undoes `put`.
+fn print_value(value: &[u8]) -> io::Result<()> {
+    let mut out = io::stdout();
+    if out.is_terminal() {
+        let lines = value.strip_suffix(b"\n").unwrap_or(value);
+        lines
+            .split(|&byte| byte == b'\n')
+            .try_for_each(|line| writeln!(out, "{}", escape(line)))
+    } else {
+        out.write_all(value)?;
+        out.flush()
+    }
+}
+
+pub async fn put(args: PutArgs) -> anyhow::Result<ExitCode> {
+    let client = args.connect.client()?;
+    let value = args.value.as_ref().map(bytes).map_or_else(read_input, Ok)?;
+    let put = Operation::put_leased(bytes(&args.key), value, args.lease.unwrap_or_default());
+    let reply = args.guard.apply(&client, put).await?;
+    let revision = reply.header.unwrap_or_default().revision;
+    args.format.print(
+        || format!("written at revision {revision}"),
+        || json!({ "revision": revision }),
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read_input() -> anyhow::Result<Bytes> {
+    if io::stdin().is_terminal() {
+        eprintln!("type the value, then press Ctrl-D");
+    }
+    let mut value = Vec::new();
+    let mut input = io::stdin().take(MAX_INPUT_BYTES + 1);
+    input
+        .read_to_end(&mut value)
+        .context("cannot read the value")?;
+    ensure!(
+        input.limit() > 0,
+        "the value is larger than {} MiB",
+        MAX_INPUT_BYTES >> 20
+    );
+    Ok(value.into())
+}
+
+pub async fn del(args: DelArgs) -> anyhow::Result<ExitCode> {
+    // An unset shell variable must not empty the store.
+    ensure!(
+        !args.keys.prefix || !args.keys.key.is_empty() || args.everything,
+        "an empty prefix would delete every key; add --everything if that is what you want"
+    );
+    let delete = Operation::delete(args.keys.range());
+    let reply = args.guard.apply(&args.connect.client()?, delete).await?;
+    let revision = reply.header.unwrap_or_default().revision;
+    let first = reply.responses.first().and_then(|op| op.response.as_ref());
+    let Some(Response::ResponseDeleteRange(pb::DeleteRangeResponse { deleted, .. })) = first else {
+        anyhow::bail!("the server's reply does not say what was deleted");
+    };
+    args.format.print(
+        || format!("deleted {deleted} at revision {revision}"),
+        || json!({ "deleted": deleted, "revision": revision }),
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Guard {
+    async fn apply(&self, client: &Client, write: Operation) -> anyhow::Result<pb::TxnResponse> {
+        let txn = Txn::new().then(write);
+        let Some(text) = &self.fence else {
+            return Ok(client.txn(txn).await?);
+        };
+        let fence = parse_fence(bytes(text)).context("--fence takes TOKEN:KEY")?;
+        Ok(client.guarded(&fence, txn).await?)
+    }
+}
+
+fn parse_fence(text: Bytes) -> Option<Fence> {
+    let colon = text.iter().position(|&byte| byte == b':')?;
+    Some(Fence {
+        token: parse_revision(str::from_utf8(&text[..colon]).ok()?).ok()?,
+        key: text.slice(colon + 1..),
+    })
+}
+
+fn parse_lease(text: &str) -> Result<LeaseId, std::num::ParseIntError> {
+    u64::from_str_radix(text, 16).map(|id| LeaseId(id.cast_signed()))
+}

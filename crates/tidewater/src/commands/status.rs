@@ -1,0 +1,253 @@
+//! `status`: every node at a glance, or the queue of one lock.
+
+use std::{collections::HashSet, process::ExitCode, time::Duration};
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use serde_json::json;
+use tidewater_client::{
+    Client, Error, LeaseId,
+    transport::Endpoint,
+    wire::{Method, NodeId, pb},
+};
+
+use crate::{
+    connect::ConnectArgs,
+    output::{Format, entry_json, escape, table},
+};
+
+/// One dead node should not keep the operator waiting for the whole `--timeout`.
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// Show who holds and who waits for this lock or election instead
+    #[arg(long, value_name = "NAME")]
+    lock: Option<String>,
+    /// Ask only the given endpoints, not the other members that they list
+    #[arg(long, conflicts_with = "lock")]
+    only_endpoints: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+type Answer = (Endpoint, Result<pb::StatusResponse, Error>);
+
+/// One node's row. etcd does not report the optional figures.
+#[derive(Serialize)]
+struct Node {
+    endpoint: String,
+    name: Option<String>,
+    id: String,
+    role: &'static str,
+    term: u64,
+    revision: i64,
+    /// Log entries behind the node that has applied the most.
+    lag: u64,
+    sessions: Option<u64>,
+    connections: Option<u64>,
+    watches: Option<u64>,
+    lagging_watches: Option<u64>,
+    keys: Option<u64>,
+    oldest_revision: Option<i64>,
+    history_seconds: Option<u64>,
+    problems: Vec<String>,
+}
+
+pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
+    let client = args.connect.client()?;
+    if let Some(name) = &args.lock {
+        return show_queue(&client, name, args.format).await;
+    }
+    let client = client.with_timeout(args.connect.timeout().min(NODE_TIMEOUT));
+    let answers = ask_all(&client, &args).await;
+    let statuses = answers
+        .iter()
+        .filter_map(|(_, status)| status.as_ref().ok());
+    let furthest = statuses.map(|status| status.raft_applied_index).max();
+
+    let mut rows = vec![Node::HEADINGS.map(String::from).to_vec()];
+    let mut printer = args.format.printer();
+    let mut healthy = true;
+    for (endpoint, answer) in answers {
+        let object = match answer {
+            Ok(status) => {
+                let node = Node::new(&endpoint, status, furthest.unwrap_or_default());
+                healthy &= node.problems.is_empty();
+                rows.push(node.cells());
+                json!(node)
+            }
+            Err(error) => {
+                healthy = false;
+                let cause = match error {
+                    Error::Unavailable(status) => format!("unreachable: {}", status.message),
+                    error => error.to_string(),
+                };
+                rows.push(vec![endpoint.to_string(), escape(cause.as_bytes())]);
+                json!({ "endpoint": endpoint.to_string(), "problems": [cause] })
+            }
+        };
+        if args.format.json {
+            printer.record(String::new, || object)?;
+        }
+    }
+    if !args.format.json {
+        printer.record(|| table(&rows), Default::default)?;
+    }
+    printer.flush()?;
+    Ok(if healthy {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+/// The given endpoints, then each member that none of them turned out to be.
+async fn ask_all(client: &Client, args: &StatusArgs) -> Vec<Answer> {
+    let ask = async |endpoint: Endpoint| {
+        let status = client
+            .ask(&endpoint, Method::Status, &pb::StatusRequest {})
+            .await;
+        (endpoint, status)
+    };
+    let given = args.connect.endpoints();
+    let mut answers: Vec<Answer> = join_all(given.iter().cloned().map(ask)).await;
+    let reachable = answers
+        .iter()
+        .filter_map(|(endpoint, status)| Some((endpoint, status.as_ref().ok()?.header?.member_id)));
+    let (sources, seen): (Vec<_>, HashSet<_>) = reachable.unzip();
+    let Some(source) = sources.first().filter(|_| !args.only_endpoints) else {
+        return answers;
+    };
+    let request = pb::MemberListRequest::default();
+    let list: Result<pb::MemberListResponse, _> =
+        client.ask(source, Method::MemberList, &request).await;
+    let members = list.map(|list| list.members).unwrap_or_else(|error| {
+        eprintln!("warning: cannot list the other members: {error}");
+        Vec::new()
+    });
+    let mut others = Vec::new();
+    for member in members.iter().filter(|member| !seen.contains(&member.id)) {
+        match member.client_ur_ls.iter().find_map(|url| url.parse().ok()) {
+            Some(endpoint) => others.push(args.connect.secured(endpoint)),
+            None => eprintln!("warning: member {} has not started", NodeId(member.id)),
+        }
+    }
+    others.retain(|endpoint| !given.contains(endpoint));
+    others.sort_by_key(Endpoint::to_string);
+    answers.extend(join_all(others.into_iter().map(ask)).await);
+    answers
+}
+
+impl Node {
+    const HEADINGS: [&str; 12] = [
+        "ENDPOINT",
+        "NAME",
+        "ROLE",
+        "TERM",
+        "REVISION",
+        "LAG",
+        "KEYS",
+        "SESSIONS",
+        "CLIENTS",
+        "WATCHES",
+        "HISTORY FROM",
+        "",
+    ];
+
+    fn new(endpoint: &Endpoint, status: pb::StatusResponse, furthest_applied: u64) -> Self {
+        let header = status.header.unwrap_or_default();
+        let extra = status.node.as_ref();
+        let mut problems = status.errors;
+        if status.leader == 0 && problems.is_empty() {
+            problems.push("no leader".into());
+        }
+        Self {
+            endpoint: endpoint.to_string(),
+            name: extra.map(|node| node.name.clone()),
+            id: NodeId(header.member_id).to_string(),
+            role: match () {
+                () if extra.is_some_and(|node| node.is_replica) => "replica",
+                () if status.is_learner => "learner",
+                () if status.leader == header.member_id => "leader",
+                () => "follower",
+            },
+            term: status.raft_term,
+            revision: header.revision,
+            lag: furthest_applied - status.raft_applied_index,
+            sessions: extra.map(|node| node.leases),
+            connections: extra.map(|node| node.connections),
+            watches: extra.map(|node| node.watches),
+            lagging_watches: extra.map(|node| node.lagging_watches),
+            keys: extra.map(|node| node.keys),
+            oldest_revision: extra.map(|node| node.oldest_revision.max(1)),
+            history_seconds: extra
+                .map(|node| node.oldest_revision_age_seconds.unsigned_abs())
+                .filter(|&seconds| seconds > 0),
+            problems,
+        }
+    }
+
+    fn cells(&self) -> Vec<String> {
+        fn cell(figure: Option<impl ToString>) -> String {
+            figure.map_or("-".into(), |figure| figure.to_string())
+        }
+        let mut watches = cell(self.watches);
+        if let Some(lagging @ 1..) = self.lagging_watches {
+            watches += &format!(" ({lagging} behind)");
+        }
+        let mut history = cell(self.oldest_revision);
+        if let Some(seconds) = self.history_seconds {
+            let age = humantime::format_duration(Duration::from_secs(seconds));
+            history += &format!(" ({age} ago)");
+        }
+        vec![
+            self.endpoint.clone(),
+            escape(self.name.as_ref().unwrap_or(&self.id).as_bytes()),
+            self.role.into(),
+            self.term.to_string(),
+            self.revision.to_string(),
+            self.lag.to_string(),
+            cell(self.keys),
+            cell(self.sessions),
+            cell(self.connections),
+            watches,
+            history,
+            escape(self.problems.join("; ").as_bytes()),
+        ]
+    }
+}
+
+async fn show_queue(client: &Client, name: &str, format: Format) -> anyhow::Result<ExitCode> {
+    let contenders = client.contenders(name).await?;
+    let mut rows = vec![
+        ["STATE", "TOKEN", "LEASE", "KEY", "VALUE"]
+            .map(String::from)
+            .to_vec(),
+    ];
+    rows.extend(contenders.iter().enumerate().map(|(place, entry)| {
+        vec![
+            if place == 0 { "holds" } else { "waits" }.into(),
+            entry.create_revision.to_string(),
+            LeaseId(entry.lease).to_string(),
+            escape(&entry.key),
+            escape(&entry.value),
+        ]
+    }));
+    format.print(
+        || {
+            if contenders.is_empty() {
+                "nobody holds it".into()
+            } else {
+                table(&rows)
+            }
+        },
+        || {
+            let mut entries = contenders.iter().map(entry_json);
+            json!({ "holder": entries.next(), "waiters": entries.collect::<Vec<_>>() })
+        },
+    )?;
+    Ok(ExitCode::SUCCESS)
+}

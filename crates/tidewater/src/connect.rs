@@ -1,0 +1,114 @@
+//! The options that every client command takes.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use tidewater_client::{
+    Client, Config, Credentials,
+    transport::{Endpoint, Options, TlsFiles},
+};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectArgs {
+    /// Client URLs of members or replicas, separated by commas
+    #[arg(
+        long,
+        env = "TIDEWATER_ENDPOINTS",
+        default_value = "127.0.0.1:2379",
+        value_delimiter = ',',
+        value_name = "URLS"
+    )]
+    endpoints: Vec<Endpoint>,
+    /// Use TLS, and trust the authorities in this PEM file
+    #[arg(long, env = "TIDEWATER_CACERT", value_name = "FILE")]
+    cacert: Option<PathBuf>,
+    /// Use TLS, and present the certificate in this PEM file
+    #[arg(
+        long,
+        env = "TIDEWATER_CERT",
+        value_name = "FILE",
+        requires = "tls_key"
+    )]
+    cert: Option<PathBuf>,
+    /// The certificate's private key
+    #[arg(
+        long = "key",
+        env = "TIDEWATER_KEY",
+        value_name = "FILE",
+        requires = "cert"
+    )]
+    tls_key: Option<PathBuf>,
+    /// Log in as NAME or NAME:PASSWORD
+    #[arg(long, env = "TIDEWATER_USER", hide_env_values = true)]
+    user: Option<String>,
+    /// The password. Prefer the variable: other users can see a command line
+    #[arg(long, env = "TIDEWATER_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+    /// How long one request may take, retries included
+    #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
+    timeout: Duration,
+}
+
+impl ConnectArgs {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let files = TlsFiles {
+            ca: self.cacert.clone(),
+            identity: self.cert.clone().zip(self.tls_key.clone()),
+        };
+        Ok(Client::new(Config {
+            endpoints: self.endpoints(),
+            transport: Options {
+                tls: self.uses_tls().then(|| files.load()).transpose()?,
+                ..Options::default()
+            },
+            credentials: self.credentials()?,
+            timeout: self.timeout,
+        })?)
+    }
+
+    pub fn endpoints(&self) -> Vec<Endpoint> {
+        let given = self.endpoints.iter().cloned();
+        given.map(|endpoint| self.secured(endpoint)).collect()
+    }
+
+    /// If TLS was asked for in any way, nothing goes out in the clear.
+    pub fn secured(&self, endpoint: Endpoint) -> Endpoint {
+        if self.uses_tls() {
+            endpoint.with_tls()
+        } else {
+            endpoint
+        }
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    fn uses_tls(&self) -> bool {
+        self.cacert.is_some() || self.cert.is_some() || self.endpoints.iter().any(Endpoint::is_tls)
+    }
+
+    fn credentials(&self) -> anyhow::Result<Option<Credentials>> {
+        let Some(user) = self.user.as_deref() else {
+            return Ok(None);
+        };
+        let (user, password) = match self.password.as_deref() {
+            Some(password) => (user, password),
+            None => user.split_once(':').context(
+                "--user needs a password: set TIDEWATER_PASSWORD, or give NAME:PASSWORD",
+            )?,
+        };
+        Ok(Some(Credentials {
+            user: user.into(),
+            password: password.into(),
+        }))
+    }
+}
+
+/// Such as `500ms` or `2m`. A bare number is seconds, as etcdctl's `--ttl` is.
+pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    text.parse()
+        .map(Duration::from_secs)
+        .or_else(|_| humantime::parse_duration(text))
+}

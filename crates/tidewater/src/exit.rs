@@ -1,0 +1,33 @@
+//! Exit codes that scripts can act on. 1 is any other failure, and 2 is wrong usage.
+
+use std::{io, process::ExitCode};
+
+use tidewater_client::Error;
+
+/// The key does not exist, or the lock is taken.
+pub const NOT_THERE: u8 = 3;
+const OUTCOME_UNKNOWN: u8 = 4;
+const COMPACTED: u8 = 5;
+/// The session, lock or leadership has ended, or may have.
+pub const NO_LONGER_HELD: u8 = 6;
+
+/// What a shell reports for a process that a signal ended.
+pub fn signalled(signal: i32) -> ExitCode {
+    ExitCode::from(128u8.wrapping_add(signal as u8))
+}
+
+/// Explains the error on standard error, and picks its code.
+pub fn report(error: &anyhow::Error) -> ExitCode {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    if kind == Some(io::ErrorKind::BrokenPipe) && error.chain().count() == 1 {
+        // The reader has seen enough, as with `| head`.
+        return signalled(nix::libc::SIGPIPE);
+    }
+    eprintln!("error: {error:#}");
+    ExitCode::from(match error.downcast_ref() {
+        Some(Error::OutcomeUnknown(_)) => OUTCOME_UNKNOWN,
+        Some(Error::Compacted { .. }) => COMPACTED,
+        Some(Error::SessionLost | Error::Fenced) => NO_LONGER_HELD,
+        _ => 1,
+    })
+}
