@@ -417,3 +417,6 @@ impl std::iter::Sum for Summary {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

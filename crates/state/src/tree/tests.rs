@@ -1,0 +1,120 @@
+//! The tree against a `BTreeMap`, with enough keys for three levels.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use tidewater_wire::LeaseId;
+
+use super::*;
+
+type Model = BTreeMap<Vec<u8>, Record>;
+
+const KEYS: u16 = 4000;
+
+fn key(number: u16) -> Vec<u8> {
+    format!("{:04}", number % KEYS).into_bytes()
+}
+
+fn record(number: u16, created: i64) -> Record {
+    let created = Revision(created);
+    Record::new(&key(number), b"v", created, created, 1, LeaseId(0))
+}
+
+/// Checks widths, summaries and floors below `tree`, and returns its depth.
+fn check_shape(tree: &Tree) -> usize {
+    assert_eq!(tree.summary, tree.root.summary());
+    assert!(tree.root.width() < FULL);
+    let Node::Branch(children) = &*tree.root else {
+        return 1;
+    };
+    for pair in children.windows(2) {
+        let floor = &pair[1].floor[..];
+        assert!(pair[0].tree.iter().all(|record| record.key() < floor));
+        assert!(pair[1].tree.iter().all(|record| record.key() >= floor));
+    }
+    let depths: Vec<_> = children
+        .iter()
+        .map(|child| check_shape(&child.tree))
+        .collect();
+    assert!(depths.iter().all(|depth| *depth == depths[0]));
+    depths[0] + 1
+}
+
+fn check_queries(tree: &Tree, model: &Model, (from, to): (u16, u16), through: Revision) {
+    let range = KeyRange::new(key(from).into(), key(to).into());
+    let expected: Vec<_> = model
+        .values()
+        .filter(|record| range.contains(record.key()))
+        .collect();
+    let span = tree.span(&range);
+    assert_eq!(tree.records(span.clone()).collect::<Vec<_>>(), expected);
+    assert_eq!(tree.get(&key(from)), model.get(&key(from)));
+
+    let queue = expected
+        .iter()
+        .copied()
+        .filter(|record| record.create_revision() <= through);
+    let summary = tree.summarize(span.clone(), &(Revision(0)..=through));
+    assert_eq!(summary.count, queue.clone().count());
+    assert_eq!(
+        tree.created_at(span.clone(), summary.oldest),
+        queue.clone().min_by_key(|record| record.create_revision())
+    );
+    assert_eq!(
+        tree.created_at(span, summary.newest),
+        queue.min_by_key(|record| -record.create_revision().0)
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_tree_and_its_snapshots_match_a_sorted_map(
+        loaded in 0..KEYS,
+        rounds in prop::collection::vec(
+            (any::<bool>(), 0..KEYS, 1..KEYS, prop::sample::select(&[1u32, 7, 1231, 3999][..]), 0..KEYS),
+            1..12,
+        ),
+    ) {
+        let records: Vec<_> = (0..loaded).map(|number| record(number, 1)).collect();
+        let mut model: Model = records.iter().map(|record| (record.key().to_vec(), record.clone())).collect();
+        let leaves = records.chunks(700).flat_map(|chunk| Tree::pack(chunk.to_vec()));
+        let mut tree = Tree::from_leaves(leaves.collect());
+        let mut snapshots = Vec::new();
+        let mut revision = 1;
+        for (insert, first, count, stride, other) in rounds {
+            snapshots.push((tree.clone(), model.clone()));
+            for step in 0..u32::from(count) {
+                let number = ((u32::from(first) + step * stride) % u32::from(KEYS)) as u16;
+                if insert {
+                    revision += i64::from(step % 3 == 0);
+                    let record = record(number, revision);
+                    prop_assert_eq!(tree.insert(record.clone()), model.insert(key(number), record));
+                } else {
+                    prop_assert_eq!(tree.remove(&key(number)), model.remove(&key(number)));
+                }
+            }
+            check_shape(&tree);
+            let through = Revision(revision - i64::from(other) % revision);
+            check_queries(&tree, &model, (first, other), through);
+            check_queries(&tree, &model, (0, KEYS - 1), through);
+        }
+        for (tree, model) in snapshots {
+            prop_assert!(tree.iter().eq(model.values()));
+        }
+    }
+}
+
+#[test]
+fn an_emptied_tree_shrinks_back_to_one_leaf() {
+    let mut tree = Tree::default();
+    for number in 0..KEYS {
+        tree.insert(record(number, 1));
+    }
+    assert_eq!(check_shape(&tree), 3);
+    for number in 0..KEYS {
+        tree.remove(&key(number));
+    }
+    assert_eq!((check_shape(&tree), tree.len()), (1, 0));
+}

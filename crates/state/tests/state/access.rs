@@ -1,0 +1,221 @@
+//! Permissions on every path to a key.
+
+use tidewater_state::{AuthOp, Caller, Credentials, Op};
+use tidewater_wire::{
+    KeyRange, LeaseId,
+    authpb::{Permission, permission::Type},
+    errors,
+    pb::{self, request_op::Request},
+};
+
+use crate::store::{Store, delete, put, range, reload, txn};
+
+fn credentials(name: &str) -> Credentials {
+    Credentials {
+        name: name.into(),
+        password_hash: "hush".into(),
+        no_password: false,
+    }
+}
+
+fn grant_role(user: &str, role: &str) -> AuthOp {
+    AuthOp::UserGrantRole(pb::AuthUserGrantRoleRequest {
+        user: user.into(),
+        role: role.into(),
+    })
+}
+
+fn permit(role: &str, access: Type, key: &'static str, range_end: &'static str) -> AuthOp {
+    AuthOp::RoleGrantPermission(pb::AuthRoleGrantPermissionRequest {
+        name: role.into(),
+        perm: Some(Permission {
+            perm_type: access.into(),
+            key: key.into(),
+            range_end: range_end.into(),
+        }),
+    })
+}
+
+/// Ann reads `[a, e)` and `k` through two roles, and writes `[a, c)` and from `w` on. Lease 1
+/// holds a key that she may read, and lease 2 one that she may write.
+pub fn secured() -> (Store, Caller) {
+    let mut store = Store::default();
+    let add_role = |name: &str| AuthOp::RoleAdd(pb::AuthRoleAddRequest { name: name.into() });
+    for op in [
+        AuthOp::UserAdd(credentials("root")),
+        AuthOp::UserAdd(credentials("ann")),
+        add_role("one"),
+        add_role("two"),
+        permit("one", Type::Readwrite, "a", "c"),
+        permit("one", Type::Read, "aa", "ab"),
+        permit("one", Type::Write, "w", "\0"),
+        permit("two", Type::Read, "c", "e"),
+        permit("two", Type::Read, "k", ""),
+        grant_role("root", "root"),
+        grant_role("ann", "one"),
+        grant_role("ann", "two"),
+        AuthOp::Enable("secret".into()),
+    ] {
+        store.apply(Op::auth(op)).unwrap();
+    }
+    for (lease, key) in [(1, "d"), (2, "x")] {
+        store.grant(lease, 60).unwrap();
+        store.apply(Op::Put(put(key, "", lease))).unwrap();
+    }
+    store.state = reload(&store.state);
+    let ann = Caller::Token {
+        user: "ann".into(),
+        auth_revision: store.state.auth().revision(),
+    };
+    (store, ann)
+}
+
+#[test]
+fn roles_add_up_to_cover_a_range() {
+    let (store, ann) = secured();
+    for (key, range_end, allowed) in [
+        ("a", "e", true),
+        ("b", "", true),
+        ("k", "k\0", true),
+        ("a", "e\0", false),
+        ("e", "", false),
+        ("k", "l", false),
+        ("a", "\0", false),
+        ("w", "", false),
+    ] {
+        let verdict = store
+            .state
+            .auth()
+            .may_read(&ann, &KeyRange::new(key.into(), range_end.into()));
+        assert_eq!(verdict.is_ok(), allowed, "{key:?}..{range_end:?}");
+    }
+    store
+        .state
+        .auth()
+        .may_write(&ann, &KeyRange::From("x".into()))
+        .unwrap();
+}
+
+#[test]
+fn a_forbidden_operation_is_refused_however_deeply_it_hides() {
+    let (mut store, ann) = secured();
+    let compare = pb::Compare {
+        key: "w".into(),
+        ..Default::default()
+    };
+    for forbidden in [
+        Request::RequestRange(range("w", "")),
+        Request::RequestPut(put("d", "", 0)),
+        Request::RequestPut(pb::PutRequest {
+            prev_kv: true,
+            ..put("w", "", 0)
+        }),
+        Request::RequestPut(put("a", "", 1)),
+        Request::RequestDeleteRange(delete("a", "d")),
+        Request::RequestDeleteRange(pb::DeleteRangeRequest {
+            prev_kv: true,
+            ..delete("x", "")
+        }),
+        Request::RequestTxn(pb::TxnRequest {
+            compare: vec![compare],
+            ..txn([], [])
+        }),
+    ] {
+        let hidden = txn([], [Request::RequestTxn(txn([], [forbidden.clone()]))]);
+        for result in [
+            store.state.read_txn(&ann, &hidden),
+            store.apply_as(&ann, Op::Txn(hidden)),
+            match forbidden {
+                Request::RequestRange(range) => store.state.range(&ann, &range),
+                Request::RequestPut(put) => store.apply_as(&ann, Op::Put(put)),
+                Request::RequestDeleteRange(delete) => {
+                    store.apply_as(&ann, Op::DeleteRange(delete))
+                }
+                Request::RequestTxn(txn) => store.apply_as(&ann, Op::Txn(txn)),
+            },
+        ] {
+            assert_eq!(result.unwrap_err(), errors::PERMISSION_DENIED);
+        }
+    }
+    store.apply_as(&ann, Op::Put(put("w", "", 2))).unwrap();
+}
+
+#[test]
+fn a_lease_is_guarded_by_its_keys() {
+    let (mut store, ann) = secured();
+    let denied = Err(errors::PERMISSION_DENIED);
+    let ask = |id, keys| {
+        store
+            .state
+            .time_to_live(&ann, &pb::LeaseTimeToLiveRequest { id, keys })
+            .map(drop)
+    };
+    assert_eq!(
+        [ask(1, true), ask(2, false), ask(2, true)],
+        [Ok(()), Ok(()), denied.clone()]
+    );
+    assert_eq!(store.state.list_leases(&ann).map(drop), denied);
+    assert_eq!(store.state.may_renew(&ann, LeaseId(1)), denied);
+    assert_eq!(
+        store.state.may_renew(&Caller::Anonymous, LeaseId(9)),
+        Err(errors::USER_EMPTY)
+    );
+    let revoke = |id| Op::LeaseRevoke(pb::LeaseRevokeRequest { id });
+    assert_eq!(store.apply_as(&ann, revoke(1)).map(drop), denied);
+    store.apply_as(&ann, revoke(2)).unwrap();
+}
+
+#[test]
+fn only_root_administers() {
+    let (mut store, ann) = secured();
+    for op in [
+        Op::auth(grant_role("ann", "root")),
+        Op::auth(AuthOp::Disable(())),
+        Op::Compact(pb::CompactionRequest {
+            revision: 2,
+            physical: false,
+        }),
+    ] {
+        assert_eq!(
+            store.apply_as(&ann, op.clone()).unwrap_err(),
+            errors::PERMISSION_DENIED
+        );
+        assert_eq!(
+            store.apply_as(&Caller::Anonymous, op.clone()).unwrap_err(),
+            errors::USER_EMPTY
+        );
+        store
+            .clone()
+            .apply_as(
+                &Caller::Certificate {
+                    user: "root".into(),
+                },
+                op,
+            )
+            .unwrap();
+    }
+}
+
+#[test]
+fn a_token_dies_with_its_password_even_if_the_name_returns() {
+    let (store, ann) = secured();
+    let delete = AuthOp::UserDelete(pb::AuthUserDeleteRequest { name: "ann".into() });
+    for ops in [
+        vec![AuthOp::UserChangePassword(credentials("ann"))],
+        vec![delete, AuthOp::UserAdd(credentials("ann"))],
+    ] {
+        let mut store = store.clone();
+        for op in ops {
+            store.apply(Op::auth(op)).unwrap();
+            assert_eq!(
+                store.state.auth().require_user(&ann),
+                Err(errors::INVALID_AUTH_TOKEN)
+            );
+        }
+    }
+}
+
+#[test]
+fn secrets_stay_out_of_debug_output() {
+    assert!(!format!("{:?}", Op::auth(AuthOp::UserAdd(credentials("ann")))).contains("hush"));
+}

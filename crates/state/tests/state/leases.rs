@@ -1,0 +1,125 @@
+//! Deadlines, ids, and the queues that locks are made of.
+
+use std::time::Duration;
+
+use tidewater_state::{Caller, MAX_TTL, Op, State};
+use tidewater_wire::{LeaseId, Revision, errors, pb};
+
+use crate::store::{Store, put, range, reload};
+
+#[test]
+fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
+    let mut store = Store::default();
+    store.terms.slack = Duration::from_millis(150);
+    store.grant(1, 8).unwrap();
+    assert_eq!(store.pass(8150), 0);
+    assert_eq!(store.pass(1), 1);
+    assert_eq!(store.state.renew(LeaseId(1), Duration::ZERO), 0);
+    assert_eq!(store.state.revision(), Revision(1), "it had no keys");
+    assert!(!store.state.needs_ticks());
+}
+
+#[test]
+fn a_renewal_with_less_slack_does_not_shorten_a_lease() {
+    let mut store = Store::default();
+    store.grant(1, 8).unwrap();
+    store.state.renew(LeaseId(1), Duration::from_secs(3));
+    store.state.renew(LeaseId(1), Duration::ZERO);
+    assert_eq!(store.pass(11_000), 0);
+}
+
+#[test]
+fn each_expiry_is_one_revision_in_key_order() {
+    let mut store = Store::default();
+    store.grant(1, 3).unwrap();
+    store.grant(2, 2).unwrap();
+    for (key, lease) in [("c", 1), ("a", 1), ("b", 2), ("moved", 1), ("moved", 0)] {
+        store.apply(Op::Put(put(key, "", lease))).unwrap();
+    }
+    store.history.clear();
+    assert_eq!(store.pass(5000), 2);
+    let deleted = store
+        .history
+        .iter()
+        .map(|change| (change.record.key(), change.record.mod_revision().0));
+    assert_eq!(
+        deleted.collect::<Vec<_>>(),
+        [(&b"b"[..], 7), (b"a", 8), (b"c", 8)]
+    );
+}
+
+#[test]
+fn ttls_are_bounded_and_reported_without_slack() {
+    let mut store = Store::default();
+    store.terms.slack = Duration::from_secs(5);
+    assert_eq!(store.grant(1, -7).unwrap().ttl, 2);
+    assert_eq!(store.grant(2, MAX_TTL).unwrap().ttl, MAX_TTL);
+    assert_eq!(
+        store.grant(3, MAX_TTL + 1),
+        Err(errors::LEASE_TTL_TOO_LARGE)
+    );
+    let ttl = |id| {
+        let request = pb::LeaseTimeToLiveRequest { id, keys: true };
+        let reply = store
+            .state
+            .time_to_live(&Caller::Anonymous, &request)
+            .unwrap();
+        store.decode::<pb::LeaseTimeToLiveResponse>(reply).ttl
+    };
+    assert_eq!((ttl(1), ttl(3)), (2, -1));
+}
+
+#[test]
+fn picked_ids_are_never_reused() {
+    let mut store = Store::default();
+    let first = store.grant(0, 2).unwrap().id;
+    store.pass(3000);
+    store.state = reload(&store.state);
+    store.grant(first + 1, 2).unwrap();
+    assert_eq!(store.grant(0, 2).unwrap().id, first + 2);
+
+    let mut other = Store {
+        state: State::new(7),
+        ..Store::default()
+    };
+    assert!(other.grant(0, 2).unwrap().id.abs_diff(first) >= 1 << 32);
+}
+
+#[test]
+fn a_long_shuffled_queue_is_searched_without_a_snapshot() {
+    const WAITERS: i64 = 5000;
+    let name = |place: i64| format!("lock/{:x}", place * 2_654_435_761 % (1 << 32));
+    let mut store = Store::default();
+    store
+        .apply(Op::Put(put("lock", "outside the prefix", 0)))
+        .unwrap();
+    for place in 0..WAITERS {
+        store.apply(Op::Put(put(&name(place), "", 0))).unwrap();
+    }
+    let first = store.state.oldest(b"lock/").unwrap();
+    assert_eq!(first.key(), name(0).as_bytes());
+    assert_eq!(
+        store.state.newest_before(b"lock/", first.create_revision()),
+        None
+    );
+    for place in (1..WAITERS).step_by(97) {
+        let mine = first.create_revision().0 + place;
+        let before = store.state.newest_before(b"lock/", Revision(mine)).unwrap();
+        assert_eq!(before.key(), name(place - 1).as_bytes());
+
+        let recipe = pb::RangeRequest {
+            limit: 1,
+            sort_target: pb::range_request::SortTarget::Create.into(),
+            sort_order: pb::range_request::SortOrder::Descend.into(),
+            max_create_revision: mine - 1,
+            ..range("lock/", "lock0")
+        };
+        let reply = store.state.range(&Caller::Anonymous, &recipe).unwrap();
+        assert!(reply.is_cheap());
+        let found: pb::RangeResponse = store.decode(reply);
+        assert_eq!(
+            (&found.kvs[0].key[..], found.count, found.more),
+            (before.key(), WAITERS, place > 1)
+        );
+    }
+}

@@ -1,0 +1,169 @@
+//! The quota, alarms, malformed requests and lists that are too long to answer at once.
+
+use tidewater_state::{Caller, Limits, MAX_TXN_DEPTH, Op, is_serializable, validate, validate_txn};
+use tidewater_wire::{
+    Code, errors,
+    pb::{self, AlarmType, alarm_request::AlarmAction, request_op::Request},
+};
+
+use crate::store::{Store, delete, put, range, txn};
+
+fn writes(key: &str) -> Request {
+    Request::RequestPut(put(key, "", 0))
+}
+
+fn deletes(key: &'static str, range_end: &'static str) -> Request {
+    Request::RequestDeleteRange(delete(key, range_end))
+}
+
+#[test]
+fn a_full_store_refuses_only_growth_and_recovers_unaided() {
+    let mut store = Store::default();
+    store.grant(1, 2).unwrap();
+    store.apply(Op::Put(put("leased", "x", 1))).unwrap();
+    store.apply(Op::Put(put("plain", "xx", 0))).unwrap();
+    store.terms.quota_bytes = store.state.live_bytes();
+
+    for op in [
+        Op::Put(put("new", "", 0)),
+        Op::Put(put("plain", "xxx", 0)),
+        Op::Txn(txn([Request::RequestTxn(txn([writes("new")], []))], [])),
+    ] {
+        assert_eq!(store.apply(op).unwrap_err(), errors::NO_SPACE);
+    }
+    assert_eq!(store.grant(2, 2), Err(errors::NO_SPACE));
+    store.apply(Op::Put(put("plain", "yy", 0))).unwrap();
+    store
+        .apply(Op::Txn(txn([deletes("plain", "")], [writes("new")])))
+        .unwrap();
+    store.apply(Op::Put(put("new", "", 0))).unwrap();
+    assert_eq!(store.pass(3000), 1);
+    store.grant(2, 2).unwrap();
+}
+
+#[test]
+fn alarms_block_writes_until_disarmed() {
+    for (kind, error) in [
+        (AlarmType::Nospace, errors::NO_SPACE),
+        (AlarmType::Corrupt, errors::CORRUPT),
+    ] {
+        let alarm = |action: AlarmAction| {
+            Op::Alarm(pb::AlarmRequest {
+                action: action.into(),
+                member_id: 9,
+                alarm: kind.into(),
+            })
+        };
+        let mut store = Store::default();
+        store.apply(alarm(AlarmAction::Activate)).unwrap();
+        store.apply(alarm(AlarmAction::Activate)).unwrap();
+        assert_eq!(store.state.alarms().len(), 1);
+        assert_eq!(store.apply(Op::Put(put("a", "", 0))).unwrap_err(), error);
+        store.apply(alarm(AlarmAction::Deactivate)).unwrap();
+        store.apply(Op::Put(put("a", "", 0))).unwrap();
+    }
+}
+
+#[test]
+fn no_key_may_change_twice_in_one_transaction() {
+    let nested = |success, failure| Request::RequestTxn(txn([success], [failure]));
+    let check = |branch: [Request; 2]| validate_txn(&txn([], branch), &Limits::default());
+    for clash in [
+        [writes("a"), writes("a")],
+        [writes("b"), deletes("a", "c")],
+        [deletes("a", "\0"), writes("b")],
+        [
+            nested(writes("x"), writes("a")),
+            nested(deletes("a", ""), writes("y")),
+        ],
+    ] {
+        assert_eq!(check(clash), Err(errors::DUPLICATE_KEY));
+    }
+    for fine in [
+        [deletes("a", "c"), deletes("b", "d")],
+        [writes("c"), deletes("a", "c")],
+        [
+            nested(writes("a"), writes("a")),
+            nested(writes("b"), deletes("b", "")),
+        ],
+    ] {
+        assert_eq!(check(fine), Ok(()));
+    }
+}
+
+#[test]
+fn oversized_requests_are_refused() {
+    let limits = Limits::default();
+    let many = |count| (0..count).map(|number: usize| writes(&number.to_string()));
+    assert_eq!(validate_txn(&txn(many(128), []), &limits), Ok(()));
+    assert_eq!(
+        validate_txn(&txn(many(129), []), &limits),
+        Err(errors::TOO_MANY_OPS)
+    );
+    let shared = txn([Request::RequestTxn(txn(many(128), []))], []);
+    assert_eq!(validate_txn(&shared, &limits), Err(errors::TOO_MANY_OPS));
+
+    let deep = (0..MAX_TXN_DEPTH).fold(txn([], []), |inner, _| {
+        txn([Request::RequestTxn(inner)], [])
+    });
+    assert_eq!(
+        validate_txn(&deep, &limits).unwrap_err().code,
+        Code::InvalidArgument
+    );
+
+    let large = Op::Put(put("a", &"x".repeat(limits.max_request_bytes), 0));
+    assert_eq!(validate(&large, &limits), Err(errors::REQUEST_TOO_LARGE));
+    assert_eq!(
+        validate(&Op::Put(put("", "", 0)), &limits),
+        Err(errors::EMPTY_KEY)
+    );
+}
+
+#[test]
+fn a_transaction_is_stale_only_on_request() {
+    let read = |serializable| {
+        Request::RequestRange(pb::RangeRequest {
+            serializable,
+            ..range("a", "")
+        })
+    };
+    assert!(is_serializable(&txn([read(true)], [])));
+    assert!(!is_serializable(&txn([read(true)], [read(false)])));
+    assert!(!is_serializable(&txn([], [])));
+}
+
+#[test]
+fn a_long_list_keeps_its_revision_and_streams_in_whole_records() {
+    const KEYS: usize = 3000;
+    let mut store = Store::default();
+    for number in 0..KEYS {
+        store
+            .apply(Op::Put(put(&format!("k{number:04}"), &"v".repeat(100), 0)))
+            .unwrap();
+    }
+    let list = |request| store.state.range(&Caller::Anonymous, &request).unwrap();
+    assert!(
+        list(pb::RangeRequest {
+            limit: 500,
+            ..range("k", "l")
+        })
+        .is_cheap()
+    );
+    let reply = list(range("k", "l"));
+    assert!(!reply.is_cheap());
+    store.apply(Op::DeleteRange(delete("k", "l"))).unwrap();
+
+    let mut body = reply.finish(&store).unwrap();
+    let mut kvs = Vec::new();
+    while let Some(chunk) = body.split_records(10_000) {
+        assert!(chunk.len() < 10_200);
+        let chunk: pb::RangeResponse = chunk.decode().unwrap();
+        assert_eq!(chunk.count, 0);
+        kvs.extend(chunk.kvs);
+    }
+    assert!(body.len() < 10_200);
+    let last: pb::RangeResponse = body.decode().unwrap();
+    kvs.extend(last.kvs);
+    assert_eq!((kvs.len(), last.count), (KEYS, KEYS as i64));
+    assert!(kvs.is_sorted_by(|a, b| a.key < b.key));
+}

@@ -1,0 +1,9 @@
+//! The state machine through its public interface.
+
+mod access;
+mod encodings;
+mod leases;
+mod limits;
+mod model;
+mod rebuilding;
+mod store;

@@ -1,0 +1,118 @@
+//! Checkpoints, imports and restores.
+
+use std::time::Duration;
+
+use tidewater_state::{Builder, Caller, Chunk, MIN_TTL, Op, Record, State};
+use tidewater_wire::{LeaseId, Revision, errors};
+
+use crate::{
+    access::secured,
+    store::{Store, put, range, reload},
+};
+
+#[test]
+fn a_checkpoint_with_a_chunk_missing_repeated_or_moved_is_refused() {
+    let (mut store, _) = secured();
+    for number in 0..40_000 {
+        let lease = store.grant(0, 10).unwrap().id;
+        store
+            .apply(Op::Put(put(&format!("k{number}"), &"v".repeat(50), lease)))
+            .unwrap();
+    }
+    let chunks: Vec<_> = store.state.clone().into_chunks().collect();
+    let load = |order: &[usize]| {
+        State::from_chunks(order.iter().map(|at| Chunk::decode(&chunks[*at]).unwrap()))
+    };
+    let whole: Vec<_> = (0..chunks.len()).collect();
+    assert!(whole.len() > 5);
+    for at in 0..whole.len() {
+        assert!(load(&[&whole[..at], &whole[at + 1..]].concat()).is_err());
+        assert!(load(&[&whole[..=at], &whole[at..]].concat()).is_err());
+    }
+    let mut swapped = whole.clone();
+    swapped.swap(4, 5);
+    assert!(load(&swapped).is_err());
+
+    store.state = load(&whole).unwrap();
+    assert_eq!(store.pass(11_000), 40_000);
+    assert_eq!(store.state.key_count(), 2);
+}
+
+#[test]
+fn an_import_keeps_revisions_and_ends_keys_whose_lease_is_gone() {
+    let record = |key: &str, revision, lease| {
+        Record::new(
+            key.as_bytes(),
+            b"v",
+            Revision(revision),
+            Revision(revision),
+            1,
+            LeaseId(lease),
+        )
+    };
+    let mut builder = Builder::default();
+    builder.replay(record("deleted", 5, 7));
+    builder.replay(record("kept", 6, 7));
+    builder.replay(record("orphan", 8, 9));
+    let change = builder.replay(Record::tombstone(b"deleted", Revision(20)));
+    assert_eq!(change.prev, Some(record("deleted", 5, 7)));
+    builder.set_leases([(LeaseId(7), 60)]);
+
+    let mut store = Store {
+        state: reload(&builder.finish(1)),
+        ..Store::default()
+    };
+    assert_eq!(store.state.revision(), Revision(20));
+    assert_eq!(store.pass(MIN_TTL as u64 * 1000 + 1), 1);
+    assert_eq!(store.state.get(b"kept"), Some(&record("kept", 6, 7)));
+    assert_eq!(store.state.key_count(), 1);
+}
+
+#[test]
+fn a_restore_jumps_the_revision_and_holds_grants_back() {
+    let (mut store, _) = secured();
+    store.pass(59_000);
+    let mut builder = Builder::from(store.state);
+    builder.compact_to(Revision(1_000_000));
+    builder.hold_grants(Duration::from_secs(30));
+    store.state = reload(&builder.finish(1));
+
+    let old = tidewater_wire::pb::RangeRequest {
+        revision: 3,
+        ..range("d", "")
+    };
+    assert_eq!(
+        store.state.range(&Caller::Server, &old).unwrap_err(),
+        errors::compacted(Revision(1_000_000))
+    );
+    assert!(store.grant(0, 5).unwrap_err().is(&errors::REFUSED));
+    assert!(
+        store
+            .apply(Op::Put(put("lock/1", "", 1)))
+            .unwrap_err()
+            .is(&errors::REFUSED)
+    );
+    assert_eq!(
+        store.apply(Op::Put(put("d", "", 1))).unwrap().revision,
+        Revision(1_000_001)
+    );
+    assert_eq!(store.pass(30_000), 0, "restored leases start afresh");
+    store.grant(0, 5).unwrap();
+}
+
+#[test]
+fn the_hash_of_an_old_revision_is_the_hash_that_it_had() {
+    let mut store = Store::default();
+    let mut hashes = Vec::new();
+    for key in ["a", "b", "a", "c"] {
+        let revision = store.apply(Op::Put(put(key, "v", 0))).unwrap().revision;
+        hashes.push((
+            revision,
+            store.state.hash_keys(Revision(0), &store).unwrap(),
+        ));
+    }
+    assert!(hashes.windows(2).all(|pair| pair[0].1 != pair[1].1));
+    for (revision, hash) in hashes {
+        assert_eq!(store.state.hash_keys(revision, &store), Ok(hash));
+    }
+}
