@@ -1,1 +1,21 @@
-//! Tidewater's storage crate.
+//! Everything that a node keeps on disk: the Raft [`Log`], [`Checkpoints`] of the live state, and
+//! the history of changes.
+//!
+//! All of it is synchronous, starts no threads and reads no clock. The node's threads call it on
+//! a [`RealDisk`], and the simulator calls the same code on a disk in memory. Each part wants a
+//! folder of its own. `docs/storage.md` describes the files and how each kind of fault is handled.
+
+mod checkpoint;
+mod codec;
+mod disk;
+mod error;
+mod files;
+mod log;
+
+pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
+#[cfg(feature = "sim")]
+pub use disk::MemDisk;
+pub use disk::{Disk, DiskFile, FolderLock, RealDisk};
+pub use error::StorageError;
+pub use files::{read_small_file, write_small_file};
+pub use log::{Entry, HardState, Log, LogKeeper, LogOptions, LogReader, Position};

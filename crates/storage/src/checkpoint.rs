@@ -1,0 +1,174 @@
+//! Checkpoints: the whole live state at one log index, as opaque chunks.
+//!
+//! ```text
+//! preamble | chunk | chunk | ... | footer: the caller's metadata, each chunk's length
+//! ```
+//!
+//! Each chunk has its own checksum, so that many threads can read and decode one checkpoint. A
+//! transfer to a peer is the metadata and the chunks, pushed into the peer's own writer.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use tidewater_wire::LogIndex;
+
+use crate::{
+    Disk, DiskFile,
+    codec::{Encode, Format, PREAMBLE_BYTES},
+    error::Result,
+    files::{self, Extent, NewFile},
+};
+
+const FORMAT: Format = Format {
+    magic: *b"tidewater-cp",
+    version: 1,
+};
+const SUFFIX: &str = ".checkpoint";
+
+/// The checkpoints in one folder.
+pub struct Checkpoints {
+    disk: Arc<dyn Disk>,
+    /// Every open [`Checkpoint`] holds a clone of its index's pin.
+    pins: Mutex<BTreeMap<LogIndex, Arc<()>>>,
+}
+
+impl Checkpoints {
+    /// Opens the folder, and removes what a crash left half written.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        files::tidy_and_list(&*disk)?;
+        let pins = Mutex::default();
+        Ok(Self { disk, pins })
+    }
+
+    /// The index of each finished checkpoint, oldest first.
+    pub fn indexes(&self) -> Result<Vec<LogIndex>> {
+        let names = self.disk.list()?;
+        let index = |name: &String| name.strip_suffix(SUFFIX)?.parse().ok().map(LogIndex);
+        Ok(names.iter().filter_map(index).collect())
+    }
+
+    /// Opens the checkpoint with the highest index. Its chunks are checked as they are read.
+    pub fn newest(&self) -> Result<Option<Checkpoint>> {
+        let mut pins = self.pins.lock();
+        let Some(index) = self.indexes()?.pop() else {
+            return Ok(None);
+        };
+        let pin = pins.entry(index).or_default().clone();
+        drop(pins);
+        Checkpoint::open(self.disk.open(&name(index))?, index, pin).map(Some)
+    }
+
+    /// Starts a checkpoint. Nothing of it remains unless it is finished. There must be only one
+    /// writer for an index at a time.
+    pub fn create(&self, index: LogIndex) -> Result<CheckpointWriter> {
+        Ok(CheckpointWriter {
+            file: NewFile::create(&self.disk, &name(index), FORMAT)?,
+            index,
+            lengths: Vec::new(),
+        })
+    }
+
+    /// Removes the checkpoints before `index`. One that is open, say for a transfer, is left for
+    /// a later call. This takes a while, so as not to stall the log.
+    pub fn remove_before(&self, index: LogIndex) -> Result<()> {
+        for old in self.indexes()?.into_iter().filter(|&old| old < index) {
+            let mut pins = self.pins.lock();
+            pins.retain(|_, pin| Arc::strong_count(pin) > 1);
+            if !pins.contains_key(&old) {
+                drop(pins);
+                files::remove_gently(&*self.disk, &name(old))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A finished checkpoint. Any number of threads may read it at once.
+pub struct Checkpoint {
+    file: Arc<dyn DiskFile>,
+    index: LogIndex,
+    meta: Vec<u8>,
+    chunks: Vec<Extent>,
+    size: u64,
+    _pin: Arc<()>,
+}
+
+impl Checkpoint {
+    fn open(file: Arc<dyn DiskFile>, index: LogIndex, pin: Arc<()>) -> Result<Self> {
+        let (meta, chunks) = files::read_footer(&*file, FORMAT, index.0, |mut footer| {
+            let meta = footer.sized()?.to_vec();
+            let mut chunks = Vec::new();
+            let mut offset = PREAMBLE_BYTES as u64;
+            while !footer.is_empty() {
+                let len = footer.varint()?;
+                chunks.push(Extent { offset, len });
+                offset = offset.checked_add(len)?;
+            }
+            Some((meta, chunks))
+        })?;
+        Ok(Self {
+            size: file.size()?,
+            file,
+            index,
+            meta,
+            chunks,
+            _pin: pin,
+        })
+    }
+
+    pub fn index(&self) -> LogIndex {
+        self.index
+    }
+
+    /// What was given to [`CheckpointWriter::finish`].
+    pub fn meta(&self) -> &[u8] {
+        &self.meta
+    }
+
+    /// Bytes on disk.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// Reads and checks one chunk.
+    ///
+    /// # Panics
+    /// Unless `number` is below [`chunk_count`](Self::chunk_count).
+    pub fn read_chunk(&self, number: usize) -> Result<Vec<u8>> {
+        files::read_block(&*self.file, self.chunks[number], self.index.0)
+    }
+}
+
+/// Writes a checkpoint, syncing in small steps. After an error it can only be dropped.
+pub struct CheckpointWriter {
+    file: NewFile,
+    index: LogIndex,
+    lengths: Vec<u8>,
+}
+
+impl CheckpointWriter {
+    pub fn push(&mut self, chunk: &[u8]) -> Result<()> {
+        let extent = self.file.write_block(chunk, self.index.0)?;
+        self.lengths.varint(extent.len);
+        Ok(())
+    }
+
+    /// Makes the checkpoint durable and visible, and returns its size on disk.
+    pub fn finish(mut self, meta: &[u8]) -> Result<u64> {
+        let mut footer = Vec::new();
+        footer.sized(meta);
+        footer.append(&mut self.lengths);
+        self.file.write_footer(&footer, self.index.0)?;
+        let size = self.file.len();
+        self.file.install()?;
+        Ok(size)
+    }
+}
+
+fn name(index: LogIndex) -> String {
+    format!("{:020}{SUFFIX}", index.0)
+}

@@ -1,0 +1,50 @@
+//! The narrow file system that storage is written against, so that tests can cut the power.
+//!
+//! Storage assumes only this of a disk: a synced write or name stays; a rename is atomic; and
+//! after a power cut each 512-byte sector of an unsynced write is either old or new, in any mix.
+
+#[cfg(feature = "sim")]
+mod memory;
+mod real;
+
+use std::sync::Arc;
+
+#[cfg(feature = "sim")]
+pub use memory::MemDisk;
+pub use real::RealDisk;
+
+use crate::error::Result;
+
+/// Keeps other processes out of a folder until it is dropped.
+pub type FolderLock = Box<dyn Send + Sync>;
+
+/// One folder.
+pub trait Disk: Send + Sync {
+    /// A folder inside this one, durably created if it is missing.
+    fn folder(&self, name: &str) -> Result<Arc<dyn Disk>>;
+    /// An empty file, in place of any with this name.
+    fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>>;
+    fn open(&self, name: &str) -> Result<Arc<dyn DiskFile>>;
+    fn rename(&self, from: &str, to: &str) -> Result<()>;
+    fn remove(&self, name: &str) -> Result<()>;
+    /// The names of the files, sorted.
+    fn list(&self) -> Result<Vec<String>>;
+    /// Makes every earlier creation, rename and removal in this folder durable.
+    fn sync_folder(&self) -> Result<()>;
+    /// Fails with [`StorageError::Locked`](crate::StorageError::Locked) if another holds it.
+    fn lock(&self) -> Result<FolderLock>;
+    fn available_bytes(&self) -> Result<u64>;
+}
+
+/// An open file. It outlives its name.
+pub trait DiskFile: Send + Sync {
+    /// For messages.
+    fn path(&self) -> &str;
+    fn size(&self) -> Result<u64>;
+    /// Exactly `len` bytes. A file that ends sooner is damaged.
+    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    fn truncate(&self, size: u64) -> Result<()>;
+    /// Makes the contents and the size durable.
+    fn sync(&self) -> Result<()>;
+}

@@ -1,0 +1,216 @@
+//! Making and removing whole files, atomically and without stalling the log.
+//!
+//! The log's fsync shares the device and the file system's journal with everything else. It waits
+//! behind any large flush or any large freeing of blocks, so both are done here in small steps.
+//! A file has a temporary name while it is incomplete, coming or going, and start-up removes
+//! whatever has such a name.
+
+use std::sync::Arc;
+
+use crate::{
+    Disk, DiskFile,
+    codec::{self, CHECKSUM_BYTES, Decoder, Format, PREAMBLE_BYTES},
+    error::{Result, StorageError},
+};
+
+const TEMPORARY_SUFFIX: &str = ".tmp";
+/// The most that a log sync can find queued ahead of it from one file being written.
+const SYNC_STEP_BYTES: usize = 1 << 20;
+const SHRINK_STEP_BYTES: u64 = 16 << 20;
+/// A footer's length, as a block.
+const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
+
+const SMALL_FILE: Format = Format {
+    magic: *b"tidewater-sf",
+    version: 1,
+};
+
+/// Replaces a small file atomically and durably, adding a version and a checksum.
+pub fn write_small_file(disk: &Arc<dyn Disk>, name: &str, contents: &[u8]) -> Result<()> {
+    let mut file = NewFile::create(disk, name, SMALL_FILE)?;
+    file.write_block(contents, 0)?;
+    file.install()
+}
+
+/// What [`write_small_file`] wrote, or `None` if there is no such file.
+pub fn read_small_file(disk: &Arc<dyn Disk>, name: &str) -> Result<Option<Vec<u8>>> {
+    let file = match disk.open(name) {
+        Err(StorageError::NotFound(_)) => return Ok(None),
+        opened => opened?,
+    };
+    let bytes = file.read(0, file.size()? as usize)?;
+    let block = SMALL_FILE.check(file.path(), &bytes)?;
+    match codec::open_block(block, PREAMBLE_BYTES as u64) {
+        Some(contents) => Ok(Some(contents.to_vec())),
+        None => Err(StorageError::damaged(file.path(), "its checksum is wrong")),
+    }
+}
+
+/// Where some bytes are in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub len: u64,
+}
+
+impl Extent {
+    pub fn end(self) -> u64 {
+        self.offset + self.len
+    }
+}
+
+/// A file being written from start to end. It appears under its name whole, or not at all.
+pub(crate) struct NewFile {
+    disk: Arc<dyn Disk>,
+    name: String,
+    file: Arc<dyn DiskFile>,
+    synced: u64,
+    buffer: Vec<u8>,
+    /// Set while a flush is under way, and for good if it fails.
+    broken: bool,
+    installed: bool,
+}
+
+impl NewFile {
+    pub fn create(disk: &Arc<dyn Disk>, name: &str, format: Format) -> Result<Self> {
+        Ok(Self {
+            disk: disk.clone(),
+            name: name.to_owned(),
+            file: disk.create(&temporary(name))?,
+            synced: 0,
+            buffer: format.preamble(),
+            broken: false,
+            installed: false,
+        })
+    }
+
+    pub fn len(&self) -> u64 {
+        self.synced + self.buffer.len() as u64
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        for piece in bytes.chunks(SYNC_STEP_BYTES) {
+            self.buffer.extend_from_slice(piece);
+            if self.buffer.len() >= SYNC_STEP_BYTES {
+                self.flush(SYNC_STEP_BYTES)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes a block for [`read_block`].
+    pub fn write_block(&mut self, contents: &[u8], seed: u64) -> Result<Extent> {
+        let offset = self.len();
+        self.write(contents)?;
+        self.write(&codec::checksum(contents, seed ^ offset).to_le_bytes())?;
+        let len = self.len() - offset;
+        Ok(Extent { offset, len })
+    }
+
+    /// Ends the file with a block that [`read_footer`] can find.
+    pub fn write_footer(&mut self, contents: &[u8], seed: u64) -> Result<()> {
+        let footer = self.write_block(contents, seed)?;
+        self.write_block(&footer.len.to_le_bytes(), seed)?;
+        Ok(())
+    }
+
+    pub fn install(mut self) -> Result<()> {
+        self.flush(self.buffer.len())?;
+        self.disk.rename(&temporary(&self.name), &self.name)?;
+        self.installed = true;
+        self.disk.sync_folder()
+    }
+
+    fn flush(&mut self, len: usize) -> Result<()> {
+        if std::mem::replace(&mut self.broken, true) {
+            return Err(StorageError::earlier_failure(self.file.path()));
+        }
+        self.file.write(self.synced, &self.buffer[..len])?;
+        self.file.sync()?;
+        self.buffer.drain(..len);
+        self.synced += len as u64;
+        self.broken = false;
+        Ok(())
+    }
+}
+
+impl Drop for NewFile {
+    /// Gives the space back at once, since a full disk is the likeliest reason to be here.
+    fn drop(&mut self) {
+        if !self.installed
+            && let Err(error) = shrink_and_remove(&*self.disk, &temporary(&self.name))
+        {
+            tracing::debug!(%error, "left an unfinished file for the next start to remove");
+        }
+    }
+}
+
+pub(crate) fn read_block(file: &dyn DiskFile, extent: Extent, seed: u64) -> Result<Vec<u8>> {
+    let mut block = file.read(extent.offset, extent.len as usize)?;
+    let Some(contents) = codec::open_block(&block, seed ^ extent.offset) else {
+        let reason = format!("the checksum is wrong at offset {}", extent.offset);
+        return Err(StorageError::damaged(file.path(), reason));
+    };
+    block.truncate(contents.len());
+    Ok(block)
+}
+
+/// Checks a file's preamble, and parses its footer.
+pub(crate) fn read_footer<T>(
+    file: &dyn DiskFile,
+    format: Format,
+    seed: u64,
+    parse: impl FnOnce(Decoder) -> Option<T>,
+) -> Result<T> {
+    format.check(file.path(), &file.read(0, PREAMBLE_BYTES)?)?;
+    let malformed = || StorageError::damaged(file.path(), "its footer is malformed");
+    let block_before = |end: u64, len: u64| {
+        let offset = end.checked_sub(len).ok_or_else(malformed)?;
+        read_block(file, Extent { offset, len }, seed)
+    };
+    let size = file.size()?;
+    let trailer = block_before(size, TRAILER_BYTES as u64)?;
+    let len = Decoder(&trailer).fixed().ok_or_else(malformed)?;
+    let footer = block_before(size - TRAILER_BYTES as u64, len)?;
+    parse(Decoder(&footer)).ok_or_else(malformed)
+}
+
+pub(crate) fn temporary(name: &str) -> String {
+    format!("{name}{TEMPORARY_SUFFIX}")
+}
+
+/// Removes a file of any size. Whoever still has it open sees it shrink.
+pub(crate) fn remove_gently(disk: &dyn Disk, name: &str) -> Result<()> {
+    // Under its own name, a half-shrunk file would look like damage after a crash.
+    match disk.rename(name, &temporary(name)) {
+        Err(StorageError::NotFound(_)) => return Ok(()),
+        // A new name can need a new block of the folder, and removal is how space comes back.
+        Err(StorageError::Full(_)) => return disk.remove(name).and_then(|()| disk.sync_folder()),
+        renamed => renamed?,
+    }
+    disk.sync_folder()?;
+    shrink_and_remove(disk, &temporary(name))
+}
+
+fn shrink_and_remove(disk: &dyn Disk, name: &str) -> Result<()> {
+    let file = disk.open(name)?;
+    let mut size = file.size()?;
+    while size > SHRINK_STEP_BYTES {
+        size -= SHRINK_STEP_BYTES;
+        file.truncate(size)?;
+        file.sync()?;
+    }
+    disk.remove(name)
+}
+
+/// The folder's files, after removing those that a crash left incomplete. The listing is made
+/// durable first: a process may have died between a rename and the sync that follows it.
+pub(crate) fn tidy_and_list(disk: &dyn Disk) -> Result<Vec<String>> {
+    disk.sync_folder()?;
+    let (incomplete, names): (Vec<_>, _) = disk
+        .list()?
+        .into_iter()
+        .partition(|name| name.ends_with(TEMPORARY_SUFFIX));
+    incomplete.iter().try_for_each(|name| disk.remove(name))?;
+    Ok(names)
+}

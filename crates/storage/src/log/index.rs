@@ -1,0 +1,114 @@
+//! Where each durable entry is. Recovery and the writer both build this by applying frames.
+
+use std::collections::VecDeque;
+
+use tidewater_wire::{LogIndex, Term};
+
+use super::{
+    Position,
+    frame::{Frame, SegmentId},
+};
+use crate::files::Extent;
+
+/// A frame that holds live entries: from `first` up to the next span's `first`.
+#[derive(Clone, Copy)]
+pub(super) struct Span {
+    pub first: LogIndex,
+    pub segment: SegmentId,
+    pub extent: Extent,
+    /// The size of every frame applied before this one.
+    bytes_before: u64,
+}
+
+/// Takes 48 bytes for each sync since the last trim.
+#[derive(Default)]
+pub(super) struct Index {
+    pub base: Position,
+    pub last: Position,
+    spans: VecDeque<Span>,
+    /// The first entry of each term.
+    terms: Vec<Position>,
+    bytes: u64,
+}
+
+impl Index {
+    pub fn apply(&mut self, frame: &Frame, segment: SegmentId, extent: Extent) {
+        (self.base, self.last) = (frame.summary.base, frame.summary.last);
+        let replaced = match frame.entries.first() {
+            Some(entry) => entry.index,
+            None => self.last.index.next(),
+        };
+        self.spans
+            .truncate(self.spans.partition_point(|span| span.first < replaced));
+        self.terms.retain(|start| start.index < replaced);
+        if !frame.entries.is_empty() {
+            self.spans.push_back(Span {
+                first: replaced,
+                segment,
+                extent,
+                bytes_before: self.bytes,
+            });
+        }
+        for entry in &frame.entries {
+            if self.terms.last().is_none_or(|run| run.term != entry.term) {
+                self.terms.push(entry.position());
+            }
+        }
+        self.bytes += extent.len;
+
+        if self.base.index == self.last.index {
+            self.spans.clear();
+            self.terms.clear();
+        }
+        let first = self.base.index.next();
+        self.spans.drain(..self.span_number(first));
+        let older_terms = self.terms.partition_point(|start| start.index <= first);
+        self.terms.drain(..older_terms.saturating_sub(1));
+    }
+
+    /// The span that holds `index`, or else the first one.
+    fn span_number(&self, index: LogIndex) -> usize {
+        let later = self.spans.partition_point(|span| span.first <= index);
+        later.saturating_sub(1)
+    }
+
+    /// The spans from the one that holds `index`, each with its last live entry.
+    pub fn spans_from(&self, index: LogIndex) -> impl Iterator<Item = (Span, LogIndex)> {
+        (self.span_number(index)..self.spans.len()).map(|number| {
+            let next = self.spans.get(number + 1);
+            let last = next.map_or(self.last.index, |next| LogIndex(next.first.0 - 1));
+            (self.spans[number], last)
+        })
+    }
+
+    pub fn term(&self, index: LogIndex) -> Option<Term> {
+        if index == self.base.index {
+            return Some(self.base.term);
+        }
+        if index < self.base.index || index > self.last.index {
+            return None;
+        }
+        let later = self.terms.partition_point(|start| start.index <= index);
+        Some(self.terms[later.checked_sub(1)?].term)
+    }
+
+    pub fn bytes_after(&self, index: LogIndex) -> u64 {
+        match self.spans.get(self.span_number(index.next())) {
+            Some(span) if index < self.last.index => self.bytes - span.bytes_before,
+            _ => 0,
+        }
+    }
+
+    pub fn oldest_segment(&self) -> Option<u64> {
+        self.spans.front().map(|span| span.segment.number)
+    }
+
+    /// If the frames with the oldest entries were never applied: the base that the rest allow.
+    pub fn base_after_missing_entries(&self) -> Option<Position> {
+        match self.spans.front() {
+            None => (self.base.index < self.last.index).then_some(self.last),
+            Some(span) if span.first <= self.base.index.next() => None,
+            Some(_) => self.terms.first().copied(),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Keeps spare segments ready, so that the log's writer never changes the file system's metadata.
+//!
+//! A sync of a file that has not grown needs no journal commit: it takes half as long, and does
+//! not wait for other files. So spares are filled with zeroes, or recycled from trimmed segments.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use parking_lot::Mutex;
+
+use super::{LogOptions, frame::SegmentId};
+use crate::{Disk, DiskFile, error::Result, files};
+
+/// Spares made from zeroes. They are also what the log lives on when the disk has filled up.
+const MIN_SPARES: usize = 2;
+/// Spares kept from trimmed segments. Start-up reads them all.
+const MAX_SPARES: usize = 6;
+/// Zeroes go in a page at a time. A larger write makes the kernel cache the file in larger
+/// units, and each later sync of a few bytes would then pay for a whole unit.
+const PAGE_BYTES: usize = 4096;
+const ZEROES_PER_SYNC_BYTES: u64 = 1 << 20;
+
+/// The log's background work. Call [`maintain`](Self::maintain) a few times a second.
+#[derive(Clone)]
+pub struct LogKeeper(pub(super) Arc<Segments>);
+
+pub(super) struct OpenSegment {
+    pub id: SegmentId,
+    pub file: Arc<dyn DiskFile>,
+}
+
+pub(super) struct Segments {
+    disk: Arc<dyn Disk>,
+    options: LogOptions,
+    /// Never held across I/O.
+    lists: Mutex<Lists>,
+    /// The next segment's number. Held while it is being used, so that spares stay in order.
+    next_number: Mutex<u64>,
+    maintaining: Mutex<()>,
+}
+
+#[derive(Default)]
+pub(super) struct Lists {
+    /// Segments that have been written to, oldest first.
+    pub used: VecDeque<u64>,
+    /// Segments before this one hold nothing that is needed.
+    pub oldest_needed: u64,
+    pub spares: VecDeque<OpenSegment>,
+}
+
+impl LogKeeper {
+    /// Recycles or removes trimmed segments, and prepares spares. It may block for a while.
+    /// Without it the log still works, but more slowly, and never shrinks.
+    pub fn maintain(&self) -> Result<()> {
+        let segments = &*self.0;
+        let _alone = segments.maintaining.lock();
+        let scratch = files::temporary("spare");
+        // Oldest first, and each one durably: a hole among the segments would be damage.
+        while let Some(number) = segments.oldest_unneeded() {
+            let name = SegmentId::name(number);
+            let recycle = segments.spare_count() < MAX_SPARES;
+            if recycle {
+                segments.disk.rename(&name, &scratch)?;
+            } else {
+                files::remove_gently(&*segments.disk, &name)?;
+            }
+            segments.lists.lock().used.pop_front();
+            if recycle {
+                segments.disk.sync_folder()?;
+                let file = segments.disk.open(&scratch)?;
+                if file.size()? > segments.options.segment_bytes {
+                    file.truncate(segments.options.segment_bytes)?;
+                }
+                segments.add_spare(&*file, &scratch)?;
+            }
+        }
+        while segments.spare_count() < MIN_SPARES {
+            let file = segments.disk.create(&scratch)?;
+            if let Err(error) = fill_with_zeroes(&*file, segments.options.segment_bytes) {
+                segments.disk.remove(&scratch)?;
+                return Err(error);
+            }
+            segments.add_spare(&*file, &scratch)?;
+        }
+        Ok(())
+    }
+}
+
+impl Segments {
+    pub fn new(disk: Arc<dyn Disk>, options: LogOptions, lists: Lists, next_number: u64) -> Self {
+        Self {
+            disk,
+            options,
+            lists: Mutex::new(lists),
+            next_number: Mutex::new(next_number),
+            maintaining: Mutex::default(),
+        }
+    }
+
+    pub fn segment_bytes(&self) -> u64 {
+        self.options.segment_bytes
+    }
+
+    /// The segment to write next: a spare, or else an empty file that will have to grow.
+    pub fn take_next(&self) -> Result<OpenSegment> {
+        loop {
+            let mut lists = self.lists.lock();
+            if let Some(spare) = lists.spares.pop_front() {
+                lists.used.push_back(spare.id.number);
+                return Ok(spare);
+            }
+            drop(lists);
+            let scratch = files::temporary("empty");
+            self.add_spare(&*self.disk.create(&scratch)?, &scratch)?;
+        }
+    }
+
+    pub fn release_before(&self, number: u64) {
+        self.lists.lock().oldest_needed = number;
+    }
+
+    fn oldest_unneeded(&self) -> Option<u64> {
+        let lists = self.lists.lock();
+        let oldest = lists.used.front().copied();
+        oldest.filter(|&number| number < lists.oldest_needed)
+    }
+
+    fn spare_count(&self) -> usize {
+        self.lists.lock().spares.len()
+    }
+
+    /// The header is durable before the name is, so a segment with a bad header is damage.
+    fn add_spare(&self, file: &dyn DiskFile, scratch: &str) -> Result<()> {
+        let mut next_number = self.next_number.lock();
+        let id = SegmentId {
+            number: *next_number,
+            salt: self.options.salt,
+        };
+        file.write(0, &id.encode())?;
+        file.sync()?;
+        let name = SegmentId::name(id.number);
+        self.disk.rename(scratch, &name)?;
+        self.disk.sync_folder()?;
+        let file = self.disk.open(&name)?;
+        *next_number += 1;
+        self.lists.lock().spares.push_back(OpenSegment { id, file });
+        Ok(())
+    }
+}
+
+fn fill_with_zeroes(file: &dyn DiskFile, size: u64) -> Result<()> {
+    for offset in (0..size).step_by(PAGE_BYTES) {
+        let len = PAGE_BYTES.min((size - offset) as usize);
+        file.write(offset, &[0; PAGE_BYTES][..len])?;
+        let end = offset + len as u64;
+        if end == size || end.is_multiple_of(ZEROES_PER_SYNC_BYTES) {
+            file.sync()?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,305 @@
+//! The Raft log: opaque entries and the hard state, made durable a group at a time.
+//!
+//! Changes collect in memory, and [`Log::sync`] writes them as one *frame* with one write and one
+//! `fdatasync`. A frame takes effect whole or not at all. Nothing is rewritten: a conflicting
+//! suffix is replaced by a later frame that starts at a lower index.
+//!
+//! ```text
+//! frame 7: entries 10-12 (term 2)     the log ends 10 11 12
+//! frame 8: a vote in term 3           the log ends 10 11 12
+//! frame 9: entries 11-11 (term 3)     the log ends 10 11'
+//! ```
+//!
+//! [`recovery`] has the table of what can be found at start-up.
+
+mod frame;
+mod index;
+mod keeper;
+mod reader;
+mod recovery;
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use self::{
+    frame::{ALIGNMENT, FIRST_FRAME_OFFSET, Frame, SegmentId},
+    keeper::{Lists, OpenSegment, Segments},
+    recovery::{Mark, Survey},
+};
+pub use self::{keeper::LogKeeper, reader::LogReader};
+use crate::{
+    Disk,
+    error::{Result, StorageError},
+    files::Extent,
+};
+
+/// The writing end of the log. Its accessors include changes that are not yet synced.
+pub struct Log {
+    /// What the next sync will write.
+    pending: Frame,
+    is_dirty: bool,
+    has_failed: bool,
+    /// The segment being written, and where its next frame goes.
+    active: Option<(OpenSegment, u64)>,
+    mark: Mark,
+    reader: LogReader,
+    keeper: LogKeeper,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub index: LogIndex,
+    pub term: Term,
+    pub data: Bytes,
+}
+
+impl Entry {
+    pub fn position(&self) -> Position {
+        Position {
+            index: self.index,
+            term: self.term,
+        }
+    }
+}
+
+/// Identifies an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    pub index: LogIndex,
+    pub term: Term,
+}
+
+/// What consensus must remember besides the entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HardState {
+    pub term: Term,
+    pub vote: Option<NodeId>,
+    /// Entries up to here are known to be committed. It may lag.
+    pub commit: LogIndex,
+    /// Opaque to storage, and repeated in every frame: keep it to a few dozen bytes.
+    pub floor: Bytes,
+    /// Set by [`Log::salvage`]: entries or votes that this node acknowledged may be gone. It
+    /// stays set, across restarts, until the caller stores a hard state without it.
+    pub lost_entries: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// A new segment starts when a frame would pass this size. Up to six more are kept as spares.
+    pub segment_bytes: u64,
+    /// Seeds the checksums of new segments. Clients must not be able to guess it.
+    pub salt: u64,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 16 << 20,
+            salt: RandomState::new().hash_one(()),
+        }
+    }
+}
+
+impl Log {
+    /// Opens or creates the log, healing a torn tail. Damage to anything that was synced is
+    /// [`StorageError::Damaged`], and leaves the segments as they are.
+    pub fn open(disk: Arc<dyn Disk>, options: LogOptions) -> Result<Self> {
+        let mut survey = Survey::take(&disk)?;
+        match survey.damage.take() {
+            Some(damage) => Err(damage),
+            None => Self::resume(disk, options, survey),
+        }
+    }
+
+    /// Opens a log that may be damaged, by dropping everything from the damage on and setting
+    /// [`HardState::lost_entries`]. Only for a node that has peers to get the entries from.
+    /// The base may move up if the oldest segment is gone.
+    pub fn salvage(disk: Arc<dyn Disk>, options: LogOptions) -> Result<Self> {
+        let mut survey = Survey::take(&disk)?;
+        if survey.damage.is_none() {
+            return Self::resume(disk, options, survey);
+        }
+        survey.salvage(&disk)?;
+        let mut log = Self::resume(disk.clone(), options, survey)?;
+        log.is_dirty = true;
+        log.sync()?;
+        recovery::finish_salvage(&*disk)?;
+        Ok(log)
+    }
+
+    fn resume(disk: Arc<dyn Disk>, options: LogOptions, survey: Survey) -> Result<Self> {
+        let open = |id: SegmentId| {
+            let file = disk.open(&SegmentId::name(id.number))?;
+            Ok::<_, StorageError>(OpenSegment { id, file })
+        };
+        let mark = Mark::open(&*disk)?;
+        let mut active = None;
+        if let Some(last) = survey.last_frame {
+            // The frame may be only in the page cache, even marked clean by a failed sync.
+            let segment = open(last.segment)?;
+            let (file, Extent { offset, len }) = (&segment.file, last.extent);
+            file.write(offset, &file.read(offset, len as usize)?)?;
+            file.sync()?;
+            mark.write(last.number);
+            let next_offset = last.extent.end().next_multiple_of(ALIGNMENT as u64);
+            active = Some((segment, next_offset));
+        }
+
+        let newest_used = survey.last_frame.map(|frame| frame.segment.number);
+        let mut lists = Lists::default();
+        for &id in &survey.segments {
+            if Some(id.number) <= newest_used {
+                lists.used.push_back(id.number);
+            } else {
+                lists.spares.push_back(open(id)?);
+            }
+        }
+        let next_number = survey.segments.last().map_or(1, |id| id.number + 1);
+        let segments = Segments::new(disk.clone(), options, lists, next_number);
+        Ok(Self {
+            pending: Frame {
+                number: survey.frame_count() + 1,
+                summary: survey.summary,
+                entries: Vec::new(),
+            },
+            is_dirty: false,
+            has_failed: false,
+            active,
+            mark,
+            reader: LogReader {
+                disk,
+                index: Arc::new(RwLock::new(survey.index)),
+            },
+            keeper: LogKeeper(Arc::new(segments)),
+        })
+    }
+
+    pub fn reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    pub fn keeper(&self) -> LogKeeper {
+        self.keeper.clone()
+    }
+
+    pub fn hard_state(&self) -> &HardState {
+        &self.pending.summary.hard_state
+    }
+
+    /// The entry just before the first one kept. Index 0 in a new log.
+    pub fn base(&self) -> Position {
+        self.pending.summary.base
+    }
+
+    /// The last entry, or the base if there is none.
+    pub fn last(&self) -> Position {
+        self.pending.summary.last
+    }
+
+    /// The term of the base or of an entry.
+    pub fn term(&self, index: LogIndex) -> Option<Term> {
+        if index == self.base().index {
+            return Some(self.base().term);
+        }
+        if index < self.base().index || index > self.last().index {
+            return None;
+        }
+        let entries = &self.pending.entries;
+        match entries.binary_search_by_key(&index, |entry| entry.index) {
+            Ok(found) => Some(entries[found].term),
+            Err(_) => self.reader.term(index),
+        }
+    }
+
+    pub fn set_hard_state(&mut self, hard_state: HardState) {
+        self.is_dirty |= hard_state != *self.hard_state();
+        self.pending.summary.hard_state = hard_state;
+    }
+
+    /// Adds an entry, dropping any that have its index or a later one.
+    ///
+    /// # Panics
+    /// If it would leave a hole, or is not after the base.
+    pub fn append(&mut self, entry: Entry) {
+        let (base, last) = (self.base().index, self.last().index);
+        assert!(
+            base < entry.index && entry.index <= last.next(),
+            "entry {} does not fit a log of ({base}, {last}]",
+            entry.index
+        );
+        let entries = &mut self.pending.entries;
+        entries.truncate(entries.partition_point(|kept| kept.index < entry.index));
+        self.pending.summary.last = entry.position();
+        entries.push(entry);
+        self.is_dirty = true;
+    }
+
+    /// Drops the entries up to `through`, or all of them if the log ends sooner. A durable
+    /// checkpoint must cover them.
+    pub fn trim(&mut self, through: LogIndex) {
+        let index = through.min(self.last().index);
+        if index > self.base().index {
+            let term = self.term(index).expect("the index is inside the log");
+            self.pending.summary.base = Position { index, term };
+            self.is_dirty = true;
+        }
+    }
+
+    /// Drops every entry and continues after `base`, for a checkpoint that came from a peer.
+    pub fn reset(&mut self, base: Position) {
+        self.pending.entries.clear();
+        (self.pending.summary.base, self.pending.summary.last) = (base, base);
+        self.is_dirty = true;
+    }
+
+    /// Makes every change so far durable, atomically.
+    ///
+    /// After [`StorageError::Full`] the changes are still pending, and the call can be repeated.
+    /// After [`StorageError::SyncFailed`] every later call fails too.
+    pub fn sync(&mut self) -> Result<()> {
+        if self.has_failed {
+            return Err(StorageError::earlier_failure(self.mark.log_path()));
+        }
+        if !self.is_dirty {
+            return Ok(());
+        }
+        let result = self.write_pending();
+        self.has_failed = matches!(result, Err(StorageError::SyncFailed(..)));
+        result
+    }
+
+    fn write_pending(&mut self) -> Result<()> {
+        let segments = &*self.keeper.0;
+        let first_offset = FIRST_FRAME_OFFSET as u64;
+        let room = segments.segment_bytes();
+        let fits = |offset| offset == first_offset || offset + self.pending.max_len() <= room;
+        let (segment, offset) = match &mut self.active {
+            Some(active) if fits(active.1) => active,
+            active => active.insert((segments.take_next()?, first_offset)),
+        };
+        let bytes = self.pending.encode(segment.id, *offset);
+        segment.file.write(*offset, &bytes)?;
+        segment.file.sync()?;
+        self.mark.write(self.pending.number);
+
+        let extent = Extent {
+            offset: *offset,
+            len: bytes.len() as u64,
+        };
+        *offset = extent.end();
+        let mut index = self.reader.index.write();
+        index.apply(&self.pending, segment.id, extent);
+        segments.release_before(index.oldest_segment().unwrap_or(segment.id.number));
+        drop(index);
+        self.pending.number += 1;
+        self.pending.entries.clear();
+        self.is_dirty = false;
+        Ok(())
+    }
+}
