@@ -29,7 +29,10 @@ impl RealDisk {
         let path = at(path, std::path::absolute(path))?;
         let missing = path.ancestors().take_while(|path| !path.exists()).count();
         let mut builder = fs::DirBuilder::new();
-        at(&path, builder.recursive(true).mode(FOLDER_MODE).create(&path))?;
+        at(
+            &path,
+            builder.recursive(true).mode(FOLDER_MODE).create(&path),
+        )?;
         // A new folder's name is in its parent, and could vanish with all that was synced in it.
         for parent in path.ancestors().skip(1).take(missing) {
             at(parent, File::open(parent).and_then(|file| file.sync_all()))?;

@@ -90,7 +90,9 @@ impl LogReader {
         let mut entries = Vec::new();
         let mut bytes_read = 0;
         for spans in spans.chunk_by(|(a, _), (b, _)| a.segment.number == b.segment.number) {
-            let file = self.disk.open(&SegmentId::name(spans[0].0.segment.number))?;
+            let file = self
+                .disk
+                .open(&SegmentId::name(spans[0].0.segment.number))?;
             for &(span, last) in spans {
                 let offset = span.extent.offset;
                 let bytes = Bytes::from(file.read(offset, span.extent.len as usize)?);
