@@ -212,12 +212,19 @@ func (c *Cluster) NewReplica(upstreams []*Node) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	node.Follow(upstreams)
+	return node, nil
+}
+
+// Follow says which nodes a replica pulls from, from its next start.
+func (n *Node) Follow(upstreams []*Node) {
+	const flag = "--replica-of="
 	var urls []string
 	for _, upstream := range upstreams {
 		urls = append(urls, upstream.PeerURL)
 	}
-	node.Flags = append(node.Flags, "--replica-of="+strings.Join(urls, ","))
-	return node, nil
+	n.Flags = slices.DeleteFunc(n.Flags, func(f string) bool { return strings.HasPrefix(f, flag) })
+	n.Flags = append(n.Flags, flag+strings.Join(urls, ","))
 }
 
 // Nodes returns every node ever laid out, in order of Index.

@@ -34,6 +34,8 @@ type Node struct {
 	process *process
 }
 
+func (n *Node) String() string { return n.Name }
+
 type process struct {
 	handle *os.Process
 	exited chan struct{}

@@ -1,0 +1,200 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	h "tidewater/tests/internal/history"
+)
+
+const s = time.Second
+
+// story is a small correct record, with its parts named so that a test can spoil one.
+//
+//	revision  2      3      4         5, 6       7       8       9       10        11
+//	          a=v1   a=v2   delete a  lease 1's  lease 1 lease 2 fenced  lease 1   a=v7
+//	                                  two keys   queues  queues  write   expires
+type story struct {
+	ops    map[string]*h.Op
+	log    []h.Reply
+	watch  h.Watch
+	faults []h.Fault
+}
+
+func created(key, value string, revision, lease int64) h.KeyValue {
+	return h.KeyValue{Key: key, Value: value, Create: revision, Mod: revision, Version: 1, Lease: lease}
+}
+
+func reply(at h.Time, kvs ...h.KeyValue) h.Reply {
+	r := h.Reply{At: at}
+	for _, kv := range kvs {
+		r.Events = append(r.Events, h.Event{KeyValue: kv})
+	}
+	return r
+}
+
+var (
+	a   = h.Range{Key: "/a"}
+	a1  = created("/a", "v1", 2, 0)
+	a2  = h.KeyValue{Key: "/a", Value: "v2", Create: 2, Mod: 3, Version: 2}
+	a3  = h.KeyValue{Key: "/a", Mod: 4}
+	a11 = created("/a", "v7", 11, 0)
+)
+
+func newStory() *story {
+	st := &story{
+		ops: map[string]*h.Op{
+			"put":     {Kind: h.Put, Call: 1 * s, Range: a, Value: "v1", Revision: 2},
+			"swap":    {Kind: h.Swap, Call: 3 * s, Range: a, Expect: "v1", Value: "v2", Revision: 3},
+			"get":     {Kind: h.Get, Call: 5 * s, Range: a, Revision: 3, KVs: []h.KeyValue{a2}},
+			"stale":   {Kind: h.Get, Call: 5 * s, Node: "n1", Range: a, Serializable: true, Revision: 2, KVs: []h.KeyValue{a1}},
+			"delete":  {Kind: h.Delete, Call: 7 * s, Range: a, Value: "v3", Revision: 4},
+			"grant":   {Kind: h.Grant, Call: 9 * s, Lease: 1, TTL: 10 * s},
+			"leased1": {Kind: h.Put, Call: 11 * s, Range: h.Range{Key: "/k1"}, Value: "v4", Lease: 1, Revision: 5},
+			"leased2": {Kind: h.Put, Call: 13 * s, Range: h.Range{Key: "/k2"}, Value: "v5", Lease: 1, Revision: 6},
+			"win1":    {Kind: h.Acquire, Call: 15 * s, Queue: "/q/", Holder: "/q/1", Lease: 1, Token: 7},
+			"renew":   {Kind: h.Renew, Call: 17 * s, Lease: 1, TTL: 10 * s},
+			"fenced":  {Kind: h.Fenced, Call: 19 * s, Range: h.Range{Key: "/f"}, Value: "v6", Queue: "/q/", Holder: "/q/1", Token: 7, Revision: 9},
+			"win2":    {Kind: h.Acquire, Call: 17 * s, Return: 29 * s, Queue: "/q/", Holder: "/q/2", Lease: 2, Token: 8},
+			"gone":    {Kind: h.Inspect, Call: 30 * s, Lease: 1, Outcome: h.NoLease},
+			"lost":    {Kind: h.Put, Call: 31 * s, Range: a, Value: "v7", Outcome: h.Unknown},
+			"compact": {Kind: h.Compact, Call: 35 * s, At: 4},
+			"final":   {Kind: h.Get, Call: 37 * s, Range: a, Revision: 11, KVs: []h.KeyValue{a11}},
+		},
+		log: []h.Reply{
+			reply(2*s, a1), reply(4*s, a2), reply(8*s, a3, created("/d", "v3", 4, 0)),
+			reply(12*s, created("/k1", "v4", 5, 1)), reply(14*s, created("/k2", "v5", 6, 1)),
+			reply(16*s, created("/q/1", "", 7, 1)), reply(18*s, created("/q/2", "", 8, 2)),
+			reply(20*s, created("/f", "v6", 9, 0)),
+			reply(28*s, h.KeyValue{Key: "/k1", Mod: 10}, h.KeyValue{Key: "/k2", Mod: 10}, h.KeyValue{Key: "/q/1", Mod: 10}),
+			reply(34*s, a11),
+		},
+		watch: h.Watch{Range: a, Start: 2, Owed: 11, Replies: []h.Reply{
+			reply(40*s, a1), reply(41*s, a2, a3), {At: 42 * s, Progress: 10}, reply(43*s, a11),
+		}},
+	}
+	for _, op := range st.ops {
+		if op.Return == 0 {
+			op.Return = op.Call + s
+		}
+		if op.Outcome == "" {
+			op.Outcome = h.OK
+		}
+	}
+	return st
+}
+
+func (st *story) record() *h.Record {
+	record := &h.Record{
+		Prefix:  "/",
+		Log:     &h.Watch{Range: h.Everything, Start: 2, Replies: st.log},
+		Watches: []*h.Watch{&st.watch},
+		Faults:  st.faults,
+	}
+	for _, op := range st.ops {
+		record.Ops = append(record.Ops, *op)
+	}
+	return record
+}
+
+func (st *story) move(name string, call h.Time) {
+	st.ops[name].Call, st.ops[name].Return = call, call+s
+}
+
+func TestCorrectRecordsPass(t *testing.T) {
+	for name, vary := range map[string]func(*story){
+		"as told":                  func(*story) {},
+		"a lost write not applied": func(st *story) { st.ops["x"] = &h.Op{Kind: h.Put, Range: a, Value: "x", Outcome: h.Unknown} },
+		"a true compacted error":   func(st *story) { st.watch.Replies[1] = h.Reply{At: 41 * s, Compacted: 4} },
+		"a revoked lease ends early": func(st *story) {
+			st.move("renew", 25*s)
+			st.ops["x"] = &h.Op{Kind: h.Revoke, Call: 27 * s, Lease: 1, Outcome: h.Unknown}
+		},
+	} {
+		st := newStory()
+		vary(st)
+		require.Empty(t, Safety(st.record()), name)
+	}
+}
+
+func TestEachCheckerCatchesItsFault(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		check func(*model, reporter)
+		spoil func(*story)
+	}{
+		{"an acknowledged write is lost", acknowledgedWritesSurvive, func(st *story) { st.ops["put"].Value = "x" }},
+		{"a write moves to another revision", acknowledgedWritesSurvive, func(st *story) { st.ops["put"].Revision = 3 }},
+		{"a delete leaves its key", acknowledgedWritesSurvive, func(st *story) { st.log[2].Events = st.log[2].Events[1:] }},
+
+		{"a revision is skipped", revisionsFormOneSequence, func(st *story) { st.log = slices.Delete(st.log, 7, 8) }},
+		{"a revision is repeated", revisionsFormOneSequence, func(st *story) { st.log = append(st.log, reply(50*s, created("/z", "", 11, 0))) }},
+		{"two writes share a revision", revisionsFormOneSequence, func(st *story) { st.ops["swap"].Revision = 2 }},
+		{"a version is skipped", revisionsFormOneSequence, func(st *story) { st.log[1].Events[0].Version = 3 }},
+
+		{"a refused write is applied", onlyCommittedWritesShow, func(st *story) { st.ops["lost"].Outcome = h.Refused }},
+		{"a failed swap is applied", onlyCommittedWritesShow, func(st *story) { st.ops["swap"].Failed = true }},
+		{"a write is applied twice", onlyCommittedWritesShow, func(st *story) { st.log[9].Events[0].Value = "v1" }},
+		{"a value comes from nowhere", onlyCommittedWritesShow, func(st *story) { delete(st.ops, "lost") }},
+		{"a key vanishes", onlyCommittedWritesShow, func(st *story) { st.log = append(st.log, reply(50*s, h.KeyValue{Key: "/f", Mod: 12})) }},
+
+		{"a read shows an uncommitted value", readsMatchTheirRevision, func(st *story) { st.ops["stale"].KVs[0].Value = "x" }},
+		{"a read misses a key", readsMatchTheirRevision, func(st *story) { st.ops["final"].KVs = nil }},
+		{"a read of the past shows the present", readsMatchTheirRevision, func(st *story) { st.ops["get"].At = 2 }},
+		{"a reply names an uncommitted revision", readsMatchTheirRevision, func(st *story) { st.ops["final"].Revision = 12 }},
+		{"a read is falsely compacted", readsMatchTheirRevision, func(st *story) { st.ops["final"].At, st.ops["final"].Outcome = 4, h.Compacted }},
+
+		{"a read is stale", revisionsFollowRealTime, func(st *story) { st.ops["stale"].Serializable = false }},
+		{"a read misses what a watch showed", revisionsFollowRealTime, func(st *story) { st.ops["final"].Revision = 10 }},
+		{"a past revision is called future", revisionsFollowRealTime, func(st *story) { st.ops["get"].At, st.ops["get"].Outcome = 3, h.FutureRevision }},
+		{"a value is stale", registersAreLinearizable, func(st *story) { st.ops["get"].KVs[0] = a1 }},
+		{"a swap ignores its condition", registersAreLinearizable, func(st *story) { st.ops["swap"].Expect = "x" }},
+
+		{"an event is dropped", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a3) }},
+		{"an event is repeated", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a1, a2, a3) }},
+		{"events are reordered", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a3, a2) }},
+		{"progress overtakes an event", watchesAreComplete, func(st *story) { st.watch.Replies[2].Progress = 11 }},
+		{"a watch goes quiet", watchesAreComplete, func(st *story) { st.watch.Replies = st.watch.Replies[:3] }},
+		{"a revision is split", watchesAreComplete, func(st *story) {
+			st.watch = h.Watch{Range: h.Everything, Start: 4, Replies: []h.Reply{reply(40*s, a3)}}
+		}},
+		{"a compaction is invented", watchesAreComplete, func(st *story) { st.watch.Replies[1] = h.Reply{At: 41 * s, Compacted: 9} }},
+		{"a current watch is compacted", watchesAreComplete, func(st *story) { st.watch.Replies[2] = h.Reply{At: 42 * s, Compacted: 4} }},
+		{"the previous version is missing", watchesAreComplete, func(st *story) { st.watch.PrevKV = true; delete(st.ops, "compact") }},
+
+		{"a second holder", grantsGoToTheOldest, func(st *story) { st.ops["win2"].Return = 18 * s }},
+		{"a wrong token", grantsGoToTheOldest, func(st *story) { st.ops["win2"].Token = 10 }},
+		{"a lapsed candidate wins", grantsGoToTheOldest, func(st *story) { st.log[7] = reply(20*s, h.KeyValue{Key: "/q/2", Mod: 9}) }},
+		{"a waiter passes the fence", fencesHold, func(st *story) { st.ops["fenced"].Holder, st.ops["fenced"].Token = "/q/2", 8 }},
+		{"a former holder passes the fence", fencesHold, func(st *story) { st.ops["fenced"].Value = "v7" }},
+		{"the holder is fenced off", fencesHold, func(st *story) { st.ops["fenced"].Failed = true }},
+
+		{"a lease expires early", leasesLastTheirTTL, func(st *story) { st.move("renew", 19*s) }},
+		{"a dead lease is renewed", leasesLastTheirTTL, func(st *story) { st.move("renew", 40*s) }},
+		{"a live lease is reported gone", leasesLastTheirTTL, func(st *story) { st.move("gone", 20*s) }},
+		{"a lease leaves a key behind", leasesEndAtOnce, func(st *story) { st.log[8].Events = st.log[8].Events[1:] }},
+		{"an uncommitted expiry is reported", leasesEndAtOnce, func(st *story) { st.log = st.log[:8] }},
+
+		{"a rolled-back node answers", amnesiacsCatchUpFirst, func(st *story) { st.faults = []h.Fault{{At: 4*s + 1, Amnesiac: "n1"}} }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			st := newStory()
+			c.spoil(st)
+			caught := false
+			c.check(newModel(st.record()), func(string, ...any) { caught = true })
+			require.True(t, caught)
+			require.NotEmpty(t, Safety(st.record()))
+		})
+	}
+}
+
+func TestStormCheckers(t *testing.T) {
+	st := newStory()
+	require.Empty(t, SessionsSurvive(st.record()))
+	require.Equal(t, 20*s, LongestStall(st.record().Ops, 0, 40*s))
+	st.ops["x"] = &h.Op{Kind: h.Lose, Lease: 1}
+	require.NotEmpty(t, SessionsSurvive(st.record()))
+}

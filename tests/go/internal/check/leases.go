@@ -1,0 +1,98 @@
+package check
+
+import (
+	"fmt"
+
+	"tidewater/tests/internal/history"
+)
+
+// ending is the first sign that a lease was gone.
+type ending struct {
+	at   history.Time
+	sign string
+}
+
+// firstCalls returns, for each lease, when a call of the kind was first sent.
+func (m *model) firstCalls(kind history.Kind) map[int64]history.Time {
+	first := map[int64]history.Time{}
+	for _, op := range m.Ops {
+		if at, known := first[op.Lease]; op.Kind == kind && (!known || op.Call < at) {
+			first[op.Lease] = op.Call
+		}
+	}
+	return first
+}
+
+// endings collects the signs: a refusal that names the lease, and the deletion of a key that was
+// put with it or that holds a lock which its owner has not released.
+func (m *model) endings() map[int64]ending {
+	endings := map[int64]ending{}
+	note := func(lease int64, at history.Time, format string, args ...any) {
+		if earlier, known := endings[lease]; !known || at < earlier.at {
+			endings[lease] = ending{at, fmt.Sprintf(format, args...)}
+		}
+	}
+	released := m.firstCalls(history.Release)
+	for _, op := range m.Ops {
+		if op.Outcome == history.NoLease {
+			note(op.Lease, op.Return, "%v", op)
+		}
+		if op.Lease == 0 || op.Outcome != history.OK || op.Kind != history.Put && op.Kind != history.Acquire {
+			continue
+		}
+		key, since := op.Key, op.Revision
+		if op.Kind == history.Acquire {
+			key, since = op.Holder, m.token(op)
+		}
+		revision := m.deletion(key, since)
+		at, deleted := m.seen[revision]
+		if release, asked := released[op.Lease]; deleted && (op.Kind == history.Put || !asked || at < release) {
+			note(op.Lease, at, "%s was deleted at revision %d", key, revision)
+		}
+	}
+	return endings
+}
+
+// leasesLastTheirTTL checks that no client saw a lease gone less than a TTL after sending a
+// renewal that was acknowledged, whether the acknowledgement came before or after.
+func leasesLastTheirTTL(m *model, report reporter) {
+	endings, revoked := m.endings(), m.firstCalls(history.Revoke)
+	for _, op := range m.Ops {
+		if op.Kind != history.Grant && op.Kind != history.Renew || op.Outcome != history.OK {
+			continue
+		}
+		end, ended := endings[op.Lease]
+		if !ended || end.at >= op.Call+op.TTL {
+			continue
+		}
+		// A revocation excuses an early end, but not a renewal acknowledged after the end.
+		if revocation, asked := revoked[op.Lease]; asked && revocation < end.at && op.Call < end.at {
+			continue
+		}
+		report("a lease was gone %v early, at %v (%s), despite %v", op.Call+op.TTL-end.at, end.at, end.sign, op)
+	}
+}
+
+// leasesEndAtOnce checks that one revision deletes all the keys put with a lease, and that a
+// lease is not reported gone while they are still there.
+func leasesEndAtOnce(m *model, report reporter) {
+	deleted := map[int64]int64{}
+	for _, op := range m.Ops {
+		if op.Kind != history.Put || op.Lease == 0 || !op.Wrote() {
+			continue
+		}
+		revision := m.deletion(op.Key, op.Revision)
+		if other, known := deleted[op.Lease]; known && other != revision {
+			report("the keys of lease %d went at different revisions, %d and %d", op.Lease, other, revision)
+		}
+		deleted[op.Lease] = revision
+	}
+	for _, op := range m.Ops {
+		if op.Outcome != history.NoLease {
+			continue
+		}
+		if witness, found := m.precedes(op.Return, deleted[op.Lease]); found {
+			report("a lease was reported gone before its keys were: %v, then %v", op, witness)
+		}
+	}
+}

@@ -1,0 +1,292 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"tidewater/tests/internal/history"
+)
+
+// CallTimeout is how long a recorded call waits before its outcome counts as unknown.
+const CallTimeout = 4 * time.Second
+
+// eagerRedial reaches a restarted node in its first moments, when it is likeliest to be wrong.
+var eagerRedial = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 100 * time.Millisecond},
+	MinConnectTimeout: CallTimeout,
+}
+
+var valuesMade atomic.Int64
+
+// Client is etcd's Go client, with methods that record what they ask and are told.
+type Client struct {
+	Etcd     *clientv3.Client
+	recorder *history.Recorder
+	// node is the endpoint, if there is only one.
+	node string
+}
+
+// Dial returns a recording client. It connects on first use.
+func Dial(recorder *history.Recorder, endpoints ...string) (*Client, error) {
+	c := &Client{recorder: recorder}
+	if len(endpoints) == 1 {
+		c.node = endpoints[0]
+	}
+	var err error
+	c.Etcd, err = clientv3.New(clientv3.Config{
+		Endpoints:            endpoints,
+		Logger:               zap.NewNop(),
+		DialKeepAliveTime:    10 * time.Second,
+		DialKeepAliveTimeout: CallTimeout,
+		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(eagerRedial), grpc.WithChainStreamInterceptor(c.tapRenewals)},
+	})
+	return c, err
+}
+
+// Close drops the connections and revokes nothing, like a process that dies.
+func (c *Client) Close() {
+	_ = c.Etcd.Close() // It only reports that calls were cut off.
+}
+
+// newValue returns a value of about the given size that no other write uses.
+func newValue(size int) string {
+	return fmt.Sprintf("v%d.", valuesMade.Add(1)) + strings.Repeat(string(rune('a'+rand.IntN(26))), size)
+}
+
+func outcome(err error) history.Outcome {
+	switch err = rpctypes.Error(err); {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, rpctypes.ErrLeaseNotFound):
+		return history.NoLease
+	case errors.Is(err, rpctypes.ErrCompacted):
+		return history.Compacted
+	case errors.Is(err, rpctypes.ErrFutureRev):
+		return history.FutureRevision
+	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests),
+		errors.Is(err, rpctypes.ErrNoSpace), strings.Contains(err.Error(), "there is no connection available"):
+		return history.Refused
+	default:
+		return history.Unknown
+	}
+}
+
+// record times a call that fills in its reply, for as long as ctx allows.
+func (c *Client) record(ctx context.Context, op history.Op, call func(context.Context, *history.Op) error) history.Op {
+	op.Node, op.Call = c.node, c.recorder.Now()
+	err := call(ctx, &op)
+	op.Return, op.Outcome = c.recorder.Now(), outcome(err)
+	if err != nil {
+		op.Error = err.Error()
+	}
+	c.recorder.Add(op)
+	return op
+}
+
+// call is record with the usual time limit.
+func (c *Client) call(ctx context.Context, op history.Op, call func(context.Context, *history.Op) error) history.Op {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	return c.record(ctx, op, call)
+}
+
+func keyValue(kv *mvccpb.KeyValue) history.KeyValue {
+	return history.KeyValue{
+		Key: string(kv.Key), Value: history.Digest(kv.Value),
+		Create: kv.CreateRevision, Mod: kv.ModRevision, Version: kv.Version, Lease: kv.Lease,
+	}
+}
+
+// Put stores a new value of the given size, with a lease unless that is zero.
+func (c *Client) Put(ctx context.Context, key string, size int, lease int64) history.Op {
+	value := newValue(size)
+	op := history.Op{Kind: history.Put, Range: history.Range{Key: key}, Value: history.Digest([]byte(value)), Lease: lease}
+	return c.call(ctx, op, func(ctx context.Context, op *history.Op) error {
+		reply, err := c.Etcd.Put(ctx, key, value, clientv3.WithLease(clientv3.LeaseID(lease)))
+		if err == nil {
+			op.Revision = reply.Header.Revision
+		}
+		return err
+	})
+}
+
+// transact puts a new short value under key, and does the other writes, if the conditions hold.
+func (c *Client) transact(ctx context.Context, op history.Op, key string, conditions []clientv3.Cmp, others ...clientv3.Op) history.Op {
+	op.Value = newValue(0)
+	return c.call(ctx, op, func(ctx context.Context, op *history.Op) error {
+		reply, err := c.Etcd.Txn(ctx).If(conditions...).Then(append(others, clientv3.OpPut(key, op.Value))...).Commit()
+		if err == nil {
+			op.Revision, op.Failed = reply.Header.Revision, !reply.Succeeded
+		}
+		return err
+	})
+}
+
+// Swap stores a new value if the key holds expect, a short value, or is absent and expect is empty.
+func (c *Client) Swap(ctx context.Context, key, expect string) history.Op {
+	condition := clientv3.Compare(clientv3.Value(key), "=", expect)
+	if expect == "" {
+		condition = clientv3.Compare(clientv3.Version(key), "=", 0)
+	}
+	op := history.Op{Kind: history.Swap, Range: history.Range{Key: key}, Expect: expect}
+	return c.transact(ctx, op, key, []clientv3.Cmp{condition})
+}
+
+// Delete deletes a key.
+func (c *Client) Delete(ctx context.Context, key string) history.Op {
+	op := history.Op{Kind: history.Delete, Range: history.Range{Key: key}}
+	return c.transact(ctx, op, c.recorder.Prefix()+"last-delete", nil, clientv3.OpDelete(key))
+}
+
+// Get reads a range linearizably.
+func (c *Client) Get(ctx context.Context, keys history.Range) history.Op {
+	return c.Read(ctx, history.Op{Range: keys})
+}
+
+// Read reads op.Range as op.At and op.Serializable say.
+func (c *Client) Read(ctx context.Context, op history.Op) history.Op {
+	op.Kind = history.Get
+	options := []clientv3.OpOption{clientv3.WithRange(op.End), clientv3.WithRev(op.At)}
+	if op.Serializable {
+		options = append(options, clientv3.WithSerializable())
+	}
+	return c.call(ctx, op, func(ctx context.Context, op *history.Op) error {
+		reply, err := c.Etcd.Get(ctx, op.Key, options...)
+		if err != nil {
+			return err
+		}
+		op.Revision = reply.Header.Revision
+		for _, kv := range reply.Kvs {
+			op.KVs = append(op.KVs, keyValue(kv))
+		}
+		return nil
+	})
+}
+
+// WatchNow learns where a watch with no start revision would start.
+func (c *Client) WatchNow(ctx context.Context, key string) history.Op {
+	return c.call(ctx, history.Op{Kind: history.WatchNow}, func(ctx context.Context, op *history.Op) error {
+		created, open := <-c.Etcd.Watch(ctx, key, clientv3.WithCreatedNotify())
+		if !open {
+			return errors.New("the watch was not created")
+		}
+		op.Revision = created.Header.GetRevision()
+		return created.Err()
+	})
+}
+
+// Compact discards history before a revision.
+func (c *Client) Compact(ctx context.Context, revision int64) history.Op {
+	return c.call(ctx, history.Op{Kind: history.Compact, At: revision}, func(ctx context.Context, _ *history.Op) error {
+		_, err := c.Etcd.Compact(ctx, revision)
+		// The client repeats a compaction whose reply was lost, so "compacted" does not prove
+		// that this call did nothing.
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			return errors.New("compacted already")
+		}
+		return err
+	})
+}
+
+// Grant creates a lease.
+func (c *Client) Grant(ctx context.Context, ttl time.Duration) history.Op {
+	return c.call(ctx, history.Op{Kind: history.Grant}, func(ctx context.Context, op *history.Op) error {
+		reply, err := c.Etcd.Grant(ctx, int64(ttl.Seconds()))
+		if err == nil {
+			op.Lease, op.TTL = int64(reply.ID), time.Duration(reply.TTL)*time.Second
+		}
+		return err
+	})
+}
+
+// Renew renews a lease once. The stream's tap records it.
+func (c *Client) Renew(ctx context.Context, lease int64) history.Outcome {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	_, err := c.Etcd.KeepAliveOnce(ctx, clientv3.LeaseID(lease))
+	return outcome(err)
+}
+
+// Revoke ends a lease.
+func (c *Client) Revoke(ctx context.Context, lease int64) history.Op {
+	return c.call(ctx, history.Op{Kind: history.Revoke, Lease: lease}, func(ctx context.Context, _ *history.Op) error {
+		_, err := c.Etcd.Revoke(ctx, clientv3.LeaseID(lease))
+		return err
+	})
+}
+
+// Inspect asks whether a lease exists.
+func (c *Client) Inspect(ctx context.Context, lease int64) history.Op {
+	return c.call(ctx, history.Op{Kind: history.Inspect, Lease: lease}, func(ctx context.Context, _ *history.Op) error {
+		reply, err := c.Etcd.TimeToLive(ctx, clientv3.LeaseID(lease))
+		if err == nil && reply.TTL == -1 {
+			return rpctypes.ErrLeaseNotFound
+		}
+		return err
+	})
+}
+
+// tapRenewals records renewals at the stream, since the client sends most of them by itself.
+func (c *Client) tapRenewals(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string,
+	open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	stream, err := open(ctx, desc, conn, method, options...)
+	if err != nil || method != pb.Lease_LeaseKeepAlive_FullMethodName {
+		return stream, err
+	}
+	return &renewalTap{ClientStream: stream, client: c, unanswered: map[int64][]history.Time{}}, nil
+}
+
+// renewalTap pairs each reply with the oldest unanswered renewal of its lease. If the server
+// merged duplicates, that credits it with less than it promised, never more.
+type renewalTap struct {
+	grpc.ClientStream
+	client     *Client
+	mu         sync.Mutex
+	unanswered map[int64][]history.Time
+}
+
+func (t *renewalTap) SendMsg(message any) error {
+	lease := message.(*pb.LeaseKeepAliveRequest).ID
+	t.mu.Lock()
+	t.unanswered[lease] = append(t.unanswered[lease], t.client.recorder.Now())
+	t.mu.Unlock()
+	return t.ClientStream.SendMsg(message)
+}
+
+func (t *renewalTap) RecvMsg(message any) error {
+	if err := t.ClientStream.RecvMsg(message); err != nil {
+		return err
+	}
+	reply := message.(*pb.LeaseKeepAliveResponse)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	sent := t.unanswered[reply.ID]
+	if len(sent) == 0 {
+		panic(fmt.Sprintf("the server answered a renewal of lease %d that nobody sent", reply.ID))
+	}
+	t.unanswered[reply.ID] = sent[1:]
+	op := history.Op{
+		Kind: history.Renew, Node: t.client.node, Call: sent[0], Return: t.client.recorder.Now(),
+		Lease: reply.ID, TTL: time.Duration(reply.TTL) * time.Second, Outcome: history.OK,
+	}
+	if reply.TTL <= 0 {
+		op.Outcome = history.NoLease
+	}
+	t.client.recorder.Add(op)
+	return nil
+}

@@ -1,0 +1,231 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/history"
+)
+
+const (
+	// Few registers, so that calls collide.
+	registerCount = 8
+	// More and larger blobs, so that logs and checkpoints span many disk blocks.
+	blobCount    = 200
+	maxBlobBytes = 16 << 10
+	// lookBack is how many revisions into the past reads, watches and compactions reach.
+	lookBack = 3000
+	// The shortest TTL that etcd grants, so that expiries fall inside faults.
+	shortTTL = 2 * time.Second
+)
+
+// dawdle sleeps for a random time with the given mean, and reports whether ctx is still live.
+func dawdle(ctx context.Context, mean time.Duration) bool { return Sleep(ctx, rand.N(2*mean)) }
+
+func chance(oneIn int) bool { return rand.IntN(oneIn) == 0 }
+
+func (l *Load) register() string { return l.Key("registers/%d", rand.IntN(registerCount)) }
+
+func (l *Load) pastRevision() int64 { return max(l.Log.Watch().Start, l.Head()-rand.Int64N(lookBack)) }
+
+// someRange returns a key or a prefix, quiet or busy.
+func (l *Load) someRange() history.Range {
+	ranges := []history.Range{
+		{Key: l.register()}, {Key: l.Key("blobs/%d", rand.IntN(blobCount))},
+		history.Prefixed(l.Key("registers/")), history.Prefixed(l.Key("blobs/1")), history.Prefixed(l.Key("leases/")),
+	}
+	return ranges[rand.IntN(len(ranges))]
+}
+
+// Mix starts every workload. Each worker rests for about pause between calls.
+func (l *Load) Mix(pause time.Duration, instances int) {
+	l.Registers(pause)
+	l.Leases()
+	l.Watches()
+	l.Compactions()
+	l.Fleet(Fleet{Instances: instances, TTL: 4 * time.Second, Wave: 15 * time.Second})
+}
+
+// Registers reads and writes on every node. Each kind of call has its own workers, so that a
+// node which holds its writes is still asked for reads.
+func (l *Load) Registers(pause time.Duration) {
+	for position := range l.Endpoints() {
+		for _, step := range []func(context.Context, *Client){l.write, l.swap, l.read, l.readStale} {
+			l.Go(func(ctx context.Context) {
+				for dawdle(ctx, pause) {
+					step(ctx, l.slot(position))
+				}
+			})
+		}
+	}
+}
+
+func (l *Load) write(ctx context.Context, c *Client) {
+	switch {
+	case chance(3):
+		c.Put(ctx, l.Key("blobs/%d", rand.IntN(blobCount)), rand.IntN(maxBlobBytes), 0)
+	case chance(5):
+		c.Delete(ctx, l.register())
+	default:
+		c.Put(ctx, l.register(), 0, 0)
+	}
+}
+
+func (l *Load) swap(ctx context.Context, c *Client) {
+	key, expect := l.register(), ""
+	if read := c.Get(ctx, history.Range{Key: key}); len(read.KVs) > 0 {
+		expect = read.KVs[0].Value
+	}
+	c.Swap(ctx, key, expect)
+}
+
+func (l *Load) read(ctx context.Context, c *Client) {
+	if chance(3) {
+		c.Read(ctx, history.Op{Range: l.someRange(), At: l.pastRevision()})
+	} else {
+		c.Get(ctx, l.someRange())
+	}
+}
+
+func (l *Load) readStale(ctx context.Context, c *Client) {
+	if chance(3) {
+		c.WatchNow(ctx, l.register())
+	} else {
+		c.Read(ctx, history.Op{Range: l.someRange(), Serializable: true})
+	}
+}
+
+// Leases keeps short leases on every node, each renewed through that node alone. So when a node
+// is cut off its leases run out, and any renewal that it still acknowledges is a lie that shows.
+func (l *Load) Leases() {
+	for position := range l.Endpoints() {
+		// The slower pace renews near the deadline, to race with expiry.
+		for _, pace := range []time.Duration{shortTTL / 20, shortTTL / 4, shortTTL / 2} {
+			l.Go(func(ctx context.Context) {
+				for dawdle(ctx, retryPause) {
+					l.holdLease(ctx, l.slot(position), pace)
+				}
+			})
+		}
+	}
+}
+
+func (l *Load) holdLease(ctx context.Context, c *Client, pace time.Duration) {
+	grant := c.Grant(ctx, shortTTL)
+	if grant.Outcome != history.OK {
+		return
+	}
+	for _, suffix := range []string{"a", "b"} {
+		c.Put(ctx, l.Key("leases/%x/%s", grant.Lease, suffix), 0, grant.Lease)
+	}
+	life, cancel := context.WithTimeout(ctx, rand.N(8*shortTTL))
+	defer cancel()
+	for dawdle(life, pace) && c.Renew(life, grant.Lease) != history.NoLease {
+		if chance(10) {
+			c.Inspect(life, grant.Lease)
+		}
+	}
+	if chance(4) {
+		c.Revoke(ctx, grant.Lease)
+	}
+}
+
+// Watches keeps on every node one watch of everything, which stays through all faults, and opens
+// many short ones that start in the past and move between nodes.
+func (l *Load) Watches() {
+	for position := range l.Endpoints() {
+		l.Go(func(ctx context.Context) {
+			for start := l.Log.Next(); ctx.Err() == nil; {
+				follower := NewFollower(history.Watch{Name: fmt.Sprint("steady-", position), Range: l.keys(), Start: start})
+				l.Watch(follower, func(ctx context.Context) { l.stay(ctx, follower, position) })
+				Until(ctx, func() bool { return follower.Compacted() != 0 })
+				start = follower.Compacted()
+			}
+		})
+		l.Go(func(ctx context.Context) {
+			for dawdle(ctx, retryPause) {
+				l.wander(ctx)
+			}
+		})
+		l.Go(func(ctx context.Context) {
+			for dawdle(ctx, 10*retryPause) {
+				// A lost request only means one notice fewer to check.
+				_ = l.slot(position).Etcd.RequestProgress(ctx)
+			}
+		})
+	}
+}
+
+// stay follows on the node in a position, and moves only if another node takes that position.
+func (l *Load) stay(ctx context.Context, follower *Follower, position int) {
+	for follower.Compacted() == 0 && ctx.Err() == nil {
+		client := l.slot(position)
+		stint, cancel := context.WithCancel(ctx)
+		go func() {
+			Until(stint, func() bool { return l.slot(position) != client })
+			cancel()
+		}()
+		follower.Follow(stint, client)
+		cancel()
+	}
+}
+
+func (l *Load) wander(ctx context.Context) {
+	watch := history.Watch{Name: "wandering", Range: l.someRange(), Start: l.pastRevision(), PrevKV: chance(2)}
+	if chance(2) { // Just behind or just ahead of the node, where catching up meets live delivery.
+		watch.Start = max(l.Log.Watch().Start, l.Head()+10-rand.Int64N(50))
+	}
+	follower := NewFollower(watch)
+	for hop := 0; hop < 3 && follower.Compacted() == 0; hop++ {
+		stint, cancel := context.WithTimeout(ctx, rand.N(time.Second))
+		if chance(2) { // This also gives the watch another stream, where nobody asks for progress.
+			stint = clientv3.WithRequireLeader(stint)
+		}
+		follower.Stream(stint, l.Any())
+		cancel()
+	}
+	l.AddWatch(follower.Watch())
+}
+
+// Compactions compacts every few seconds, but never past the log.
+func (l *Load) Compactions() {
+	l.Go(func(ctx context.Context) {
+		for dawdle(ctx, 3*time.Second) {
+			l.Any().Compact(ctx, min(l.Head(), l.pastRevision()))
+		}
+	})
+}
+
+// Summary counts the calls, events and faults in a record.
+func Summary(record *history.Record) string {
+	succeeded, total := map[history.Kind]int{}, map[history.Kind]int{}
+	var kinds []history.Kind
+	for _, op := range record.Ops {
+		if total[op.Kind]++; total[op.Kind] == 1 {
+			kinds = append(kinds, op.Kind)
+		}
+		if op.Outcome == history.OK {
+			succeeded[op.Kind]++
+		}
+	}
+	var calls []string
+	for _, kind := range kinds {
+		calls = append(calls, fmt.Sprintf("%s %d/%d", kind, succeeded[kind], total[kind]))
+	}
+	events, compacted := 0, 0
+	for _, watch := range record.Watches {
+		for _, reply := range watch.Replies {
+			events += len(reply.Events)
+			if reply.Compacted != 0 {
+				compacted++
+			}
+		}
+	}
+	return fmt.Sprintf("%d calls (succeeded/sent: %s); %d watches (%d compacted) with %d events",
+		len(record.Ops), strings.Join(calls, ", "), len(record.Watches), compacted, events)
+}

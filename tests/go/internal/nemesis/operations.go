@@ -1,0 +1,155 @@
+package nemesis
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/load"
+	"tidewater/tests/internal/trial"
+)
+
+// The rounds here are things that operators do on purpose.
+
+func rollingRestart(t *trial.Trial) error {
+	for _, node := range t.Members() {
+		t.Note("stop and start %v", node)
+		ctx, cancel := trial.Deadline()
+		err := node.Stop(ctx)
+		cancel()
+		if err == nil {
+			err = t.Mend()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func moveLeader(t *trial.Trial) error {
+	for range 4 {
+		if err := MoveLeader(t); err != nil {
+			return err
+		}
+		linger(t, 0, time.Second)
+	}
+	return nil
+}
+
+// MoveLeader hands leadership to a random follower.
+func MoveLeader(t *trial.Trial) error {
+	return insist(func(ctx context.Context) error {
+		leader, followers, err := t.Roles()
+		if err != nil {
+			return err
+		}
+		status, err := followers[0].Status(ctx)
+		if err != nil {
+			return err
+		}
+		t.Note("move leadership from %v to %v", leader, followers[0])
+		_, err = t.On(leader).Etcd.MoveLeader(ctx, status.Header.MemberId)
+		return err
+	})
+}
+
+// insist repeats a step until it succeeds, as an operator would.
+func insist(step func(context.Context) error) error {
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	for {
+		attempt, cancel := context.WithTimeout(ctx, load.CallTimeout)
+		err := step(attempt)
+		cancel()
+		if err == nil || !load.Sleep(ctx, 200*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// reconfigure calls change with the node's entry in the member list, nil if it has none, until
+// done accepts the entry. It looks first, because a change whose reply was lost may have been made.
+func reconfigure(etcd *clientv3.Client, node *cluster.Node, done func(*pb.Member) bool, change func(context.Context, *pb.Member) error) error {
+	return insist(func(ctx context.Context) error {
+		list, err := etcd.MemberList(ctx)
+		if err != nil {
+			return err
+		}
+		var entry *pb.Member
+		for _, member := range list.Members {
+			if slices.Contains(member.PeerURLs, node.PeerURL) {
+				entry = member
+			}
+		}
+		if done(entry) {
+			return nil
+		}
+		if err := change(ctx, entry); err != nil {
+			return fmt.Errorf("change the membership of %v: %w", node, err)
+		}
+		return fmt.Errorf("the member list does not show the acknowledged change of %v", node)
+	})
+}
+
+// replaceMember adds a learner, promotes it and removes another voter, which may be the leader.
+// A bystander crashes between the steps.
+func replaceMember(t *trial.Trial) error {
+	leaving, followers, err := t.Roles()
+	if err != nil {
+		return err
+	}
+	if coin(t) {
+		leaving, followers = followers[0], append(followers[1:], leaving)
+	}
+	joining, err := t.NewMember(t.Voters)
+	if err != nil {
+		return err
+	}
+	etcd, bystander := t.On(followers[0]).Etcd, followers[len(followers)-1]
+	crash := func() error {
+		if coin(t) {
+			return nil
+		}
+		return steps(func() error { return t.CutPower(bystander) }, bystander.Start)
+	}
+	add := func() error {
+		t.Note("add %v as a learner", joining)
+		return reconfigure(etcd, joining, func(m *pb.Member) bool { return m != nil }, func(ctx context.Context, _ *pb.Member) error {
+			_, err := etcd.MemberAddAsLearner(ctx, []string{joining.PeerURL})
+			return err
+		})
+	}
+	promote := func() error {
+		t.Note("promote %v", joining)
+		t.Voters = append(t.Voters, joining)
+		return reconfigure(etcd, joining, func(m *pb.Member) bool { return m != nil && !m.IsLearner }, func(ctx context.Context, m *pb.Member) error {
+			_, err := etcd.MemberPromote(ctx, m.GetID())
+			return err
+		})
+	}
+	remove := func() error {
+		t.Note("remove %v", leaving)
+		t.Voters = cluster.Except(t.Voters, leaving)
+		return reconfigure(etcd, leaving, func(m *pb.Member) bool { return m == nil }, func(ctx context.Context, m *pb.Member) error {
+			_, err := etcd.MemberRemove(ctx, m.ID)
+			return err
+		})
+	}
+	// The removed node runs on for a while with its clients, and must give them no wrong answer.
+	retire := func() error {
+		linger(t, time.Second, 3*time.Second)
+		leaving.Kill()
+		for i, replica := range t.Replicas {
+			replica.Follow(slices.Concat(t.Voters, t.Replicas[:i]))
+			replica.Kill()
+		}
+		return t.Load.SetEndpoints(cluster.Endpoints(t.Members()))
+	}
+	return steps(add, joining.Start, crash, promote, crash, remove, retire)
+}
