@@ -1,0 +1,166 @@
+//! What the client sends again, against nodes that answer from a script.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use h2::server::SendResponse;
+use tidewater_client::{
+    Client, Config, Error,
+    wire::{Code, Method, Status, errors, frame},
+};
+use tokio::net::{TcpListener, TcpStream};
+
+enum Answer {
+    Fail(Status),
+    HangUp,
+    Silence,
+}
+
+/// Nodes that share one script, and succeed once it has run out. Health checks always pass.
+#[derive(Default)]
+struct Script {
+    answers: VecDeque<Answer>,
+    /// Which node got each call, and when.
+    calls: Vec<(usize, Instant)>,
+}
+
+type Shared = Arc<Mutex<Script>>;
+
+async fn nodes(count: usize, answers: impl IntoIterator<Item = Answer>) -> (Config, Shared) {
+    let script = Shared::default();
+    script.lock().unwrap().answers.extend(answers);
+    let mut endpoints = Vec::new();
+    for node in 0..count {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        endpoints.push(listener.local_addr().unwrap().to_string());
+        let script = script.clone();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve(node, socket, script.clone()));
+            }
+        });
+    }
+    (Config::new(endpoints).unwrap(), script)
+}
+
+async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
+    socket.set_nodelay(true).ok()?;
+    let mut connection = h2::server::handshake(socket).await.ok()?;
+    let mut unanswered = Vec::new();
+    loop {
+        let (request, respond) = connection.accept().await?.ok()?;
+        let answer = if request.uri().path() == Method::HealthCheck.path() {
+            None
+        } else {
+            let mut script = script.lock().unwrap();
+            script.calls.push((node, Instant::now()));
+            script.answers.pop_front()
+        };
+        match answer {
+            None => reply(respond, &Status::OK)?,
+            Some(Answer::Fail(status)) => reply(respond, &status)?,
+            Some(Answer::HangUp) => return None,
+            Some(Answer::Silence) => unanswered.push((request, respond)),
+        }
+    }
+}
+
+fn reply(mut respond: SendResponse<Bytes>, status: &Status) -> Option<()> {
+    let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+    if status.code == Code::Ok {
+        body.send_data(frame::encode(&()), false).ok()?;
+    }
+    body.send_trailers(status.to_trailers()).ok()
+}
+
+fn calls(script: &Shared) -> Vec<(usize, Instant)> {
+    script.lock().unwrap().calls.clone()
+}
+
+fn doubtful_answers() -> [Answer; 5] {
+    [
+        Answer::HangUp,
+        Answer::Fail(errors::TIMED_OUT),
+        Answer::Fail(errors::LEADER_CHANGED),
+        Answer::Fail(errors::STOPPED),
+        Answer::Fail(errors::DEADLINE_EXCEEDED),
+    ]
+}
+
+#[tokio::test]
+async fn a_write_of_unknown_outcome_is_sent_once() {
+    for answer in doubtful_answers().into_iter().chain([Answer::Silence]) {
+        let (config, script) = nodes(2, [answer]).await;
+        let client = Client::new(config).unwrap();
+        let outcome = client
+            .with_timeout(Duration::from_secs(3))
+            .put("k", "v")
+            .await;
+        assert!(
+            matches!(outcome, Err(Error::OutcomeUnknown(_))),
+            "{outcome:?}"
+        );
+        assert_eq!(calls(&script).len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_read_is_sent_again_to_another_node() {
+    let (config, script) = nodes(2, doubtful_answers()).await;
+    assert_eq!(Client::new(config).unwrap().get("k").await, Ok(None));
+    let calls = calls(&script);
+    assert_eq!(calls.len(), 6);
+    assert_ne!(calls[0].0, calls[1].0);
+}
+
+#[tokio::test]
+async fn a_refused_write_returns_to_the_same_node_after_the_hint() {
+    let hint = Duration::from_millis(400);
+    let (config, script) = nodes(3, [Answer::Fail(errors::refused(hint))]).await;
+    Client::new(config).unwrap().put("k", "v").await.unwrap();
+    let [(first_node, refused_at), (second_node, retried_at)] = calls(&script)[..] else {
+        panic!("expected two attempts");
+    };
+    assert!(retried_at - refused_at >= hint);
+    assert_eq!(first_node, second_node);
+}
+
+#[tokio::test]
+async fn a_write_that_was_only_refused_is_known_not_to_be_applied() {
+    let refusal = errors::refused(Duration::from_secs(30));
+    let (config, _) = nodes(1, [Answer::Fail(refusal.clone())]).await;
+    let client = Client::new(config)
+        .unwrap()
+        .with_timeout(Duration::from_secs(3));
+    assert_eq!(client.put("k", "v").await, Err(Error::Unavailable(refusal)));
+}
+
+#[tokio::test]
+async fn a_rejection_is_final() {
+    let (config, script) = nodes(2, [Answer::Fail(errors::NO_SPACE)]).await;
+    let outcome = Client::new(config).unwrap().put("k", "v").await;
+    assert_eq!(outcome, Err(Error::Rejected(errors::NO_SPACE)));
+    assert_eq!(calls(&script).len(), 1);
+}
+
+#[tokio::test]
+async fn clients_spread_over_the_nodes_that_answer() {
+    let (mut config, script) = nodes(3, []).await;
+    // Accepts connections and says nothing, like a paused process.
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    config
+        .endpoints
+        .push(paused.local_addr().unwrap().to_string().parse().unwrap());
+    let mut writes = tokio::task::JoinSet::new();
+    for _ in 0..80 {
+        let client = Client::new(config.clone()).unwrap();
+        writes.spawn(async move { client.put("k", "v").await.unwrap() });
+    }
+    writes.join_all().await;
+    let used: HashSet<_> = calls(&script).into_iter().map(|(node, _)| node).collect();
+    assert_eq!(used.len(), 3);
+}

@@ -1,0 +1,236 @@
+//! Clusters and commands for tests. Deadlines are generous, and only a failure waits them out.
+
+use std::{
+    env,
+    ffi::{OsStr, OsString},
+    io::{BufRead, BufReader},
+    ops::{Deref, DerefMut},
+    process::{Child, Command, Output, Stdio},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde_json::Value;
+use tidewater_client::{
+    Client, Config, KeyRange,
+    wire::{Method, pb},
+};
+use tidewater_cluster::{Cluster, Spec};
+use tokio::time::{sleep, timeout};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+pub const PATIENCE: Duration = Duration::from_secs(60);
+/// No test lets a session this long expire.
+pub const LONG_TTL: Duration = Duration::from_secs(120);
+/// For sessions that are meant to expire.
+pub const SHORT_TTL: Duration = Duration::from_secs(3);
+
+/// A cluster that shows its nodes' logs if the test fails.
+pub struct TestCluster(Cluster);
+
+pub fn spec(voters: usize) -> Spec {
+    match env::var_os("TIDEWATER_TEST_SERVER") {
+        Some(server) => Spec::new([server], voters),
+        None => Spec::new([BINARY, "serve"], voters),
+    }
+}
+
+impl TestCluster {
+    pub async fn start(voters: usize) -> Self {
+        let mut cluster = Self::stopped(spec(voters));
+        cluster.start_all().await;
+        cluster
+    }
+
+    pub fn stopped(spec: Spec) -> Self {
+        Self(Cluster::create(spec).unwrap())
+    }
+
+    /// Starts or restarts every node, and waits until each serves.
+    pub async fn start_all(&mut self) {
+        for node in self.nodes() {
+            self.restart(node).unwrap();
+        }
+        self.wait_until_listening(PATIENCE).unwrap();
+        for node in self.nodes() {
+            self.wait_for(node).await;
+        }
+    }
+
+    /// Waits until the node answers a read, even if only to refuse it.
+    pub async fn wait_for(&self, node: usize) {
+        let outcome = self.client_of(&[node]).get("any").await;
+        let unavailable = matches!(outcome, Err(tidewater_client::Error::Unavailable(_)));
+        assert!(!unavailable, "{}: {outcome:?}", self.name(node));
+    }
+
+    pub fn config(&self) -> Config {
+        Config {
+            timeout: PATIENCE,
+            ..Config::new(self.endpoints()).unwrap()
+        }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.config()).unwrap()
+    }
+
+    pub fn client_of(&self, nodes: &[usize]) -> Client {
+        client_at(nodes.iter().map(|&node| self.client_url(node)))
+    }
+
+    /// The node that `client` is connected to.
+    pub async fn node_of(&self, client: &Client) -> usize {
+        let id = member_id(client).await;
+        for node in self.nodes().filter(|&node| self.pid(node).is_some()) {
+            if member_id(&self.client_of(&[node])).await == id {
+                return node;
+            }
+        }
+        panic!("no node has the id {id:x}");
+    }
+
+    /// `tidewater`, aimed at this cluster.
+    pub fn tidewater(&self, args: &[&str]) -> Command {
+        let mut command = tidewater(args);
+        command.env("TIDEWATER_ENDPOINTS", self.endpoints().join(","));
+        command
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    pub fn run(&self, args: &[&str]) -> String {
+        succeed(&mut self.tidewater(args))
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.0
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.0
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for node in self.nodes() {
+                eprintln!("--- {}\n{}", self.name(node), self.log_tail(node));
+            }
+        }
+    }
+}
+
+pub fn client_at(endpoints: impl IntoIterator<Item = String>) -> Client {
+    let client = Client::new(Config::new(endpoints).unwrap()).unwrap();
+    client.with_timeout(PATIENCE)
+}
+
+pub async fn status(client: &Client) -> pb::StatusResponse {
+    let request = pb::StatusRequest {};
+    client.read(Method::Status, &request).await.unwrap()
+}
+
+pub async fn member_id(client: &Client) -> u64 {
+    status(client).await.header.unwrap().member_id
+}
+
+pub fn prefix(text: &'static str) -> KeyRange {
+    KeyRange::prefix(text.into())
+}
+
+pub async fn soon<T>(future: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, future).await.expect("waited too long")
+}
+
+pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    soon(async {
+        while !holds().await {
+            sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
+
+/// The binary, unaffected by the settings of whoever runs the tests.
+pub fn tidewater(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(BINARY);
+    let ours = |name: &OsString| name.to_string_lossy().starts_with("TIDEWATER_");
+    for name in env::vars_os().map(|(name, _)| name).filter(ours) {
+        command.env_remove(name);
+    }
+    command.args(args).stdin(Stdio::null());
+    command
+}
+
+pub fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs a command that must exit with `code`, and returns its complaint.
+pub fn fail(command: &mut Command, code: i32) -> String {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    let complaint = String::from_utf8_lossy(&stderr).into_owned();
+    assert_eq!(status.code(), Some(code), "{command:?}: {complaint}");
+    complaint
+}
+
+pub fn json_lines(text: &str) -> Vec<Value> {
+    let parse = |line| serde_json::from_str(line).unwrap();
+    text.lines().map(parse).collect()
+}
+
+/// A command that keeps running. Dropping it kills it.
+pub struct Background {
+    child: Child,
+    lines: mpsc::Receiver<String>,
+}
+
+impl Background {
+    pub fn start(mut command: Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut output = BufReader::new(child.stdout.take().unwrap()).lines();
+        let (sender, lines) = mpsc::channel();
+        thread::spawn(move || output.try_for_each(|line| sender.send(line.ok()?).ok()));
+        Self { child, lines }
+    }
+
+    pub fn line(&self) -> String {
+        self.lines.recv_timeout(PATIENCE).expect("another line")
+    }
+
+    pub fn json(&self) -> Value {
+        serde_json::from_str(&self.line()).unwrap()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.child.id().cast_signed()), signal).unwrap();
+    }
+
+    /// The exit code, once every process that shares the command's output has ended too.
+    pub fn finish(mut self) -> Option<i32> {
+        let end = self.lines.recv_timeout(PATIENCE);
+        assert_eq!(end, Err(mpsc::RecvTimeoutError::Disconnected));
+        self.child.wait().unwrap().code()
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
