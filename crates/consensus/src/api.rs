@@ -204,3 +204,30 @@ pub enum TransferError {
     #[error("the target is not a voting member")]
     NotAVoter,
 }
+
+/// Something uncommon that a core has done. The simulator checks that each of them happens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Event {
+    Elected,
+    MajorityLost,
+    DiskStalled,
+    HandoverStarted,
+    EntriesReplaced,
+    /// Because this node's disk was too far behind.
+    AppendDropped,
+    FetchedFromDisk,
+    SnapshotInstalled,
+    /// By the leader: a repeat, out of order, of another term, or over the limit.
+    BatchDropped,
+    BatchesRetagged,
+    BatchAbandoned,
+    LeaseClockHeld,
+    Passed(crate::Grounds),
+    Fenced,
+    RollbackProved,
+    VoteWithheld,
+    FollowerWentBackwards,
+    MembersChanged,
+    ChangeRefused,
+    SourceChanged,
+}

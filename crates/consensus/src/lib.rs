@@ -1,8 +1,26 @@
 //! Agreement on one log, as a pure state machine.
+//!
+//! A [`Core`] is one member or replica. It does no I/O and reads no clock: the node feeds it
+//! messages, proposals and the results of earlier work, and [`Core::poll`] returns what to send,
+//! write and apply. The server and the simulator drive the same code.
+//!
+//! ```text
+//!   propose ─▶ forward ─▶ leader merges batches ─▶ Write + Send ─▶ a majority syncs ─▶ Apply
+//!   read    ─▶ ask upstream ─▶ one heartbeat round for all who wait ─▶ ReadReady
+//! ```
+//!
+//! Raft itself is raft-rs. Around it, `batches` gets each write into the log exactly once,
+//! `lease_clock` stamps the time by which leases expire, and `gate` keeps a node with an old or
+//! empty disk from voting. Peers may fail, but are trusted not to lie.
 
 mod api;
+mod batches;
 mod core;
 mod entry;
+mod flow;
+mod gate;
+mod lease_clock;
+mod log;
 mod membership;
 mod message;
 mod proto;
@@ -10,5 +28,6 @@ mod proto;
 pub use crate::api::*;
 pub use crate::core::Core;
 pub use crate::entry::{Batch, Committed, Content, Origin};
+pub use crate::gate::Grounds;
 pub use crate::membership::{Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};

@@ -4,7 +4,8 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
 use raft::eraftpb::MessageType;
 
-use crate::proto::{Body, Envelope};
+use crate::Batch;
+use crate::proto::{self, Body, Content, EntryBody, Envelope};
 
 /// The first byte of every message. New fields need no new version; a new meaning does.
 const VERSION: u8 = 1;
@@ -59,6 +60,33 @@ impl Message {
         let body = Envelope::decode(bytes)?
             .body
             .ok_or(DecodeError::Invalid("kind of message"))?;
+        match &body {
+            Body::Raft(raft) => check_entries(raft.index, &raft.entries)?,
+            Body::Feed(feed) => check_entries(feed.after, &feed.entries)?,
+            Body::Forward(forward) => {
+                let mut batches = forward.runs.iter().flat_map(|run| &run.batches);
+                if !batches.all(|batch| {
+                    matches!(
+                        batch.content,
+                        Some(Content::Payload(_) | Content::Change(_))
+                    )
+                }) {
+                    return Err(DecodeError::Invalid("batch"));
+                }
+            }
+            _ => {}
+        }
         Ok(Self(body))
     }
+}
+
+/// An entry that cannot be read must never reach the log, where it would stop every start.
+fn check_entries(after: u64, entries: &[proto::Entry]) -> Result<(), DecodeError> {
+    i64::try_from(after).map_err(|_| DecodeError::Invalid("index"))?;
+    for entry in entries {
+        for batch in EntryBody::decode(entry.data.clone())?.batches {
+            Batch::try_from(batch)?;
+        }
+    }
+    Ok(())
 }

@@ -5,6 +5,7 @@ pub mod frame;
 mod ids;
 mod key_range;
 mod method;
+pub mod planted;
 mod status;
 
 pub use generated::{

@@ -1,0 +1,206 @@
+//! Getting each batch into the log exactly once, in order, across leader changes.
+//!
+//! The origin tags its batches with the term of the last committed entry that it has seen, and
+//! only that term's leader takes them, each origin's in sequence. Within the term the origin may
+//! send as often as it likes. Once it sees a committed entry of a later term, it has seen all that
+//! the earlier term will ever commit, so whatever is still waiting is lost and may be tagged anew.
+//!
+//! ```text
+//!   sent in term 4:  7 8 9      log:  .. (4: 7) (5: -)      sent in term 5:  8 9
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use prost::Message as _;
+use tidewater_wire::Term;
+
+use crate::proto::{Batch, Content, Origin, Run};
+use crate::{Fate, Limits, Overloaded, Seq};
+
+/// How long a batch waits for a leader that will commit it.
+const PATIENCE: Duration = Duration::from_secs(7);
+
+/// The origin's side: this node's batches that have not yet committed.
+pub struct Pending {
+    origin: Origin,
+    last_seq: u64,
+    batches: VecDeque<(Batch, Duration)>,
+    bytes: usize,
+    term: Term,
+    /// How many of `batches` a leader of `term` may have.
+    tagged: usize,
+    /// How many of `batches` are thought to be on their way, and their size.
+    sent: usize,
+    sent_bytes: usize,
+    progress_at: Duration,
+    limits: Limits,
+}
+
+impl Pending {
+    pub fn new(origin: Origin, term: Term, limits: Limits) -> Self {
+        Self {
+            origin,
+            last_seq: 0,
+            batches: VecDeque::new(),
+            bytes: 0,
+            term,
+            tagged: 0,
+            sent: 0,
+            sent_bytes: 0,
+            progress_at: Duration::ZERO,
+            limits,
+        }
+    }
+
+    pub fn push(&mut self, content: Content, now: Duration) -> Result<Seq, Overloaded> {
+        if self.bytes >= self.limits.queue {
+            return Err(Overloaded);
+        }
+        self.last_seq += 1;
+        let batch = Batch {
+            origin: self.origin,
+            seq: self.last_seq,
+            content: Some(content),
+        };
+        self.bytes += batch.encoded_len();
+        self.batches.push_back((batch, now));
+        Ok(Seq(self.last_seq))
+    }
+
+    /// How long the oldest batch has waited.
+    pub fn lag(&self, now: Duration) -> Duration {
+        self.batches
+            .front()
+            .map_or(Duration::ZERO, |(_, since)| now - *since)
+    }
+
+    pub fn in_flight(&self) -> bool {
+        self.sent > 0
+    }
+
+    pub fn can_send(&self, term: Term) -> bool {
+        term == self.term && self.sent < self.batches.len() && self.sent_bytes < self.limits.window
+    }
+
+    /// One message's worth of what [`can_send`](Self::can_send) says is ready.
+    pub fn next_run(&mut self, now: Duration) -> Run {
+        if self.sent == 0 {
+            self.progress_at = now;
+        }
+        let full_at = self.sent_bytes + self.limits.message;
+        let mut batches = Vec::new();
+        while self.sent_bytes < full_at
+            && let Some((batch, _)) = self.batches.get(self.sent)
+        {
+            self.sent += 1;
+            self.sent_bytes += batch.encoded_len();
+            batches.push(batch.clone());
+        }
+        self.tagged = self.tagged.max(self.sent);
+        Run {
+            term: self.term.0,
+            oldest: self.batches[0].0.seq,
+            batches,
+            hops: 0,
+        }
+    }
+
+    pub fn is_overdue(&self, now: Duration, timeout: Duration) -> bool {
+        self.in_flight() && now >= self.progress_at + timeout
+    }
+
+    pub fn send_again(&mut self) {
+        (self.sent, self.sent_bytes) = (0, 0);
+    }
+
+    /// Notes the term of a committed entry, and says whether that proved any batch lost.
+    pub fn saw_term(&mut self, term: Term) -> bool {
+        if term == self.term {
+            return false;
+        }
+        self.term = term;
+        self.send_again();
+        std::mem::take(&mut self.tagged) > 0
+    }
+
+    pub fn saw_committed(&mut self, seq: Seq, now: Duration) {
+        // An earlier one has been abandoned already.
+        if self
+            .batches
+            .front()
+            .is_some_and(|(batch, _)| batch.seq <= seq.0)
+        {
+            let (oldest, _) = self.pop();
+            assert_eq!(oldest, seq, "batches commit in order");
+            self.progress_at = now;
+        }
+    }
+
+    pub fn pop_expired(&mut self, now: Duration) -> Option<(Seq, Fate)> {
+        (self.lag(now) >= PATIENCE).then(|| self.pop())
+    }
+
+    /// A snapshot skips entries, so the fate of every batch already sent is hidden.
+    pub fn pop_tagged(&mut self) -> Option<(Seq, Fate)> {
+        (self.tagged > 0).then(|| self.pop())
+    }
+
+    fn pop(&mut self) -> (Seq, Fate) {
+        let (batch, _) = self.batches.pop_front().expect("a batch is waiting");
+        let fate = if self.tagged > 0 {
+            Fate::Unknown
+        } else {
+            Fate::NotApplied
+        };
+        self.bytes -= batch.encoded_len();
+        self.tagged = self.tagged.saturating_sub(1);
+        if self.sent > 0 {
+            self.sent -= 1;
+            self.sent_bytes -= batch.encoded_len();
+        }
+        (Seq(batch.seq), fate)
+    }
+}
+
+/// The leader's side, for one term: batches taken and not yet logged.
+#[derive(Default)]
+pub struct Intake {
+    /// Grows by 24 bytes for each start of a node during the term.
+    next_seq: BTreeMap<Origin, u64>,
+    waiting: VecDeque<Batch>,
+    bytes: usize,
+}
+
+impl Intake {
+    /// Takes the batches that come next for their origin, and says whether that was all of them.
+    pub fn take(&mut self, run: Run, max_bytes: usize) -> bool {
+        let mut took_all = true;
+        for batch in run.batches {
+            let next = self.next_seq.entry(batch.origin).or_default();
+            *next = run.oldest.max(*next);
+            if batch.seq == *next && self.bytes < max_bytes {
+                *next += 1;
+                self.bytes += batch.encoded_len();
+                self.waiting.push_back(batch);
+            } else {
+                took_all = false;
+            }
+        }
+        took_all
+    }
+
+    pub fn front(&self) -> Option<&Batch> {
+        self.waiting.front()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn pop(&mut self) -> Option<Batch> {
+        self.waiting
+            .pop_front()
+            .inspect(|batch| self.bytes -= batch.encoded_len())
+    }
+}

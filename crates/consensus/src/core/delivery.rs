@@ -1,0 +1,154 @@
+//! Handing committed entries to the state machine, and skipping ahead by snapshot.
+
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use tidewater_wire::{LogIndex, NodeId};
+
+use super::Core;
+use crate::flow::Window;
+use crate::log::{Log, Unreadable, weight};
+use crate::{Committed, Content, Event, Membership, Output, Position};
+
+pub struct Delivery {
+    pub delivered: LogIndex,
+    pub applied: LogIndex,
+    pub has_leases: bool,
+    /// The commit index at start. Changes of membership up to it are known only once delivered.
+    replay_through: LogIndex,
+    unapplied: Window,
+    next_snapshot_request: Duration,
+}
+
+impl Delivery {
+    pub fn new(applied: LogIndex, replay_through: LogIndex) -> Self {
+        Self {
+            delivered: applied,
+            applied,
+            // Until the node says otherwise: the checkpoint may hold some.
+            has_leases: true,
+            replay_through,
+            unapplied: Window::default(),
+            next_snapshot_request: Duration::ZERO,
+        }
+    }
+
+    pub fn has_replayed(&self) -> bool {
+        self.delivered >= self.replay_through
+    }
+}
+
+impl Core {
+    /// The leader logs empty entries to move the lease clock only while `has_leases`.
+    pub fn handle_applied(&mut self, through: LogIndex, has_leases: bool) {
+        self.delivery.applied = through;
+        self.delivery.has_leases = has_leases;
+        self.delivery.unapplied.release(through);
+    }
+
+    /// A pulled checkpoint is durable. If this returns true, install it after everything output so
+    /// far and before what follows, then call [`handle_applied`](Self::handle_applied); the core
+    /// resets the log by a write. If false, it is not needed.
+    pub fn handle_snapshot(&mut self, position: Position, membership: Membership) -> bool {
+        if position.index <= self.delivery.delivered {
+            return false;
+        }
+        self.count(Event::SnapshotInstalled);
+        // A log that already holds the entry may go on to others that were acknowledged.
+        if !self.raft.store().holds(position) && position.index > self.committed() {
+            self.become_follower(self.term().max(position.term));
+            *self.raft.mut_store() = Log::empty_after(position, self.config.limits);
+            // The checkpoint itself is the durable copy of everything up to here.
+            self.raft.raft_log.persisted = position.index.0;
+            self.raft.raft_log.unstable.offset = position.index.0 + 1;
+            self.durability.reset_to(position);
+            self.members.forget_logged();
+        }
+        self.raft.raft_log.commit_to(position.index.0);
+        self.delivery.delivered = position.index;
+        self.delivery.next_snapshot_request = self.now;
+        self.adopt_members(membership);
+        while let Some((seq, fate)) = self.upstream.pending.pop_tagged() {
+            self.abandon(seq, fate);
+        }
+        self.upstream.pending.saw_term(position.term);
+        self.settle();
+        true
+    }
+
+    pub(super) fn handle_trimmed(&mut self, from: NodeId, base: Position) {
+        if !self.raft.store().holds(base) && base.index > self.committed() {
+            return self.request_snapshot(from, base.index);
+        }
+        self.handle_commit(from, base);
+        if self.may_take_part() && self.leader() == Some(from) {
+            // Committed entries are the same everywhere, so the leader may go on from here.
+            self.raft.msgs.push(Message {
+                msg_type: MessageType::MsgAppendResponse,
+                to: from.0,
+                term: self.raft.term,
+                index: base.index.0,
+                ..Message::default()
+            });
+            self.settle();
+        }
+    }
+
+    fn request_snapshot(&mut self, from: NodeId, at_least: LogIndex) {
+        if self.now >= self.delivery.next_snapshot_request {
+            self.delivery.next_snapshot_request = self.now + self.config.election_timeout;
+            self.out.push(Output::FetchSnapshot { from, at_least });
+        }
+    }
+
+    pub(super) fn poll_delivery(&mut self) {
+        while self.delivery.delivered < self.committed()
+            && self.delivery.unapplied.bytes() < self.config.limits.queue
+        {
+            let entries = match self
+                .raft
+                .store()
+                .read(self.delivery.delivered.next(), self.committed())
+            {
+                Ok(entries) => entries,
+                Err(Unreadable::OnDisk) => return,
+                Err(Unreadable::Trimmed) => return self.replace_unreadable_entries(),
+            };
+            let mut group = Vec::with_capacity(entries.len());
+            for entry in &entries {
+                let committed = Committed::decode(entry).expect("entries are checked on arrival");
+                self.note_delivered(&committed);
+                group.push(committed);
+            }
+            let bytes = entries.iter().map(|entry| weight(&entry.data)).sum();
+            self.delivery.unapplied.push(self.delivery.delivered, bytes);
+            self.out.push(Output::Apply(group));
+        }
+    }
+
+    fn note_delivered(&mut self, entry: &Committed) {
+        self.delivery.delivered = entry.position.index;
+        if self.upstream.pending.saw_term(entry.position.term) {
+            self.count(Event::BatchesRetagged);
+        }
+        for batch in &entry.batches {
+            if batch.origin == self.origin() {
+                self.upstream.pending.saw_committed(batch.seq, self.now);
+            }
+            if let Content::Membership(membership) = &batch.content {
+                self.adopt_members(membership.clone());
+            }
+        }
+    }
+
+    /// This node's own disk failed to give back entries that it has yet to apply.
+    fn replace_unreadable_entries(&mut self) {
+        let at_least = self.raft.store().base().index;
+        let peer = self
+            .upstream_peer()
+            .or_else(|| self.other_voters().first().copied());
+        if let Some(peer) = peer {
+            self.request_snapshot(peer, at_least);
+        }
+    }
+}

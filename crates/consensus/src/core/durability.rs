@@ -1,0 +1,277 @@
+//! Writes to the log, and the messages that may only leave once those are synced.
+//!
+//! Each poll makes at most one write and never waits for it. The leader sends entries while it
+//! writes them, and counts its own copy only when the sync has been reported.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::MessageType;
+use tidewater_wire::planted::Bug;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::Core;
+use crate::log::weight;
+use crate::proto::Body;
+use crate::{Entry, Event, HardState, Output, Position, Write, WriteId};
+
+/// Messages that wait for a stalled disk. The oldest is dropped, as the network might have done.
+const MAX_HELD_MESSAGES: usize = 1024;
+
+pub struct Durability {
+    pub polled: Term,
+    pub lost: bool,
+    /// What the next write must do.
+    reset: Option<Position>,
+    unwritten_from: Option<LogIndex>,
+    written: HardState,
+    last_write: WriteId,
+    unsynced: VecDeque<Unsynced>,
+    /// Of entries unwritten or unsynced.
+    bytes: usize,
+    unwritten_bytes: usize,
+    synced_term: Term,
+    /// Each with the write that it waits for; `None` until the end of this poll.
+    held: VecDeque<(Option<WriteId>, NodeId, Body)>,
+}
+
+struct Unsynced {
+    id: WriteId,
+    /// How far the log on disk will match the one in memory.
+    through: LogIndex,
+    term: Term,
+    bytes: usize,
+    since: Duration,
+}
+
+impl Durability {
+    pub fn new(on_disk: HardState) -> Self {
+        Self {
+            polled: on_disk.polled,
+            lost: on_disk.lost,
+            reset: None,
+            unwritten_from: None,
+            written: on_disk,
+            last_write: WriteId(0),
+            unsynced: VecDeque::new(),
+            bytes: 0,
+            unwritten_bytes: 0,
+            synced_term: on_disk.term,
+            held: VecDeque::new(),
+        }
+    }
+
+    pub fn reset_to(&mut self, position: Position) {
+        self.reset = Some(position);
+        self.unwritten_from = None;
+        self.supersede(LogIndex(1));
+    }
+
+    /// Writes under way no longer vouch for the entries from `index` on.
+    fn supersede(&mut self, index: LogIndex) {
+        for write in self
+            .unsynced
+            .iter_mut()
+            .rev()
+            .take_while(|write| write.through >= index)
+        {
+            write.through = LogIndex(index.0 - 1);
+        }
+    }
+
+    pub fn send_once_synced(&mut self, to: NodeId, body: Body) {
+        if self.held.len() == MAX_HELD_MESSAGES {
+            self.held.pop_front();
+        }
+        self.held.push_back((None, to, body));
+    }
+
+    pub fn has_synced_term(&self, term: Term) -> bool {
+        self.synced_term >= term
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unsynced.is_empty() && self.unwritten_from.is_none() && self.reset.is_none()
+    }
+
+    /// How long the oldest write has waited for its sync.
+    pub fn stall(&self, now: Duration) -> Duration {
+        self.unsynced
+            .front()
+            .map_or(Duration::ZERO, |write| now - write.since)
+    }
+}
+
+impl Core {
+    pub fn handle_synced(&mut self, through: WriteId) {
+        let durability = &mut self.durability;
+        let mut synced = None;
+        while let Some(write) = durability
+            .unsynced
+            .pop_front_if(|write| write.id <= through)
+        {
+            durability.bytes -= write.bytes;
+            durability.synced_term = write.term;
+            synced = Some(write.through);
+        }
+        if let Some(position) = synced.and_then(|index| self.raft.store().position(index)) {
+            self.raft
+                .on_persist_entries(position.index.0, position.term.0);
+            self.settle();
+        }
+    }
+
+    /// Answers every [`Output::Fetch`]. No entries means that they are trimmed or unreadable.
+    pub fn handle_fetched(&mut self, from: LogIndex, entries: Vec<Entry>) {
+        if !self.raft.mut_store().keep_fetched(from, entries) {
+            // Whoever needs that entry gets a snapshot instead.
+            self.raft.mut_store().trim(from);
+        }
+    }
+
+    /// Call before dropping entries up to `through`, which a durable checkpoint must include.
+    pub fn trim(&mut self, through: LogIndex) {
+        // What is not yet synced is left for the next trim, since its sync has yet to be counted.
+        let through = through.min(self.synced()).min(self.committed());
+        self.raft.mut_store().trim(through);
+    }
+
+    pub(super) fn synced(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.persisted)
+    }
+
+    pub(super) fn disk_is_backed_up(&self) -> bool {
+        self.durability.bytes >= self.config.limits.queue
+    }
+
+    pub(super) fn store_new_entries(&mut self) {
+        let log = &mut self.raft.raft_log;
+        let entries: Vec<Entry> = log.unstable_entries().iter().map(Entry::from).collect();
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
+            return;
+        };
+        log.stable_entries(last.index.0, last.term.0);
+        if first.index <= self.last_index() {
+            self.count(Event::EntriesReplaced);
+        }
+        let durability = &mut self.durability;
+        durability.supersede(first.index);
+        durability.unwritten_from = Some(
+            durability
+                .unwritten_from
+                .map_or(first.index, |from| from.min(first.index)),
+        );
+        for entry in entries {
+            durability.bytes += weight(&entry.data);
+            durability.unwritten_bytes += weight(&entry.data);
+            self.members.note_logged(&entry);
+            self.raft.mut_store().append(entry);
+        }
+    }
+
+    pub(super) fn poll_durability(&mut self) {
+        self.write();
+        if Bug::AckBeforeFsync.is_planted() {
+            self.handle_synced(self.durability.last_write);
+        }
+        self.release_messages();
+        let evictable = self.synced().min(self.committed());
+        self.raft.mut_store().evict(evictable);
+        while let Some((from, through)) = self.raft.mut_store().next_fetch() {
+            self.count(Event::FetchedFromDisk);
+            self.out.push(Output::Fetch {
+                from,
+                through,
+                max_bytes: self.config.limits.message,
+            });
+        }
+    }
+
+    pub(super) fn write(&mut self) {
+        let (through, commit) = (self.last_index(), self.committed());
+        let state = HardState {
+            term: self.term(),
+            vote: Some(NodeId(self.raft.vote)).filter(|id| id.0 != raft::INVALID_ID),
+            commit,
+            polled: self.durability.polled,
+            lost: self.durability.lost,
+        };
+        let durability = &mut self.durability;
+        let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
+        // A new commit index alone is not worth a sync.
+        if reset.is_none()
+            && from.is_none()
+            && state
+                == (HardState {
+                    commit,
+                    ..durability.written
+                })
+        {
+            return;
+        }
+        let entries = from.map_or(Vec::new(), |from| {
+            self.raft.store().suffix(from).cloned().collect()
+        });
+        durability.written = state;
+        durability.last_write.0 += 1;
+        let (id, bytes) = (
+            durability.last_write,
+            std::mem::take(&mut durability.unwritten_bytes),
+        );
+        durability.unsynced.push_back(Unsynced {
+            id,
+            through,
+            term: state.term,
+            bytes,
+            since: self.now,
+        });
+        self.out.push(Output::Write(Write {
+            id,
+            reset,
+            entries,
+            state,
+        }));
+    }
+
+    fn release_messages(&mut self) {
+        let durability = &mut self.durability;
+        for (write, ..) in durability
+            .held
+            .iter_mut()
+            .rev()
+            .take_while(|(write, ..)| write.is_none())
+        {
+            *write = Some(durability.last_write);
+        }
+        let oldest_unsynced = durability.unsynced.front().map(|write| write.id);
+        let is_free = |write: Option<WriteId>| oldest_unsynced.is_none() || write < oldest_unsynced;
+        while let Some((_, to, body)) = self
+            .durability
+            .held
+            .pop_front_if(|(write, ..)| is_free(*write))
+        {
+            // One sync often covers several appends, and the last acknowledgement says it all.
+            let superseded = self
+                .durability
+                .held
+                .front()
+                .is_some_and(|(write, _, next)| {
+                    is_free(*write)
+                        && acknowledged(&body).is_some_and(|this| Some(this) <= acknowledged(next))
+                });
+            if !superseded {
+                self.send(to, body);
+            }
+        }
+    }
+}
+
+/// The term and index that a message acknowledges, if it does.
+fn acknowledged(body: &Body) -> Option<(u64, u64)> {
+    match body {
+        Body::Raft(raft) if raft.kind == MessageType::MsgAppendResponse as i32 && !raft.reject => {
+            Some((raft.term, raft.index))
+        }
+        _ => None,
+    }
+}

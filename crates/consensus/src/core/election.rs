@@ -1,0 +1,198 @@
+//! When to stand for election, and whom to listen to.
+//!
+//! Followers take turns rather than draw lots: after an election timeout of silence, the voter
+//! next after the leader stands first, and the others follow at short gaps. A failover thus costs
+//! little more than one timeout, and votes rarely split. If the leader's connection was reset,
+//! the wait is three heartbeats instead.
+//!
+//! Every election starts with a pre-vote, which nodes in touch with a leader ignore. A node that
+//! is cut off, in either direction, therefore cannot unseat a leader that a majority still hears.
+
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, StateRole};
+use rand::RngExt;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::{Core, SILENT_HEARTBEATS};
+use crate::{Event, Position};
+
+#[derive(Default)]
+pub struct Election {
+    heard_leader_at: Duration,
+    leader_doubted: bool,
+    /// When to stand, while there is no leader.
+    stand_at: Duration,
+    /// Rounds since a leader was last heard. Each doubles the wait, so slow disks get their time.
+    rounds: u32,
+    /// The term that its leader has asked this node to end, and until when that holds.
+    taking_over: Option<(Term, Duration)>,
+}
+
+impl Core {
+    pub(super) fn hear_leader(&mut self) {
+        self.election = Election {
+            heard_leader_at: self.now,
+            taking_over: self.election.taking_over,
+            ..Election::default()
+        };
+        // In case a message of a later term makes this node forget its leader.
+        self.election.stand_at = self.now + self.config.election_timeout;
+    }
+
+    pub(super) fn doubt_leader(&mut self, peer: NodeId) {
+        self.election.leader_doubted |= self.leader() == Some(peer);
+    }
+
+    fn leader_times_out_at(&self) -> Duration {
+        let mut timeout = self.config.election_timeout;
+        if self.election.leader_doubted {
+            timeout = timeout.min(self.config.heartbeat * SILENT_HEARTBEATS);
+        }
+        self.election.heard_leader_at + timeout
+    }
+
+    /// Ends a heartbeat early, so that the first to stand is not ignored by those who heard the
+    /// leader a moment after it did.
+    pub(super) fn is_in_touch_with_leader(&self) -> bool {
+        self.leading.is_some()
+            || (self.leader().is_some()
+                && self.now + self.config.heartbeat < self.leader_times_out_at())
+    }
+
+    pub(super) fn become_follower(&mut self, term: Term) {
+        self.raft.become_follower(term.0, raft::INVALID_ID);
+        self.follow_role();
+    }
+
+    /// Puts this node's turn to stand after `start`, counting turns from the voter after `first`.
+    pub(super) fn take_turn_after(&mut self, start: Duration, first: NodeId) {
+        let place = |id: NodeId| (id <= first, id);
+        let ahead = self
+            .members
+            .current
+            .voters()
+            .filter(|id| place(*id) < place(self.config.id))
+            .count();
+        self.election.stand_at = start + self.config.heartbeat * ahead as u32 / 2;
+    }
+
+    pub(super) fn poll_election(&mut self) {
+        if self.leading.is_some() || !self.may_take_part() {
+            return;
+        }
+        if let Some(leader) = self.leader() {
+            if !self.is_due(self.leader_times_out_at()) {
+                return;
+            }
+            tracing::info!(%leader, "lost touch with the leader");
+            self.become_follower(self.term());
+            self.take_turn_after(self.now, leader);
+        }
+        if !self.is_due(self.election.stand_at) {
+            return;
+        }
+        if !self.raft.promotable() {
+            self.back_off();
+            self.ask_for_members();
+        } else if self.may_stand() {
+            self.stand();
+        }
+    }
+
+    /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.
+    fn may_stand(&self) -> bool {
+        self.raft.promotable()
+            && self.recovery.is_none()
+            && self.durability.is_idle()
+            && self.delivery.has_replayed()
+    }
+
+    fn stand(&mut self) {
+        self.back_off();
+        self.raft.campaign(CAMPAIGN_PRE_ELECTION);
+        self.settle();
+    }
+
+    fn back_off(&mut self) {
+        let doubled = self
+            .config
+            .heartbeat
+            .saturating_mul(2u32.saturating_pow(self.election.rounds + 1));
+        let wait = doubled.min(self.config.election_timeout);
+        self.election.rounds = self.election.rounds.saturating_add(1).min(u32::BITS);
+        self.election.stand_at = self.now + self.rng.random_range(wait..=wait * 2);
+    }
+
+    /// The leader hands over. Even this goes through a pre-vote, which recovery relies on.
+    pub(super) fn take_over(&mut self, term: Term) {
+        if term == self.term() && self.raft.state == StateRole::Follower && self.may_stand() {
+            self.election.taking_over = Some((term, self.now + self.config.election_timeout));
+            self.stand();
+        }
+    }
+
+    fn is_taking_over(&self, term: Term) -> bool {
+        self.election
+            .taking_over
+            .is_some_and(|(from, until)| from == term && self.now < until)
+    }
+
+    /// The mark makes nodes that are in touch with the leader listen all the same.
+    pub(super) fn mark_if_taking_over(&self, request: &mut Message) {
+        if self.is_taking_over(Term(request.term - 1)) {
+            request.context = CAMPAIGN_TRANSFER.into();
+        }
+    }
+
+    /// Hearing the old leader would turn its successor back into a follower in mid-election.
+    pub(super) fn ignores_leader_of(&self, term: Term) -> bool {
+        self.raft.state == StateRole::PreCandidate && self.is_taking_over(term)
+    }
+
+    pub(super) fn handle_vote_request(&mut self, request: Message) {
+        let log = Position {
+            term: Term(request.log_term),
+            index: LogIndex(request.index),
+        };
+        if self.is_below_floor(log) {
+            return self.count(Event::VoteWithheld);
+        }
+        // raft-rs ignores requests while this count of ticks is below its timeout.
+        self.raft.election_elapsed = if self.is_in_touch_with_leader() {
+            0
+        } else {
+            self.raft.election_timeout()
+        };
+        self.step(request);
+    }
+
+    pub(super) fn note_vote_cast(&mut self, vote: &Message) {
+        if vote.reject {
+            return;
+        }
+        if vote.msg_type == MessageType::MsgRequestVoteResponse {
+            return self.back_off();
+        }
+        self.durability.polled = self.durability.polled.max(Term(vote.term));
+        // Standing now would split the vote.
+        let planned = self.election.stand_at;
+        self.take_turn_after(self.now + self.config.heartbeat, NodeId(vote.to));
+        self.election.stand_at = self.election.stand_at.max(planned);
+    }
+
+    pub(super) fn handle_vote(&mut self, vote: Message) {
+        let grants_pre_vote =
+            vote.msg_type == MessageType::MsgRequestPreVoteResponse && !vote.reject;
+        // raft-rs would count a late one for another term, and stand where no majority was polled.
+        if grants_pre_vote && vote.term != self.raft.term + 1 {
+            return;
+        }
+        let before = self.raft.state;
+        self.step(vote);
+        if before == StateRole::PreCandidate && self.raft.state == StateRole::Candidate {
+            self.back_off();
+        }
+    }
+}

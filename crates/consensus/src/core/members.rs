@@ -1,0 +1,167 @@
+//! Keeping raft-rs's voters in step with the newest committed membership that this node knows.
+//!
+//! Changes take effect when committed, one at a time. A log that holds two of them therefore
+//! proves that the first is committed, which keeps a candidate from standing two changes behind.
+
+use std::collections::VecDeque;
+
+use raft::StateRole;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidewater_wire::{LogIndex, NodeId};
+
+use super::Core;
+use crate::proto::{self, Body};
+use crate::{Committed, Content, Entry, Event, MemberChange, Membership, Output};
+
+#[derive(Default)]
+pub struct Members {
+    pub current: Membership,
+    pub removed: bool,
+    /// Changes in the log that are not known to be committed.
+    logged: VecDeque<(LogIndex, Membership)>,
+}
+
+impl Members {
+    pub fn note_logged(&mut self, entry: &Entry) {
+        self.logged.retain(|(index, _)| *index < entry.index);
+        for batch in Committed::decode(entry)
+            .expect("entries are checked on arrival")
+            .batches
+        {
+            if let Content::Membership(membership) = batch.content {
+                self.logged.push_back((entry.index, membership));
+            }
+        }
+    }
+
+    pub fn forget_logged(&mut self) {
+        self.logged.clear();
+    }
+
+    pub fn is_changing(&self) -> bool {
+        !self.logged.is_empty()
+    }
+}
+
+impl Core {
+    pub(super) fn other_voters(&self) -> Vec<NodeId> {
+        self.members
+            .current
+            .voters()
+            .filter(|id| *id != self.config.id)
+            .collect()
+    }
+
+    /// Until an entry of its own commits, a leader may be rivalled by a change that it never saw.
+    pub(super) fn may_change_members(&self) -> bool {
+        !self.members.is_changing() && self.raft.commit_to_current_term()
+    }
+
+    pub(super) fn judge_change(&mut self, change: MemberChange) -> proto::Content {
+        match self
+            .members
+            .current
+            .changed(change, |id| self.condition(id))
+        {
+            Ok(membership) => proto::Content::Membership((&membership).into()),
+            Err(refusal) => {
+                self.count(Event::ChangeRefused);
+                proto::Content::Refused(refusal.into())
+            }
+        }
+    }
+
+    pub(super) fn adopt_committed_changes(&mut self) {
+        while let Some((index, _)) = self.members.logged.front()
+            && (*index <= self.committed() || self.members.logged.len() > 1)
+        {
+            if self.leading.is_some() && self.raft.state == StateRole::Leader {
+                // The last chance to tell a member that it has been removed.
+                self.replicate();
+            }
+            if let Some((_, membership)) = self.members.logged.pop_front() {
+                self.adopt_members(membership);
+            }
+        }
+    }
+
+    pub(super) fn handle_members(&mut self, from: NodeId, membership: Membership) {
+        self.teach_members(from, membership.version);
+        // A leader that has to be told of a change has been deposed.
+        if membership.version > self.members.current.version && self.leading.is_some() {
+            self.become_follower(self.term());
+        }
+        self.adopt_members(membership);
+    }
+
+    /// Tells `peer` the membership if the `version` that it knows is older, and says whether so.
+    pub(super) fn teach_members(&mut self, peer: NodeId, version: u64) -> bool {
+        let older = version < self.members.current.version;
+        if older {
+            self.send(peer, Body::Members((&self.members.current).into()));
+        }
+        older
+    }
+
+    /// A learner with no leader may have been promoted or removed without hearing of it.
+    pub(super) fn ask_for_members(&mut self) {
+        for peer in self.other_voters() {
+            self.send(peer, Body::Members((&self.members.current).into()));
+        }
+    }
+
+    pub(super) fn adopt_members(&mut self, membership: Membership) {
+        if membership.version <= self.members.current.version {
+            return;
+        }
+        let id = self.config.id;
+        // A node that replays changes from before it joined was never in those.
+        let removed =
+            self.members.current.members.contains_key(&id) && !membership.members.contains_key(&id);
+        if removed && let Some(successor) = self.best_follower() {
+            self.raft.send_timeout_now(successor.0);
+        }
+        // Votes gathered so far were counted against other voters.
+        let standing = matches!(
+            self.raft.state,
+            StateRole::Candidate | StateRole::PreCandidate
+        );
+        if removed || standing {
+            self.become_follower(self.term());
+        }
+        self.members.removed |= removed;
+        self.count(Event::MembersChanged);
+        self.set_members(membership);
+    }
+
+    pub(super) fn set_members(&mut self, membership: Membership) {
+        let old = std::mem::replace(&mut self.members.current, membership.clone());
+        let learners = membership
+            .members
+            .keys()
+            .filter(|id| !membership.is_voter(**id));
+        let gone = old
+            .members
+            .keys()
+            .filter(|id| !membership.members.contains_key(id));
+        // Voters come first, since raft-rs never allows a step that leaves none.
+        let steps = (membership.voters().map(|id| (ConfChangeType::AddNode, id)))
+            .chain(learners.map(|id| (ConfChangeType::AddLearnerNode, *id)))
+            .chain(gone.map(|id| (ConfChangeType::RemoveNode, *id)));
+        for (change_type, id) in steps {
+            let step = ConfChangeSingle {
+                change_type,
+                node_id: id.0,
+                ..Default::default()
+            };
+            let change = ConfChangeV2 {
+                changes: vec![step].into(),
+                ..Default::default()
+            };
+            self.raft
+                .apply_conf_change(&change)
+                .expect("a membership has a voter");
+        }
+        self.out.push(Output::Peers(membership));
+    }
+}

@@ -1,0 +1,311 @@
+//! The core: its state, its inputs, and the order of the work in one poll.
+//!
+//! raft-rs decides who leads and what is committed. Its timers, its `Ready` cycle and its
+//! forwarding are not used: each file here drives one part of it, and calls
+//! [`settle`](Core::settle) afterwards to collect what it did.
+
+mod delivery;
+mod durability;
+mod election;
+mod leader;
+mod members;
+mod reads;
+mod recovery;
+mod replicas;
+mod transport;
+mod upstream;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::{Raft, StateRole};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use self::delivery::Delivery;
+use self::durability::Durability;
+use self::election::Election;
+use self::leader::Leading;
+use self::members::Members;
+use self::reads::Reads;
+use self::recovery::Recovery;
+use self::replicas::{Feed, Source};
+use self::upstream::Upstream;
+use crate::lease_clock::Loads;
+use crate::log::Log;
+use crate::proto::Body;
+use crate::{Config, Event, Message, Origin, Output, Recovered, Role, Status};
+
+/// A node that misses this many heartbeats has fallen silent.
+const SILENT_HEARTBEATS: u32 = 3;
+
+/// One member or replica. Give it any number of inputs, then call [`poll`](Self::poll) once.
+/// `now` is monotonic time since any fixed moment.
+pub struct Core {
+    config: Config,
+    /// The time for which this node has been awake. After a pause, what peers sent meanwhile is
+    /// still in the sockets, so their silence must not be held against them.
+    now: Duration,
+    callers_now: Duration,
+    /// The earliest time that this poll has asked to be woken at.
+    deadline: Duration,
+    rng: Xoshiro256PlusPlus,
+    raft: Raft<Log>,
+    members: Members,
+    durability: Durability,
+    delivery: Delivery,
+    election: Election,
+    leading: Option<Leading>,
+    recovery: Option<Recovery>,
+    upstream: Upstream,
+    reads: Reads,
+    loads: Loads,
+    source: Option<Source>,
+    feeds: BTreeMap<NodeId, Feed>,
+    status: Status,
+    events: BTreeMap<Event, u64>,
+    out: Vec<Output>,
+}
+
+impl Core {
+    pub fn new(config: Config, recovered: Recovered, now: Duration) -> Self {
+        let Recovered {
+            mut state,
+            applied,
+            membership,
+            first,
+            terms,
+            tail,
+            may_found,
+        } = recovered;
+        let follows_a_gap = !terms.is_empty() && first > applied.index.next();
+        let resumed = Log::resume(applied, first, terms, tail, config.limits);
+        let must_reset = resumed.is_none();
+        let log = resumed.unwrap_or_else(|| Log::empty_after(applied, config.limits));
+        let last = log.last();
+        let durability = Durability::new(state);
+        // Entries and checkpoints can reach the disk before the state that goes with them.
+        if state.term < last.term {
+            (state.term, state.vote) = (last.term, None);
+        }
+        let commit = state.commit.clamp(applied.index, last.index);
+
+        let mut raft = new_raft(config.id, log);
+        raft.term = state.term.0;
+        raft.vote = state.vote.unwrap_or_default().0;
+        raft.raft_log.committed = commit.0;
+
+        let origin = Origin {
+            node: config.id,
+            incarnation: config.incarnation,
+        };
+        let mut core = Self {
+            now: Duration::ZERO,
+            callers_now: now,
+            deadline: Duration::ZERO,
+            rng: Xoshiro256PlusPlus::seed_from_u64(config.incarnation),
+            raft,
+            members: Members::default(),
+            durability,
+            delivery: Delivery::new(applied.index, commit),
+            election: Election::default(),
+            leading: None,
+            recovery: (!config.replica).then(|| Recovery::new(may_found)),
+            upstream: Upstream::new(origin, applied.term, config.limits),
+            reads: Reads::default(),
+            loads: Loads::new(
+                config.heartbeat * SILENT_HEARTBEATS,
+                config.election_timeout,
+            ),
+            source: config.replica.then(Source::default),
+            feeds: BTreeMap::new(),
+            status: Status::default(),
+            events: BTreeMap::new(),
+            out: Vec::new(),
+            config,
+        };
+        core.set_members(membership);
+        for entry in core
+            .raft
+            .store()
+            .suffix(commit.next())
+            .cloned()
+            .collect::<Vec<_>>()
+        {
+            core.members.note_logged(&entry);
+        }
+        if follows_a_gap {
+            // The reset drops entries that were acknowledged, so the admission must land first.
+            core.durability.lost = true;
+            core.write();
+        }
+        if must_reset {
+            core.durability.reset_to(applied);
+        }
+        core.status = core.current_status();
+        core
+    }
+
+    /// Runs timers, starts the rounds that are due, and appends all pending work to `out`.
+    pub fn poll(&mut self, now: Duration, out: &mut Vec<Output>) {
+        self.observe(now);
+        self.deadline = self.now + self.config.heartbeat / 2;
+        self.poll_recovery();
+        self.poll_election();
+        self.poll_source();
+        self.poll_delivery();
+        self.poll_upstream();
+        self.poll_leader();
+        self.poll_reads();
+        self.poll_feeds();
+        self.poll_durability();
+        let status = self.current_status();
+        if status != self.status {
+            self.status = status;
+            self.out.push(Output::Status(status));
+        }
+        out.append(&mut self.out);
+    }
+
+    /// When to poll again if no input comes first.
+    pub fn next_deadline(&self) -> Duration {
+        self.callers_now + self.deadline.saturating_sub(self.now)
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: Message, now: Duration) {
+        self.observe(now);
+        if from == self.config.id || self.members.removed {
+            return;
+        }
+        match message.0 {
+            Body::Raft(message) => self.handle_raft(from, message),
+            Body::Commit(position) => self.handle_commit(from, position.into()),
+            Body::Forward(forward) => self.handle_forward(forward),
+            Body::Read(request) => self.handle_read(from, request),
+            Body::ReadReply(reply) => self.handle_read_reply(reply),
+            Body::Survey(survey) => self.handle_survey(from, survey),
+            Body::Answer(answer) => self.handle_answer(from, answer),
+            Body::Members(membership) => self.handle_members(from, membership.into()),
+            Body::Trimmed(base) => self.handle_trimmed(from, base.into()),
+            Body::Pull(pull) => self.handle_pull(from, pull),
+            Body::Feed(feed) => self.handle_feed(from, feed),
+            Body::Load(load) => self.loads.report(self.now, from, load),
+        }
+    }
+
+    /// A connection to `peer` was reset or refused. Only a hint, which speeds up failover.
+    pub fn handle_unreachable(&mut self, peer: NodeId) {
+        match &mut self.source {
+            Some(source) => source.doubt(peer),
+            None => self.doubt_leader(peer),
+        }
+    }
+
+    /// Reports lapse, so send one about every heartbeat.
+    pub fn report_front_end(&mut self, lag: Duration, has_clients: bool) {
+        self.loads.report_own(self.now, lag, has_clients);
+    }
+
+    pub fn origin(&self) -> Origin {
+        Origin {
+            node: self.config.id,
+            incarnation: self.config.incarnation,
+        }
+    }
+
+    /// As of the last poll.
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    pub fn committed(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.committed)
+    }
+
+    pub fn last_index(&self) -> LogIndex {
+        self.raft.store().last().index
+    }
+
+    /// How often each uncommon thing has happened since the start.
+    pub fn events(&self) -> &BTreeMap<Event, u64> {
+        &self.events
+    }
+
+    fn observe(&mut self, callers_now: Duration) {
+        let passed = callers_now.saturating_sub(self.callers_now);
+        self.callers_now += passed;
+        self.now += passed.min(self.config.heartbeat * 2);
+    }
+
+    /// Whether `time` has come. If not, the next poll will be no later.
+    fn is_due(&mut self, time: Duration) -> bool {
+        if self.now < time {
+            self.deadline = self.deadline.min(time);
+        }
+        self.now >= time
+    }
+
+    /// Collects what raft-rs has just done: entries, a change of role, messages and reads.
+    fn settle(&mut self) {
+        self.store_new_entries();
+        self.adopt_committed_changes();
+        self.follow_role();
+        self.send_raft_messages();
+        self.collect_confirmed_reads();
+    }
+
+    fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
+    }
+
+    fn send(&mut self, to: NodeId, body: Body) {
+        self.out.push(Output::Send {
+            to,
+            message: Message(body),
+        });
+    }
+
+    fn count(&mut self, event: Event) {
+        *self.events.entry(event).or_default() += 1;
+    }
+
+    fn current_status(&self) -> Status {
+        let role = match self.raft.state {
+            _ if self.config.replica => Role::Replica,
+            _ if self.members.removed => Role::Removed,
+            StateRole::Leader => Role::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+            StateRole::Follower if self.raft.promotable() => Role::Follower,
+            StateRole::Follower => Role::Learner,
+        };
+        let (serving, recovering) = (
+            self.is_current() && !self.members.removed,
+            self.recovery.is_some(),
+        );
+        Status {
+            role,
+            term: self.term(),
+            leader: self.leader(),
+            serving,
+            recovering,
+        }
+    }
+}
+
+fn new_raft(id: NodeId, log: Log) -> Raft<Log> {
+    let config = raft::Config {
+        pre_vote: true,
+        check_quorum: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: raft::NO_LIMIT,
+        max_inflight_msgs: 1,
+        ..raft::Config::new(id.0)
+    };
+    Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are valid")
+}

@@ -1,0 +1,185 @@
+//! Confirming reads, one round for all who wait, and deciding whether this node is current.
+//!
+//! Every read takes the next ticket, whether it is a client's or a request from a node further
+//! from the leader. A node asks its upstream about all its tickets at once. The leader confirms
+//! its own by raft-rs's ReadIndex, with a context that it mints and never uses twice, so a
+//! repeated request can only cause a new round and never ride on an old one.
+//!
+//! A node also reads a few times a second for itself. It serves clients only while it has lately
+//! applied what such a read confirmed, which tests the whole path in both directions.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::{Entry, Message, MessageType};
+use tidewater_wire::planted::Bug;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::Core;
+use crate::flow::Pacer;
+use crate::proto::{Body, Read};
+use crate::{Output, Ticket};
+
+/// Requests from other nodes that wait here. The oldest is dropped, and its sender asks again.
+const MAX_RELAYED_READS: usize = 4096;
+/// Confirmed probes that wait for apply. Older ones would be too old to count.
+const MAX_UNAPPLIED_PROBES: usize = 32;
+/// The gap between probes, and before an unanswered request is repeated, in heartbeats.
+const PROBE_HEARTBEATS: u32 = 2;
+/// How long a node serves without a fresh confirmation, in election timeouts.
+const CURRENT_TIMEOUTS: u32 = 3;
+
+#[derive(Default)]
+pub struct Reads {
+    issued: Ticket,
+    /// The last ticket given to this node's own clients.
+    own: Ticket,
+    asked: Ticket,
+    asked_at: Duration,
+    asked_of: (Option<NodeId>, Term),
+    confirmed: Ticket,
+    relayed: VecDeque<(Ticket, NodeId, Read)>,
+    pacer: Pacer,
+    probe: Option<Ticket>,
+    next_probe: Duration,
+    unapplied_probes: VecDeque<(LogIndex, Duration)>,
+    pub current_at: Option<Duration>,
+}
+
+impl Reads {
+    fn issue(&mut self) -> Ticket {
+        self.issued.0 += 1;
+        self.issued
+    }
+}
+
+impl Core {
+    /// Retried until confirmed, so the caller keeps its own time limit.
+    pub fn read(&mut self) -> Ticket {
+        self.reads.own = self.reads.issue();
+        self.reads.own
+    }
+
+    pub(super) fn is_current(&self) -> bool {
+        self.reads
+            .current_at
+            .is_some_and(|at| self.now < at + self.config.election_timeout * CURRENT_TIMEOUTS)
+    }
+
+    pub(super) fn handle_read(&mut self, from: NodeId, request: Read) {
+        if self.reads.relayed.len() == MAX_RELAYED_READS {
+            self.reads.relayed.pop_front();
+        }
+        let ticket = self.reads.issue();
+        self.reads.relayed.push_back((ticket, from, request));
+    }
+
+    pub(super) fn handle_read_reply(&mut self, reply: Read) {
+        if reply.incarnation == self.config.incarnation {
+            self.confirm(Ticket(reply.through), LogIndex(reply.index));
+        }
+    }
+
+    pub(super) fn collect_confirmed_reads(&mut self) {
+        for state in std::mem::take(&mut self.raft.read_states) {
+            let context = state
+                .request_ctx
+                .try_into()
+                .expect("the context is a ticket");
+            self.confirm(Ticket(u64::from_be_bytes(context)), LogIndex(state.index));
+        }
+    }
+
+    fn confirm(&mut self, through: Ticket, index: LogIndex) {
+        let reads = &mut self.reads;
+        if through <= reads.confirmed {
+            return;
+        }
+        if reads.own > std::mem::replace(&mut reads.confirmed, through) {
+            self.out.push(Output::ReadReady { through, index });
+        }
+        if reads.probe.take_if(|probe| *probe <= through).is_some() {
+            if reads.unapplied_probes.len() == MAX_UNAPPLIED_PROBES {
+                reads.unapplied_probes.pop_front();
+            }
+            reads.unapplied_probes.push_back((index, self.now));
+        }
+        let mut replies: Vec<(NodeId, Read)> = Vec::new();
+        while let Some((_, to, request)) = reads
+            .relayed
+            .pop_front_if(|(ticket, ..)| *ticket <= through)
+        {
+            replies.retain(|(other, earlier)| *other != to || earlier.through > request.through);
+            replies.push((
+                to,
+                Read {
+                    index: index.0,
+                    ..request
+                },
+            ));
+        }
+        for (to, reply) in replies {
+            self.send(to, Body::ReadReply(reply));
+        }
+    }
+
+    pub(super) fn poll_reads(&mut self) {
+        let gap = self.config.heartbeat * PROBE_HEARTBEATS;
+        if self.reads.probe.is_none() && self.now >= self.reads.next_probe {
+            self.reads.probe = Some(self.reads.issue());
+            self.reads.next_probe = self.now + gap;
+        }
+        self.start_read_round(gap);
+        let (reads, applied) = (&mut self.reads, self.delivery.applied);
+        while let Some((_, at)) = reads
+            .unapplied_probes
+            .pop_front_if(|(index, _)| *index <= applied)
+        {
+            reads.current_at = Some(at);
+        }
+    }
+
+    fn start_read_round(&mut self, timeout: Duration) {
+        let target = (self.upstream_peer(), self.term());
+        // A new leader does not know the commit index until an entry of its own has committed.
+        let confirms_here = self.leading.is_some() && self.raft.commit_to_current_term();
+        if target.0.is_none() && !confirms_here {
+            return;
+        }
+        let reads = &mut self.reads;
+        if std::mem::replace(&mut reads.asked_of, target) != target
+            || self.now >= reads.asked_at + timeout
+        {
+            reads.asked = reads.confirmed;
+        }
+        let start_at = reads.pacer.next_round(reads.asked > reads.confirmed);
+        let waiting = reads.issued.0 - reads.asked.max(reads.confirmed).0;
+        if waiting == 0 || !self.is_due(start_at) {
+            return;
+        }
+        let through = self.reads.issue();
+        (self.reads.asked, self.reads.asked_at) = (through, self.now);
+        self.reads.pacer.start_round(self.now, waiting as usize);
+        if let Some(peer) = target.0 {
+            let request = Read {
+                incarnation: self.config.incarnation,
+                through: through.0,
+                index: 0,
+            };
+            self.send(peer, Body::Read(request));
+        } else if Bug::UnconfirmedRead.is_planted() {
+            self.confirm(through, self.committed());
+        } else {
+            let context = Entry {
+                data: through.0.to_be_bytes().to_vec().into(),
+                ..Entry::default()
+            };
+            let entries = vec![context].into();
+            self.step(Message {
+                msg_type: MessageType::MsgReadIndex,
+                entries,
+                ..Message::default()
+            });
+        }
+    }
+}

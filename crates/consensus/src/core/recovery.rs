@@ -1,0 +1,185 @@
+//! The survey at each start: asking, answering, and acting on what [`Gate`] decides.
+//!
+//! Until its first pass a node ignores Raft altogether. It then follows and votes, within its
+//! floor, and stands for election only once its own synced log has reached the floor.
+
+use std::time::Duration;
+
+use tidewater_wire::planted::Bug;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::Core;
+use crate::gate::{Asker, Gate, Grounds, Pass};
+use crate::proto::{Answer, Body, Standing, Survey};
+use crate::{Event, Position};
+
+/// How often a node that is still waiting says so in its log.
+const REMINDER: Duration = Duration::from_secs(10);
+
+pub struct Recovery {
+    gate: Gate,
+    floor: Option<Position>,
+    next_survey: Duration,
+    next_reminder: Duration,
+}
+
+impl Recovery {
+    pub fn new(may_found: bool) -> Self {
+        Self {
+            gate: Gate::new(may_found),
+            floor: None,
+            next_survey: Duration::ZERO,
+            next_reminder: REMINDER,
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn may_take_part(&self) -> bool {
+        !self.config.replica
+            && !self.members.removed
+            && self
+                .recovery
+                .as_ref()
+                .is_none_or(|recovery| recovery.floor.is_some())
+    }
+
+    pub(super) fn is_below_floor(&self, log: Position) -> bool {
+        self.recovery
+            .as_ref()
+            .is_some_and(|recovery| Some(log) < recovery.floor)
+    }
+
+    pub(super) fn poll_recovery(&mut self) {
+        let Some(mut recovery) = self.recovery.take() else {
+            return;
+        };
+        if self.leader().is_none() && !self.members.removed {
+            self.survey(&mut recovery);
+        }
+        let synced = self.raft.store().position(self.synced());
+        if recovery.floor.is_some() && synced >= recovery.floor {
+            tracing::info!("the log holds everything that this node can have acknowledged");
+            self.durability.lost = false;
+        } else {
+            self.recovery = Some(recovery);
+        }
+    }
+
+    fn survey(&mut self, recovery: &mut Recovery) {
+        let (last, lost) = (self.raft.store().last(), self.durability.lost);
+        let asker = Asker {
+            config: &self.config,
+            membership: &self.members.current,
+            last,
+            lost,
+        };
+        let fence = recovery.gate.fence();
+        let mut pass = recovery.gate.judge(&asker, self.now);
+        if Bug::RolledBackVote.is_planted() && !lost {
+            pass = Some(Pass {
+                term: self.term(),
+                floor: last,
+                grounds: Grounds::Patience,
+            });
+        }
+        if let Some(pass) = pass
+            && recovery.floor.replace(pass.floor).is_none()
+        {
+            self.take_part(pass);
+        }
+        if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
+            recovery.next_survey = self.now + self.config.heartbeat;
+            let fence = recovery.gate.fence().unwrap_or_default().0;
+            for peer in self.other_voters() {
+                self.send(
+                    peer,
+                    Body::Survey(Survey {
+                        incarnation: self.config.incarnation,
+                        fence,
+                    }),
+                );
+            }
+        }
+        if self.now >= recovery.next_reminder {
+            recovery.next_reminder = self.now + REMINDER;
+            tracing::warn!(
+                disk_empty_or_damaged = lost,
+                "waiting for more members before voting"
+            );
+        }
+    }
+
+    fn take_part(&mut self, pass: Pass) {
+        tracing::info!(grounds = ?pass.grounds, term = %pass.term, floor = %pass.floor.index, "taking part");
+        self.count(Event::Passed(pass.grounds));
+        self.become_follower(self.term().max(pass.term));
+        // It may have voted in this term and forgotten. A vote for itself is one for nobody.
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.config.id.0;
+        }
+        // The others get a moment to finish their own surveys.
+        let moment = if self.other_voters().is_empty() {
+            Duration::ZERO
+        } else {
+            self.config.heartbeat
+        };
+        self.take_turn_after(self.now + moment, NodeId(0));
+    }
+
+    pub(super) fn handle_survey(&mut self, from: NodeId, survey: Survey) {
+        if self.config.replica {
+            return;
+        }
+        // If it was the leader, it has restarted since.
+        self.doubt_leader(from);
+        if survey.fence > self.raft.term && !self.is_in_touch_with_leader() {
+            self.count(Event::Fenced);
+            self.become_follower(Term(survey.fence));
+        }
+        let standing = match (self.durability.lost, &self.recovery) {
+            (true, _) => Standing::Lost,
+            (false, Some(_)) => Standing::Unchecked,
+            (false, None) => Standing::Sound,
+        };
+        let leading = self.leading.is_some();
+        let answer = Answer {
+            incarnation: survey.incarnation,
+            term: self.raft.term,
+            polled: self.durability.polled.0,
+            last: self.raft.store().last().into(),
+            standing: standing.into(),
+            leading,
+            acknowledged: if leading {
+                self.acknowledged_by(from).0
+            } else {
+                0
+            },
+            membership: (&self.members.current).into(),
+            changing: self.members.is_changing(),
+        };
+        // Only the term is a promise. Waiting for more would let one stalled disk block a start.
+        if self.durability.has_synced_term(self.term()) {
+            self.send(from, Body::Answer(answer));
+        } else {
+            self.durability.send_once_synced(from, Body::Answer(answer));
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, from: NodeId, answer: Answer) {
+        if answer.incarnation != self.config.incarnation || self.recovery.is_none() {
+            return;
+        }
+        self.adopt_members(answer.membership.clone().into());
+        let went_backwards =
+            answer.term >= self.raft.term && LogIndex(answer.acknowledged) > self.last_index();
+        if went_backwards && !self.durability.lost {
+            tracing::warn!(leader = %from, "this disk lacks entries that the node has acknowledged");
+            self.count(Event::RollbackProved);
+            self.durability.lost = true;
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.gate.record(from, answer, self.now);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What flows towards the leader: this node's batches, its replicas' batches, and load reports.
+//!
+//! A follower's upstream is the leader and a replica's is its source. Everything that waits
+//! travels in one message a round, so the leader hears from four followers however many
+//! replicas stand behind them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message as _;
+use tidewater_wire::{NodeId, Term};
+
+use super::Core;
+use crate::batches::Pending;
+use crate::flow::Pacer;
+use crate::proto::{Body, Content, Forward, Run};
+use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
+
+/// Ends a batch's travels if replicas have chosen each other as sources.
+const MAX_HOPS: u32 = 8;
+/// Batches that have seen no progress for this many heartbeats are sent again.
+const RESEND_HEARTBEATS: u32 = 3;
+
+pub struct Upstream {
+    pub pending: Pending,
+    /// Replicas' batches. More than a queue's worth is dropped, and their origins send again.
+    relayed: Vec<Run>,
+    relayed_bytes: usize,
+    pacer: Pacer,
+    peer: Option<NodeId>,
+    next_report: Duration,
+}
+
+impl Upstream {
+    pub fn new(origin: Origin, term: Term, limits: Limits) -> Self {
+        Self {
+            pending: Pending::new(origin.into(), term, limits),
+            relayed: Vec::new(),
+            relayed_bytes: 0,
+            pacer: Pacer::default(),
+            peer: None,
+            next_report: Duration::ZERO,
+        }
+    }
+}
+
+impl Core {
+    /// The batch comes back, in order, in [`Output::Apply`] with this node's origin and the
+    /// returned number, or after 7 s as [`Output::Abandoned`].
+    pub fn propose(&mut self, payload: Bytes) -> Result<Seq, Overloaded> {
+        self.upstream
+            .pending
+            .push(Content::Payload(payload), self.now)
+    }
+
+    /// From any node. It comes back like a batch, as the new membership or a refusal.
+    pub fn propose_change(&mut self, change: MemberChange) -> Result<Seq, Overloaded> {
+        self.upstream
+            .pending
+            .push(Content::Change(change.into()), self.now)
+    }
+
+    /// The next node towards the leader; `None` on the leader itself.
+    pub(super) fn upstream_peer(&self) -> Option<NodeId> {
+        match &self.source {
+            Some(source) => source.peer(),
+            None => self.leader().filter(|leader| *leader != self.config.id),
+        }
+    }
+
+    pub(super) fn abandon(&mut self, seq: Seq, fate: Fate) {
+        self.count(Event::BatchAbandoned);
+        self.out.push(Output::Abandoned { seq, fate });
+    }
+
+    pub(super) fn handle_forward(&mut self, forward: Forward) {
+        for mut run in forward.runs {
+            if self.leading.is_some() {
+                self.take_run(run);
+            } else if self.upstream_peer().is_some()
+                && run.hops < MAX_HOPS
+                && self.upstream.relayed_bytes < self.config.limits.queue
+            {
+                run.hops += 1;
+                self.upstream.relayed_bytes += run.encoded_len();
+                self.upstream.relayed.push(run);
+            }
+        }
+    }
+
+    fn take_run(&mut self, run: Run) {
+        let (in_term, max_bytes) = (run.term == self.raft.term, self.config.limits.queue);
+        if !(in_term
+            && self
+                .leading
+                .as_mut()
+                .is_some_and(|leading| leading.intake.take(run, max_bytes)))
+        {
+            self.count(Event::BatchDropped);
+        }
+    }
+
+    pub(super) fn poll_upstream(&mut self) {
+        let (now, term, peer) = (self.now, self.term(), self.upstream_peer());
+        while let Some((seq, fate)) = self.upstream.pending.pop_expired(now) {
+            self.abandon(seq, fate);
+        }
+        let moved = std::mem::replace(&mut self.upstream.peer, peer) != peer;
+        if moved
+            || self
+                .upstream
+                .pending
+                .is_overdue(now, self.config.heartbeat * RESEND_HEARTBEATS)
+        {
+            self.upstream.pending.send_again();
+        }
+        self.loads
+            .report_own(now, self.upstream.pending.lag(now), false);
+        let Some(peer) = peer else {
+            (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
+            while self.leading.is_some() && self.upstream.pending.can_send(term) {
+                let run = self.upstream.pending.next_run(now);
+                self.take_run(run);
+            }
+            return;
+        };
+        self.forward(peer);
+        if moved || now >= self.upstream.next_report {
+            self.upstream.next_report = now + self.config.heartbeat;
+            let load = self.loads.sum(now);
+            self.send(peer, Body::Load(load));
+        }
+    }
+
+    fn forward(&mut self, peer: NodeId) {
+        let (term, upstream) = (self.term(), &self.upstream);
+        let waiting = upstream.pending.can_send(term) || !upstream.relayed.is_empty();
+        if !waiting || !self.is_due(upstream.pacer.next_round(upstream.pending.in_flight())) {
+            return;
+        }
+        let upstream = &mut self.upstream;
+        upstream.relayed_bytes = 0;
+        let mut runs = std::mem::take(&mut upstream.relayed);
+        // A relay cannot see whether what it sent has committed, so it always keeps the pace.
+        let mut served = if runs.is_empty() { 0 } else { usize::MAX };
+        while upstream.pending.can_send(term) {
+            let run = upstream.pending.next_run(self.now);
+            served = served.saturating_add(run.batches.len());
+            runs.push(run);
+        }
+        upstream.pacer.start_round(self.now, served);
+        let (mut message, mut bytes) = (Forward::default(), 0);
+        let mut runs = runs.into_iter().peekable();
+        while let Some(run) = runs.next() {
+            bytes += run.encoded_len();
+            message.runs.push(run);
+            if bytes >= self.config.limits.message || runs.peek().is_none() {
+                bytes = 0;
+                self.send(peer, Body::Forward(std::mem::take(&mut message)));
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Deciding when a node that has just started may take part again.
+//!
+//! A rolled-back disk looks healthy from inside, so every start begins with a survey of the other
+//! voters. It yields a *term*, in and before which the node must not vote, and a *floor*: the node
+//! votes only for logs that reach it, and is sound again once its own log does.
+//!
+//! | Answers | Then |
+//! |---|---|
+//! | All logs empty, from everyone (or from a majority, after a wait) | Found the cluster |
+//! | From everyone, and enough nodes have lost nothing | Pass |
+//! | From enough sound nodes to meet every majority, the leader among them | Pass |
+//! | The same, without the leader | Fence them into a later term, then pass |
+//! | From a majority, for three election timeouts, and no sign of loss here | As the last two rows |
+//!
+//! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
+//! still count one, and complete its majority with a node that has already answered. Nodes in a
+//! later term no longer acknowledge that leader. `docs/guarantees.md` has the whole argument.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_wire::{NodeId, Term};
+
+use crate::proto::{Answer, Standing};
+use crate::{Config, Membership, Position};
+
+/// How long an intact node waits for better answers than a bare majority's, in election timeouts.
+const PATIENCE_TIMEOUTS: u32 = 3;
+/// How long to wait for the last answers before forcing an election, in heartbeats.
+const STRAGGLER_HEARTBEATS: u32 = 3;
+
+pub struct Gate {
+    may_found: bool,
+    answers: BTreeMap<NodeId, (Answer, Duration)>,
+    /// Since when a majority has been answering, and since when enough nodes to go on.
+    majority_since: Option<Duration>,
+    enough_since: Option<Duration>,
+    /// Later than any term in which this node acknowledged an entry before it started.
+    fence: Option<Term>,
+}
+
+/// The node that is asking.
+pub struct Asker<'a> {
+    pub config: &'a Config,
+    pub membership: &'a Membership,
+    pub last: Position,
+    pub lost: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pass {
+    pub term: Term,
+    pub floor: Position,
+    pub grounds: Grounds,
+}
+
+/// On what grounds a node took part again after a start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Grounds {
+    Founding,
+    Everyone,
+    Leader,
+    Fence,
+    /// Too few answered to rule out a rollback, and nothing suggested one.
+    Patience,
+}
+
+impl Gate {
+    pub fn new(may_found: bool) -> Self {
+        Self {
+            may_found,
+            answers: BTreeMap::new(),
+            majority_since: None,
+            enough_since: None,
+            fence: None,
+        }
+    }
+
+    pub fn record(&mut self, from: NodeId, answer: Answer, now: Duration) {
+        self.answers.insert(from, (answer, now));
+    }
+
+    pub fn fence(&self) -> Option<Term> {
+        self.fence
+    }
+
+    /// Any answers given since the start will do, but old ones are dropped: a floor that only a
+    /// dead node's log reaches would keep this node from ever voting.
+    pub fn judge(&mut self, asker: &Asker, now: Duration) -> Option<Pass> {
+        let Asker {
+            config, membership, ..
+        } = *asker;
+        self.answers
+            .retain(|id, (_, at)| membership.is_voter(*id) && now < *at + config.election_timeout);
+        let answers: Vec<_> = self.answers.values().map(|(answer, _)| answer).collect();
+        let own_vote = usize::from(membership.is_voter(config.id));
+        let voters = membership.voters().count();
+        let everyone = answers.len() + own_vote == voters;
+        let count =
+            |test: &dyn Fn(&Answer) -> bool| answers.iter().filter(|answer| test(answer)).count();
+
+        let highest =
+            |term: fn(&Answer) -> u64| Term(answers.iter().map(|a| term(a)).max().unwrap_or(0));
+        let term = highest(|answer| answer.term);
+        // An unheard candidate may hold this node's vote, but only in a term that a majority polled.
+        let possible_term = if everyone {
+            term
+        } else {
+            term.max(highest(|answer| answer.polled))
+        };
+        let floor = answers
+            .iter()
+            .map(|answer| Position::from(answer.last))
+            .max()
+            .unwrap_or_default();
+        let pass = |grounds| {
+            Some(Pass {
+                term: possible_term,
+                floor,
+                grounds,
+            })
+        };
+
+        if floor.max(asker.last) == Position::default() && (self.may_found || !asker.lost) {
+            let majority = answers.len() + own_vote >= membership.majority();
+            let waited = lasted(&mut self.majority_since, majority, now) >= config.election_timeout;
+            return if everyone || waited {
+                pass(Grounds::Founding)
+            } else {
+                None
+            };
+        }
+
+        // This many meet every majority. A change that adds to or takes from an even number of
+        // voters allows majorities that one more is needed to meet.
+        let changing = voters.is_multiple_of(2) && count(&|answer| answer.changing) > 0;
+        let witnesses = voters - membership.majority() + 1 + usize::from(changing);
+        let intact =
+            count(&|a| a.standing() != Standing::Lost) + if asker.lost { 0 } else { own_vote };
+        if everyone && intact >= witnesses.min(membership.majority()) {
+            return pass(Grounds::Everyone);
+        }
+
+        let majority = !asker.lost && intact >= membership.majority();
+        let out_of_patience = lasted(&mut self.majority_since, majority, now)
+            >= config.election_timeout * PATIENCE_TIMEOUTS;
+        let sound = |answer: &Answer| answer.standing() == Standing::Sound;
+        let witnessed = count(&sound) >= witnesses;
+        let may_disturb = lasted(&mut self.enough_since, witnessed || out_of_patience, now)
+            >= config.heartbeat * STRAGGLER_HEARTBEATS;
+        if !witnessed && !out_of_patience {
+            return None;
+        }
+        let grounds = |if_witnessed| {
+            if witnessed {
+                if_witnessed
+            } else {
+                Grounds::Patience
+            }
+        };
+        if count(&|answer| answer.leading && answer.term == term.0) > 0 {
+            return if possible_term == term || may_disturb {
+                pass(grounds(Grounds::Leader))
+            } else {
+                None
+            };
+        }
+        if !may_disturb {
+            return None;
+        }
+        let fence = *self.fence.get_or_insert(Term(term.0 + 1));
+        if count(&|answer| answer.term < fence.0) == 0 {
+            pass(grounds(Grounds::Fence))
+        } else {
+            None
+        }
+    }
+}
+
+/// For how long `condition` has held without a break.
+fn lasted(since: &mut Option<Duration>, condition: bool, now: Duration) -> Duration {
+    *since = condition.then(|| since.unwrap_or(now));
+    since.map_or(Duration::ZERO, |since| now - since)
+}

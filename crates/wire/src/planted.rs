@@ -1,0 +1,61 @@
+//! Deliberate bugs, which show that the simulator and the fault test bite.
+//!
+//! They exist only with the cargo feature `planted-bugs`, which does not compile in a release
+//! build. `TIDEWATER_PLANTED_BUG=<name>` then chooses one for the process.
+
+#[cfg(all(feature = "planted-bugs", not(debug_assertions)))]
+compile_error!("planted bugs must not be built without debug assertions");
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    AckBeforeFsync,
+    UnconfirmedRead,
+    DeposedRenewal,
+    EarlyExpiry,
+    DroppedEvent,
+    RolledBackVote,
+}
+
+impl Bug {
+    #[cfg(not(feature = "planted-bugs"))]
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+mod switch {
+    use std::cell::Cell;
+    use std::sync::LazyLock;
+
+    use super::Bug;
+
+    static IN_PROCESS: LazyLock<Option<Bug>> = LazyLock::new(|| {
+        Some(
+            match std::env::var("TIDEWATER_PLANTED_BUG").ok()?.as_str() {
+                "ack-before-fsync" => Bug::AckBeforeFsync,
+                "unconfirmed-read" => Bug::UnconfirmedRead,
+                "deposed-renewal" => Bug::DeposedRenewal,
+                "early-expiry" => Bug::EarlyExpiry,
+                "dropped-event" => Bug::DroppedEvent,
+                "rolled-back-vote" => Bug::RolledBackVote,
+                other => panic!("TIDEWATER_PLANTED_BUG names no bug: {other}"),
+            },
+        )
+    });
+
+    thread_local! {
+        static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) };
+    }
+
+    impl Bug {
+        pub fn is_planted(self) -> bool {
+            IN_THREAD.get().or(*IN_PROCESS) == Some(self)
+        }
+
+        /// For the simulator, which runs a whole cluster on one thread.
+        pub fn plant_in_this_thread(self) {
+            IN_THREAD.set(Some(self));
+        }
+    }
+}
