@@ -1,5 +1,5 @@
 //! Everything that a node keeps on disk: the Raft [`Log`], [`Checkpoints`] of the live state, and
-//! the history of changes.
+//! the [`History`] of changes.
 //!
 //! All of it is synchronous, starts no threads and reads no clock. The node's threads call it on
 //! a [`RealDisk`], and the simulator calls the same code on a disk in memory. Each part wants a
@@ -10,6 +10,7 @@ mod codec;
 mod disk;
 mod error;
 mod files;
+mod history;
 mod log;
 
 pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
@@ -18,4 +19,5 @@ pub use disk::MemDisk;
 pub use disk::{Disk, DiskFile, FolderLock, RealDisk};
 pub use error::StorageError;
 pub use files::{read_small_file, write_small_file};
+pub use history::{Backfill, Gap, History, HistoryError, HistoryOptions, Page, Query};
 pub use log::{Entry, HardState, Log, LogKeeper, LogOptions, LogReader, Position};

@@ -1,0 +1,120 @@
+//! Sorted keys, each with the places where it changed.
+
+use std::ops::Range;
+
+use foldhash::{HashMap, HashMapExt};
+use tidewater_wire::KeyRange;
+
+/// Keys and places lie in flat arrays, so a search touches a few cache lines and no record.
+pub(super) struct KeyIndex<P> {
+    keys: Vec<u8>,
+    places: Vec<P>,
+    /// Where each key starts in both arrays, and then where the last one ends.
+    starts: Vec<(usize, usize)>,
+}
+
+impl<P: Copy + Default> KeyIndex<P> {
+    fn empty() -> Self {
+        Self {
+            keys: Vec::new(),
+            places: Vec::new(),
+            starts: vec![(0, 0)],
+        }
+    }
+
+    /// Each key's places keep the order in which they are given.
+    pub fn build<'a>(changes: impl Iterator<Item = (&'a [u8], P)>) -> Self {
+        // Grouping first means sorting each distinct key once, however busy it is.
+        let mut numbers = HashMap::with_capacity(changes.size_hint().0);
+        let mut counts: Vec<usize> = Vec::new();
+        let mut numbered = Vec::new();
+        for (key, place) in changes {
+            let number = *numbers.entry(key).or_insert(counts.len());
+            counts.resize(counts.len().max(number + 1), 0);
+            counts[number] += 1;
+            numbered.push((number, place));
+        }
+        let mut sorted: Vec<_> = numbers.into_iter().collect();
+        sorted.sort_unstable();
+
+        let mut index = Self::empty();
+        let mut next_slots = vec![0; counts.len()];
+        let mut end = 0;
+        for (key, number) in sorted {
+            next_slots[number] = end;
+            end += counts[number];
+            index.keys.extend_from_slice(key);
+            index.starts.push((index.keys.len(), end));
+        }
+        index.places.resize(end, P::default());
+        for (number, place) in numbered {
+            index.places[next_slots[number]] = place;
+            next_slots[number] += 1;
+        }
+        index
+    }
+
+    /// Each key's places are those of the first part, then those of the second, and so on.
+    pub fn merge<'a>(parts: impl Iterator<Item = &'a Self>) -> Self
+    where
+        P: 'a,
+    {
+        let mut entries: Vec<_> = parts.flat_map(Self::iter).collect();
+        // Stable, and linear in the number of parts because each is sorted already.
+        entries.sort_by_key(|&(key, _)| key);
+        let mut index = Self::empty();
+        for same_key in entries.chunk_by(|a, b| a.0 == b.0) {
+            index.keys.extend_from_slice(same_key[0].0);
+            for (_, places) in same_key {
+                index.places.extend_from_slice(places);
+            }
+            index.starts.push((index.keys.len(), index.places.len()));
+        }
+        index
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[P])> {
+        (0..self.len()).map(|number| (self.key(number), self.places(number..number + 1)))
+    }
+
+    /// The places of every key in `range`, key by key.
+    pub fn find(&self, range: &KeyRange) -> &[P] {
+        let start = partition_point(0..self.len(), |number| self.key(number) < range.start());
+        let is_inside = |number| number < self.len() && range.contains(self.key(number));
+        // Most ranges are narrow, so gallop.
+        let (mut inside, mut step) = (start, 1);
+        while is_inside(inside + step - 1) {
+            inside += step;
+            step *= 2;
+        }
+        self.places(start..partition_point(inside..inside + step - 1, is_inside))
+    }
+
+    fn len(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    fn key(&self, number: usize) -> &[u8] {
+        &self.keys[self.starts[number].0..self.starts[number + 1].0]
+    }
+
+    fn places(&self, numbers: Range<usize>) -> &[P] {
+        &self.places[self.starts[numbers.start].1..self.starts[numbers.end].1]
+    }
+}
+
+/// The first number for which `is_before` is false, given that it is true of a prefix.
+pub(super) fn partition_point(
+    mut numbers: Range<usize>,
+    is_before: impl Fn(usize) -> bool,
+) -> usize {
+    while !numbers.is_empty() {
+        let middle = numbers.start.midpoint(numbers.end);
+        if is_before(middle) {
+            numbers.start = middle + 1;
+        } else {
+            numbers.end = middle;
+        }
+    }
+    numbers.start
+}

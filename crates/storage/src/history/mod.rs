@@ -1,0 +1,248 @@
+//! Every retained change, in revision order and indexed by key.
+//!
+//! ```text
+//!  compacted        on disk                             in memory
+//! .........|[ segment ][ segment ]  gap  [ segment ][ segment ]
+//!          ^ oldest                                     [ tail ............ ]
+//!                                                                      head ^
+//! ```
+//!
+//! The apply thread appends to the [`tail`]. In the background the tail is *sealed* into
+//! [`segment`] files, and keeps the newest sealed changes too, for watches that lag a little.
+//! What is not yet sealed is rebuilt from the log after a crash, which is why
+//! [`History::seal_through`] must come before a checkpoint. A *gap* is left by a jump to a peer's
+//! checkpoint or by damage, and is filled from peers by revision range, since each node cuts its
+//! segments at its own points.
+//!
+//! Readers work on an immutable [`View`] that writers replace. They load the head before the view
+//! and writers publish it after, so a view always has everything up to the head read with it.
+
+mod key_index;
+mod page;
+mod read;
+mod retention;
+mod segment;
+mod tail;
+mod transfer;
+mod upkeep;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tidewater_state::Change;
+use tidewater_wire::Revision;
+
+use self::{
+    page::revision,
+    retention::Timeline,
+    segment::{Segment, Segments, Shelf},
+    tail::{Chunk, Tail},
+    upkeep::Upkeep,
+};
+pub use self::{
+    page::{Page, Query},
+    read::HistoryError,
+    transfer::Backfill,
+};
+use crate::{Disk, error::Result};
+
+/// The revision of an empty store. No change has it.
+const EMPTY_STORE: Revision = Revision(1);
+/// This many segments' worth of unsealed changes means that the disk is not keeping up.
+const BACKLOG_SEGMENTS: u64 = 4;
+
+/// The store's changes. Any thread may call any method.
+pub struct History {
+    head: AtomicI64,
+    oldest: AtomicI64,
+    /// Of everything ever appended, as [`tail::weight`] counts it.
+    weight: AtomicU64,
+    view: ArcSwap<View>,
+    /// The chunk being filled. Readers never take this lock.
+    filling: Mutex<Arc<Chunk>>,
+    /// Held while the tail's runs are rebuilt or dropped. It keeps dropped runs until their
+    /// readers are gone, so that freeing a run never falls to a reader or to the apply thread.
+    retired: Mutex<Vec<Arc<tail::Run>>>,
+    /// Held across I/O while the set of segments changes.
+    upkeep: Mutex<Upkeep>,
+    /// Damaged or replaced, and no longer read. Each file goes once its span is not a gap.
+    condemned: Mutex<Vec<Segment>>,
+    timeline: Mutex<Timeline>,
+    shelf: Shelf,
+    options: HistoryOptions,
+}
+
+#[derive(Clone)]
+struct View {
+    segments: Segments,
+    tail: Tail,
+}
+
+/// The revisions `(after, through]`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub after: Revision,
+    pub through: Revision,
+}
+
+/// Sizes in memory count both records of each change, and about 160 bytes of overhead.
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryOptions {
+    /// How much of the tail is sealed at a time. The file is typically half of this.
+    pub segment_bytes: u64,
+    /// How much of the tail stays in memory even when it is sealed.
+    pub recent_bytes: u64,
+    /// For segments' indexes and decoded records.
+    pub cache_bytes: u64,
+    /// The newest changes are scanned rather than indexed until there are this many.
+    pub chunk_changes: usize,
+    /// How long compacted segments stay readable, for catch-ups that are under way.
+    pub compaction_grace: Duration,
+    /// One segment is checked for damage this often.
+    pub scrub_interval: Duration,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 96 << 20,
+            recent_bytes: 64 << 20,
+            cache_bytes: 128 << 20,
+            chunk_changes: 64,
+            compaction_grace: Duration::from_secs(15),
+            scrub_interval: Duration::from_secs(60),
+        }
+    }
+}
+
+impl History {
+    /// Opens the folder for a state that is at revision `head` and compacted at `oldest`. Replay
+    /// of the log then appends from there, whether or not the changes are on disk already.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        options: HistoryOptions,
+        head: Revision,
+        oldest: Revision,
+    ) -> Result<Self> {
+        let shelf = Shelf::new(disk, options.cache_bytes);
+        let (upkeep, segments, condemned) = Upkeep::open(&shelf)?;
+        let chunk = Arc::new(Chunk::new(0, head, 0, options.chunk_changes));
+        Ok(Self {
+            head: head.0.into(),
+            oldest: oldest.0.into(),
+            weight: 0.into(),
+            view: ArcSwap::from_pointee(View {
+                segments,
+                tail: Tail::new(chunk.clone()),
+            }),
+            filling: Mutex::new(chunk),
+            retired: Mutex::default(),
+            upkeep: Mutex::new(upkeep),
+            condemned: Mutex::new(condemned),
+            timeline: Mutex::default(),
+            shelf,
+            options,
+        })
+    }
+
+    /// The newest revision.
+    pub fn head(&self) -> Revision {
+        Revision(self.head.load(Ordering::Acquire))
+    }
+
+    /// The compaction point: the oldest revision that a watch may start from. Zero or less if
+    /// there has been no compaction.
+    pub fn oldest(&self) -> Revision {
+        Revision(self.oldest.load(Ordering::Acquire))
+    }
+
+    /// Publishes whole revisions, in order. It never waits for I/O, a reader or the background.
+    ///
+    /// # Panics
+    /// If a revision is not later than the head.
+    pub fn append(&self, changes: Vec<Change>) {
+        let mut chunk = self.filling.lock();
+        let mut head = self.head();
+        let mut weight = self.appended_weight();
+        let mut changes = changes.into_iter();
+        while let Some(next) = changes.as_slice().first().map(revision) {
+            assert!(next > head, "revision {next} appended after {head}");
+            let rest = changes.as_slice().iter();
+            let count = rest.take_while(|change| revision(change) == next).count();
+            if chunk.room() < count || weight - chunk.weight_before > self.max_run_weight() {
+                let capacity = count.max(self.options.chunk_changes);
+                *chunk = Arc::new(Chunk::new(chunk.next_number(), head, weight, capacity));
+                self.update(|view| view.tail.loose.push(chunk.clone()));
+            }
+            for change in changes.by_ref().take(count) {
+                weight += tail::weight(&change);
+                chunk.push(change);
+            }
+            head = next;
+        }
+        self.weight.store(weight, Ordering::Relaxed);
+        self.head.store(head.0, Ordering::Release);
+    }
+
+    /// Moves the head to a later revision, for a checkpoint that came from a peer. The revisions
+    /// passed over become a gap, and so do any that were not sealed.
+    pub fn jump(&self, head: Revision) {
+        let mut chunk = self.filling.lock();
+        if head > self.head() {
+            let mut retired = self.retired.lock();
+            retired.extend(self.view.load().tail.runs.iter().cloned());
+            let weight = self.appended_weight();
+            *chunk = Arc::new(Chunk::new(0, head, weight, self.options.chunk_changes));
+            self.update(|view| view.tail = Tail::new(chunk.clone()));
+            self.head.store(head.0, Ordering::Release);
+        }
+    }
+
+    /// Notes a committed compaction. The files go later, in [`maintain`](Self::maintain).
+    pub fn compact(&self, oldest: Revision) {
+        self.oldest.fetch_max(oldest.0, Ordering::AcqRel);
+    }
+
+    /// The retained revisions that this node does not have, oldest first.
+    pub fn gaps(&self) -> Vec<Gap> {
+        let view = self.view.load();
+        let (after, through) = (floor(self.oldest()), view.tail.after());
+        segment::uncovered(&view.segments, Gap { after, through })
+    }
+
+    /// Whether sealing is so far behind that the caller must stop taking writes, which is what
+    /// bounds the tail when the disk is slow or full.
+    pub fn is_backlogged(&self) -> bool {
+        self.unsealed_weight() > BACKLOG_SEGMENTS * self.options.segment_bytes
+    }
+
+    fn appended_weight(&self) -> u64 {
+        self.weight.load(Ordering::Relaxed)
+    }
+
+    /// Runs are the unit in which the tail leaves memory.
+    fn max_run_weight(&self) -> u64 {
+        self.options.recent_bytes / 2
+    }
+
+    /// Publishes a changed view. `change` runs again if another thread got in first.
+    fn update(&self, change: impl Fn(&mut View)) {
+        self.view.rcu(|old| {
+            let mut view = View::clone(old);
+            change(&mut view);
+            view
+        });
+    }
+}
+
+/// Changes after this revision must be kept when the compaction point is `oldest`.
+fn floor(oldest: Revision) -> Revision {
+    oldest.previous().max(EMPTY_STORE)
+}

@@ -1,0 +1,110 @@
+//! A question to history, and the bounded answer that memory and disk fill in turn.
+
+use tidewater_state::Change;
+use tidewater_wire::{KeyRange, Revision};
+
+/// Effort is counted in changes looked at in memory, about 10 ns each. This much ends a page, so
+/// that a quiet range in a long history cannot hold a thread for more than a few milliseconds.
+const MAX_EFFORT: usize = 200_000;
+
+/// Asks for the changes to `range` in the revisions `(after, through]`.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub range: KeyRange,
+    pub after: Revision,
+    /// May be later than the head.
+    pub through: Revision,
+    /// The page ends with the revision that takes it to this size.
+    pub max_bytes: usize,
+    /// Without this, every change's `prev` is `None`.
+    pub want_prev: bool,
+}
+
+/// Every matching change up to `through`, in order. It never splits a revision, and advances
+/// whenever there is a revision to advance to, though perhaps without any change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub changes: Vec<Change>,
+    pub through: Revision,
+}
+
+/// Builds a page from candidates offered in revision order.
+pub(super) struct Pager<'a> {
+    pub query: &'a Query,
+    /// Changes up to here are not wanted, or have been pushed.
+    after: Revision,
+    /// Falls to the last complete revision when the page fills up.
+    through: Revision,
+    reached: Revision,
+    changes: Vec<Change>,
+    bytes: usize,
+    effort: usize,
+}
+
+impl<'a> Pager<'a> {
+    pub fn new(query: &'a Query, head: Revision) -> Self {
+        Self {
+            query,
+            after: query.after,
+            through: query.through.min(head).max(query.after),
+            reached: query.after,
+            changes: Vec::new(),
+            bytes: 0,
+            effort: 0,
+        }
+    }
+
+    pub fn after(&self) -> Revision {
+        self.after
+    }
+
+    /// Says that every match up to `revision` has been offered, and must not be offered again.
+    pub fn skip_through(&mut self, revision: Revision) {
+        self.after = self.after.max(revision);
+    }
+
+    pub fn through(&self) -> Revision {
+        self.through
+    }
+
+    /// Says that every match before `revision` has been pushed. False if the page ends there.
+    pub fn reach(&mut self, revision: Revision) -> bool {
+        if revision > self.reached && revision <= self.through {
+            let is_full = self.bytes >= self.query.max_bytes || self.effort >= MAX_EFFORT;
+            if is_full && revision.previous() > self.query.after {
+                self.through = revision.previous();
+            }
+            self.reached = revision;
+        }
+        revision <= self.through
+    }
+
+    /// Ends the page early.
+    pub fn stop_at(&mut self, through: Revision) {
+        self.through = self.through.min(through);
+    }
+
+    pub fn spend(&mut self, effort: usize) {
+        self.effort += effort;
+    }
+
+    pub fn push(&mut self, change: Change) {
+        self.bytes += wire_bytes(&change);
+        self.changes.push(change);
+    }
+
+    pub fn finish(self) -> Page {
+        Page {
+            changes: self.changes,
+            through: self.through,
+        }
+    }
+}
+
+pub(super) fn wire_bytes(change: &Change) -> usize {
+    change.record.wire().len() + change.prev.as_ref().map_or(0, |prev| prev.wire().len())
+}
+
+pub(super) fn revision(change: &Change) -> Revision {
+    change.record.mod_revision()
+}

@@ -1,0 +1,226 @@
+//! The ways to read history: the feed, pages of a range, and old values.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewater_state::{Change, Past, Record};
+use tidewater_wire::{Code, KeyRange, Revision, Status, errors};
+
+use super::{
+    EMPTY_STORE, Gap, History, Page, Query, View, floor,
+    page::{Pager, revision},
+    segment::{self, Segment, SegmentReader},
+    tail::Tail,
+};
+use crate::StorageError;
+
+/// Why history could not be read. A failed read never looks like an empty one.
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("history before revision {oldest} has been compacted")]
+    Compacted { oldest: Revision },
+    /// Wait, or ask another node.
+    #[error("this node is still fetching that part of history from its peers")]
+    Missing,
+    /// The segment has become a gap, so the next read says [`Missing`](Self::Missing).
+    #[error(transparent)]
+    Damaged(StorageError),
+    #[error(transparent)]
+    Io(StorageError),
+}
+
+impl From<HistoryError> for Status {
+    fn from(error: HistoryError) -> Self {
+        match error {
+            HistoryError::Compacted { oldest } => errors::compacted(oldest),
+            HistoryError::Missing | HistoryError::Damaged(_) | HistoryError::Io(_) => Self::new(
+                Code::Unavailable,
+                "this node cannot read that history now; try another",
+            ),
+        }
+    }
+}
+
+impl History {
+    /// The change feed: adds whole revisions later than `after` to `out`, until it has added
+    /// `max` changes or more, and returns the last revision covered. `None` if `after` has left
+    /// memory or history has jumped past it.
+    pub fn feed(&self, after: Revision, max: usize, out: &mut Vec<Change>) -> Option<Revision> {
+        let head = self.head();
+        if after >= head {
+            return Some(after);
+        }
+        let (after, view) = (after.max(EMPTY_STORE), self.view.load());
+        if after < view.tail.after() {
+            return None;
+        }
+        let mut reached = after;
+        for (added, change) in view.tail.changes_after(after).enumerate() {
+            let next = revision(change);
+            if next > head {
+                break;
+            }
+            if next > reached && added >= max.max(1) {
+                return Some(reached);
+            }
+            reached = next;
+            out.push(change.clone());
+        }
+        Some(head)
+    }
+
+    /// Like [`read`](Self::read), but `None` if it would need the disk. It takes no lock.
+    pub fn read_recent(&self, query: &Query) -> Option<Page> {
+        let mut pager = Pager::new(query, self.head());
+        if query.after < pager.through() {
+            let view = self.view.load();
+            if query.after.max(EMPTY_STORE) < view.tail.after() {
+                return None;
+            }
+            view.tail.read(&mut pager);
+        }
+        Some(pager.finish())
+    }
+
+    /// Reads one page, blocking on the disk for a bounded amount of work. Compacted revisions are
+    /// served for as long as they are still here.
+    pub fn read(&self, query: &Query) -> Result<Page, HistoryError> {
+        self.with_view(|view, head| {
+            let mut pager = Pager::new(query, head);
+            let mut reached = query.after.max(EMPTY_STORE);
+            let in_memory = view.tail.after();
+            for segment in segment::segments_after(&view.segments, reached) {
+                if reached >= in_memory || segment.after > reached || !pager.reach(reached.next()) {
+                    break;
+                }
+                // A segment may overlap the tail, and this reads it to its end.
+                let reader = SegmentReader::new(&self.shelf, segment);
+                reader.read(&mut pager).map_err(|error| (*segment, error))?;
+                reached = segment.through;
+            }
+            if reached >= in_memory {
+                pager.skip_through(reached);
+                view.tail.read(&mut pager);
+            } else if reached > query.after.max(EMPTY_STORE) {
+                pager.stop_at(reached);
+            } else if reached < pager.through() {
+                return Err(Failure::Absent(reached));
+            }
+            Ok(pager.finish())
+        })
+    }
+
+    /// Runs `read` on the current view, and again if a segment was replaced under it.
+    fn with_view<T>(
+        &self,
+        read: impl Fn(&View, Revision) -> Result<T, Failure>,
+    ) -> Result<T, HistoryError> {
+        loop {
+            let head = self.head();
+            match read(&self.view.load_full(), head) {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Absent(after)) => {
+                    let oldest = self.oldest();
+                    return Err(match after < floor(oldest) {
+                        true => HistoryError::Compacted { oldest },
+                        false => HistoryError::Missing,
+                    });
+                }
+                Err(Failure::Segment(segment, error)) => {
+                    if self.view.load().segments.contains(&segment) {
+                        return Err(self.handle_failure(segment, error));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Turns a segment that cannot be read into a gap, unless the cause may pass by itself.
+    pub(super) fn handle_failure(&self, segment: Segment, error: StorageError) -> HistoryError {
+        let is_lost = match &error {
+            StorageError::Damaged { .. } | StorageError::NotFound(_) => true,
+            StorageError::Io(_, cause) => {
+                rustix::io::Errno::from_io_error(cause) == Some(rustix::io::Errno::IO)
+            }
+            _ => false,
+        };
+        if !is_lost {
+            return HistoryError::Io(error);
+        }
+        tracing::error!(%error, "a history segment is lost and must be fetched from a peer");
+        self.condemn(&[segment], None);
+        HistoryError::Damaged(error)
+    }
+}
+
+enum Failure {
+    /// Nothing here has the revision after this one.
+    Absent(Revision),
+    Segment(Segment, StorageError),
+}
+
+impl From<(Segment, StorageError)> for Failure {
+    fn from((segment, error): (Segment, StorageError)) -> Self {
+        Self::Segment(segment, error)
+    }
+}
+
+impl Past for History {
+    fn undo(
+        &self,
+        range: &KeyRange,
+        after: Revision,
+        through: Revision,
+    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
+        let found = self.with_view(|view, head| {
+            let mut found = BTreeMap::new();
+            let (after, through) = (after.max(EMPTY_STORE), through.min(head));
+            let mut span = Gap { after, through };
+            let is_settled =
+                |found: &BTreeMap<_, _>| matches!(range, KeyRange::Key(_)) && !found.is_empty();
+            while span.after < through.min(view.tail.after()) && !is_settled(&found) {
+                let next = segment::segments_after(&view.segments, span.after).first();
+                let segment = next.filter(|segment| segment.after <= span.after);
+                let segment = segment.ok_or(Failure::Absent(span.after))?;
+                SegmentReader::new(&self.shelf, segment)
+                    .undo(range, span, &mut found)
+                    .map_err(|error| (*segment, error))?;
+                span.after = segment.through;
+            }
+            while span.after < through && !is_settled(&found) {
+                span.after = undo_page(&view.tail, range, span, &mut found);
+            }
+            Ok(found)
+        })?;
+        Ok(found.into_iter().collect())
+    }
+}
+
+/// Adds one page of the tail to `found`, and returns how far that got.
+fn undo_page(
+    tail: &Tail,
+    range: &KeyRange,
+    span: Gap,
+    found: &mut BTreeMap<Bytes, Option<Record>>,
+) -> Revision {
+    let query = Query {
+        range: range.clone(),
+        after: span.after,
+        through: span.through,
+        // One key is settled by its first change.
+        max_bytes: match range {
+            KeyRange::Key(_) => 1,
+            _ => usize::MAX,
+        },
+        want_prev: true,
+    };
+    let mut pager = Pager::new(&query, span.through);
+    tail.read(&mut pager);
+    let page = pager.finish();
+    for Change { record, prev } in page.changes {
+        if !found.contains_key(record.key()) {
+            found.insert(Bytes::copy_from_slice(record.key()), prev);
+        }
+    }
+    page.through
+}

@@ -1,0 +1,160 @@
+//! Writes a segment, syncing in small steps.
+
+use std::sync::Arc;
+
+use tidewater_state::{Change, Record};
+
+use super::{FORMAT, Segment, item::ItemEncoder};
+use crate::{
+    Disk,
+    codec::Encode,
+    error::Result,
+    files::{Extent, NewFile},
+    history::{key_index::KeyIndex, page::revision},
+};
+
+/// A probe reads, checks and walks one leaf.
+const LEAF_BYTES: usize = 2048;
+/// A read that starts inside a segment passes over at most this much.
+const MARK_EVERY_BYTES: u64 = 16 << 10;
+
+/// Makes `segment` durable with these changes, which are in revision order, and returns it with
+/// its size. Calls `pause` after each few changes, for work that cannot wait for the whole file.
+pub(in crate::history) fn write_segment(
+    disk: &Arc<dyn Disk>,
+    segment: Segment,
+    changes: &[&Change],
+    pause: &dyn Fn(),
+) -> Result<Segment> {
+    let keys = changes.iter().map(|change| change.record.key());
+    let index = KeyIndex::build(keys.zip(0..));
+    let mut writer = Writer {
+        file: NewFile::create(disk, &segment.name(), FORMAT)?,
+        seed: segment.seed(),
+        encoder: ItemEncoder::default(),
+        footer: Vec::new(),
+        items_written: 0,
+        pause,
+    };
+    let (extents, marks) = writer.write_items(changes, &index)?;
+    let leaves = writer.write_leaves(&index, &extents)?;
+    let marks = writer.file.write_block(&marks, writer.seed)?;
+    writer.footer.varint(marks.offset);
+    writer.footer.varint(marks.len);
+    writer.footer.extend(leaves);
+    writer.file.write_footer(&writer.footer, writer.seed)?;
+    let bytes = writer.file.len();
+    writer.file.install()?;
+    Ok(Segment { bytes, ..segment })
+}
+
+struct Writer<'a> {
+    file: NewFile,
+    seed: u64,
+    encoder: ItemEncoder,
+    footer: Vec<u8>,
+    items_written: usize,
+    pause: &'a dyn Fn(),
+}
+
+impl Writer<'_> {
+    /// Returns where each change went, and the encoded marks.
+    fn write_items(
+        &mut self,
+        changes: &[&Change],
+        index: &KeyIndex<usize>,
+    ) -> Result<(Vec<Extent>, Vec<u8>)> {
+        let mut predecessors = vec![None; changes.len()];
+        for pair in index.iter().flat_map(|(_, numbers)| numbers.windows(2)) {
+            if changes[pair[1]].prev.as_ref() == Some(&changes[pair[0]].record) {
+                predecessors[pair[1]] = Some(pair[0]);
+            }
+        }
+        // These come first and apart, so that a scan that wants no previous values reads none.
+        let mut carried = Vec::with_capacity(changes.len());
+        for (change, predecessor) in changes.iter().zip(&predecessors) {
+            let prev = change.prev.as_ref().filter(|_| predecessor.is_none());
+            carried.push(prev.map(|prev| self.write_item(prev, None)).transpose()?);
+        }
+
+        self.footer.varint(self.file.len());
+        let mut extents = Vec::with_capacity(changes.len());
+        let mut marks = Vec::new();
+        let mut next_mark = 0;
+        for (number, change) in changes.iter().enumerate() {
+            if self.file.len() >= next_mark {
+                marks.varint(revision(change).0.cast_unsigned());
+                marks.varint(self.file.len());
+                next_mark = self.file.len() + MARK_EVERY_BYTES;
+            }
+            let prev = predecessors[number].map(|earlier| extents[earlier]);
+            extents.push(self.write_item(&change.record, prev.or(carried[number]))?);
+        }
+        self.footer.varint(self.file.len());
+        Ok((extents, marks))
+    }
+
+    fn write_item(&mut self, record: &Record, prev: Option<Extent>) -> Result<Extent> {
+        const ITEMS_PER_PAUSE: usize = 4096;
+        self.items_written += 1;
+        if self.items_written.is_multiple_of(ITEMS_PER_PAUSE) {
+            (self.pause)();
+        }
+        let offset = self.file.len();
+        let item = self.encoder.encode(record, prev, offset, self.seed);
+        self.file.write(item)?;
+        let len = item.len() as u64;
+        Ok(Extent { offset, len })
+    }
+
+    /// An entry is: how much of the previous key it shares, the rest of the key, and its items as
+    /// gaps and lengths. Returns the footer's line for each leaf.
+    fn write_leaves(&mut self, index: &KeyIndex<usize>, extents: &[Extent]) -> Result<Vec<u8>> {
+        let mut lines = Vec::new();
+        let mut leaf = Leaf::default();
+        let mut items = Vec::new();
+        for (key, numbers) in index.iter() {
+            items.clear();
+            let mut end = 0;
+            for extent in numbers.iter().map(|&number| extents[number]) {
+                items.varint(extent.offset - end);
+                items.varint(extent.len);
+                end = extent.end();
+            }
+            // A busy key gets a leaf to itself, so that its quiet neighbours stay cheap.
+            if leaf.entries.len() + items.len() > LEAF_BYTES {
+                self.write_leaf(std::mem::take(&mut leaf), &mut lines)?;
+            }
+            if leaf.entries.is_empty() {
+                leaf.first_key = key;
+            }
+            let pairs = key.iter().zip(leaf.last_key);
+            let shared = pairs.take_while(|(a, b)| a == b).count();
+            leaf.entries.varint(shared as u64);
+            leaf.entries.sized(&key[shared..]);
+            leaf.entries.sized(&items);
+            leaf.last_key = key;
+            leaf.changes += numbers.len() as u64;
+        }
+        self.write_leaf(leaf, &mut lines)?;
+        Ok(lines)
+    }
+
+    fn write_leaf(&mut self, leaf: Leaf, lines: &mut Vec<u8>) -> Result<()> {
+        if !leaf.entries.is_empty() {
+            lines.varint(self.file.write_block(&leaf.entries, self.seed)?.len);
+            lines.varint(leaf.changes);
+            lines.sized(leaf.first_key);
+            lines.sized(leaf.last_key);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Leaf<'a> {
+    entries: Vec<u8>,
+    changes: u64,
+    first_key: &'a [u8],
+    last_key: &'a [u8],
+}

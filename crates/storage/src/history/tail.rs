@@ -1,0 +1,298 @@
+//! The newest changes, in memory.
+//!
+//! ```text
+//! older                                                     newer
+//! [ run: 256 chunks ][ run: 64 ][ run: 4 ][ run: 1 ][ chunk ][ chunk, still filling
+//!  \________________ indexed by key ______________/  \______ scanned ______/
+//! ```
+//!
+//! The writer fills a chunk's slots and then publishes their count, so neither it nor a reader
+//! ever takes a lock that the other could hold. In the background, full chunks become *runs* with
+//! an index by key, and small runs merge into larger ones. A query is a binary search in each run
+//! that it spans, plus a scan of the one or two chunks that are too new to be indexed.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use tidewater_state::Change;
+use tidewater_wire::Revision;
+
+use super::{
+    key_index::KeyIndex,
+    page::{Pager, revision, wire_bytes},
+};
+
+/// What a change costs in memory beyond its encoded records: their headers, a slot, an index entry.
+const OVERHEAD_BYTES: usize = 160;
+/// Runs merge this many at a time: a change is re-indexed at most a handful of times.
+const MERGE_WIDTH: usize = 4;
+/// A scan beats the index once more than one change in this many matches.
+const SCAN_RATIO: usize = 8;
+
+pub(super) fn weight(change: &Change) -> u64 {
+    (wire_bytes(change) + OVERHEAD_BYTES) as u64
+}
+
+/// Consecutive whole revisions. One thread appends while others read.
+pub(super) struct Chunk {
+    /// Counts up from chunk to chunk.
+    number: u32,
+    /// The revision before the first.
+    pub after: Revision,
+    /// The weight of everything appended before this chunk.
+    pub weight_before: u64,
+    slots: Box<[OnceLock<Change>]>,
+    len: AtomicUsize,
+}
+
+impl Chunk {
+    pub fn new(number: u32, after: Revision, weight_before: u64, capacity: usize) -> Self {
+        Self {
+            number,
+            after,
+            weight_before,
+            slots: (0..capacity).map(|_| OnceLock::new()).collect(),
+            len: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn next_number(&self) -> u32 {
+        self.number.wrapping_add(1)
+    }
+
+    pub fn room(&self) -> usize {
+        self.slots.len() - self.len.load(Ordering::Relaxed)
+    }
+
+    /// Only one thread may call this at a time.
+    pub fn push(&self, change: Change) {
+        let len = self.len.load(Ordering::Relaxed);
+        assert!(self.slots[len].set(change).is_ok(), "two writers");
+        self.len.store(len + 1, Ordering::Release);
+    }
+
+    fn changes_after(&self, after: Revision) -> impl Iterator<Item = &Change> {
+        let mut slots = &self.slots[..self.len.load(Ordering::Acquire)];
+        if after > self.after {
+            slots = &slots[slots.partition_point(|slot| revision(filled(slot)) <= after)..];
+        }
+        slots.iter().map(filled)
+    }
+}
+
+fn filled(slot: &OnceLock<Change>) -> &Change {
+    slot.get()
+        .expect("slots are filled before they are counted")
+}
+
+/// The chunks that can hold a revision later than `after`.
+fn chunks_after(chunks: &[Arc<Chunk>], after: Revision) -> &[Arc<Chunk>] {
+    let later = chunks.partition_point(|chunk| chunk.after <= after);
+    &chunks[later.saturating_sub(1)..]
+}
+
+/// Offers every change in these chunks to the pager.
+fn scan(chunks: &[Arc<Chunk>], pager: &mut Pager) {
+    let after = pager.after();
+    for chunk in chunks_after(chunks, after) {
+        for change in chunk.changes_after(after) {
+            if !pager.reach(revision(change)) {
+                return;
+            }
+            pager.spend(1);
+            if pager.query.range.contains(change.record.key()) {
+                push(pager, change);
+            }
+        }
+    }
+}
+
+fn push(pager: &mut Pager, change: &Change) {
+    let prev = change.prev.as_ref().filter(|_| pager.query.want_prev);
+    pager.push(Change {
+        record: change.record.clone(),
+        prev: prev.cloned(),
+    });
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    chunk: u32,
+    slot: u32,
+}
+
+/// Consecutive full chunks, with an index by key.
+pub(super) struct Run {
+    chunks: Vec<Arc<Chunk>>,
+    index: KeyIndex<Place>,
+    through: Revision,
+    len: usize,
+    weight: u64,
+}
+
+impl Run {
+    /// Indexes `chunks`. The last one, which may still be filling, only marks the end.
+    fn new(chunks: &[Arc<Chunk>]) -> Self {
+        let (end, chunks) = chunks.split_last().expect("at least two chunks");
+        let changes = chunks.iter().flat_map(|chunk| {
+            let changes = chunk.changes_after(chunk.after).zip(0..);
+            let chunk = chunk.number;
+            changes.map(move |(change, slot)| (change.record.key(), Place { chunk, slot }))
+        });
+        Self {
+            len: chunks.iter().map(|c| c.len.load(Ordering::Acquire)).sum(),
+            index: KeyIndex::build(changes),
+            chunks: chunks.to_vec(),
+            through: end.after,
+            weight: end.weight_before - chunks[0].weight_before,
+        }
+    }
+
+    fn merge(runs: &[Arc<Self>]) -> Self {
+        Self {
+            chunks: runs.iter().flat_map(|run| &run.chunks).cloned().collect(),
+            index: KeyIndex::merge(runs.iter().map(|run| &run.index)),
+            through: runs[runs.len() - 1].through,
+            len: runs.iter().map(|run| run.len).sum(),
+            weight: runs.iter().map(|run| run.weight).sum(),
+        }
+    }
+
+    fn read(&self, pager: &mut Pager) {
+        let places = self.index.find(&pager.query.range);
+        if places.is_empty() {
+            return;
+        }
+        let chunks = chunks_after(&self.chunks, pager.after());
+        let changes_to_scan = self.len * chunks.len() / self.chunks.len();
+        if places.len() * SCAN_RATIO > self.len || places.len() > changes_to_scan * SCAN_RATIO {
+            return scan(chunks, pager);
+        }
+        // Chunk numbers wrap around, and so does the distance to a chunk before the first.
+        let distance = |place: &Place| place.chunk.wrapping_sub(chunks[0].number) as usize;
+        let mut in_order: Vec<_> = (places.iter())
+            .map(|place| (distance(place), place.slot as usize))
+            .filter(|&(chunk, _)| chunk < chunks.len())
+            .collect();
+        in_order.sort_unstable();
+        pager.spend(places.len());
+        for (chunk, slot) in in_order {
+            let change = filled(&chunks[chunk].slots[slot]);
+            if !pager.reach(revision(change)) {
+                return;
+            }
+            if revision(change) > pager.after() {
+                push(pager, change);
+            }
+        }
+    }
+}
+
+/// One published state of the tail. It holds every change after [`after`](Self::after), and may
+/// show some that are later than the published head.
+#[derive(Clone)]
+pub(super) struct Tail {
+    pub runs: Arc<[Arc<Run>]>,
+    /// Not yet indexed. Never empty: the last is the one being filled.
+    pub loose: Vec<Arc<Chunk>>,
+}
+
+impl Tail {
+    pub fn new(first: Arc<Chunk>) -> Self {
+        Self {
+            runs: Arc::default(),
+            loose: vec![first],
+        }
+    }
+
+    pub fn after(&self) -> Revision {
+        self.chunks_after(Revision(i64::MIN))
+            .next()
+            .expect("a chunk")
+            .after
+    }
+
+    fn runs_after(&self, after: Revision) -> &[Arc<Run>] {
+        &self.runs[self.runs.partition_point(|run| run.through <= after)..]
+    }
+
+    fn chunks_after(&self, after: Revision) -> impl Iterator<Item = &Arc<Chunk>> {
+        let runs = self.runs_after(after).iter();
+        runs.flat_map(move |run| chunks_after(&run.chunks, after))
+            .chain(chunks_after(&self.loose, after))
+    }
+
+    pub fn changes_after(&self, after: Revision) -> impl Iterator<Item = &Change> {
+        self.chunks_after(after)
+            .flat_map(move |chunk| chunk.changes_after(after))
+    }
+
+    /// The weight appended up to `revision`, to within a chunk.
+    pub fn weight_through(&self, revision: Revision) -> u64 {
+        self.chunks_after(revision)
+            .next()
+            .expect("a chunk")
+            .weight_before
+    }
+
+    /// The first chunk boundary by which `weight` had been appended.
+    pub fn revision_at_weight(&self, weight: u64) -> Option<Revision> {
+        let mut chunks = self.chunks_after(self.after());
+        Some(chunks.find(|chunk| chunk.weight_before >= weight)?.after)
+    }
+
+    pub fn read(&self, pager: &mut Pager) {
+        for run in self.runs_after(pager.after()) {
+            if !pager.reach(run.chunks[0].after.next()) {
+                return;
+            }
+            run.read(pager);
+        }
+        scan(&self.loose, pager);
+    }
+
+    /// The runs after one more step of indexing, and how many loose chunks they take in. `None`
+    /// if there is nothing to index. No run grows much past `max_weight`.
+    pub fn index_step(&self, max_weight: u64) -> Option<(Arc<[Arc<Run>]>, usize)> {
+        let limit = self.loose[0].weight_before + max_weight;
+        let full = &self.loose[..self.loose.len() - 1];
+        let taken = full.partition_point(|chunk| chunk.weight_before <= limit);
+        if taken == 0 {
+            return None;
+        }
+        let mut runs = self.runs.to_vec();
+        runs.push(Arc::new(Run::new(&self.loose[..=taken])));
+        while let Some(start) = worth_merging(&runs, max_weight) {
+            let merged = Run::merge(&runs[start..]);
+            runs.truncate(start);
+            runs.push(Arc::new(merged));
+        }
+        Some((runs.into(), taken))
+    }
+
+    /// How many of the oldest runs end by `revision` and by `weight`.
+    pub fn runs_ending_by(&self, revision: Revision, weight: u64) -> usize {
+        self.runs.partition_point(|run| {
+            run.through <= revision && run.chunks[0].weight_before + run.weight <= weight
+        })
+    }
+}
+
+/// Where the longest suffix starts that fits `max_weight` and outweighs its first run
+/// [`MERGE_WIDTH`] times. Merging those keeps the sizes falling geometrically.
+fn worth_merging(runs: &[Arc<Run>], max_weight: u64) -> Option<usize> {
+    let (mut len, mut weight, mut start) = (0, 0, None);
+    for (number, run) in runs.iter().enumerate().rev() {
+        len += run.len;
+        weight += run.weight;
+        if weight > max_weight {
+            break;
+        }
+        if number + 1 < runs.len() && len >= run.len * MERGE_WIDTH {
+            start = Some(number);
+        }
+    }
+    start
+}

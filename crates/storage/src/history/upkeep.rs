@@ -1,0 +1,342 @@
+//! History's background work: index, seal, merge, unlink and scrub.
+//!
+//! The folder's listing is the only manifest. A segment appears by an atomic rename, and one that
+//! replaces others has a higher serial, so every crash leaves a folder that can be read.
+//!
+//! | What is found | Remedy | Test in `tests/history.rs` |
+//! |---|---|---|
+//! | A half-written or half-removed file | Removed | `a_crash_at_any_step_loses_nothing_sealed` |
+//! | A merged segment beside its parts | The parts are removed | the same |
+//! | Segments later than the checkpoint | Kept; replay does not seal them again | the same |
+//! | Revisions that no segment has | A gap, fetched from peers | `a_jump_leaves_a_gap_that_a_peer_fills` |
+//! | A bad checksum, when read or scrubbed | The segment becomes a gap | `damage_to_any_byte_is_never_served` |
+//! | A newer format | Refused | `a_newer_format_is_refused` |
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tidewater_state::Change;
+use tidewater_wire::{KeyRange, Revision};
+
+use super::{
+    Gap, History, Query, View, floor,
+    page::{Pager, revision},
+    segment::{self, Segment, SegmentReader, Segments, Shelf},
+};
+use crate::{
+    error::{Result, StorageError},
+    files,
+};
+
+/// Checkpoints seal whatever there is. This many small neighbours are merged into one.
+const MERGE_WIDTH: usize = 8;
+/// After a failure, most likely a full disk, nothing is written for this long.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Upkeep {
+    next_serial: u64,
+    /// Compactions whose grace is running: when each was seen, and its floor.
+    in_grace: VecDeque<(Duration, Revision)>,
+    /// Changes up to here may go.
+    released: Revision,
+    failed_at: Option<Duration>,
+    /// When a segment was last scrubbed, and where it ended.
+    scrubbed: Option<(Duration, Revision)>,
+}
+
+impl Upkeep {
+    /// Also returns the segments to read, and those that newer ones have replaced.
+    pub fn open(shelf: &Shelf) -> Result<(Self, Segments, Vec<Segment>)> {
+        let names = files::tidy_and_list(&*shelf.disk)?;
+        let mut found: Vec<_> = names.iter().filter_map(|n| Segment::from_name(n)).collect();
+        found.sort_by_key(|segment| std::cmp::Reverse(segment.serial));
+        // A newer build would have written the newest file. Damage waits for a reader or a scrub.
+        if let Some(newest) = found.first()
+            && let Err(error @ StorageError::NewerFormat { .. }) =
+                SegmentReader::new(shelf, newest).check_format()
+        {
+            return Err(error);
+        }
+        let upkeep = Self {
+            next_serial: found.first().map_or(1, |newest| newest.serial + 1),
+            in_grace: VecDeque::new(),
+            released: Revision(0),
+            failed_at: None,
+            scrubbed: None,
+        };
+        let (mut segments, mut replaced) = (Vec::new(), Vec::new());
+        for mut segment in found {
+            segment.bytes = shelf.disk.open(&segment.name())?.size()?;
+            if segment::uncovered(&segments, segment.span()) == [segment.span()] {
+                insert_in_order(&mut segments, segment);
+            } else {
+                replaced.push(segment);
+            }
+        }
+        Ok((upkeep, segments.into(), replaced))
+    }
+}
+
+fn insert_in_order(segments: &mut Vec<Segment>, segment: Segment) {
+    let at = segments.partition_point(|other| other.after < segment.after);
+    segments.insert(at, segment);
+}
+
+/// Also true if the clock has stepped back, so that no step can put work off for long.
+fn has_passed(interval: Duration, since: Duration, now: Duration) -> bool {
+    now.checked_sub(since).is_none_or(|age| age >= interval)
+}
+
+impl History {
+    /// Does whatever background work is due. Call it every 20 ms or so, from a thread that does
+    /// nothing else slow. `now` is the time since the Unix epoch. An error loses nothing: the
+    /// work is tried again a little later.
+    pub fn maintain(&self, now: Duration) -> Result<()> {
+        self.timeline.lock().record(now, self.head());
+        self.index_tail();
+        // Whoever has the lock is writing a segment, and indexing must not wait for that.
+        let Some(mut upkeep) = self.upkeep.try_lock() else {
+            return Ok(());
+        };
+        self.drop_compacted(&mut upkeep, now);
+        if (upkeep.failed_at).is_some_and(|at| !has_passed(RETRY_AFTER, at, now)) {
+            return Ok(());
+        }
+        let result = self.maintain_files(&mut upkeep, now);
+        upkeep.failed_at = result.is_err().then_some(now);
+        result
+    }
+
+    /// Makes every change up to `through` durable, apart from gaps. A checkpoint at that revision
+    /// must not be finished sooner, since replay will not bring those changes back.
+    pub fn seal_through(&self, through: Revision) -> Result<()> {
+        let mut upkeep = self.upkeep.lock();
+        while self.seal_next(&mut upkeep, through)? {}
+        Ok(())
+    }
+
+    fn maintain_files(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
+        self.remove_condemned()?;
+        if self.unsealed_weight() >= self.options.segment_bytes {
+            self.seal_next(upkeep, Revision::MAX)?;
+        } else {
+            self.merge_small_segments(upkeep)?;
+            self.scrub(upkeep, now);
+        }
+        Ok(())
+    }
+
+    /// Indexes the chunks that have filled, and lets go of old runs that are on disk.
+    fn index_tail(&self) {
+        let Some(mut retired) = self.retired.try_lock() else {
+            return;
+        };
+        retired.retain(|run| Arc::strong_count(run) > 1);
+        // Only what is here now, or a fast writer could keep this thread from ever sealing.
+        let mut backlog = self.view.load().tail.loose.len() - 1;
+        while backlog > 0
+            && let Some((runs, taken)) =
+                self.view.load_full().tail.index_step(self.max_run_weight())
+        {
+            self.update(|view| {
+                view.tail.runs = runs.clone();
+                view.tail.loose.drain(..taken);
+            });
+            backlog = backlog.saturating_sub(taken);
+        }
+
+        let view = self.view.load_full();
+        let sealed = unsealed(&view, Revision::MAX).map_or(Revision::MAX, |span| span.after);
+        let old_weight = self
+            .appended_weight()
+            .saturating_sub(self.options.recent_bytes);
+        let (old, kept) = (view.tail.runs).split_at(view.tail.runs_ending_by(sealed, old_weight));
+        if !old.is_empty() {
+            retired.extend_from_slice(old);
+            self.update(|view| view.tail.runs = kept.into());
+        }
+    }
+
+    pub(super) fn unsealed_weight(&self) -> u64 {
+        let (head, view) = (self.head(), self.view.load());
+        unsealed(&view, head).map_or(0, |span| {
+            let sealed_weight = view.tail.weight_through(span.after);
+            self.appended_weight().saturating_sub(sealed_weight)
+        })
+    }
+
+    /// Writes the oldest unsealed changes up to `through`. False if there are none.
+    fn seal_next(&self, upkeep: &mut Upkeep, through: Revision) -> Result<bool> {
+        let (head, view) = (self.head(), self.view.load_full());
+        let Some(mut span) = unsealed(&view, through.min(head)) else {
+            return Ok(false);
+        };
+        let enough = view.tail.weight_through(span.after) + self.options.segment_bytes;
+        if let Some(full_at) = view.tail.revision_at_weight(enough) {
+            span.through = span.through.min(full_at);
+        }
+        let changes = view.tail.changes_after(span.after);
+        let changes: Vec<_> = changes
+            .take_while(|c| revision(c) <= span.through)
+            .collect();
+        self.add_segment(upkeep, span, None, &changes, &[])?;
+        Ok(true)
+    }
+
+    /// Writes a segment and publishes it, in place of `replaced`. It is dated now by default.
+    pub(super) fn add_segment(
+        &self,
+        upkeep: &mut Upkeep,
+        span: Gap,
+        sealed_at: Option<Duration>,
+        changes: &[&Change],
+        replaced: &[Segment],
+    ) -> Result<()> {
+        let segment = Segment {
+            after: span.after,
+            through: span.through,
+            sealed_at: sealed_at.unwrap_or_else(|| self.timeline.lock().next_second()),
+            serial: upkeep.next_serial,
+            bytes: 0,
+        };
+        upkeep.next_serial += 1;
+        let pause = || self.index_tail();
+        let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
+        self.condemn(replaced, Some(segment));
+        Ok(())
+    }
+
+    /// Stops reading these segments, and starts reading their replacement in the same step.
+    pub(super) fn condemn(&self, segments: &[Segment], replacement: Option<Segment>) {
+        self.update(|view| {
+            let mut kept = view.segments.to_vec();
+            kept.retain(|segment| !segments.contains(segment));
+            if let Some(segment) = replacement {
+                insert_in_order(&mut kept, segment);
+            }
+            view.segments = kept.into();
+        });
+        self.condemned.lock().extend_from_slice(segments);
+    }
+
+    fn drop_compacted(&self, upkeep: &mut Upkeep, now: Duration) {
+        let newest = upkeep
+            .in_grace
+            .back()
+            .map_or(upkeep.released, |last| last.1);
+        let floor = floor(self.oldest());
+        if floor > newest {
+            upkeep.in_grace.push_back((now, floor));
+        }
+        let is_over = |(since, _): &mut _| has_passed(self.options.compaction_grace, *since, now);
+        while let Some((_, floor)) = upkeep.in_grace.pop_front_if(is_over) {
+            upkeep.released = floor;
+        }
+        // A segment that the tail still overlaps stays, or its changes would be sealed again.
+        let view = self.view.load();
+        let limit = upkeep.released.min(view.tail.after());
+        let compacted = view
+            .segments
+            .partition_point(|segment| segment.through <= limit);
+        if compacted > 0 {
+            self.condemn(&view.segments[..compacted], None);
+        }
+    }
+
+    /// Removes one file. A damaged one is kept until it has been replaced or compacted, since on
+    /// a node without peers it is all that there is.
+    fn remove_condemned(&self) -> Result<()> {
+        let mut condemned = self.condemned.lock();
+        if condemned.is_empty() {
+            return Ok(());
+        }
+        let gaps = self.gaps();
+        let is_needed = |segment: &Segment| {
+            (gaps.iter()).any(|gap| gap.after < segment.through && segment.after < gap.through)
+        };
+        let Some(at) = condemned.iter().position(|segment| !is_needed(segment)) else {
+            return Ok(());
+        };
+        let segment = condemned.remove(at);
+        drop(condemned);
+        self.shelf.close(&segment);
+        files::remove_gently(&*self.shelf.disk, &segment.name())
+            .inspect_err(|_| self.condemned.lock().push(segment))
+    }
+
+    /// Keeps the number of segments, and so of probes, in line with the size of history. No part
+    /// is more than half of a merge, so a change is rewritten only a few times.
+    fn merge_small_segments(&self, upkeep: &mut Upkeep) -> Result<()> {
+        let view = self.view.load_full();
+        let segments = segment::segments_after(&view.segments, floor(self.oldest()));
+        let Some(parts) = segments.windows(MERGE_WIDTH).find(|parts| {
+            let total: u64 = parts.iter().map(|part| part.bytes).sum();
+            total <= self.options.segment_bytes / 2
+                && parts.iter().all(|part| part.bytes <= total / 2)
+                && parts
+                    .windows(2)
+                    .all(|pair| pair[0].through == pair[1].after)
+        }) else {
+            return Ok(());
+        };
+        let mut changes = Vec::new();
+        for part in parts {
+            if let Err(error) = self.read_whole(part, &mut changes) {
+                return match self.handle_failure(*part, error) {
+                    super::HistoryError::Io(error) => Err(error),
+                    _ => Ok(()),
+                };
+            }
+            self.index_tail();
+        }
+        let (first, last) = (parts[0], parts[MERGE_WIDTH - 1]);
+        let span = Gap {
+            after: first.after,
+            through: last.through,
+        };
+        let changes: Vec<_> = changes.iter().collect();
+        self.add_segment(upkeep, span, Some(last.sealed_at), &changes, parts)
+    }
+
+    fn read_whole(&self, segment: &Segment, changes: &mut Vec<Change>) -> Result<()> {
+        let mut query = Query {
+            range: KeyRange::From(Bytes::new()),
+            after: segment.after,
+            through: segment.through,
+            max_bytes: usize::MAX,
+            want_prev: true,
+        };
+        while query.after < query.through {
+            let mut pager = Pager::new(&query, segment.through);
+            SegmentReader::new(&self.shelf, segment).read(&mut pager)?;
+            let page = pager.finish();
+            changes.extend(page.changes);
+            query.after = page.through;
+        }
+        Ok(())
+    }
+
+    /// Finds damage while peers still have a good copy, rather than when a client needs it.
+    fn scrub(&self, upkeep: &mut Upkeep, now: Duration) {
+        let (since, after) = *upkeep.scrubbed.get_or_insert((now, Revision(0)));
+        if !has_passed(self.options.scrub_interval, since, now) {
+            return;
+        }
+        let view = self.view.load_full();
+        let next = segment::segments_after(&view.segments, after).first();
+        let next = next.or(view.segments.first());
+        upkeep.scrubbed = Some((now, next.map_or(after, |segment| segment.through)));
+        if let Some(segment) = next
+            && let Err(error) = SegmentReader::new(&self.shelf, segment).verify()
+        {
+            self.handle_failure(*segment, error);
+        }
+    }
+}
+
+/// The oldest revisions up to `through` that are in memory and not on disk.
+fn unsealed(view: &View, through: Revision) -> Option<Gap> {
+    let after = view.tail.after();
+    let gaps = segment::uncovered(&view.segments, Gap { after, through });
+    gaps.first().copied()
+}
