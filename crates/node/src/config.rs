@@ -58,6 +58,32 @@ impl Default for NodeConfig {
     }
 }
 
+impl NodeConfig {
+    /// Whether an empty node has to find a running cluster.
+    pub(crate) fn must_join(&self) -> bool {
+        self.cluster_state_existing || !self.replica_of.is_empty()
+    }
+
+    pub(crate) fn founding_members(&self) -> Vec<(String, Vec<String>)> {
+        if self.initial_cluster.is_empty() {
+            return vec![(self.name.clone(), self.advertise_peer_urls.clone())];
+        }
+        self.initial_cluster.clone()
+    }
+
+    /// Where an empty node asks about its cluster.
+    pub(crate) fn contact_urls(&self) -> Vec<String> {
+        if !self.replica_of.is_empty() {
+            return self.replica_of.clone();
+        }
+        let others = self
+            .initial_cluster
+            .iter()
+            .filter(|(name, _)| *name != self.name);
+        others.flat_map(|(_, urls)| urls.clone()).collect()
+    }
+}
+
 /// How much history automatic compaction keeps. The tightest limit wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention {

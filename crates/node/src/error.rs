@@ -1,0 +1,63 @@
+//! Why a node does not start, or stops.
+
+use std::io;
+
+use tidewater_storage::StorageError;
+use tidewater_wire::{ClusterId, LogIndex, NodeId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("{0}")]
+    Config(String),
+    #[error("cannot listen for peers on {url}: {error}")]
+    Listen { url: String, error: io::Error },
+    #[error("no peer at {urls} described a cluster to join: {reason}")]
+    NoCluster { urls: String, reason: String },
+    #[error(
+        "cluster {cluster} has no member with the peer URLs {urls}: \
+         run `etcdctl member add` first, or correct --initial-advertise-peer-urls"
+    )]
+    NotAMember { cluster: ClusterId, urls: String },
+    #[error("{0} already holds data, which is never overwritten")]
+    NotEmpty(String),
+    #[error("cannot start a thread: {0}")]
+    Thread(#[from] io::Error),
+    #[error(transparent)]
+    Fatal(#[from] Fatal),
+}
+
+impl From<StorageError> for StartError {
+    fn from(error: StorageError) -> Self {
+        Self::Fatal(error.into())
+    }
+}
+
+/// A reason to stop at once, because going on could give a wrong answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Fatal {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(
+        "{0}. This node is the only voter, so no peer can repair it: \
+         restore a backup with `tidewater restore`"
+    )]
+    NoPeerToRepair(String),
+    #[error("cannot read {what}: {reason}. A newer Tidewater may have written it")]
+    Unreadable { what: String, reason: String },
+    #[error(
+        "this node's state at log index {index} differs from that of most members. \
+         Started again, it fetches theirs; check this machine's memory and disk first"
+    )]
+    Diverged { index: LogIndex },
+    #[error("member {0} has been removed from the cluster; its data folder can be deleted")]
+    Removed(NodeId),
+}
+
+impl Fatal {
+    pub(crate) fn unreadable(what: impl Into<String>, reason: impl ToString) -> Self {
+        Self::Unreadable {
+            what: what.into(),
+            reason: reason.to_string(),
+        }
+    }
+}

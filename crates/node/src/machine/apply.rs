@@ -1,0 +1,228 @@
+//! The one writer of the state.
+//!
+//! A change reaches history before its revision is visible in the state, so whoever has read
+//! revision R can watch from R + 1. The write lock is given up between slices of a long entry:
+//! each command is atomic, so a reader sees a state that some prefix of the log produced.
+
+use std::sync::Arc;
+
+use parking_lot::RwLockWriteGuard;
+use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
+use tidewater_state::{Change, Proposal, Reply, State};
+use tidewater_storage::StorageError;
+use tidewater_wire::{NodeId, Revision, Status, errors};
+
+use super::{Image, Store};
+use crate::Fatal;
+
+/// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
+const ENTRY_WORK: u64 = 2_000;
+const COMMAND_WORK: u64 = 1_000;
+const CHANGE_WORK: u64 = 2_000;
+const RENEWAL_WORK: u64 = 300;
+/// Readers get the lock after this much work.
+const SLICE_WORK: u64 = 300_000;
+/// Hashes kept for peers to compare: over ten seconds' worth at the busiest.
+const HASHES_KEPT: usize = 1 << 15;
+
+/// What a proposal did.
+#[derive(Default)]
+pub struct Applied {
+    /// For each renewal, the lease's TTL, or 0 if it is gone.
+    pub ttls: Vec<i64>,
+    /// One for each command.
+    pub replies: Vec<Result<Reply, Status>>,
+    /// The store's revision after the last of them.
+    pub revision: Revision,
+}
+
+/// The answer to one of this node's own batches.
+pub type Outcome = (Seq, Result<Applied, Status>);
+
+pub struct Applier {
+    store: Arc<Store>,
+    origin: Origin,
+}
+
+impl Applier {
+    pub fn new(store: Arc<Store>, origin: Origin) -> Self {
+        Self { store, origin }
+    }
+
+    /// Applies the next entry, and appends the answers to this node's batches in it.
+    pub fn apply(&self, entry: Committed, outcomes: &mut Vec<Outcome>) -> Result<(), Fatal> {
+        let store = &*self.store;
+        let mut point = store.point.lock();
+        let index = entry.position.index;
+        assert_eq!(
+            index,
+            point.position.index.next(),
+            "entries are applied in order"
+        );
+        let mut writer = Writer {
+            store,
+            state: store.state.write(),
+            changes: Vec::new(),
+            work: ENTRY_WORK,
+            work_at_slice: 0,
+        };
+        let compacted = writer.state.compact_revision();
+        writer.state.advance_clock(entry.advance);
+        for Batch {
+            origin,
+            seq,
+            content,
+        } in entry.batches
+        {
+            let ours = origin == self.origin;
+            let result = match content {
+                Content::Payload(payload) => {
+                    point.work += payload.len() as u64;
+                    let proposal = Proposal::decode(payload)
+                        .map_err(|error| Fatal::unreadable(format!("log entry {index}"), error))?;
+                    Ok(writer.propose(proposal, ours))
+                }
+                Content::Membership(membership) => {
+                    writer.forget_all_but(&membership);
+                    store.learn(&membership);
+                    if membership.version > point.membership.version {
+                        point.membership = membership;
+                    }
+                    Ok(Applied {
+                        revision: writer.state.revision(),
+                        ..Applied::default()
+                    })
+                }
+                Content::Refused(refusal) => Err(explain(refusal)),
+            };
+            outcomes.extend(ours.then_some((seq, result)));
+        }
+        writer.expire();
+        writer.publish();
+        point.position = entry.position;
+        point.work += writer.work;
+        let state = RwLockWriteGuard::downgrade(writer.state);
+        if state.compact_revision() != compacted {
+            store.history.compact(state.compact_revision());
+        }
+
+        let hash = state.hash();
+        let mut notes = store.notes();
+        (notes.applied, notes.work) = (index, point.work);
+        if notes.hashes.len() == HASHES_KEPT {
+            notes.hashes.pop_front();
+        }
+        notes.hashes.push_back(hash);
+        Ok(())
+    }
+
+    /// Replaces the state with the checkpoint at `position`, which came from a peer.
+    ///
+    /// The old state goes first, so that memory does not double. Readers wait meanwhile: they
+    /// must not see the empty one, and a node this far behind has nothing to tell them.
+    pub fn install(&self, position: Position) -> Result<(), Fatal> {
+        let store = &*self.store;
+        let checkpoint = store.checkpoints.newest()?;
+        let checkpoint = checkpoint
+            .filter(|checkpoint| checkpoint.index() == position.index)
+            .ok_or_else(|| StorageError::NotFound(format!("the snapshot at {}", position.index)))?;
+        let mut point = store.point.lock();
+        let mut state = store.state.write();
+        *state = State::default();
+        let image = match Image::load(&checkpoint, store.tuning.load_threads) {
+            Ok(image) => image,
+            Err(error) => {
+                // The node stops, and until it has, nobody may read the empty state.
+                std::mem::forget(state);
+                return Err(error);
+            }
+        };
+        store.history.jump(image.state.revision());
+        store.history.compact(image.state.compact_revision());
+        (*state, *point) = (image.state, image.point);
+        store.learn(&point.membership);
+        let mut notes = store.notes();
+        (notes.applied, notes.work) = (position.index, point.work);
+        notes.hashes = [state.hash()].into();
+        Ok(())
+    }
+}
+
+/// The write lock, and what has been done under it.
+struct Writer<'a> {
+    store: &'a Store,
+    state: RwLockWriteGuard<'a, State>,
+    /// Not yet in history.
+    changes: Vec<Change>,
+    work: u64,
+    work_at_slice: u64,
+}
+
+impl Writer<'_> {
+    fn propose(&mut self, proposal: Proposal, ours: bool) -> Applied {
+        let terms = proposal.terms();
+        let mut applied = Applied::default();
+        for lease in proposal.renewals {
+            let ttl = self.state.renew(lease, terms.slack);
+            applied.ttls.extend(ours.then_some(ttl));
+            self.spend(RENEWAL_WORK, self.changes.len());
+        }
+        for command in proposal.commands {
+            let before = self.changes.len();
+            let reply = self.state.apply(command, terms, ours, &mut self.changes);
+            applied.replies.extend(ours.then_some(reply));
+            self.spend(COMMAND_WORK, before);
+        }
+        applied.revision = self.state.revision();
+        applied
+    }
+
+    fn expire(&mut self) {
+        let mut before = self.changes.len();
+        while self.state.expire_next(&mut self.changes) {
+            self.spend(COMMAND_WORK, before);
+            before = self.changes.len();
+        }
+    }
+
+    fn forget_all_but(&mut self, membership: &Membership) {
+        let published = self.state.members().iter().map(|member| NodeId(member.id));
+        let gone: Vec<_> = published
+            .filter(|id| !membership.members.contains_key(id))
+            .collect();
+        for id in gone {
+            self.state.remove_member(id);
+        }
+    }
+
+    /// Counts a step and the changes that it made, and lets readers in if a slice is over.
+    fn spend(&mut self, work: u64, changes_before: usize) {
+        self.work += work + CHANGE_WORK * (self.changes.len() - changes_before) as u64;
+        if self.work - self.work_at_slice >= SLICE_WORK {
+            self.work_at_slice = self.work;
+            self.publish();
+            RwLockWriteGuard::bump(&mut self.state);
+        }
+    }
+
+    fn publish(&mut self) {
+        if !self.changes.is_empty() {
+            self.store.history.append(std::mem::take(&mut self.changes));
+        }
+    }
+}
+
+/// The work that one put of a small value is reckoned at.
+pub(super) const PUT_WORK: u64 = COMMAND_WORK + CHANGE_WORK;
+
+fn explain(refusal: Refusal) -> Status {
+    match refusal {
+        Refusal::IdExists => errors::MEMBER_EXISTS,
+        Refusal::PeerUrlExists => errors::PEER_URL_EXISTS,
+        Refusal::NotFound => errors::MEMBER_NOT_FOUND,
+        Refusal::NotLearner => errors::MEMBER_NOT_LEARNER,
+        Refusal::LearnerBehind => errors::LEARNER_NOT_READY,
+        Refusal::WouldLoseQuorum => errors::MEMBER_NOT_ENOUGH_STARTED,
+        Refusal::TooManyMembers => Status::new(errors::TOO_MANY_LEARNERS.code, refusal.to_string()),
+    }
+}

@@ -1,0 +1,153 @@
+//! What one node can ask of another outside consensus, and how it is answered.
+//!
+//! The caller pulls, one answer at a time, so a slow caller costs its peer no memory beyond the
+//! snapshot that it is reading.
+
+use std::{io, sync::Arc};
+
+use bytes::{Buf, Bytes};
+use tidewater_storage::Gap;
+use tidewater_wire::{LogIndex, NodeId, Revision};
+
+use super::{Identity, Store};
+
+const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
+
+/// The way to other nodes.
+pub trait Peers {
+    fn open(&self, peer: NodeId) -> io::Result<Box<dyn Call>>;
+}
+
+/// One connection, whose other end is a [`Session`].
+pub trait Call: Send {
+    fn ask(&mut self, request: Request) -> io::Result<Response>;
+}
+
+#[derive(Clone, prost::Message)]
+pub struct Request {
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5")]
+    question: Option<Question>,
+}
+
+#[derive(Clone, prost::Oneof)]
+pub(super) enum Question {
+    /// Answered with an [`Identity`].
+    #[prost(message, tag = "1")]
+    Describe(()),
+    /// Starts a snapshot that includes this log index. Answered with its [`Point`](super::Point).
+    #[prost(uint64, tag = "2")]
+    Snapshot(u64),
+    /// Answered with the snapshot's next chunk, or with nothing at its end.
+    #[prost(message, tag = "3")]
+    NextChunk(()),
+    #[prost(message, tag = "4")]
+    History(Span),
+    /// Answered with the state's hash at this log index.
+    #[prost(uint64, tag = "5")]
+    Hash(u64),
+}
+
+#[derive(Clone, prost::Message)]
+pub(super) struct Span {
+    #[prost(int64, tag = "1")]
+    pub after: i64,
+    #[prost(int64, tag = "2")]
+    pub through: i64,
+}
+
+#[derive(Clone, prost::Message)]
+pub struct Response {
+    #[prost(bytes = "bytes", tag = "1")]
+    answer: Bytes,
+    /// Why there is no answer.
+    #[prost(string, optional, tag = "2")]
+    declined: Option<String>,
+}
+
+pub(super) fn ask(call: &mut dyn Call, question: Question) -> io::Result<Bytes> {
+    let response = call.ask(Request {
+        question: Some(question),
+    })?;
+    match response.declined {
+        Some(reason) => Err(io::Error::other(reason)),
+        None => Ok(response.answer),
+    }
+}
+
+/// Asks a peer who it is, and so which cluster it belongs to.
+pub fn describe(call: &mut dyn Call) -> io::Result<Identity> {
+    Identity::decode(&ask(call, Question::Describe(()))?).map_err(io::Error::other)
+}
+
+pub(super) fn hash_at(call: &mut dyn Call, index: LogIndex) -> io::Result<u64> {
+    Ok(ask(call, Question::Hash(index.0))?.try_get_u64_le()?)
+}
+
+/// The answering end of one connection.
+pub struct Session {
+    store: Arc<Store>,
+    snapshot: Option<(LogIndex, Box<dyn Iterator<Item = Vec<u8>> + Send>)>,
+}
+
+impl Session {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self {
+            store,
+            snapshot: None,
+        }
+    }
+
+    pub fn answer(&mut self, request: Request) -> Response {
+        match self.try_answer(request) {
+            Ok(answer) => Response {
+                answer,
+                declined: None,
+            },
+            Err(reason) => Response {
+                answer: Bytes::new(),
+                declined: Some(reason),
+            },
+        }
+    }
+
+    fn try_answer(&mut self, request: Request) -> Result<Bytes, String> {
+        let store = &self.store;
+        match request
+            .question
+            .ok_or("this version does not know that question")?
+        {
+            Question::Describe(()) => Ok(store.identity().encode().into()),
+            // From memory rather than from the checkpoint: it is newer, and cannot have rotted.
+            Question::Snapshot(at_least) => {
+                let image = store.capture();
+                let index = image.point.position.index;
+                if index < LogIndex(at_least) {
+                    return Err(format!("it has applied only as far as {index}"));
+                }
+                self.snapshot = Some((index, Box::new(image.state.into_chunks())));
+                Ok(image.point.encode().into())
+            }
+            Question::NextChunk(()) => {
+                let (index, chunks) = self.snapshot.as_mut().ok_or("no snapshot was begun")?;
+                let chunk = chunks.next().unwrap_or_default();
+                let served = &mut store.notes().snapshot_served;
+                *served = Some(served.map_or(*index, |older| older.min(*index)));
+                Ok(chunk.into())
+            }
+            Question::History(Span { after, through }) => {
+                let gap = Gap {
+                    after: Revision(after),
+                    through: Revision(through),
+                };
+                let exported = store.history.export(gap, HISTORY_BYTES_PER_ANSWER);
+                exported.map(Bytes::from).map_err(|error| error.to_string())
+            }
+            Question::Hash(index) => {
+                let hash = store
+                    .hash_at(LogIndex(index))
+                    .ok_or("it has no hash for that entry")?;
+                Ok(Bytes::copy_from_slice(&hash.to_le_bytes()))
+            }
+        }
+    }
+}

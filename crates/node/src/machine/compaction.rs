@@ -1,0 +1,56 @@
+//! Automatic compaction: how much history the cluster keeps.
+//!
+//! Each limit is overshot by a tenth before it bites, so that compactions come now and then
+//! rather than with every write.
+
+use std::time::Duration;
+
+use tidewater_storage::StorageError;
+use tidewater_wire::Revision;
+
+use super::Store;
+use crate::Retention;
+
+const OVERSHOOT_DIVISOR: u32 = 10;
+/// A disk that something else has filled is no reason to drop the history that watchers are on.
+const MIN_BUDGET_BYTES: u64 = 256 << 20;
+
+/// The revision that the leader should propose to compact to, if any. `now` is Unix time.
+pub fn compaction_due(
+    store: &Store,
+    retention: Retention,
+    now: Duration,
+) -> Result<Option<Revision>, StorageError> {
+    let (current, compacted) = {
+        let state = store.state();
+        (state.revision(), state.compact_revision().max(Revision(1)))
+    };
+    let history = &store.history;
+
+    let by_age = retention.age.and_then(|age| {
+        let aged = |age| history.revision_at(now.saturating_sub(age));
+        aged(age.saturating_add(age / OVERSHOOT_DIVISOR)).filter(|old| *old > compacted)?;
+        aged(age)
+    });
+    let by_count = retention.revisions.and_then(|count| {
+        let kept = current.0.abs_diff(compacted.0);
+        let excess = kept.checked_sub(count)?;
+        (excess > count / u64::from(OVERSHOOT_DIVISOR))
+            .then(|| Revision(compacted.0 + excess as i64))
+    });
+    let mut by_size = None;
+    if let Some(limit) = retention.disk_bytes {
+        // The next checkpoint is written beside the last, and segments are merged into new ones.
+        let used = history.disk_bytes();
+        let room = (used + store.disks.data.available_bytes()?)
+            .saturating_sub(store.notes().checkpoint_bytes);
+        let budget = limit.min((room / 2).max(MIN_BUDGET_BYTES));
+        if used > budget {
+            by_size = history.revision_within(budget - budget / u64::from(OVERSHOOT_DIVISOR));
+        }
+    }
+    let target = by_age.max(by_count).max(by_size);
+    Ok(target
+        .map(|target| target.min(current))
+        .filter(|target| *target > compacted))
+}

@@ -1,0 +1,40 @@
+//! A node without its threads, sockets or clock.
+//!
+//! [`recover`] turns a disk into a [`Store`] and what consensus needs to start. From then on each
+//! job is a small struct whose `step` does a bounded piece of work. The runtime gives each a
+//! thread; the simulator interleaves the same steps, and cuts the power between any two.
+//!
+//! | Job | Does | Thread |
+//! |---|---|---|
+//! | [`stage`] | adds what consensus wants written to the log | log |
+//! | [`Applier`] | applies committed entries, and installs snapshots | apply |
+//! | [`Trimmer`] | decides how much log to keep | consensus |
+//! | [`Checkpointer`] | writes checkpoints, and fetches snapshots | checkpoint |
+//! | [`Backfiller`] | fetches history that a snapshot skipped or a disk lost | backfill |
+//! | [`Auditor`] | compares state hashes with the peers | audit |
+//! | [`compaction_due`] | decides how much history to keep | audit |
+//! | [`Session`] | answers one peer's calls | one for each caller |
+
+mod apply;
+mod audit;
+mod backfill;
+mod calls;
+mod checkpointer;
+mod compaction;
+mod identity;
+mod image;
+mod log;
+mod recovery;
+mod store;
+
+pub use apply::{Applied, Applier, Outcome};
+pub use audit::Auditor;
+pub use backfill::Backfiller;
+pub use calls::{Call, Peers, Request, Response, Session, describe};
+pub use checkpointer::{Checkpointer, Progress};
+pub use compaction::compaction_due;
+pub use identity::Identity;
+pub use image::{Image, Point};
+pub use log::{Trimmer, stage};
+pub use recovery::{Disks, Recovery, recover};
+pub use store::{Store, Tuning};

@@ -1,0 +1,198 @@
+//! What a node's jobs share.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use tidewater_consensus::{Entry, Membership};
+use tidewater_state::State;
+use tidewater_storage::{
+    Checkpoints, History, HistoryOptions, LogOptions, LogReader, StorageError,
+};
+use tidewater_wire::{ClusterId, LogIndex, NodeId};
+
+use super::{Disks, Identity, Image, Point, log};
+
+/// Locks are taken in the order of the fields.
+pub struct Store {
+    pub id: NodeId,
+    pub cluster: ClusterId,
+    pub tuning: Tuning,
+    /// Held for the whole of an entry, so that whoever holds it sees the state between two.
+    pub(super) point: Mutex<Point>,
+    pub(super) state: RwLock<State>,
+    /// As it is on disk. Held while it is being replaced there.
+    pub(super) saved_identity: Mutex<Identity>,
+    pub(super) notes: Mutex<Notes>,
+    pub history: Arc<History>,
+    pub log: LogReader,
+    pub(super) checkpoints: Checkpoints,
+    pub(super) disks: Disks,
+    pub(super) short_of_space: AtomicBool,
+}
+
+/// Small facts, behind a lock that is never held for long.
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub applied: LogIndex,
+    pub work: u64,
+    /// The newest heard of, which may be ahead of what has been applied.
+    pub membership: Membership,
+    /// The state's hash after each of the latest entries, ending with `applied`.
+    pub hashes: VecDeque<u64>,
+    pub checkpointed: LogIndex,
+    pub checkpoint_bytes: u64,
+    /// The oldest snapshot of which a chunk was sent since the trimmer last looked.
+    pub snapshot_served: Option<LogIndex>,
+}
+
+/// Sizes that no operator needs to change. Tests shrink them to reach them.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The replay work between checkpoints, in the nanoseconds that apply is reckoned to take.
+    pub checkpoint_work: u64,
+    /// Counts each write as this share of `checkpoint_work`, at least.
+    pub checkpoint_writes: Option<u64>,
+    /// The least log kept for a peer that is briefly away.
+    pub log_bytes: u64,
+    /// With less free space than this, writes that add data are refused.
+    pub reserve_bytes: u64,
+    pub load_threads: usize,
+    pub log: LogOptions,
+    pub history: HistoryOptions,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            checkpoint_work: 1_500_000_000,
+            checkpoint_writes: None,
+            log_bytes: 64 << 20,
+            reserve_bytes: 32 << 20,
+            load_threads: std::thread::available_parallelism()
+                .map_or(1, |cores| cores.get().min(8)),
+            log: LogOptions::default(),
+            history: HistoryOptions::default(),
+        }
+    }
+}
+
+impl Store {
+    pub fn state(&self) -> RwLockReadGuard<'_, State> {
+        self.state.read()
+    }
+
+    /// The state as of the last whole entry. It shares its memory with the live one.
+    pub fn capture(&self) -> Image {
+        let point = self.point.lock();
+        Image {
+            state: self.state().clone(),
+            point: point.clone(),
+        }
+    }
+
+    pub(crate) fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock()
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.notes().applied
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.notes().membership.clone()
+    }
+
+    /// Adopts a committed membership, unless a newer one is known.
+    pub fn learn(&self, membership: &Membership) {
+        let known = &mut self.notes().membership;
+        if membership.version > known.version {
+            known.clone_from(membership);
+        }
+    }
+
+    /// The other voters, starting at a different one on each node.
+    pub(super) fn other_voters(&self) -> Vec<NodeId> {
+        let mut voters: Vec<_> = self
+            .notes()
+            .membership
+            .voters()
+            .filter(|id| *id != self.id)
+            .collect();
+        let after_us = voters.partition_point(|id| *id < self.id);
+        voters.rotate_left(after_us);
+        voters
+    }
+
+    pub fn identity(&self) -> Identity {
+        let saved = self.saved_identity.lock().clone();
+        Identity {
+            membership: self.membership(),
+            ..saved
+        }
+    }
+
+    /// Saves the identity with the newest membership and with `change`, if either is news.
+    pub(super) fn save_identity(
+        &self,
+        change: impl FnOnce(&mut Identity),
+    ) -> Result<(), StorageError> {
+        let mut saved = self.saved_identity.lock();
+        let mut identity = Identity {
+            membership: self.membership(),
+            ..saved.clone()
+        };
+        change(&mut identity);
+        if identity != *saved {
+            identity.save(&self.disks.data)?;
+            *saved = identity;
+        }
+        Ok(())
+    }
+
+    /// Answers [`Output::Fetch`](tidewater_consensus::Output::Fetch). Entries that have gone bad
+    /// since start-up are as good as trimmed if they were for a peer, which then gets a snapshot.
+    pub fn fetch(
+        &self,
+        from: LogIndex,
+        through: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, StorageError> {
+        match log::read(&self.log, from, through, max_bytes) {
+            Err(error) if from <= self.applied() => {
+                tracing::warn!(%error, "cannot read old log entries for a peer");
+                Ok(Vec::new())
+            }
+            result => result,
+        }
+    }
+
+    /// As of the last [`measure_space`](Self::measure_space).
+    pub fn is_short_of_space(&self) -> bool {
+        self.short_of_space.load(Relaxed)
+    }
+
+    /// Call a few times a second.
+    pub fn measure_space(&self) -> Result<(), StorageError> {
+        let free = self
+            .disks
+            .data
+            .available_bytes()?
+            .min(self.disks.log.available_bytes()?);
+        let short = free < self.tuning.reserve_bytes;
+        match (self.short_of_space.swap(short, Relaxed), short) {
+            (false, true) => tracing::error!(
+                free,
+                "the disk is full: refusing writes until there is room"
+            ),
+            (true, false) => tracing::info!(free, "the disk has room again: accepting writes"),
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,271 @@
+//! The handle through which the server uses a running node.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::RwLockReadGuard;
+use prometheus_client::registry::Registry;
+use tidewater_consensus::{Member, MemberChange};
+use tidewater_state::{Proposal, State};
+use tidewater_storage::{History, RealDisk};
+use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, errors, pb};
+use tokio::sync::{oneshot, watch};
+
+use crate::{
+    Applied, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
+    machine::{Disks, Tuning},
+    peer::PeerUrl,
+    runtime::{self, Answer, Input, Shared, Threads},
+};
+
+/// How many election timeouts a handover of leadership may take.
+const HANDOVER_TIMEOUTS: u32 = 2;
+
+/// A running node. Its futures work on any tokio runtime. Dropping the last clone stops it.
+#[derive(Clone)]
+pub struct Node {
+    pub(crate) shared: Arc<Shared>,
+    threads: Arc<Threads>,
+}
+
+impl Node {
+    /// Recovers the data folder and starts the threads, which blocks for as long as the
+    /// checkpoint takes to load. The node may answer clients once its [`Health`] says so.
+    pub fn start(config: NodeConfig) -> Result<Self, StartError> {
+        let disks = config.open_disks()?;
+        let tuning = Tuning {
+            checkpoint_writes: config.snapshot_count,
+            ..Tuning::default()
+        };
+        Self::start_on(config, disks, tuning)
+    }
+
+    /// Like [`start`](Self::start), on disks that a test can break.
+    pub fn start_on(config: NodeConfig, disks: Disks, tuning: Tuning) -> Result<Self, StartError> {
+        let (shared, threads) = runtime::start(config, disks, tuning)?;
+        Ok(Self {
+            shared,
+            threads: Arc::new(threads),
+        })
+    }
+
+    /// Apply waits for this guard. For anything long, clone the state and let go.
+    pub fn state(&self) -> RwLockReadGuard<'_, State> {
+        self.shared.store.state()
+    }
+
+    pub fn history(&self) -> &Arc<History> {
+        &self.shared.store.history
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.shared.store.id
+    }
+
+    pub fn cluster_id(&self) -> ClusterId {
+        self.shared.store.cluster
+    }
+
+    /// Never falls while the node runs.
+    pub fn term(&self) -> Term {
+        Term(self.shared.term.load(Relaxed))
+    }
+
+    /// Queues a proposal at once, and resolves when it has been applied here. Proposals are
+    /// applied in the order of the calls, except that one with only renewals may overtake.
+    ///
+    /// It waits out an election. [`errors::TIMED_OUT`] means that the outcome is unknown, and any
+    /// other error that nothing was applied. The node fills in the proposal's quota.
+    pub fn write(
+        &self,
+        proposal: Proposal,
+    ) -> impl Future<Output = Result<Applied, Status>> + use<> {
+        self.shared.write(proposal)
+    }
+
+    /// Resolves when the local state holds everything that was committed before the call.
+    pub fn confirm(&self) -> impl Future<Output = Result<(), Status>> + use<> {
+        self.ask(Input::Read)
+    }
+
+    fn ask<T, F>(&self, input: F) -> impl Future<Output = Result<T, Status>> + use<T, F>
+    where
+        F: FnOnce(Answer<T>) -> Input,
+    {
+        let (answer, answered) = oneshot::channel();
+        self.shared.send(input(answer));
+        async { answered.await.unwrap_or(Err(errors::STOPPED)) }
+    }
+
+    /// The store's revision, announced after each group of entries that changed keys or access.
+    pub fn applied(&self) -> watch::Receiver<Revision> {
+        self.shared.revision.subscribe()
+    }
+
+    pub fn health(&self) -> watch::Receiver<Health> {
+        self.shared.health.subscribe()
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let (shared, store) = (&self.shared, &self.shared.store);
+        let (applied, checkpointed, checkpoint_bytes) = {
+            let notes = store.notes();
+            (notes.applied, notes.checkpointed, notes.checkpoint_bytes)
+        };
+        let health = *shared.health.borrow();
+        NodeStatus {
+            health,
+            term: self.term(),
+            committed: LogIndex(shared.committed.load(Relaxed)).max(applied),
+            applied,
+            checkpointed,
+            proposals_pending: shared.pending_writes() as u64,
+            quota_bytes: shared.config.quota_bytes,
+            log_bytes: store.log.bytes_after(store.log.base().index),
+            checkpoint_bytes,
+            history_bytes: store.history.disk_bytes(),
+            oldest_revision: store.history.oldest(),
+            backfilling: !store.history.gaps().is_empty(),
+            disk_full: store.is_short_of_space(),
+            apply_lag: Duration::from_micros(shared.apply_lag_micros.load(Relaxed)),
+        }
+    }
+
+    /// Adds the node's counters and histograms. Gauges can be made from [`status`](Self::status).
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.shared.metrics.register(registry);
+    }
+
+    /// Says how long renewals now wait in the front end, so that the leader can hold the lease
+    /// clock. Each shard calls it about once a heartbeat.
+    pub fn report_front_end(&self, lag: Duration, has_clients: bool) {
+        let mut report = self.shared.front_end.lock();
+        let (worst, any_clients) = report.unwrap_or_default();
+        *report = Some((worst.max(lag), any_clients || has_clients));
+    }
+
+    /// The members in order of id. One that has never started has no name or client URLs.
+    pub fn members(&self) -> Vec<pb::Member> {
+        let members = self.shared.store.membership().members.into_iter();
+        let state = self.state();
+        members
+            .map(|(id, member)| pb::Member {
+                id: id.0,
+                peer_ur_ls: member.peer_urls,
+                is_learner: member.learner,
+                ..state.member(id).cloned().unwrap_or_default()
+            })
+            .collect()
+    }
+
+    pub async fn add_member(
+        &self,
+        peer_urls: Vec<String>,
+        learner: bool,
+    ) -> Result<NodeId, Status> {
+        let id = NodeId(rand::random_range(1..=u64::MAX));
+        let member = Member {
+            peer_urls: checked(peer_urls)?,
+            learner,
+        };
+        self.change(MemberChange::Add { id, member })
+            .await
+            .map(|()| id)
+    }
+
+    pub async fn remove_member(&self, id: NodeId) -> Result<(), Status> {
+        self.change(MemberChange::Remove { id }).await
+    }
+
+    pub async fn update_member(&self, id: NodeId, peer_urls: Vec<String>) -> Result<(), Status> {
+        self.change(MemberChange::Update {
+            id,
+            peer_urls: checked(peer_urls)?,
+        })
+        .await
+    }
+
+    pub async fn promote_member(&self, id: NodeId) -> Result<(), Status> {
+        self.change(MemberChange::Promote { id }).await
+    }
+
+    async fn change(&self, change: MemberChange) -> Result<(), Status> {
+        self.ask(|answer| Input::Change(change, answer))
+            .await
+            .map(drop)
+    }
+
+    /// Makes `to` the leader. Only the leader can.
+    pub async fn move_leader(&self, to: NodeId) -> Result<(), Status> {
+        self.transfer(Some(to)).await
+    }
+
+    /// If this node leads, lets the best other voter take over. It goes on serving.
+    pub async fn hand_over(&self) {
+        let leads = self.shared.health.borrow().role == Role::Leader;
+        if leads
+            && !self.shared.store.identity().is_alone()
+            && let Err(error) = self.transfer(None).await
+        {
+            tracing::warn!(%error, "could not hand over leadership");
+        }
+    }
+
+    async fn transfer(&self, to: Option<NodeId>) -> Result<(), Status> {
+        let mut health = self.health();
+        self.ask(|answer| Input::Transfer(to, answer)).await?;
+        let arrived = health.wait_for(|health| match to {
+            Some(_) => health.leader == to,
+            None => health.leader.is_some_and(|leader| leader != self.id()),
+        });
+        let patience = self.shared.config.election_timeout * HANDOVER_TIMEOUTS;
+        tokio::time::timeout(patience, arrived)
+            .await
+            .map(drop)
+            .map_err(|_| errors::TIMED_OUT)
+    }
+
+    /// Hands over leadership and stops. Whatever was acknowledged is on disk already.
+    pub async fn shutdown(&self) {
+        self.hand_over().await;
+        let threads = self.threads.clone();
+        let stopping = tokio::task::spawn_blocking(move || threads.stop());
+        stopping.await.expect("stopping does not panic");
+    }
+
+    /// Resolves if the node stops of its own accord. It answers nothing from then on.
+    pub async fn failed(&self) -> Arc<Fatal> {
+        let mut failure = self.shared.failure.subscribe();
+        let failure = failure.wait_for(Option::is_some).await;
+        failure
+            .ok()
+            .and_then(|fatal| fatal.clone())
+            .expect("we hold the sender")
+    }
+}
+
+impl NodeConfig {
+    pub(crate) fn open_disks(&self) -> Result<Disks, StartError> {
+        let data = RealDisk::open(&self.data_dir)?;
+        Ok(
+            match self
+                .wal_dir
+                .as_ref()
+                .filter(|folder| **folder != self.data_dir)
+            {
+                Some(folder) => Disks {
+                    data,
+                    log: RealDisk::open(folder)?,
+                },
+                None => Disks::new(data)?,
+            },
+        )
+    }
+}
+
+fn checked(peer_urls: Vec<String>) -> Result<Vec<String>, Status> {
+    let valid = !peer_urls.is_empty() && peer_urls.iter().all(|url| url.parse::<PeerUrl>().is_ok());
+    valid.then_some(peer_urls).ok_or(errors::MEMBER_BAD_URLS)
+}

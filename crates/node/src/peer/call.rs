@@ -1,0 +1,112 @@
+//! Requests and answers on a blocking connection, for background threads.
+
+use std::{
+    io::{self, Read, Write},
+    time::Duration,
+};
+
+use rustls::StreamOwned;
+use tidewater_wire::NodeId;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use super::{
+    Directory, PeerUrl, frame,
+    handshake::{Connection, Credentials, Lane, Stream},
+};
+use crate::machine::{Call, Peers, Request, Response, Session};
+
+/// How long an answer may stall before the caller tries another peer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a caller may dawdle between requests. A snapshot in progress pins memory and log.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_REQUEST_BYTES: usize = 4096;
+
+/// Places calls to peers.
+#[derive(Clone)]
+pub struct Caller {
+    pub credentials: Credentials,
+    pub(super) directory: Directory,
+}
+
+impl Caller {
+    pub fn new(credentials: Credentials) -> Self {
+        Self {
+            credentials,
+            directory: Directory::default(),
+        }
+    }
+
+    pub fn open_url(&self, url: &PeerUrl, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let connection = runtime.block_on(self.credentials.dial(url, peer, Lane::Calls))?;
+        Ok(Box::new(Blocking::new(connection.stream, ANSWER_TIMEOUT)?))
+    }
+}
+
+impl Peers for Caller {
+    fn open(&self, peer: NodeId) -> io::Result<Box<dyn Call>> {
+        let url = self.directory.url(peer);
+        self.open_url(&url.ok_or(io::ErrorKind::NotConnected)?, Some(peer))
+    }
+}
+
+/// Answers one caller until it hangs up.
+pub fn answer_calls(
+    connection: Connection,
+    mut session: Session,
+    is_stopping: impl Fn() -> bool,
+) -> io::Result<()> {
+    let mut stream = Blocking::new(connection.stream, REQUEST_TIMEOUT)?;
+    loop {
+        let request = frame::read_message(&mut stream.0, MAX_REQUEST_BYTES)?;
+        if is_stopping() {
+            return Ok(());
+        }
+        stream.send(&session.answer(request))?;
+    }
+}
+
+trait ReadWrite: Read + Write + Send {}
+impl<S: Read + Write + Send> ReadWrite for S {}
+
+struct Blocking(Box<dyn ReadWrite>);
+
+impl Blocking {
+    fn new(stream: Stream, timeout: Duration) -> io::Result<Self> {
+        let detach = |socket: TcpStream| -> io::Result<std::net::TcpStream> {
+            let socket = socket.into_std()?;
+            socket.set_nonblocking(false)?;
+            socket.set_read_timeout(Some(timeout))?;
+            socket.set_write_timeout(Some(timeout))?;
+            Ok(socket)
+        };
+        Ok(Self(match stream {
+            Stream::Plain(socket) => Box::new(detach(socket)?),
+            Stream::Tls(stream) => match *stream {
+                TlsStream::Client(stream) => {
+                    let (socket, tls) = stream.into_inner();
+                    Box::new(StreamOwned::new(tls, detach(socket)?))
+                }
+                TlsStream::Server(stream) => {
+                    let (socket, tls) = stream.into_inner();
+                    Box::new(StreamOwned::new(tls, detach(socket)?))
+                }
+            },
+        }))
+    }
+
+    fn send(&mut self, message: &impl prost::Message) -> io::Result<()> {
+        self.0.write_all(&frame::of_message(message))?;
+        self.0.flush()
+    }
+}
+
+impl Call for Blocking {
+    fn ask(&mut self, request: Request) -> io::Result<Response> {
+        self.send(&request)?;
+        frame::read_message(&mut self.0, frame::MAX_FRAME_BYTES)
+    }
+}

@@ -1,0 +1,224 @@
+//! Opening a peer connection: TCP, TLS for an `https` URL, then a [`Hello`] and its [`Welcome`].
+
+use std::{io, time::Duration};
+
+use bytes::BytesMut;
+use rustls::pki_types::ServerName;
+use tidewater_wire::{ClusterId, NodeId};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::{PeerUrl, frame};
+use crate::PeerTls;
+
+/// Raised when two versions can no longer understand each other.
+const PROTOCOL_VERSION: u32 = 1;
+const MAX_GREETING_BYTES: usize = 4096;
+/// Short, because TCP's own retries back off, and a healed link should be found at once.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, prost::Enumeration)]
+#[repr(i32)]
+pub enum Lane {
+    /// Heartbeats, votes and read confirmations, which must not wait behind entries.
+    Control = 0,
+    /// Entries and proposals.
+    Bulk = 1,
+    /// Requests and their answers: snapshots, history, hashes.
+    Calls = 2,
+}
+
+#[derive(Clone, prost::Message)]
+struct Hello {
+    #[prost(uint32, tag = "1")]
+    version: u32,
+    /// Zero from a node that is still looking for its cluster. It may only make calls.
+    #[prost(fixed64, tag = "2")]
+    cluster: u64,
+    #[prost(fixed64, tag = "3")]
+    from: u64,
+    /// Zero for whichever node listens there.
+    #[prost(fixed64, tag = "4")]
+    to: u64,
+    #[prost(enumeration = "Lane", tag = "5")]
+    lane: i32,
+}
+
+#[derive(Clone, prost::Message)]
+struct Welcome {
+    #[prost(fixed64, tag = "1")]
+    id: u64,
+    #[prost(string, optional, tag = "2")]
+    refusal: Option<String>,
+}
+
+/// Who we are to our peers. Both ids are zero until the node has found its cluster.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    pub cluster: ClusterId,
+    pub id: NodeId,
+    pub tls: Option<PeerTls>,
+}
+
+pub enum Stream {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
+pub trait AsyncStream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> AsyncStream for S {}
+
+impl Stream {
+    pub fn io(&mut self) -> &mut dyn AsyncStream {
+        match self {
+            Self::Plain(stream) => stream,
+            Self::Tls(stream) => stream,
+        }
+    }
+
+    async fn send(&mut self, message: &impl prost::Message) -> io::Result<()> {
+        self.io().write_all(&frame::of_message(message)).await?;
+        self.io().flush().await
+    }
+
+    async fn receive<M: prost::Message + Default>(&mut self) -> io::Result<M> {
+        let mut input = BytesMut::new();
+        let foreign = |_| frame::invalid("not Tidewater's peer protocol, or only one end uses TLS");
+        while let more @ 1.. = frame::missing(&input, MAX_GREETING_BYTES).map_err(foreign)? {
+            let filled = input.len();
+            input.resize(filled + more, 0);
+            self.io().read_exact(&mut input[filled..]).await?;
+        }
+        M::decode(frame::take(&mut input)?.1).map_err(frame::invalid)
+    }
+}
+
+/// An open connection on which both ends know who the other is.
+pub struct Connection {
+    pub stream: Stream,
+    pub peer: NodeId,
+    pub lane: Lane,
+}
+
+impl Credentials {
+    pub async fn dial(
+        &self,
+        url: &PeerUrl,
+        to: Option<NodeId>,
+        lane: Lane,
+    ) -> io::Result<Connection> {
+        let connect = TcpStream::connect((url.host.as_str(), url.port));
+        let socket = timeout(CONNECT_TIMEOUT, connect).await??;
+        socket.set_nodelay(true)?;
+        timeout(GREETING_TIMEOUT, async {
+            let mut stream = if url.secure {
+                let name = ServerName::try_from(url.host.clone()).map_err(frame::invalid)?;
+                let connector = TlsConnector::from(self.tls()?.client.clone());
+                Stream::Tls(Box::new(connector.connect(name, socket).await?.into()))
+            } else {
+                Stream::Plain(socket)
+            };
+            let hello = Hello {
+                version: PROTOCOL_VERSION,
+                cluster: self.cluster.0,
+                from: self.id.0,
+                to: to.unwrap_or_default().0,
+                lane: lane.into(),
+            };
+            stream.send(&hello).await?;
+            let welcome: Welcome = stream.receive().await?;
+            match welcome.refusal {
+                Some(reason) => Err(refused(reason)),
+                None => Ok(Connection {
+                    stream,
+                    peer: NodeId(welcome.id),
+                    lane,
+                }),
+            }
+        })
+        .await?
+    }
+
+    pub async fn accept(&self, socket: TcpStream, secure: bool) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        timeout(GREETING_TIMEOUT, async {
+            let mut stream = if secure {
+                self.accept_tls(socket).await?
+            } else {
+                Stream::Plain(socket)
+            };
+            let hello: Hello = stream.receive().await?;
+            let verdict = self.judge(&hello);
+            let welcome = Welcome {
+                id: self.id.0,
+                refusal: verdict.clone().err(),
+            };
+            stream.send(&welcome).await?;
+            Ok(Connection {
+                stream,
+                peer: NodeId(hello.from),
+                lane: verdict.map_err(refused)?,
+            })
+        })
+        .await?
+    }
+
+    async fn accept_tls(&self, socket: TcpStream) -> io::Result<Stream> {
+        let PeerTls { server, admits, .. } = self.tls()?.clone();
+        let address = socket.peer_addr()?.ip();
+        let stream = TlsAcceptor::from(server).accept(socket).await?;
+        if let Some([leaf, ..]) = stream.get_ref().1.peer_certificates() {
+            let leaf = leaf.clone();
+            if !tokio::task::spawn_blocking(move || admits(&leaf, address)).await? {
+                return Err(refused(format!(
+                    "its certificate is not for a peer at {address}"
+                )));
+            }
+        }
+        Ok(Stream::Tls(Box::new(stream.into())))
+    }
+
+    fn judge(&self, hello: &Hello) -> Result<Lane, String> {
+        if hello.version != PROTOCOL_VERSION {
+            return Err(format!(
+                "peer protocol mismatch: the caller speaks version {}, the listener {PROTOCOL_VERSION}",
+                hello.version
+            ));
+        }
+        let lane = Lane::try_from(hello.lane).map_err(|error| error.to_string())?;
+        let looking = hello.cluster == 0 && lane == Lane::Calls;
+        if hello.cluster != self.cluster.0 && !looking {
+            return Err(format!(
+                "cluster ID mismatch: the caller belongs to cluster {}, the listener to cluster {}; \
+                 check the peer URLs, the cluster token and the data folder",
+                ClusterId(hello.cluster),
+                self.cluster
+            ));
+        }
+        if hello.from == self.id.0 {
+            return Err(format!("both ends claim to be node {}", self.id));
+        }
+        if hello.to != 0 && hello.to != self.id.0 {
+            return Err(format!(
+                "the caller wants node {}, but node {} listens at that URL",
+                NodeId(hello.to),
+                self.id
+            ));
+        }
+        Ok(lane)
+    }
+
+    pub(super) fn tls(&self) -> io::Result<&PeerTls> {
+        let missing = "an https peer URL needs --peer-cert-file and --peer-key-file";
+        self.tls.as_ref().ok_or_else(|| frame::invalid(missing))
+    }
+}
+
+fn refused(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason)
+}

@@ -1,0 +1,150 @@
+//! One open connection that carries consensus messages in both directions.
+
+use std::{
+    convert::Infallible,
+    io,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use bytes::{Buf, BufMut, BytesMut};
+use parking_lot::Mutex;
+use tidewater_wire::NodeId;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{Notify, mpsc},
+    time::MissedTickBehavior,
+};
+
+use super::{
+    frame::{self, Kind},
+    handshake::Stream,
+    mesh::Event,
+};
+use crate::metrics::PeerMetrics;
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// A host that loses power sends no reset. Counting pings rather than time keeps a pause of our
+/// own from looking like the death of every peer.
+const MAX_SILENT_PINGS: u32 = 6;
+/// Consensus keeps far less than this in flight. Past it, messages are dropped as if lost.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const MIN_READ_BYTES: usize = 8 << 10;
+/// A write buffer that a burst grew past this is given back.
+const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
+
+pub struct Link {
+    queued: Mutex<BytesMut>,
+    wake_writer: Notify,
+    silent_pings: AtomicU32,
+    opened: Instant,
+    metrics: PeerMetrics,
+}
+
+impl Link {
+    pub fn new(metrics: PeerMetrics) -> Self {
+        Self {
+            queued: Mutex::default(),
+            wake_writer: Notify::new(),
+            silent_pings: AtomicU32::new(0),
+            opened: Instant::now(),
+            metrics,
+        }
+    }
+
+    /// Queues a frame. All that is queued before the caller next yields goes out in one write.
+    pub fn send(&self, kind: Kind, write: impl FnOnce(&mut BytesMut)) {
+        let mut queued = self.queued.lock();
+        if queued.len() > MAX_QUEUED_BYTES {
+            self.metrics.sent_failures.inc();
+            return;
+        }
+        frame::put(&mut queued, kind, write);
+        self.wake_writer.notify_one();
+    }
+
+    /// Moves frames until the connection fails, and says why it did.
+    pub async fn run(
+        &self,
+        mut stream: Stream,
+        peer: NodeId,
+        events: &mpsc::Sender<Event>,
+    ) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream.io());
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.write_all(writer) => result,
+            result = self.read_all(reader, peer, events) => result,
+            result = self.keep_alive() => result,
+        };
+        self.metrics.sent_failures.inc();
+        error
+    }
+
+    async fn write_all(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut writing = BytesMut::new();
+        loop {
+            self.wake_writer.notified().await;
+            std::mem::swap(&mut writing, &mut self.queued.lock());
+            writer.write_all(&writing).await?;
+            writer.flush().await?;
+            self.metrics.sent_bytes.inc_by(writing.len() as u64);
+            writing.clear();
+            if writing.capacity() > MAX_IDLE_BUFFER_BYTES {
+                writing = BytesMut::new();
+            }
+        }
+    }
+
+    async fn read_all(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        peer: NodeId,
+        events: &mpsc::Sender<Event>,
+    ) -> io::Result<Infallible> {
+        let mut input = BytesMut::new();
+        loop {
+            while let more @ 1.. = frame::missing(&input, frame::MAX_FRAME_BYTES)? {
+                if input.capacity() - input.len() < more.max(MIN_READ_BYTES) {
+                    input.reserve(more.max(READ_BUFFER_BYTES));
+                }
+                let count = reader.read_buf(&mut input).await?;
+                if count == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+                // Any bytes count: on a slow link one large frame can outlast the timeout.
+                self.silent_pings.store(0, Relaxed);
+                self.metrics.received_bytes.inc_by(count as u64);
+            }
+            match frame::take(&mut input)? {
+                (Kind::Message, body) => {
+                    let event = Event::Message(peer, body);
+                    events.send(event).await.map_err(io::Error::other)?;
+                }
+                (Kind::Ping, stamp) => {
+                    self.send(Kind::Pong, |out| out.put(stamp));
+                }
+                (Kind::Pong, mut stamp) => {
+                    let sent = stamp.try_get_u64_le().map_err(frame::invalid)?;
+                    let trip = (self.opened.elapsed()).saturating_sub(Duration::from_micros(sent));
+                    self.metrics.round_trip.observe(trip.as_secs_f64());
+                }
+            }
+        }
+    }
+
+    async fn keep_alive(&self) -> io::Result<Infallible> {
+        let mut pings = tokio::time::interval(PING_INTERVAL);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while self.silent_pings.fetch_add(1, Relaxed) <= MAX_SILENT_PINGS {
+            let stamp = self.opened.elapsed().as_micros() as u64;
+            self.send(Kind::Ping, |out| out.put_u64_le(stamp));
+            pings.tick().await;
+        }
+        Err(io::Error::new(
+            io::ErrorKind::TimedOut,
+            "the peer is silent",
+        ))
+    }
+}

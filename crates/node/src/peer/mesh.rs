@@ -1,0 +1,293 @@
+//! Keeps a control and a bulk link open to every peer.
+//!
+//! Both ends dial, so either one knowing the other's address is enough: that is how a replica, or
+//! a member that we have not yet heard of, gets its answers. Where both connections are up, both
+//! ends write to the one that the lower id dialled, so that TCP's acknowledgements ride on the
+//! replies instead of costing a packet each.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use tidewater_wire::NodeId;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::{Semaphore, mpsc},
+    task::AbortHandle,
+};
+
+use super::{
+    Caller, Directory, Listener, PeerUrl,
+    frame::Kind,
+    handshake::{Connection, Credentials, Lane},
+    link::Link,
+};
+use crate::metrics::Metrics;
+
+/// Readers stop reading while this many messages wait.
+const MAX_EVENTS: usize = 256;
+const MAX_GREETINGS: usize = 128;
+const FIRST_REDIAL: Duration = Duration::from_millis(20);
+const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
+/// A misconfigured peer calls several times a second, and one line says it all.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
+
+/// What the connections' tasks tell the mesh.
+pub enum Event {
+    Message(NodeId, Bytes),
+    Source(NodeId),
+    Opened(Slot, Arc<Link>),
+    Closed(Slot, Arc<Link>),
+}
+
+/// What the mesh tells its owner.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival {
+    Message(NodeId, Bytes),
+    /// Both lanes to the peer are open.
+    Up(NodeId),
+    /// One no longer is. Messages may have been lost.
+    Down(NodeId),
+    /// This node listens at one of the sources' URLs.
+    Source(NodeId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Slot {
+    peer: NodeId,
+    lane: Lane,
+    dialled: bool,
+}
+
+pub struct Mesh {
+    tasks: Arc<Tasks>,
+    events: mpsc::Receiver<Event>,
+    links: HashMap<Slot, Arc<Link>>,
+    /// Dialled whether or not they are members.
+    sources: Vec<PeerUrl>,
+    dialers: HashMap<NodeId, (Vec<PeerUrl>, [AbortHandle; 2])>,
+}
+
+/// What the connections' tasks share.
+struct Tasks {
+    credentials: Credentials,
+    events: mpsc::Sender<Event>,
+    directory: Directory,
+    metrics: Arc<Metrics>,
+    answer_calls: Box<dyn Fn(Connection) + Send + Sync>,
+    last_complaint: Mutex<Option<Instant>>,
+}
+
+impl Mesh {
+    /// Starts accepting, and dialling a replica's `sources`, on the current runtime. Connections
+    /// for calls go to `answer_calls`.
+    pub fn start(
+        caller: &Caller,
+        listeners: Vec<Listener>,
+        sources: Vec<PeerUrl>,
+        metrics: Arc<Metrics>,
+        answer_calls: impl Fn(Connection) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let (sender, events) = mpsc::channel(MAX_EVENTS);
+        let tasks = Arc::new(Tasks {
+            credentials: caller.credentials.clone(),
+            events: sender,
+            directory: caller.directory.clone(),
+            metrics,
+            answer_calls: Box::new(answer_calls),
+            last_complaint: Mutex::default(),
+        });
+        for Listener { socket, secure } in listeners {
+            tokio::spawn(tasks.clone().listen(TcpListener::from_std(socket)?, secure));
+        }
+        let mesh = Self {
+            tasks,
+            events,
+            links: HashMap::new(),
+            sources,
+            dialers: HashMap::new(),
+        };
+        for url in mesh.sources.chunks(1) {
+            mesh.spawn_dialers(None, url);
+        }
+        Ok(mesh)
+    }
+
+    /// Dials these members from now on, and no others.
+    pub fn set_members(&mut self, members: BTreeMap<NodeId, Vec<PeerUrl>>) {
+        self.dialers.retain(|peer, (urls, dialers)| {
+            let unchanged = members.get(peer) == Some(urls);
+            if !unchanged {
+                dialers.iter().for_each(AbortHandle::abort);
+            }
+            unchanged
+        });
+        for (peer, urls) in members {
+            let is_source = urls.iter().any(|url| self.sources.contains(url));
+            let covered = is_source || self.dialers.contains_key(&peer);
+            if peer != self.tasks.credentials.id && !urls.is_empty() && !covered {
+                let dialers = self.spawn_dialers(Some(peer), &urls);
+                self.dialers.insert(peer, (urls, dialers));
+            }
+        }
+    }
+
+    fn spawn_dialers(&self, peer: Option<NodeId>, urls: &[PeerUrl]) -> [AbortHandle; 2] {
+        LANES.map(|lane| {
+            tokio::spawn(self.tasks.clone().dial(peer, urls.to_vec(), lane)).abort_handle()
+        })
+    }
+
+    /// Queues the message that `write` encodes, or drops it if there is no link.
+    pub fn send(&self, peer: NodeId, lane: Lane, write: impl FnOnce(&mut BytesMut)) {
+        if let Some(link) = self.link(peer, lane) {
+            link.send(Kind::Message, write);
+        }
+    }
+
+    /// Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Arrival {
+        loop {
+            let event = self.events.recv().await.expect("we hold a sender");
+            if let Some(arrival) = self.handle(event) {
+                return arrival;
+            }
+        }
+    }
+
+    pub fn try_next(&mut self) -> Option<Arrival> {
+        loop {
+            let event = self.events.try_recv().ok()?;
+            if let Some(arrival) = self.handle(event) {
+                return Some(arrival);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Option<Arrival> {
+        match event {
+            Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
+            Event::Source(peer) => Some(Arrival::Source(peer)),
+            Event::Opened(slot, link) => {
+                let was_up = self.is_up(slot.peer);
+                self.links.insert(slot, link);
+                (!was_up && self.is_up(slot.peer)).then_some(Arrival::Up(slot.peer))
+            }
+            Event::Closed(slot, link) => {
+                let was_up = self.is_up(slot.peer);
+                // The peer may have dialled again before we noticed the old link's end.
+                if Arc::ptr_eq(self.links.get(&slot)?, &link) {
+                    self.links.remove(&slot);
+                }
+                (was_up && !self.is_up(slot.peer)).then_some(Arrival::Down(slot.peer))
+            }
+        }
+    }
+
+    fn is_up(&self, peer: NodeId) -> bool {
+        LANES.iter().all(|&lane| self.link(peer, lane).is_some())
+    }
+
+    fn link(&self, peer: NodeId, lane: Lane) -> Option<&Arc<Link>> {
+        let preferred = self.tasks.credentials.id < peer;
+        [preferred, !preferred].into_iter().find_map(|dialled| {
+            self.links.get(&Slot {
+                peer,
+                lane,
+                dialled,
+            })
+        })
+    }
+}
+
+impl Tasks {
+    async fn listen(self: Arc<Self>, listener: TcpListener, secure: bool) {
+        let greetings = Arc::new(Semaphore::new(MAX_GREETINGS));
+        while let Ok(permit) = greetings.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    let tasks = self.clone();
+                    tokio::spawn(async move {
+                        let connection = tasks.greet(socket, address, secure).await;
+                        drop(permit);
+                        match connection {
+                            Some(call) if call.lane == Lane::Calls => (tasks.answer_calls)(call),
+                            Some(connection) => tasks.carry(connection, false).await,
+                            None => {}
+                        }
+                    });
+                }
+                Err(error) => {
+                    self.complain("cannot accept a peer", &"the peer port", &error);
+                    tokio::time::sleep(SLOWEST_REDIAL).await;
+                }
+            }
+        }
+    }
+
+    async fn greet(&self, socket: TcpStream, from: SocketAddr, secure: bool) -> Option<Connection> {
+        let greeted = self.credentials.accept(socket, secure).await;
+        greeted
+            .inspect_err(|error| self.complain("refused a peer", &from, error))
+            .ok()
+    }
+
+    async fn dial(self: Arc<Self>, peer: Option<NodeId>, urls: Vec<PeerUrl>, lane: Lane) {
+        let mut pause = FIRST_REDIAL;
+        for url in urls.iter().cycle() {
+            match self.credentials.dial(url, peer, lane).await {
+                Ok(connection) => {
+                    self.directory.insert(connection.peer, url.clone());
+                    if peer.is_none() {
+                        let _ = self.events.send(Event::Source(connection.peer)).await;
+                    }
+                    // A task of its own, so that the mesh hears of its end even if this dialer
+                    // is stopped. A removed member also still learns of its removal that way.
+                    let tasks = self.clone();
+                    let carrying = tokio::spawn(async move { tasks.carry(connection, true).await });
+                    carrying.await.expect("links are never aborted");
+                    pause = FIRST_REDIAL;
+                }
+                Err(error) => self.complain("cannot connect to a peer", url, &error),
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(SLOWEST_REDIAL);
+        }
+    }
+
+    async fn carry(&self, connection: Connection, dialled: bool) {
+        let Connection { peer, lane, .. } = connection;
+        let slot = Slot {
+            peer,
+            lane,
+            dialled,
+        };
+        let link = Arc::new(Link::new(self.metrics.peer(peer)));
+        // Sending fails only when the node is stopping.
+        let _ = self.events.send(Event::Opened(slot, link.clone())).await;
+        let error = link.run(connection.stream, peer, &self.events).await;
+        tracing::debug!(%peer, ?lane, %error, "a peer link closed");
+        let _ = self.events.send(Event::Closed(slot, link)).await;
+    }
+
+    /// Warns of what an operator must fix. A peer that is merely down is reported elsewhere.
+    fn complain(&self, what: &str, address: &dyn std::fmt::Display, error: &io::Error) {
+        use io::ErrorKind::*;
+        let down = matches!(
+            error.kind(),
+            ConnectionRefused | ConnectionReset | BrokenPipe | TimedOut | UnexpectedEof
+        );
+        let mut last = self.last_complaint.lock();
+        if !down && last.is_none_or(|last| last.elapsed() > COMPLAINT_INTERVAL) {
+            *last = Some(Instant::now());
+            tracing::warn!(%address, %error, "{what}");
+        }
+    }
+}

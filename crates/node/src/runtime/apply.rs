@@ -1,0 +1,125 @@
+//! The apply thread.
+
+use std::{
+    sync::{atomic::Ordering::Relaxed, mpsc::Receiver},
+    time::{Duration, Instant},
+};
+
+use tidewater_consensus::{Committed, Position};
+use tidewater_wire::{LogIndex, Revision};
+use tokio::sync::oneshot;
+
+use super::{Input, Shared, waiters::reply};
+use crate::{
+    Fatal,
+    machine::{Applier, Outcome},
+};
+
+const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
+/// In a long group of entries, those who wait for the first are answered after this long.
+const ANSWER_INTERVAL: Duration = Duration::from_millis(2);
+
+pub enum Job {
+    Entries(Vec<Committed>, Instant),
+    /// The sender is dropped when it is done.
+    Install(Position, oneshot::Sender<()>),
+}
+
+/// How far apply has come. The consensus thread reads it whenever it is awake anyway, which saves
+/// a wake-up in every round.
+#[derive(Default)]
+pub struct Progress {
+    pub applied: LogIndex,
+    pub needs_ticks: bool,
+    /// Consensus is holding something back until more is applied, and wants to be woken.
+    pub awaited: bool,
+}
+
+pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(), Fatal> {
+    let mut announcer = Announcer {
+        shared,
+        outcomes: Vec::new(),
+        revisions: Default::default(),
+    };
+    for job in jobs {
+        match job {
+            Job::Entries(entries, queued) => {
+                while shared.store.history.is_backlogged() && shared.pause(BACKLOG_PAUSE) {}
+                let started = Instant::now();
+                shared
+                    .apply_lag_micros
+                    .store((started - queued).as_micros() as u64, Relaxed);
+                let mut announced = started;
+                for entry in entries {
+                    if announced.elapsed() > ANSWER_INTERVAL {
+                        announcer.announce();
+                        announced = Instant::now();
+                    }
+                    applier.apply(entry, &mut announcer.outcomes)?;
+                }
+                announcer.announce();
+                shared
+                    .metrics
+                    .apply
+                    .observe(started.elapsed().as_secs_f64());
+            }
+            Job::Install(position, _done) => {
+                applier.install(position)?;
+                announcer.announce();
+                shared.metrics.snapshots_installed.inc();
+                tracing::info!(index = %position.index, "installed a snapshot");
+            }
+        }
+        if shared.is_stopping() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+struct Announcer<'a> {
+    shared: &'a Shared,
+    outcomes: Vec<Outcome>,
+    /// Of the keys and of the access rules, as last announced.
+    revisions: (Revision, u64),
+}
+
+impl Announcer<'_> {
+    /// Tells everyone who waits for what has been applied, waking nobody under a lock.
+    fn announce(&mut self) {
+        let shared = self.shared;
+        let applied = shared.store.applied();
+        let state = shared.store.state();
+        let (revisions, needs_ticks) = (
+            (state.revision(), state.auth().revision()),
+            state.needs_ticks(),
+        );
+        drop(state);
+
+        let mut waiters = shared.waiters.lock();
+        let reads = waiters.set_applied(applied);
+        let outcomes = self.outcomes.drain(..);
+        let writes: Vec<_> = outcomes
+            .filter_map(|(seq, result)| Some((waiters.take(seq)?, result)))
+            .collect();
+        let has_backlog = waiters.has_backlog();
+        drop(waiters);
+        writes
+            .into_iter()
+            .for_each(|(answer, result)| reply(answer, result));
+        reads.into_iter().for_each(|answer| reply(answer, Ok(())));
+        if std::mem::replace(&mut self.revisions, revisions) != revisions {
+            shared.revision.send_replace(revisions.0);
+        }
+
+        let progress = Progress {
+            applied,
+            needs_ticks,
+            awaited: false,
+        };
+        let before = std::mem::replace(&mut *shared.progress.lock(), progress);
+        if before.awaited || has_backlog || before.needs_ticks != needs_ticks {
+            shared.send(Input::Wake);
+        }
+    }
+}

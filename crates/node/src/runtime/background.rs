@@ -1,0 +1,142 @@
+//! The loops of the threads that nothing waits for. Each has its own, because each can block.
+
+use std::time::{Duration, SystemTime};
+
+use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_storage::{LogKeeper, StorageError};
+use tidewater_wire::pb;
+use tokio::sync::oneshot;
+
+use super::{Input, Shared};
+use crate::{
+    Fatal, Role,
+    machine::{Auditor, Backfiller, Checkpointer, Peers, Progress, compaction_due},
+};
+
+const HISTORY_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
+const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
+
+pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
+    while shared.pause(HISTORY_INTERVAL) {
+        unless_full(shared.store.history.maintain(unix_time()))?;
+    }
+    Ok(())
+}
+
+pub fn keep_log(shared: &Shared, keeper: LogKeeper) -> Result<(), Fatal> {
+    loop {
+        shared.store.measure_space()?;
+        unless_full(keeper.maintain())?;
+        if !shared.pause(IDLE_INTERVAL) {
+            return Ok(());
+        }
+    }
+}
+
+pub fn checkpoint(
+    shared: &Shared,
+    mut checkpointer: Checkpointer,
+    peers: &dyn Peers,
+) -> Result<(), Fatal> {
+    while !shared.is_stopping() {
+        if let Some((from, at_least)) = shared.wanted_snapshot.lock().take() {
+            checkpointer.want_snapshot(from, at_least);
+        }
+        match checkpointer.step(peers, shared.now())? {
+            Progress::Idle => _ = shared.pause(IDLE_INTERVAL),
+            Progress::Busy => {}
+            Progress::Written(took) => {
+                shared.metrics.checkpoint.observe(took.as_secs_f64());
+                tracing::info!(?took, "wrote a checkpoint");
+            }
+            Progress::Fetched(position, membership) => {
+                let (done, dropped) = oneshot::channel();
+                shared.send(Input::Snapshot(position, membership, done));
+                let _ = dropped.blocking_recv();
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn backfill(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
+    let mut backfiller = Backfiller::default();
+    while !shared.is_stopping() {
+        let serving = shared.health.borrow().serving;
+        if !(serving && backfiller.step(&shared.store, peers, shared.now())?) {
+            shared.pause(IDLE_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
+pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
+    let mut auditor = Auditor::default();
+    while shared.pause(AUDIT_INTERVAL) {
+        unless_full(auditor.step(&shared.store, peers, shared.now()))?;
+    }
+    Ok(())
+}
+
+/// Proposes the node's own commands: its name and client URLs, and the leader's compactions.
+pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
+    let (store, config) = (&shared.store, &shared.config);
+    let own = pb::Member {
+        id: store.id.0,
+        name: config.name.clone(),
+        client_ur_ls: config.advertise_client_urls.clone(),
+        ..pb::Member::default()
+    };
+    let mut health = shared.health.subscribe();
+    while !shared.is_stopping() {
+        let current = *health.borrow_and_update();
+        let mut ops = Vec::new();
+        if current.serving
+            && current.role != Role::Replica
+            && store.state().member(store.id) != Some(&own)
+        {
+            ops.push(Op::PublishMember(own.clone()));
+        }
+        if current.serving && current.role == Role::Leader {
+            let due = compaction_due(store, config.retention, unix_time())?;
+            ops.extend(due.map(|revision| {
+                Op::Compact(pb::CompactionRequest {
+                    revision: revision.0,
+                    physical: false,
+                })
+            }));
+        }
+        if !ops.is_empty() {
+            let commands = ops
+                .into_iter()
+                .map(|op| Command {
+                    caller: Caller::Server,
+                    op,
+                })
+                .collect();
+            // Whatever did not take effect is due again next time.
+            let _ = shared
+                .write(Proposal {
+                    commands,
+                    ..Proposal::default()
+                })
+                .await;
+        }
+        let _ = tokio::time::timeout(COMPACTION_INTERVAL, health.changed()).await;
+    }
+    Ok(())
+}
+
+/// A full disk loses nothing, and the same step is tried again.
+fn unless_full<T: Default>(result: Result<T, impl Into<Fatal>>) -> Result<T, Fatal> {
+    match result.map_err(Into::into) {
+        Err(Fatal::Storage(StorageError::Full(_))) => Ok(T::default()),
+        result => result,
+    }
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

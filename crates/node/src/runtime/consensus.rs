@@ -1,0 +1,296 @@
+//! The consensus thread: the core, the peer sockets, and nothing that can take long.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc::Sender},
+    time::{Duration, Instant},
+};
+
+use tidewater_consensus::{
+    self as consensus, Core, Fate, Membership, Message, Output, TransferError,
+};
+use tidewater_wire::{LogIndex, NodeId, errors};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{
+    Input, Shared, apply, log,
+    waiters::{RETRY_AFTER, reply},
+};
+use crate::{
+    Fatal, Health, Role,
+    machine::Trimmer,
+    peer::{Arrival, Lane, Mesh},
+};
+
+/// Inputs of each kind that one round takes, so that neither kind starves the other or the timers.
+const INPUTS_PER_ROUND: usize = 1024;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// With this many entries unapplied, the core may be holding more back.
+const APPLY_BEHIND_ENTRIES: u64 = 8;
+/// Lets a removed node answer the call that removed it, and hand over if it led.
+const REMOVAL_GRACE: Duration = Duration::from_secs(1);
+
+/// The other threads' queues.
+pub struct Queues {
+    pub log: Sender<log::Job>,
+    pub fetch: Sender<log::Fetch>,
+    pub apply: Sender<apply::Job>,
+}
+
+pub struct Driver {
+    shared: Arc<Shared>,
+    core: Core,
+    mesh: Mesh,
+    queues: Queues,
+    trimmer: Trimmer,
+    outputs: Vec<Output>,
+    status: consensus::Status,
+    /// As last reported to the core.
+    applied: Option<LogIndex>,
+    /// For a replica: the configured sources that have answered.
+    sources: Vec<NodeId>,
+    next_sweep: Duration,
+    removed_at: Option<Duration>,
+}
+
+impl Driver {
+    pub fn new(shared: Arc<Shared>, core: Core, mesh: Mesh, queues: Queues) -> Self {
+        Self {
+            shared,
+            core,
+            mesh,
+            queues,
+            trimmer: Trimmer::default(),
+            outputs: Vec::new(),
+            status: consensus::Status::default(),
+            applied: None,
+            sources: Vec::new(),
+            next_sweep: Duration::ZERO,
+            removed_at: None,
+        }
+    }
+
+    pub async fn run(mut self, mut inputs: UnboundedReceiver<Input>) -> Result<(), Fatal> {
+        self.dial(&self.shared.store.membership());
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        while !self.shared.is_stopping() {
+            self.round()?;
+            let deadline =
+                (self.shared.started + self.core.next_deadline().min(self.next_sweep)).into();
+            // Waking early does no harm, and most deadlines are put off before they come.
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                arrival = self.mesh.next() => self.handle_arrival(arrival),
+                Some(input) = inputs.recv() => self.handle_input(input),
+                () = &mut timer => {}
+            }
+            for _ in 0..INPUTS_PER_ROUND {
+                let Some(arrival) = self.mesh.try_next() else {
+                    break;
+                };
+                self.handle_arrival(arrival);
+            }
+            for input in std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_PER_ROUND) {
+                self.handle_input(input);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_arrival(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Message(peer, bytes) => match Message::decode(bytes) {
+                Ok(message) => self.core.handle_message(peer, message, self.shared.now()),
+                Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
+            },
+            Arrival::Up(peer) => tracing::info!(%peer, "connected to a peer"),
+            Arrival::Down(peer) => {
+                tracing::warn!(%peer, "lost the connection to a peer");
+                self.core.handle_unreachable(peer);
+            }
+            Arrival::Source(peer) if self.sources.contains(&peer) => {}
+            Arrival::Source(peer) => {
+                self.sources.push(peer);
+                self.core.set_sources(self.sources.clone());
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let (core, waiters) = (&mut self.core, &self.shared.waiters);
+        match input {
+            Input::Write(write) => waiters
+                .lock()
+                .add_write(write, |payload| core.propose(payload).ok()),
+            Input::Read(answer) => waiters.lock().add_read(core.read(), answer),
+            Input::Change(change, answer) => {
+                waiters
+                    .lock()
+                    .track(core.propose_change(change).ok(), 0, answer)
+            }
+            Input::Transfer(to, answer) => {
+                let result = core.transfer_leadership(to).map_err(|error| match error {
+                    TransferError::NotLeader => errors::NOT_LEADER,
+                    TransferError::NotAVoter => errors::BAD_LEADER_TRANSFEREE,
+                });
+                reply(answer, result);
+            }
+            Input::Synced(through) => core.handle_synced(through),
+            Input::Fetched(from, entries) => core.handle_fetched(from, entries),
+            Input::Snapshot(position, membership, done) => {
+                if core.handle_snapshot(position, membership) {
+                    hand_over(&self.queues.apply, apply::Job::Install(position, done));
+                }
+            }
+            Input::Wake => {}
+        }
+    }
+
+    fn round(&mut self) -> Result<(), Fatal> {
+        let now = self.shared.now();
+        let (applied, needs_ticks) = {
+            let mut progress = self.shared.progress.lock();
+            let behind = self.core.committed().0.saturating_sub(progress.applied.0);
+            progress.awaited = !self.status.serving || behind > APPLY_BEHIND_ENTRIES;
+            (progress.applied, progress.needs_ticks)
+        };
+        if self.applied.replace(applied) != Some(applied) {
+            self.core.handle_applied(applied, needs_ticks);
+        }
+        if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
+            self.core.report_front_end(lag, has_clients);
+        }
+        self.shared
+            .waiters
+            .lock()
+            .admit(|payload| self.core.propose(payload).ok());
+
+        let mut outputs = std::mem::take(&mut self.outputs);
+        self.core.poll(now, &mut outputs);
+        for output in outputs.drain(..) {
+            self.act(output, now);
+        }
+        self.outputs = outputs;
+        self.shared
+            .committed
+            .store(self.core.committed().0, Relaxed);
+
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            self.shared.waiters.lock().expire(Instant::now());
+            if let Some(through) = self.trimmer.step(&self.shared.store, &mut self.core, now) {
+                hand_over(&self.queues.log, log::Job::Trim(through));
+            }
+            if self.removed_at.is_some_and(|at| now - at > REMOVAL_GRACE) {
+                return Err(Fatal::Removed(self.shared.store.id));
+            }
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, output: Output, now: Duration) {
+        let (shared, queues) = (&self.shared, &self.queues);
+        match output {
+            Output::Send { to, message } => {
+                let lane = match message.lane() {
+                    consensus::Lane::Control => Lane::Control,
+                    consensus::Lane::Bulk => Lane::Bulk,
+                };
+                self.mesh.send(to, lane, |out| {
+                    out.reserve(message.encoded_len());
+                    message.encode(out);
+                });
+            }
+            Output::Write(write) => hand_over(&queues.log, log::Job::Write(write)),
+            Output::Apply(entries) => {
+                hand_over(&queues.apply, apply::Job::Entries(entries, Instant::now()))
+            }
+            Output::ReadReady { through, index } => {
+                let ready = shared.waiters.lock().confirm(through, index);
+                ready.into_iter().for_each(|answer| reply(answer, Ok(())));
+            }
+            Output::Abandoned { seq, fate } => {
+                let error = match fate {
+                    Fate::NotApplied => errors::refused(RETRY_AFTER),
+                    Fate::Unknown => errors::TIMED_OUT,
+                };
+                if let Some(answer) = shared.waiters.lock().take(seq) {
+                    reply(answer, Err(error));
+                }
+            }
+            Output::Fetch {
+                from,
+                through,
+                max_bytes,
+            } => {
+                hand_over(
+                    &queues.fetch,
+                    log::Fetch {
+                        from,
+                        through,
+                        max_bytes,
+                    },
+                );
+            }
+            Output::FetchSnapshot { from, at_least } => {
+                *shared.wanted_snapshot.lock() = Some((from, at_least))
+            }
+            Output::Peers(membership) => {
+                shared.store.learn(&membership);
+                self.dial(&membership);
+            }
+            Output::Status(status) => self.announce(status, now),
+        }
+    }
+
+    fn dial(&mut self, membership: &Membership) {
+        let members = membership.members.iter().map(|(id, member)| {
+            let urls = member.peer_urls.iter().filter_map(|url| url.parse().ok());
+            (*id, urls.collect())
+        });
+        self.mesh.set_members(members.collect());
+    }
+
+    fn announce(&mut self, status: consensus::Status, now: Duration) {
+        let before = std::mem::replace(&mut self.status, status);
+        let consensus::Status {
+            term,
+            leader,
+            serving,
+            ..
+        } = status;
+        if let Some(leader) = leader.filter(|_| (term, leader) != (before.term, before.leader)) {
+            self.shared.metrics.leader_changes.inc();
+            tracing::info!(%leader, %term, "the cluster has a leader");
+        }
+        match (before.serving, serving) {
+            (false, true) => tracing::info!("caught up with the cluster"),
+            (true, false) => tracing::warn!("cannot stay current: answering no clients"),
+            _ => {}
+        }
+        let role = match status.role {
+            consensus::Role::Follower => Role::Follower,
+            consensus::Role::Candidate => Role::Candidate,
+            consensus::Role::Leader => Role::Leader,
+            consensus::Role::Learner => Role::Learner,
+            consensus::Role::Replica => Role::Replica,
+            consensus::Role::Removed => {
+                self.removed_at.get_or_insert(now);
+                Role::Follower
+            }
+        };
+        self.shared.raise_term(term.0);
+        self.shared.set_health(Health {
+            leader,
+            role,
+            serving,
+        });
+    }
+}
+
+/// A thread that no longer listens has failed, and is stopping the node.
+fn hand_over<T>(queue: &Sender<T>, job: T) {
+    let _ = queue.send(job);
+}

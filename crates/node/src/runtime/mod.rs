@@ -1,0 +1,211 @@
+//! The threads that drive the [`machine`](crate::machine).
+//!
+//! ```text
+//!  front end --writes, reads--> consensus <--messages--> peers
+//!      ^                         |  ^   |
+//!      |                  writes |  |   | committed entries
+//!      |                         v  |   v
+//!      |                         log    apply
+//!      +------------- answers ------------+
+//! ```
+//!
+//! The channels have no capacity of their own, because no sender may block. What is in them is
+//! bounded where it enters:
+//!
+//! | Queue | Bound | When full |
+//! |---|---|---|
+//! | writes not yet proposed | 64 MiB, and 4 s | refused with a retry hint |
+//! | writes proposed and not applied | 2 MiB | the next ones wait; renewals pass |
+//! | reads | one for each caller, and 7 s | timed out |
+//! | entries to sync, entries to apply | 32 MiB each, counted by consensus | it holds them back |
+//! | history not yet on disk | set by storage | apply waits |
+//! | messages from peers, and to each | 256, and 64 MiB | sockets are not read; dropped |
+
+mod apply;
+mod background;
+mod consensus;
+mod log;
+mod start;
+mod waiters;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex};
+pub use start::{Threads, start};
+use tidewater_consensus::{Entry, MemberChange, Membership, Position, WriteId};
+use tidewater_state::{Op, Proposal};
+use tidewater_storage::FolderLock;
+use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+pub use waiters::Answer;
+use waiters::{RETRY_AFTER, Waiters, Write, reply};
+
+use crate::{Applied, Fatal, Health, NodeConfig, machine::Store, metrics::Metrics};
+
+/// The weight of all the writes that a node holds before proposing them.
+const MAX_QUEUED_WEIGHT: usize = 64 << 20;
+
+/// What the consensus thread is told.
+pub enum Input {
+    Write(Write),
+    Read(Answer<()>),
+    Change(MemberChange, Answer<Applied>),
+    Transfer(Option<NodeId>, Answer<()>),
+    Synced(WriteId),
+    Fetched(LogIndex, Vec<Entry>),
+    /// A peer's checkpoint is durable. The sender is dropped once it is installed or declined.
+    Snapshot(Position, Membership, oneshot::Sender<()>),
+    /// Something changed that the thread would otherwise notice only at its next deadline.
+    Wake,
+}
+
+/// What the threads and the [`Node`](crate::Node) handles share.
+pub struct Shared {
+    pub config: NodeConfig,
+    pub store: Arc<Store>,
+    pub metrics: Arc<Metrics>,
+    pub health: watch::Sender<Health>,
+    pub revision: watch::Sender<Revision>,
+    pub failure: watch::Sender<Option<Arc<Fatal>>>,
+    pub term: AtomicU64,
+    pub committed: AtomicU64,
+    pub apply_lag_micros: AtomicU64,
+    /// The front end's worst lag, and whether it had clients, since consensus last looked.
+    pub front_end: Mutex<Option<(Duration, bool)>>,
+    inputs: mpsc::UnboundedSender<Input>,
+    room_for_writes: Arc<Semaphore>,
+    waiters: Mutex<Waiters>,
+    progress: Mutex<apply::Progress>,
+    /// The snapshot that consensus last asked for.
+    wanted_snapshot: Mutex<Option<(NodeId, LogIndex)>>,
+    started: Instant,
+    stopping: Mutex<bool>,
+    stop_signal: Condvar,
+    /// Released only when the last thread that could write has gone.
+    _locks: Vec<FolderLock>,
+}
+
+impl Shared {
+    /// Dropping an input that nobody will read tells its caller that the node has stopped.
+    pub fn send(&self, input: Input) {
+        let _ = self.inputs.send(input);
+    }
+
+    pub fn write(
+        &self,
+        mut proposal: Proposal,
+    ) -> impl Future<Output = Result<Applied, Status>> + use<> {
+        // Deletes, compactions and renewals go ahead on a full disk: they are the way out.
+        let mut refused = Vec::new();
+        if self.store.is_short_of_space() {
+            let grows = |op: &Op| matches!(op, Op::Put(_) | Op::Txn(_) | Op::LeaseGrant(_));
+            refused.extend(
+                (0..proposal.commands.len()).filter(|&at| grows(&proposal.commands[at].op)),
+            );
+            proposal.commands.retain(|command| !grows(&command.op));
+        }
+        let (answer, answered) = oneshot::channel();
+        if proposal.is_empty() {
+            let revision = self.store.state().revision();
+            reply(
+                answer,
+                Ok(Applied {
+                    revision,
+                    ..Applied::default()
+                }),
+            );
+        } else {
+            proposal.quota_bytes = self.config.quota_bytes;
+            self.queue(&proposal, answer);
+        }
+        let failed = self.metrics.proposals_failed.clone();
+        async move {
+            // A node that stops cannot tell whether the others will commit the write.
+            let result = answered.await.unwrap_or(Err(errors::TIMED_OUT));
+            let mut applied = result.inspect_err(|_| _ = failed.inc())?;
+            for at in refused {
+                applied.replies.insert(at, Err(errors::NO_SPACE));
+            }
+            Ok(applied)
+        }
+    }
+
+    fn queue(&self, proposal: &Proposal, answer: Answer<Applied>) {
+        let (payload, commands) = (proposal.encode(), proposal.commands.len());
+        let weight = if commands == 0 {
+            0
+        } else {
+            Write::weight(&payload, commands)
+        };
+        let weight = weight.min(MAX_QUEUED_WEIGHT) as u32;
+        match self.room_for_writes.clone().try_acquire_many_owned(weight) {
+            Ok(_room) => self.send(Input::Write(Write {
+                payload,
+                commands,
+                arrived: Instant::now(),
+                answer,
+                _room,
+            })),
+            Err(_) => reply(answer, Err(errors::refused(RETRY_AFTER))),
+        }
+    }
+
+    pub fn pending_writes(&self) -> usize {
+        self.waiters.lock().pending_writes()
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn set_health(&self, mut health: Health) {
+        self.health.send_if_modified(|current| {
+            health.serving &= !self.is_stopping();
+            std::mem::replace(current, health) != health
+        });
+    }
+
+    fn raise_term(&self, term: u64) {
+        self.term.fetch_max(term, Relaxed);
+    }
+
+    /// Stops answering at once, and tells whoever waits for a failure.
+    fn fail(&self, fatal: Fatal) {
+        self.stop();
+        self.failure.send_if_modified(|failure| {
+            let first = failure.is_none();
+            if first {
+                tracing::error!(error = %fatal, "the node is stopping");
+                *failure = Some(Arc::new(fatal));
+            }
+            first
+        });
+    }
+
+    pub fn stop(&self) {
+        *self.stopping.lock() = true;
+        self.stop_signal.notify_all();
+        self.room_for_writes.close();
+        self.set_health(Health::default());
+        self.send(Input::Wake);
+    }
+
+    fn is_stopping(&self) -> bool {
+        *self.stopping.lock()
+    }
+
+    /// Sleeps, unless the node is stopping. Returns whether to carry on.
+    fn pause(&self, duration: Duration) -> bool {
+        let mut stopping = self.stopping.lock();
+        if !*stopping {
+            self.stop_signal.wait_for(&mut stopping, duration);
+        }
+        !*stopping
+    }
+}

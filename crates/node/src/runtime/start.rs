@@ -1,0 +1,320 @@
+//! Starting a node's threads, and waiting for them to end.
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tidewater_consensus::{self as consensus, Core, Limits};
+use tidewater_storage::LogKeeper;
+use tokio::{
+    runtime::Runtime,
+    sync::{Semaphore, watch},
+};
+
+use super::{
+    MAX_QUEUED_WEIGHT, Shared, apply, background,
+    consensus::{Driver, Queues},
+    log,
+    waiters::Waiters,
+};
+use crate::{
+    Fatal, NodeConfig, StartError,
+    machine::{self, Applier, Checkpointer, Disks, Identity, Recovery, Session, Tuning},
+    peer::{self, Caller, Connection, Credentials, Listener, Mesh, PeerUrl},
+};
+
+/// How long a node that must join keeps asking before it gives up.
+const JOIN_PATIENCE: Duration = Duration::from_secs(20);
+const JOIN_RETRY: Duration = Duration::from_millis(250);
+/// Peers' calls answered at once. Each has a thread, and may hold a snapshot.
+const MAX_CALLS: usize = 16;
+/// History must keep up with apply, so it yields less than the rest of the background.
+const HISTORY_NICENESS: i32 = 2;
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// Stops the node when it is dropped.
+pub struct Threads {
+    shared: Arc<Shared>,
+    /// Only those that end promptly. The others may be waiting for a dead peer, and all that they
+    /// do is safe to cut short.
+    prompt: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Threads {
+    pub fn stop(&self) {
+        self.shared.stop();
+        for thread in self.prompt.lock().drain(..) {
+            // A panic has been reported already.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+pub fn start(
+    config: NodeConfig,
+    disks: Disks,
+    tuning: Tuning,
+) -> Result<(Arc<Shared>, Threads), StartError> {
+    let locks = vec![disks.data.lock()?, disks.log.lock()?];
+    parse_urls(&config.advertise_peer_urls)?;
+    let sources = parse_urls(&config.replica_of)?;
+    let stranger = Caller::new(Credentials {
+        tls: config.peer_tls.clone(),
+        ..Credentials::default()
+    });
+    let listen_urls = parse_urls(&config.listen_peer_urls)?;
+    let Recovery {
+        store,
+        log,
+        recovered,
+    } = machine::recover(disks, tuning, || discover(&config, &stranger))?;
+    let replica = store.identity().replica;
+    if replica == sources.is_empty() {
+        let (is, fix) = if replica {
+            ("replica", "give")
+        } else {
+            ("member", "leave out")
+        };
+        let folder = config.data_dir.display();
+        return Err(StartError::Config(format!(
+            "{folder} belongs to a {is}: {fix} --replica-of, or use another folder"
+        )));
+    }
+
+    let caller = Caller::new(Credentials {
+        cluster: store.cluster,
+        id: store.id,
+        tls: config.peer_tls.clone(),
+    });
+    let bind = |url: &PeerUrl| {
+        Listener::bind(url, &caller.credentials).map_err(|error| StartError::Listen {
+            url: url.to_string(),
+            error,
+        })
+    };
+    let listeners = listen_urls.iter().map(bind).collect::<Result<_, _>>()?;
+    tracing::info!(id = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %log.last().index, "recovered the data folder");
+
+    let core_config = consensus::Config {
+        id: store.id,
+        incarnation: rand::random(),
+        heartbeat: config.heartbeat,
+        election_timeout: config.election_timeout,
+        replica,
+        limits: Limits::default(),
+    };
+    let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
+    let mut waiters = Waiters::default();
+    waiters.set_applied(store.applied());
+    let (revision, needs_ticks) = {
+        let state = store.state();
+        (state.revision(), state.needs_ticks())
+    };
+    let shared = Arc::new(Shared {
+        config,
+        metrics: Arc::default(),
+        health: watch::Sender::default(),
+        revision: watch::Sender::new(revision),
+        failure: watch::Sender::default(),
+        term: recovered.state.term.0.into(),
+        committed: store.applied().0.into(),
+        apply_lag_micros: 0.into(),
+        front_end: Mutex::default(),
+        inputs,
+        room_for_writes: Arc::new(Semaphore::new(MAX_QUEUED_WEIGHT)),
+        waiters: Mutex::new(waiters),
+        progress: Mutex::new(apply::Progress {
+            applied: store.applied(),
+            needs_ticks,
+            awaited: false,
+        }),
+        wanted_snapshot: Mutex::default(),
+        started: Instant::now(),
+        stopping: Mutex::new(false),
+        stop_signal: Default::default(),
+        _locks: locks,
+        store: store.clone(),
+    });
+    let threads = Threads {
+        shared: shared.clone(),
+        prompt: Mutex::default(),
+    };
+    spawn_background(&shared, log.keeper(), &caller)?;
+
+    let core = Core::new(core_config, recovered, shared.now());
+    let applier = Applier::new(store, core.origin());
+    let ((log_jobs, to_log), (fetches, to_fetch), (apply_jobs, to_apply)) =
+        (mpsc::channel(), mpsc::channel(), mpsc::channel());
+    let queues = Queues {
+        log: log_jobs,
+        fetch: fetches,
+        apply: apply_jobs,
+    };
+    let runtime = new_runtime()?;
+    let mesh = {
+        let _inside = runtime.enter();
+        Mesh::start(
+            &caller,
+            listeners,
+            sources,
+            shared.metrics.clone(),
+            call_answerer(&shared),
+        )?
+    };
+    let driving =
+        runtime.spawn(Driver::new(shared.clone(), core, mesh, queues).run(received_inputs));
+    let prompt = vec![
+        spawn(&shared, "log", 0, |shared| log::write(shared, log, to_log))?,
+        spawn(&shared, "log-reader", 0, |shared| {
+            log::read(shared, to_fetch)
+        })?,
+        spawn(&shared, "apply", 0, |shared| {
+            apply::run(shared, applier, to_apply)
+        })?,
+        // The driver is a task: waking the future in `block_on` would cost a system call each time.
+        spawn(&shared, "consensus", 0, move |shared| {
+            let result = runtime
+                .block_on(driving)
+                .expect("the driver does not panic");
+            runtime.shutdown_background();
+            *shared.waiters.lock() = Waiters::default();
+            result
+        })?,
+    ];
+    *threads.prompt.lock() = prompt;
+    Ok((shared, threads))
+}
+
+fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) -> io::Result<()> {
+    const NICE: i32 = BACKGROUND_NICENESS;
+    let checkpointer = Checkpointer::new(shared.store.clone());
+    let [snapshots, history, hashes] = [(); 3].map(|()| caller.clone());
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build()?;
+    spawn(
+        shared,
+        "history",
+        HISTORY_NICENESS,
+        background::keep_history,
+    )?;
+    spawn(shared, "log-keeper", HISTORY_NICENESS, |shared| {
+        background::keep_log(shared, keeper)
+    })?;
+    spawn(shared, "checkpoint", NICE, move |shared| {
+        background::checkpoint(shared, checkpointer, &snapshots)
+    })?;
+    spawn(shared, "backfill", NICE, move |shared| {
+        background::backfill(shared, &history)
+    })?;
+    spawn(shared, "audit", NICE, move |shared| {
+        background::audit(shared, &hashes)
+    })?;
+    spawn(shared, "chores", NICE, move |shared| {
+        runtime.block_on(background::propose(shared))
+    })?;
+    Ok(())
+}
+
+/// Starts a thread whose error stops the node.
+fn spawn(
+    shared: &Arc<Shared>,
+    name: &str,
+    niceness: i32,
+    work: impl FnOnce(&Shared) -> Result<(), Fatal> + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    let shared = shared.clone();
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(move || {
+            // Linux keeps a niceness for each thread. Elsewhere it would slow the whole process.
+            if cfg!(target_os = "linux") {
+                let _ = rustix::process::nice(niceness);
+            }
+            if let Err(fatal) = work(&shared) {
+                shared.fail(fatal);
+            }
+        })
+}
+
+fn new_runtime() -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+}
+
+/// Gives each caller a thread. One too many is hung up on, and tries another peer.
+fn call_answerer(shared: &Arc<Shared>) -> impl Fn(Connection) + Send + Sync + use<> {
+    let (shared, slots) = (shared.clone(), Arc::new(Semaphore::new(MAX_CALLS)));
+    move |connection| {
+        let Ok(slot) = slots.clone().try_acquire_owned() else {
+            return;
+        };
+        let answering = spawn(&shared, "peer-call", BACKGROUND_NICENESS, move |shared| {
+            let session = Session::new(shared.store.clone());
+            if let Err(error) = peer::answer_calls(connection, session, || shared.is_stopping()) {
+                tracing::trace!(%error, "a caller left");
+            }
+            drop(slot);
+            Ok(())
+        });
+        if let Err(error) = answering {
+            tracing::warn!(%error, "cannot answer a peer's call");
+        }
+    }
+}
+
+/// Asks the configured peers, all at once, who this empty node is.
+fn discover(config: &NodeConfig, caller: &Caller) -> Result<Identity, StartError> {
+    let urls = parse_urls(&config.contact_urls())?;
+    let started = Instant::now();
+    loop {
+        let answers: Vec<io::Result<Identity>> = std::thread::scope(|scope| {
+            let ask =
+                |url| scope.spawn(move || machine::describe(&mut *caller.open_url(url, None)?));
+            let asking: Vec<_> = urls.iter().map(ask).collect();
+            asking
+                .into_iter()
+                .map(|thread| thread.join().expect("asking does not panic"))
+                .collect()
+        });
+        let reason = answers
+            .iter()
+            .find_map(|answer| answer.as_ref().err())
+            .map(ToString::to_string);
+        match Identity::choose(
+            config,
+            answers.into_iter().flatten().collect(),
+            rand::random(),
+        ) {
+            Err(StartError::NoCluster {
+                urls,
+                reason: general,
+            }) => {
+                let reason = reason.unwrap_or(general);
+                if urls.is_empty() || started.elapsed() > JOIN_PATIENCE {
+                    return Err(StartError::NoCluster { urls, reason });
+                }
+                std::thread::sleep(JOIN_RETRY);
+            }
+            chosen => return chosen,
+        }
+    }
+}
+
+fn parse_urls(urls: &[String]) -> Result<Vec<PeerUrl>, StartError> {
+    let parsed = urls.iter().map(|url| url.parse::<PeerUrl>());
+    parsed
+        .collect::<Result<_, _>>()
+        .map_err(|error| StartError::Config(error.to_string()))
+}

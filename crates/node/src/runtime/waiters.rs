@@ -1,0 +1,181 @@
+//! The callers who wait for an entry to be applied.
+//!
+//! The consensus thread adds them and the apply thread answers them, so an answer costs no trip
+//! back through the consensus thread.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tidewater_consensus::{Seq, Ticket};
+use tidewater_wire::{LogIndex, Status, errors};
+use tokio::sync::oneshot;
+
+use crate::Applied;
+
+/// How long a read waits for a leader and for apply. It is etcd's figure.
+const READ_TIMEOUT: Duration = Duration::from_secs(7);
+/// Consensus gives up on a batch before this, and may know that it was not applied.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a write may wait for room in the window before it is refused.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(4);
+/// What applying one command costs, expressed in bytes of payload.
+const COMMAND_WEIGHT: usize = 256;
+/// The weight that a node may have proposed and not yet applied: 6,000 small puts, or 30 ms of
+/// apply. That is all that can stand in the log ahead of a renewal, and it makes a node that
+/// applies slowly propose slowly.
+const WINDOW_WEIGHT: usize = 2 << 20;
+pub const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
+
+/// A write on its way to the log.
+pub struct Write {
+    pub payload: Bytes,
+    pub commands: usize,
+    pub arrived: Instant,
+    pub answer: Answer<Applied>,
+    /// Its share of the bound on all writes that the node holds.
+    pub _room: tokio::sync::OwnedSemaphorePermit,
+}
+
+impl Write {
+    pub fn weight(payload: &[u8], commands: usize) -> usize {
+        payload.len() + COMMAND_WEIGHT * (commands + 1)
+    }
+}
+
+struct Proposed {
+    weight: usize,
+    since: Instant,
+    answer: Answer<Applied>,
+}
+
+struct Read {
+    arrived: Instant,
+    answer: Answer<()>,
+}
+
+#[derive(Default)]
+pub struct Waiters {
+    /// Writes that wait for room in the window, oldest first.
+    backlog: VecDeque<Write>,
+    proposed: BTreeMap<Seq, Proposed>,
+    proposed_weight: usize,
+    unconfirmed: VecDeque<(Ticket, Read)>,
+    confirmed: VecDeque<(LogIndex, Read)>,
+    applied: LogIndex,
+}
+
+impl Waiters {
+    /// Renewals overtake: a flood of writes must not cost a session.
+    pub fn add_write(&mut self, write: Write, propose: impl FnOnce(Bytes) -> Option<Seq>) {
+        if write.commands == 0 {
+            self.propose(write, propose);
+        } else {
+            self.backlog.push_back(write);
+        }
+    }
+
+    /// Proposes as much of the backlog as the window has room for.
+    pub fn admit(&mut self, mut propose: impl FnMut(Bytes) -> Option<Seq>) {
+        while self.proposed_weight < WINDOW_WEIGHT
+            && let Some(write) = self.backlog.pop_front()
+        {
+            self.propose(write, &mut propose);
+        }
+    }
+
+    fn propose(&mut self, write: Write, propose: impl FnOnce(Bytes) -> Option<Seq>) {
+        let weight = Write::weight(&write.payload, write.commands);
+        self.track(propose(write.payload), weight, write.answer);
+    }
+
+    /// Waits for the batch `seq`, or refuses the caller if consensus did not take it.
+    pub fn track(&mut self, seq: Option<Seq>, weight: usize, answer: Answer<Applied>) {
+        let Some(seq) = seq else {
+            return reply(answer, Err(errors::refused(RETRY_AFTER)));
+        };
+        let since = Instant::now();
+        self.proposed_weight += weight;
+        self.proposed.insert(
+            seq,
+            Proposed {
+                weight,
+                since,
+                answer,
+            },
+        );
+    }
+
+    /// The caller who waits for a batch, unless that one has already been told something.
+    pub fn take(&mut self, seq: Seq) -> Option<Answer<Applied>> {
+        let proposed = self.proposed.remove(&seq)?;
+        self.proposed_weight -= proposed.weight;
+        Some(proposed.answer)
+    }
+
+    pub fn add_read(&mut self, ticket: Ticket, answer: Answer<()>) {
+        let arrived = Instant::now();
+        self.unconfirmed
+            .push_back((ticket, Read { arrived, answer }));
+    }
+
+    /// Returns the reads that may now be answered.
+    pub fn confirm(&mut self, through: Ticket, index: LogIndex) -> Vec<Answer<()>> {
+        while let Some((_, read)) = self
+            .unconfirmed
+            .pop_front_if(|(ticket, _)| *ticket <= through)
+        {
+            self.confirmed.push_back((index, read));
+        }
+        self.set_applied(self.applied)
+    }
+
+    /// Returns the reads that may now be answered.
+    pub fn set_applied(&mut self, applied: LogIndex) -> Vec<Answer<()>> {
+        self.applied = applied;
+        std::iter::from_fn(|| self.confirmed.pop_front_if(|(index, _)| *index <= applied))
+            .map(|(_, read)| read.answer)
+            .collect()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub fn pending_writes(&self) -> usize {
+        self.backlog.len() + self.proposed.len()
+    }
+
+    /// Turns away everyone who has waited too long.
+    pub fn expire(&mut self, now: Instant) {
+        while let Some(write) = self
+            .backlog
+            .pop_front_if(|write| now - write.arrived > BACKLOG_TIMEOUT)
+        {
+            reply(write.answer, Err(errors::refused(RETRY_AFTER)));
+        }
+        while let Some((&seq, oldest)) = self.proposed.first_key_value()
+            && now - oldest.since > WRITE_TIMEOUT
+            && let Some(answer) = self.take(seq)
+        {
+            reply(answer, Err(errors::TIMED_OUT));
+        }
+        expire_reads(&mut self.unconfirmed, now);
+        expire_reads(&mut self.confirmed, now);
+    }
+}
+
+fn expire_reads<K>(reads: &mut VecDeque<(K, Read)>, now: Instant) {
+    while let Some((_, read)) = reads.pop_front_if(|(_, read)| now - read.arrived > READ_TIMEOUT) {
+        reply(read.answer, Err(errors::TIMED_OUT));
+    }
+}
+
+/// Answers a caller, who is free to have stopped listening.
+pub fn reply<T>(answer: Answer<T>, result: Result<T, Status>) {
+    let _ = answer.send(result);
+}
