@@ -52,13 +52,25 @@ fn data(state: &mut State, keys: usize, random: &mut SmallRng) {
     time("overwrite, 1 KiB, uniform", 500_000, |_| {
         put(state, any_key(), &value, 0)
     });
-    let mut snapshot = state.clone();
-    time("the same, with a snapshot every 1,000", 500_000, |number| {
-        if number % 1000 == 0 {
-            snapshot = state.clone();
-        }
-        put(state, any_key(), &value, 0);
+    time("overwrite, 1 KiB, 10,000 hot keys", 500_000, |number| {
+        put(
+            state,
+            key(number * 7919 % 10_000 * (keys / 10_000)),
+            &value,
+            0,
+        );
     });
+    let mut snapshot = state.clone();
+    time(
+        "overwrite, uniform, snapshot every 1,000",
+        500_000,
+        |number| {
+            if number % 1000 == 0 {
+                snapshot = state.clone();
+            }
+            put(state, any_key(), &value, 0);
+        },
+    );
     time("get, uniform", 500_000, |_| {
         read(state, KeyRange::Key(any_key().into()), |_| {})
     });
@@ -96,6 +108,9 @@ fn sessions(state: &mut State, random: &mut SmallRng) {
             KeyRange::prefix(format!("/services/{}/", number % 400).into()),
             |_| {},
         );
+    });
+    time("the same, one prefix", 100_000, |_| {
+        read(state, KeyRange::prefix("/services/7/".into()), |_| {});
     });
     for queue in ["rising", "shuffled"] {
         let first = state.revision().0 + 1;
@@ -150,29 +165,35 @@ fn checkpoint(state: State) {
     time("encode a checkpoint", 1, |_| {
         chunks.extend(state.clone().into_chunks())
     });
-    // The old state stays alive, so that loading pays for fresh pages as it does at start-up.
-    let mut loaded = None;
-    time("load it from memory on 3 threads", 1, |_| {
-        let decode = |share: &[Vec<u8>]| -> Vec<_> {
-            share
-                .iter()
-                .map(|chunk| Chunk::decode(chunk).unwrap())
-                .collect()
-        };
-        loaded = thread::scope(|scope| {
-            let shares = chunks.chunks(chunks.len().div_ceil(LOAD_THREADS));
-            let threads: Vec<_> = shares
-                .map(|share| scope.spawn(move || decode(share)))
-                .collect();
-            State::from_chunks(
-                threads
-                    .into_iter()
-                    .flat_map(|thread| thread.join().unwrap()),
-            )
-            .ok()
-        });
-    });
-    assert_eq!(loaded.unwrap().hash(), state.hash());
+    // The old state stays alive, so that the first load pays for fresh pages as it does at start-up.
+    for pages in ["fresh", "reused"] {
+        let mut loaded = None;
+        time(
+            &format!("load it on 3 threads into {pages} pages"),
+            1,
+            |_| {
+                let decode = |share: &[Vec<u8>]| -> Vec<_> {
+                    share
+                        .iter()
+                        .map(|chunk| Chunk::decode(chunk).unwrap())
+                        .collect()
+                };
+                loaded = thread::scope(|scope| {
+                    let shares = chunks.chunks(chunks.len().div_ceil(LOAD_THREADS));
+                    let threads: Vec<_> = shares
+                        .map(|share| scope.spawn(move || decode(share)))
+                        .collect();
+                    State::from_chunks(
+                        threads
+                            .into_iter()
+                            .flat_map(|thread| thread.join().unwrap()),
+                    )
+                    .ok()
+                });
+            },
+        );
+        assert_eq!(loaded.unwrap().hash(), state.hash());
+    }
 }
 
 fn time(what: &str, count: usize, each: impl FnMut(usize)) {

@@ -16,6 +16,7 @@ use std::ops::{Range, RangeInclusive};
 use smallvec::SmallVec;
 use tidewater_wire::{KeyRange, Revision};
 use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Record;
 
@@ -62,6 +63,9 @@ struct Entry {
     record: Record,
     /// Copied from the record, so that summing up a leaf does not miss the cache per record.
     created: Revision,
+    /// A hash of the key. Bisecting a leaf misses the cache at each record that it compares;
+    /// scanning these finds a present key at the cost of one.
+    fingerprint: u64,
 }
 
 impl Tree {
@@ -84,7 +88,7 @@ impl Tree {
 
     pub fn get(&self, key: &[u8]) -> Option<&Record> {
         match &*self.root {
-            Node::Leaf(entries) => search(entries, key).ok().map(|at| &entries[at].record),
+            Node::Leaf(entries) => find(entries, key).map(|at| &entries[at].record),
             Node::Branch(children) => children[route(children, key)].tree.get(key),
         }
     }
@@ -119,7 +123,7 @@ impl Tree {
         key: &[u8],
         make: impl FnOnce(Option<&Record>) -> Record,
     ) -> Option<Record> {
-        let replaced = self.upsert_below(key, make);
+        let (_, replaced) = self.upsert_below(key, make);
         if let Some(right) = self.split_if_full() {
             let left = Child {
                 floor: SmallVec::new(),
@@ -210,46 +214,46 @@ impl Tree {
         }
     }
 
+    /// Also returns the create revision of the new record.
     fn upsert_below(
         &mut self,
         key: &[u8],
         make: impl FnOnce(Option<&Record>) -> Record,
-    ) -> Option<Record> {
+    ) -> (Revision, Option<Record>) {
         let node = Arc::make_mut(&mut self.root);
-        let (replaced, summary_changed) = match node {
+        let (created, replaced) = match node {
             Node::Leaf(entries) => match search(entries, key) {
                 Ok(at) => {
                     let entry = Entry::from(make(Some(&entries[at].record)));
                     let old = std::mem::replace(&mut entries[at], entry);
-                    (Some(old.record), old.created != entries[at].created)
+                    (entries[at].created, Some(old.record))
                 }
                 Err(at) => {
                     entries.insert(at, make(None).into());
-                    (None, true)
+                    (entries[at].created, None)
                 }
             },
             Node::Branch(children) => {
                 let at = route(children, key);
-                let child = &mut children[at].tree;
-                let before = child.summary;
-                let replaced = child.upsert_below(key, make);
-                let changed = child.summary != before;
-                if changed && let Some(right) = child.split_if_full() {
+                let outcome = children[at].tree.upsert_below(key, make);
+                if let Some(right) = children[at].tree.split_if_full() {
                     children.insert(at + 1, right);
                 }
-                (replaced, changed)
+                outcome
             }
         };
-        if summary_changed {
-            self.summary = node.summary();
+        match &replaced {
+            None => self.summary = [self.summary, Summary::of_one(created)].into_iter().sum(),
+            Some(old) if old.create_revision() != created => self.summary = node.summary(),
+            Some(_) => {}
         }
-        replaced
+        (created, replaced)
     }
 
     fn remove_below(&mut self, key: &[u8]) -> Option<Record> {
         let node = Arc::make_mut(&mut self.root);
         let removed = match node {
-            Node::Leaf(entries) => entries.remove(search(entries, key).ok()?).record,
+            Node::Leaf(entries) => entries.remove(find(entries, key)?).record,
             Node::Branch(children) => {
                 let at = route(children, key);
                 let removed = children[at].tree.remove_below(key)?;
@@ -259,7 +263,11 @@ impl Tree {
                 removed
             }
         };
-        self.summary = node.summary();
+        if [self.summary.oldest, self.summary.newest].contains(&removed.create_revision()) {
+            self.summary = node.summary();
+        } else {
+            self.summary.count -= 1;
+        }
         Some(removed)
     }
 
@@ -278,8 +286,16 @@ impl Tree {
     }
 }
 
+fn find(entries: &[Entry], key: &[u8]) -> Option<usize> {
+    let fingerprint = xxh3_64(key);
+    entries
+        .iter()
+        .position(|entry| entry.fingerprint == fingerprint && entry.record.key() == key)
+}
+
+/// Where `key` is, or else where it belongs.
 fn search(entries: &[Entry], key: &[u8]) -> Result<usize, usize> {
-    entries.binary_search_by(|entry| entry.record.key().cmp(key))
+    find(entries, key).ok_or_else(|| entries.partition_point(|entry| entry.record.key() < key))
 }
 
 fn route(children: &[Child], key: &[u8]) -> usize {
@@ -381,10 +397,16 @@ impl From<Node> for Child {
 
 impl Entry {
     fn summary(&self) -> Summary {
-        Summary {
+        Summary::of_one(self.created)
+    }
+}
+
+impl Summary {
+    fn of_one(created: Revision) -> Self {
+        Self {
             count: 1,
-            oldest: self.created,
-            newest: self.created,
+            oldest: created,
+            newest: created,
         }
     }
 }
@@ -393,6 +415,7 @@ impl From<Record> for Entry {
     fn from(record: Record) -> Self {
         Self {
             created: record.create_revision(),
+            fingerprint: xxh3_64(record.key()),
             record,
         }
     }
