@@ -3,7 +3,7 @@
 //! The folder's listing is the only manifest. A segment appears by an atomic rename, and one that
 //! replaces others has a higher serial, so every crash leaves a folder that can be read.
 //!
-//! | What is found | Remedy | Test in `tests/history.rs` |
+//! | What is found | Remedy | Test in `tests/history` |
 //! |---|---|---|
 //! | A half-written or half-removed file | Removed | `a_crash_at_any_step_loses_nothing_sealed` |
 //! | A merged segment beside its parts | The parts are removed | the same |

@@ -1,0 +1,137 @@
+//! Checkpoints and small files: whole or absent after a crash, and never wrong after damage.
+
+use tidewater_storage::{
+    Checkpoints, MemDisk, RealDisk, StorageError, read_small_file, write_small_file,
+};
+use tidewater_wire::LogIndex;
+
+type Loaded = (LogIndex, Vec<u8>, Vec<Vec<u8>>);
+
+fn sample(index: u64, chunk_bytes: usize) -> Loaded {
+    let chunks = (0..3).map(|number| vec![index as u8 + number; chunk_bytes * number as usize]);
+    (LogIndex(index), vec![index as u8; 9], chunks.collect())
+}
+
+fn write(checkpoints: &Checkpoints, (index, meta, chunks): &Loaded) -> Result<(), StorageError> {
+    let mut writer = checkpoints.create(*index)?;
+    chunks.iter().try_for_each(|chunk| writer.push(chunk))?;
+    writer.finish(meta)?;
+    checkpoints.remove_before(*index)
+}
+
+fn load(disk: &MemDisk) -> Result<Loaded, StorageError> {
+    let newest = Checkpoints::open(disk.disk())?.newest()?.expect("one");
+    let chunks = (0..newest.chunk_count()).map(|number| newest.read_chunk(number));
+    let chunks = chunks.collect::<Result<_, _>>()?;
+    Ok((newest.index(), newest.meta().to_vec(), chunks))
+}
+
+fn holding(checkpoint: &Loaded) -> (MemDisk, Checkpoints) {
+    let disk = MemDisk::new();
+    let checkpoints = Checkpoints::open(disk.disk()).unwrap();
+    write(&checkpoints, checkpoint).unwrap();
+    (disk, checkpoints)
+}
+
+#[test]
+fn a_crash_at_any_step_leaves_the_old_checkpoint_or_the_new() {
+    let (old, new) = (sample(9, 100), sample(10, 400_000));
+    for steps in 0..14 {
+        for seed in 0..6 {
+            let (disk, checkpoints) = holding(&old);
+            disk.crash_after(Some(steps));
+            let finished = write(&checkpoints, &new).is_ok();
+            assert!(finished || steps < 13);
+            disk.power_loss(seed);
+            let loaded = load(&disk).unwrap();
+            assert!(loaded == new || (loaded == old && !finished));
+            assert!(
+                disk.files()
+                    .iter()
+                    .all(|file| file.0.ends_with(".checkpoint"))
+            );
+        }
+    }
+}
+
+#[test]
+fn damage_to_any_byte_and_any_truncation_is_reported() {
+    let (disk, _) = holding(&sample(9, 50));
+    let (name, size) = disk.files().remove(0);
+    for offset in 0..size {
+        let (flipped, cut) = (disk.image(), disk.image());
+        flipped.damage(&name, offset, 1);
+        cut.disk().open(&name).unwrap().truncate(offset).unwrap();
+        for disk in [flipped, cut] {
+            assert!(matches!(load(&disk), Err(StorageError::Damaged { .. })));
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_gets_its_space_back_and_keeps_the_old_checkpoint() {
+    let (old, new) = (sample(9, 100), sample(10, 400_000));
+    let (disk, checkpoints) = holding(&old);
+    let used = disk.used_bytes();
+    disk.set_capacity(Some(used + 500_000));
+    assert!(matches!(
+        write(&checkpoints, &new),
+        Err(StorageError::Full(_))
+    ));
+    assert_eq!((disk.used_bytes(), load(&disk).unwrap()), (used, old));
+    disk.set_capacity(None);
+    write(&checkpoints, &new).unwrap();
+    assert_eq!(load(&disk).unwrap(), new);
+}
+
+#[test]
+fn a_writer_whose_sync_failed_cannot_finish() {
+    let (disk, checkpoints) = holding(&sample(9, 100));
+    let mut writer = checkpoints.create(LogIndex(10)).unwrap();
+    disk.fail_next_sync();
+    assert!(writer.push(&vec![1; 2 << 20]).is_err());
+    assert!(matches!(
+        writer.finish(b""),
+        Err(StorageError::SyncFailed(..))
+    ));
+    assert_eq!(checkpoints.indexes().unwrap(), [LogIndex(9)]);
+}
+
+#[test]
+fn a_checkpoint_being_read_outlives_its_successor_being_written() {
+    let (_, checkpoints) = holding(&sample(9, 100));
+    let in_transfer = checkpoints.newest().unwrap().unwrap();
+    write(&checkpoints, &sample(10, 100)).unwrap();
+    assert_eq!(checkpoints.indexes().unwrap(), [LogIndex(9), LogIndex(10)]);
+    drop(in_transfer);
+    checkpoints.remove_before(LogIndex(10)).unwrap();
+    assert_eq!(checkpoints.indexes().unwrap(), [LogIndex(10)]);
+}
+
+#[test]
+fn a_small_file_is_replaced_atomically_and_checked() {
+    let sim = MemDisk::new();
+    assert_eq!(read_small_file(&sim.disk(), "id").unwrap(), None);
+    write_small_file(&sim.disk(), "id", b"old").unwrap();
+    for seed in 0..60 {
+        let sim = sim.image();
+        sim.crash_after(Some(seed % 6));
+        let finished = write_small_file(&sim.disk(), "id", b"new").is_ok();
+        sim.power_loss(seed);
+        let found = read_small_file(&sim.disk(), "id").unwrap().unwrap();
+        assert!(found == b"new" || (found == b"old" && !finished));
+    }
+    sim.damage("id", 25, 1);
+    let read = read_small_file(&sim.disk(), "id");
+    assert!(matches!(read, Err(StorageError::Damaged { .. })));
+}
+
+#[test]
+fn a_folder_has_one_user_at_a_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || RealDisk::open(folder.path().join("new/data")).unwrap();
+    let lock = open().lock().unwrap();
+    assert!(matches!(open().lock(), Err(StorageError::Locked(_))));
+    drop(lock);
+    assert!(open().lock().is_ok());
+}

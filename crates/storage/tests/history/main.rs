@@ -1,0 +1,377 @@
+//! History against a model, through sealing, merging, compaction, crashes, gaps and damage.
+
+mod model;
+
+use std::time::Duration;
+
+use model::{Model, OPTIONS, all_keys, open, query, read_all};
+use rand::RngExt;
+use tidewater_state::{Change, Record};
+use tidewater_storage::{
+    Disk, Gap, History, HistoryError, HistoryOptions, MemDisk, Query, StorageError,
+};
+use tidewater_wire::{KeyRange, LeaseId, Revision};
+
+const START: Revision = Revision(1);
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Appends `count` revisions in small groups, with the background keeping up.
+fn grow(history: &History, model: &mut Model, count: usize) {
+    for _ in 0..count / 10 {
+        history.append(model.write(10));
+        history.maintain(seconds(0)).unwrap();
+    }
+}
+
+fn sealed(model: &mut Model, count: usize) -> (MemDisk, History) {
+    let disk = MemDisk::new();
+    let history = open(&disk, OPTIONS, START);
+    grow(&history, model, count);
+    history.seal_through(model.head).unwrap();
+    drop(history);
+    let history = open(&disk, OPTIONS, model.head);
+    (disk, history)
+}
+
+fn fill_gaps(history: &History, peer: &History) {
+    while let Some(mut backfill) = history.backfill() {
+        while let Some(gap) = backfill.wanted() {
+            let exported = peer.export(gap, 2000).unwrap();
+            backfill.receive(history, &exported).unwrap();
+        }
+    }
+}
+
+fn assert_complete(history: &History, model: &Model) {
+    let everything = query(all_keys(), Revision(0));
+    let expected = model.answer(&everything);
+    assert_eq!(read_all(history, everything).unwrap(), expected);
+}
+
+#[test]
+fn every_way_of_reading_agrees_with_the_model() {
+    // The larger sizes give segments many leaves and marks, and the tail many runs.
+    for (seed, scale) in [1, 1, 1, 1, 10, 10, 60].into_iter().enumerate() {
+        let options = HistoryOptions {
+            segment_bytes: OPTIONS.segment_bytes * scale,
+            recent_bytes: OPTIONS.recent_bytes * scale,
+            ..OPTIONS
+        };
+        let mut model = Model::new(seed as u64, 100 * scale.pow(2) as u32);
+        let history = open(&MemDisk::new(), options, START);
+        let mut floor = Revision(0);
+        for step in 0..300 {
+            let count = model.rng.random_range(0..8 + 2 * scale as usize);
+            history.append(model.write(count));
+            match model.rng.random_range(0..100) {
+                ..70 => history.maintain(seconds(step)).unwrap(),
+                70..76 if seed % 2 == 0 => history.seal_through(model.head).unwrap(),
+                76 => {
+                    floor.0 = model.rng.random_range(floor.0..model.head.0);
+                    history.compact(floor.next());
+                }
+                _ => {}
+            }
+            for _ in 0..4 {
+                model.check(&history, floor);
+            }
+            assert_eq!(history.gaps(), []);
+        }
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_loses_nothing_sealed() {
+    for seed in 0..150 {
+        let mut model = Model::new(seed, 300);
+        let disk = MemDisk::new();
+        let (mut checkpoint, mut floor, mut now) = (START, Revision(0), 0);
+        for _ in 0..6 {
+            let history = History::open(disk.disk(), OPTIONS, checkpoint, floor.next()).unwrap();
+            assert_eq!(history.gaps(), [], "seed {seed}");
+            model.check(&history, floor.min(checkpoint));
+            history.append(model.answer(&query(all_keys(), checkpoint)));
+            model.check(&history, floor);
+
+            disk.crash_after(Some(model.rng.random_range(0..100)));
+            while history.maintain(seconds(now)).is_ok() {
+                now += 1;
+                history.append(model.write(6));
+                if model.rng.random_bool(0.6) && history.seal_through(model.head).is_ok() {
+                    checkpoint = model.head;
+                }
+                if model.rng.random_bool(0.03) {
+                    floor.0 = model.rng.random_range(floor.0..checkpoint.0);
+                    history.compact(floor.next());
+                }
+            }
+            model.check(&history, floor);
+            drop(history);
+            match model.rng.random_bool(0.7) {
+                true => disk.power_loss(model.rng.random()),
+                false => disk.crash_after(None),
+            }
+        }
+    }
+}
+
+#[test]
+fn readers_see_whole_revisions_while_others_append_seal_and_merge() {
+    let mut model = Model::new(1, 300);
+    let groups: Vec<_> = (0..1500).map(|_| model.write(4)).collect();
+    let history = open(&MemDisk::new(), OPTIONS, START);
+    let (history, model) = (&history, &model);
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for (number, group) in groups.into_iter().enumerate() {
+                history.append(group);
+                if number % 7 == 0 {
+                    history.seal_through(history.head()).unwrap();
+                }
+            }
+        });
+        scope.spawn(move || {
+            while history.head() < model.head {
+                history.maintain(seconds(0)).unwrap();
+            }
+        });
+        for range in [all_keys(), KeyRange::Key("/1/1/1".into())] {
+            scope.spawn(move || {
+                let whole = query(range, START);
+                let (mut next, mut seen) = (whole.clone(), Vec::new());
+                while next.after < model.head {
+                    let page = history.read(&next).unwrap();
+                    next.after = page.through;
+                    seen.extend(page.changes);
+                }
+                assert_eq!(seen, model.answer(&whole));
+            });
+        }
+    });
+}
+
+#[test]
+fn compaction_unlinks_after_a_grace_and_keeps_the_oldest_revision_whole() {
+    let mut model = Model::new(1, 300);
+    let (disk, history) = sealed(&mut model, 2000);
+    let before = disk.used_bytes();
+    let oldest = history.revision_within(before / 3).unwrap();
+    history.compact(oldest);
+    assert_eq!(history.revision_within(before / 3), None);
+    for now in 0..10 {
+        history.maintain(seconds(now)).unwrap();
+    }
+    assert_complete(&history, &model);
+
+    for now in 10..50 {
+        history.maintain(seconds(now)).unwrap();
+    }
+    assert!(disk.used_bytes() <= before / 3);
+    assert_eq!(history.disk_bytes(), disk.used_bytes());
+    let read = history.read(&query(all_keys(), START));
+    assert!(matches!(read, Err(HistoryError::Compacted { oldest: at }) if at == oldest));
+    let rest = query(all_keys(), oldest.previous());
+    assert_eq!(
+        read_all(&history, rest.clone()).unwrap(),
+        model.answer(&rest)
+    );
+}
+
+#[test]
+fn age_is_known_to_the_second_and_survives_a_restart() {
+    let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
+    let history = open(&disk, OPTIONS, START);
+    for now in 100..20_100 {
+        history.append(model.write(1));
+        history.maintain(seconds(now)).unwrap();
+    }
+    let truth = |time: i64| Revision(time - 98);
+    assert_eq!(history.revision_at(seconds(99)), None);
+    assert_eq!(history.revision_at(seconds(20_000)), Some(truth(20_000)));
+    for history in [history, open(&disk, OPTIONS, model.head)] {
+        let found = history.revision_at(seconds(5000)).unwrap();
+        assert!(truth(4700) < found && found <= truth(5000));
+    }
+}
+
+#[test]
+fn small_segments_are_merged() {
+    let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
+    let history = open(&disk, HistoryOptions::default(), START);
+    for _ in 0..300 {
+        history.append(model.write(3));
+        history.seal_through(model.head).unwrap();
+        for _ in 0..3 {
+            history.maintain(seconds(0)).unwrap();
+        }
+    }
+    assert!(disk.files().len() < 30, "{:?}", disk.files());
+    assert_complete(&open(&disk, OPTIONS, model.head), &model);
+}
+
+#[test]
+fn a_previous_value_is_not_stored_twice() {
+    let disk = MemDisk::new();
+    let history = open(&disk, HistoryOptions::default(), START);
+    let record = |at| Record::new(b"k", &[7; 1000], START, Revision(at), at, LeaseId(0));
+    let change = |at| Change {
+        record: record(at),
+        prev: Some(record(at - 1)),
+    };
+    history.append((2..102).map(change).collect());
+    history.seal_through(Revision::MAX).unwrap();
+    assert!((101_000..104_000).contains(&disk.used_bytes()));
+}
+
+#[test]
+fn the_tail_leaves_memory_and_a_full_disk_shows_as_a_backlog() {
+    let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
+    let history = open(&disk, OPTIONS, START);
+    disk.set_capacity(Some(100));
+    history.append(model.write(1000));
+    assert!(matches!(
+        history.maintain(seconds(0)),
+        Err(StorageError::Full(_))
+    ));
+    assert!(history.is_backlogged());
+    assert!(history.feed(START, 1, &mut Vec::new()).is_some());
+
+    disk.set_capacity(None);
+    for now in 1..30 {
+        history.maintain(seconds(now)).unwrap();
+    }
+    assert!(!history.is_backlogged());
+    assert_eq!(history.feed(Revision(500), 1, &mut Vec::new()), None);
+    assert!(history.feed(Revision(990), 1, &mut Vec::new()).is_some());
+    assert_complete(&history, &model);
+}
+
+#[test]
+fn a_jump_leaves_a_gap_that_a_peer_fills() {
+    let mut model = Model::new(1, 300);
+    let (disk, history) = sealed(&mut model, 500);
+    let left_at = model.head;
+    history.append(model.write(20));
+    model.write(1000);
+    let options = HistoryOptions {
+        segment_bytes: 27_000,
+        ..OPTIONS
+    };
+    let peer = open(&MemDisk::new(), options, START);
+    peer.append(model.answer(&query(all_keys(), START)));
+    peer.seal_through(Revision(1200)).unwrap();
+    peer.maintain(seconds(0)).unwrap();
+
+    history.jump(model.head);
+    let (after, through) = (left_at, model.head);
+    grow(&history, &mut model, 300);
+    assert_eq!(history.gaps(), [Gap { after, through }]);
+    assert_eq!(history.feed(Revision(510), 1, &mut Vec::new()), None);
+    let read = read_all(&history, query(KeyRange::Key("none".into()), START));
+    assert!(matches!(read, Err(HistoryError::Missing)));
+
+    fill_gaps(&history, &peer);
+    assert_complete(&history, &model);
+    history.seal_through(model.head).unwrap();
+    assert_complete(&open(&disk, OPTIONS, model.head), &model);
+}
+
+#[test]
+fn a_backfill_refuses_damaged_or_misplaced_pages() {
+    let mut model = Model::new(1, 300);
+    let (_, peer) = sealed(&mut model, 20);
+    let history = open(&MemDisk::new(), OPTIONS, model.head);
+    let gap = history.backfill().unwrap().wanted().unwrap();
+    let good = peer.export(gap, 1 << 20).unwrap();
+    let flipped = (0..good.len()).map(|at| {
+        let mut bytes = good.clone();
+        bytes[at] ^= 1;
+        bytes
+    });
+    let after = gap.after.next();
+    for bad in flipped.chain([peer.export(Gap { after, ..gap }, 1 << 20).unwrap()]) {
+        assert!(history.backfill().unwrap().receive(&history, &bad).is_err());
+    }
+    assert_eq!(history.gaps(), [gap]);
+}
+
+#[test]
+fn a_restore_can_declare_revisions_without_changes() {
+    let head = Revision(1 << 40);
+    let history = History::open(MemDisk::new().disk(), OPTIONS, head, head).unwrap();
+    history.insert(history.gaps()[0], &[]).unwrap();
+    assert_eq!(history.gaps(), []);
+    assert_eq!(
+        read_all(&history, query(all_keys(), head.previous())).unwrap(),
+        []
+    );
+}
+
+#[test]
+fn damage_to_any_byte_is_never_served() {
+    let mut model = Model::new(1, 300);
+    let (intact, peer) = sealed(&mut model, 250);
+    let (name, size) = intact.files().remove(1);
+    for offset in (0..size).step_by(7) {
+        let disk = intact.image();
+        disk.damage(&name, offset, 1);
+        let history = open(&disk, OPTIONS, model.head);
+        for range in [
+            KeyRange::Key("/1/1/1".into()),
+            KeyRange::prefix("/2".into()),
+        ] {
+            let query = query(range, START);
+            if let Ok(changes) = read_all(&history, query.clone()) {
+                assert_eq!(changes, model.answer(&query));
+            }
+        }
+        // The scrub finds whatever those reads did not touch.
+        for minute in 0..4 {
+            history.maintain(seconds(60 * minute)).unwrap();
+        }
+        assert_eq!(history.gaps().len(), 1, "offset {offset}");
+        assert!(disk.open(&name).is_ok(), "kept until it is replaced");
+
+        fill_gaps(&history, &peer);
+        assert_complete(&open(&disk.image(), OPTIONS, model.head), &model);
+        history.maintain(seconds(200)).unwrap();
+        assert!(disk.open(&name).is_err());
+    }
+}
+
+#[test]
+fn a_quiet_range_in_a_long_history_takes_several_bounded_pages() {
+    let options = HistoryOptions {
+        segment_bytes: 1,
+        ..OPTIONS
+    };
+    let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
+    let history = open(&disk, options, START);
+    for _ in 0..700 {
+        history.append(model.write(1));
+        history.seal_through(model.head).unwrap();
+    }
+    let history = open(&disk, options, model.head);
+    let quiet: Query = query(KeyRange::Key("none".into()), START);
+    let page = history.read(&quiet).unwrap();
+    assert!(page.changes.is_empty() && START < page.through && page.through < model.head);
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let (disk, _) = sealed(&mut Model::new(1, 300), 10);
+    let mut preamble = [&b"tidewater-hs"[..], &2u32.to_le_bytes()].concat();
+    preamble.extend(xxhash_rust::xxh3::xxh3_64(&preamble).to_le_bytes());
+    disk.open(&disk.files()[0].0)
+        .unwrap()
+        .write(0, &preamble)
+        .unwrap();
+    let opened = History::open(disk.disk(), OPTIONS, START, Revision(0));
+    assert!(matches!(
+        opened,
+        Err(StorageError::NewerFormat { found: 2, .. })
+    ));
+}
