@@ -1,0 +1,116 @@
+use tidewater_consensus::{Event, Fate, Limits, Overloaded};
+use tidewater_wire::LogIndex;
+
+use crate::cluster::*;
+
+const SMALL: Limits = Limits {
+    message: 1000,
+    window: 4000,
+    queue: 16_000,
+    cache: 2000,
+};
+
+#[test]
+fn batches_commit_once_and_in_order_through_repeats_and_a_failover() {
+    let mut cluster = Cluster::new(5);
+    cluster.repeat_messages = true;
+    let texts: Vec<_> = (0..200).map(|n| n.to_string()).collect();
+    for text in &texts {
+        cluster.propose(3, text);
+        cluster.run(MS);
+        if text == "100" {
+            cluster.stop(1);
+        }
+    }
+    cluster.run(2 * SECOND);
+    assert!(cluster.saw(3, Event::BatchesRetagged));
+    assert_eq!(cluster.payloads(5), texts);
+}
+
+#[test]
+fn a_lost_batch_is_sent_again() {
+    let mut cluster = Cluster::new(3);
+    cluster.cut.insert((2, 1));
+    cluster.propose(2, "a");
+    cluster.run(10 * MS);
+    cluster.cut.clear();
+    cluster.write(2, "b");
+    assert_eq!(cluster.payloads(2), ["a", "b"]);
+}
+
+#[test]
+fn only_a_batch_that_was_never_sent_is_reported_as_not_applied() {
+    let mut cluster = Cluster::new(3);
+    cluster.separate(&[2], &[1, 3]);
+    let sent = cluster.propose(2, "sent");
+    cluster.run(2 * SECOND);
+    let unsent = cluster.propose(2, "unsent");
+    cluster.run(8 * SECOND);
+    assert_eq!(
+        cluster.node(2).abandoned,
+        [(sent, Fate::Unknown), (unsent, Fate::NotApplied)]
+    );
+    cluster.cut.clear();
+    cluster.write(2, "later");
+    assert_eq!(cluster.payloads(2), ["later"]);
+}
+
+#[test]
+fn a_full_queue_refuses_batches_and_loses_none() {
+    let mut cluster = Cluster::with_limits(3, SMALL);
+    let mut taken = 0;
+    while cluster.core(2).propose(vec![b'x'; 500].into()) != Err(Overloaded) {
+        taken += 1;
+    }
+    assert!(taken * 500 <= SMALL.queue);
+    cluster.within(SECOND, |cluster| cluster.payloads(3).len() == taken);
+}
+
+#[test]
+fn a_silent_follower_is_sent_one_window_and_later_catches_up_from_disk() {
+    let mut cluster = Cluster::with_limits(3, SMALL);
+    cluster.delayed.insert((1, 3));
+    for n in 0..100 {
+        cluster.write(1, &format!("{n:500}"));
+    }
+    let waiting: usize = cluster
+        .in_flight
+        .iter()
+        .filter(|(_, to, _)| *to == 3)
+        .map(|(.., bytes)| bytes.len())
+        .sum();
+    assert!(
+        waiting < 3 * SMALL.window,
+        "{waiting} bytes of 50,000, heartbeats included"
+    );
+    cluster.delayed.clear();
+    cluster.within(SECOND, |cluster| cluster.payloads(3).len() == 100);
+    assert!(cluster.saw(1, Event::FetchedFromDisk));
+}
+
+#[test]
+fn a_follower_behind_the_trimmed_log_gets_a_snapshot() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(3);
+    cluster.write(1, "a");
+    cluster.run(2 * SECOND);
+    cluster.core(1).trim(LogIndex(u64::MAX));
+    cluster.start(3);
+    cluster.within(SECOND, Cluster::all_serve);
+    cluster.write(3, "b");
+    assert!(cluster.saw(3, Event::SnapshotInstalled));
+    assert_eq!(cluster.payloads(3), ["a", "b"]);
+}
+
+#[test]
+fn nothing_commits_before_a_majority_has_synced() {
+    for voters in [1, 3, 5] {
+        let mut cluster = Cluster::new(voters);
+        (voters / 2 + 1..=voters).for_each(|id| cluster.node(id).disk_stalled = true);
+        cluster.propose(1, "a");
+        cluster.run(500 * MS);
+        assert!(cluster.payloads(1).is_empty());
+        cluster.node(voters).disk_stalled = false;
+        cluster.within(10 * MS, |cluster| cluster.payloads(1) == ["a"]);
+    }
+}

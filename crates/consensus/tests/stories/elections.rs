@@ -1,0 +1,112 @@
+use tidewater_consensus::{Event, Role, TransferError};
+use tidewater_wire::NodeId;
+
+use crate::cluster::*;
+
+#[test]
+fn a_lone_voter_serves_at_once() {
+    let mut cluster = Cluster::stopped(1);
+    cluster.start(1);
+    cluster.within(10 * MS, Cluster::all_serve);
+    cluster.write(1, "a");
+}
+
+#[test]
+fn writes_resume_just_after_one_election_timeout() {
+    let mut cluster = Cluster::new(5);
+    cluster.stop(1);
+    assert!(cluster.write(4, "a") < 1100 * MS);
+    assert_eq!(cluster.status(4).term.0, 2, "the first election succeeded");
+}
+
+#[test]
+fn a_reset_connection_shortens_the_wait() {
+    let mut cluster = Cluster::new(5);
+    cluster.stop(1);
+    cluster.run(MS);
+    (2..=5).for_each(|id| cluster.core(id).handle_unreachable(NodeId(1)));
+    assert!(cluster.write(4, "a") < 400 * MS);
+}
+
+#[test]
+fn the_next_in_turn_stands_if_the_first_is_behind() {
+    let mut cluster = Cluster::new(5);
+    cluster.separate(&[1], &[2]);
+    cluster.write(1, "a");
+    cluster.stop(1);
+    assert!(cluster.write(4, "b") < 1500 * MS);
+}
+
+#[test]
+fn a_follower_cut_off_in_either_direction_causes_no_election() {
+    for cut in [
+        vec![(1, 2)],
+        vec![(2, 1)],
+        vec![(1, 2), (2, 1), (1, 3), (3, 1)],
+    ] {
+        let mut cluster = Cluster::new(5);
+        cluster.cut.extend(cut);
+        cluster.run(10 * SECOND);
+        assert!(!cluster.status(2).serving, "its clients must move");
+        cluster.cut.clear();
+        cluster.within(SECOND, Cluster::all_serve);
+        assert_eq!((cluster.leader(), cluster.status(2).term.0), (Some(1), 1));
+    }
+}
+
+#[test]
+fn a_leader_that_hears_nothing_is_replaced_once() {
+    let mut cluster = Cluster::new(5);
+    cluster.cut.extend((2..=5).map(|id| (id, 1)));
+    cluster.run(20 * SECOND);
+    assert!(cluster.saw(1, Event::MajorityLost));
+    assert_eq!(cluster.status(3).term.0, 2);
+    cluster.write(3, "a");
+}
+
+#[test]
+fn a_leader_with_a_stalled_disk_gives_way_and_writes_go_on() {
+    let mut cluster = Cluster::new(5);
+    cluster.node(1).disk_stalled = true;
+    for n in 0..400 {
+        assert!(cluster.write(3, &n.to_string()) < 50 * MS);
+    }
+    assert_eq!(cluster.status(1).role, Role::Follower);
+}
+
+#[test]
+fn a_stall_of_every_disk_causes_no_election() {
+    let mut cluster = Cluster::new(5);
+    (1..=5).for_each(|id| cluster.node(id).disk_stalled = true);
+    cluster.run(5 * SECOND);
+    (1..=5).for_each(|id| cluster.node(id).disk_stalled = false);
+    cluster.write(2, "a");
+    assert_eq!(cluster.status(2).term.0, 1);
+}
+
+#[test]
+fn a_pause_of_every_node_causes_no_election() {
+    let mut cluster = Cluster::new(5);
+    cluster.now += 60 * SECOND;
+    cluster.write(2, "a");
+    assert_eq!(cluster.status(2).term.0, 1);
+}
+
+#[test]
+fn leadership_moves_to_the_voter_asked_for() {
+    let mut cluster = Cluster::new(5);
+    assert_eq!(
+        cluster.core(2).transfer_leadership(Some(NodeId(3))),
+        Err(TransferError::NotLeader)
+    );
+    assert_eq!(
+        cluster.core(1).transfer_leadership(Some(NodeId(9))),
+        Err(TransferError::NotAVoter)
+    );
+    cluster
+        .core(1)
+        .transfer_leadership(Some(NodeId(4)))
+        .unwrap();
+    assert!(cluster.write(2, "a") < 50 * MS);
+    assert_eq!(cluster.leader(), Some(4));
+}

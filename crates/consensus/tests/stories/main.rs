@@ -1,0 +1,11 @@
+//! The core's behaviour, one scenario at a time. The simulator covers their combinations.
+
+mod batches;
+mod cluster;
+mod elections;
+mod lease_clock;
+mod members;
+mod messages;
+mod reads;
+mod recovery;
+mod replicas;

@@ -1,0 +1,110 @@
+use tidewater_consensus::{Content, MemberChange, Refusal, Role};
+use tidewater_wire::NodeId;
+
+use crate::cluster::*;
+
+fn change(cluster: &mut Cluster, through: u64, change: MemberChange) -> Result<(), Refusal> {
+    let before = cluster.contents(through).count();
+    cluster.core(through).propose_change(change).unwrap();
+    cluster.within(SECOND, |cluster| cluster.contents(through).count() > before);
+    match cluster.contents(through).last() {
+        Some(Content::Refused(refusal)) => Err(*refusal),
+        _ => Ok(()),
+    }
+}
+
+fn add(id: u64, learner: bool) -> MemberChange {
+    MemberChange::Add {
+        id: NodeId(id),
+        member: member(id, learner),
+    }
+}
+
+#[test]
+fn one_voter_grows_to_three_and_survives_losing_the_first() {
+    let mut cluster = Cluster::new(1);
+    cluster.write(1, "a");
+    for id in [2, 3] {
+        change(&mut cluster, 1, add(id, false)).unwrap();
+        cluster.start(id);
+        cluster.within(3 * SECOND, Cluster::all_serve);
+    }
+    cluster.stop(1);
+    cluster.write(3, "b");
+    assert_eq!(cluster.payloads(3), ["a", "b"]);
+}
+
+#[test]
+fn a_learner_is_promoted_only_once_it_has_caught_up() {
+    let mut cluster = Cluster::new(3);
+    let promote = || MemberChange::Promote { id: NodeId(4) };
+    assert_eq!(change(&mut cluster, 2, promote()), Err(Refusal::NotFound));
+    change(&mut cluster, 2, add(4, true)).unwrap();
+    assert_eq!(
+        change(&mut cluster, 2, promote()),
+        Err(Refusal::LearnerBehind)
+    );
+    cluster.start(4);
+    cluster.within(SECOND, Cluster::all_serve);
+    assert_eq!(cluster.status(4).role, Role::Learner);
+    change(&mut cluster, 4, promote()).unwrap();
+    assert_eq!(cluster.status(4).role, Role::Follower);
+    assert_eq!(change(&mut cluster, 2, promote()), Err(Refusal::NotLearner));
+}
+
+#[test]
+fn a_change_that_would_lose_the_quorum_is_refused() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(3);
+    cluster.run(2 * SECOND);
+    assert_eq!(
+        change(&mut cluster, 1, add(4, false)),
+        Err(Refusal::WouldLoseQuorum)
+    );
+    assert_eq!(
+        change(&mut cluster, 1, MemberChange::Remove { id: NodeId(2) }),
+        Err(Refusal::WouldLoseQuorum)
+    );
+    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(3) }).unwrap();
+}
+
+#[test]
+fn ids_and_urls_are_unique_and_the_last_voter_stays() {
+    let mut cluster = Cluster::new(1);
+    assert_eq!(
+        change(&mut cluster, 1, add(1, true)),
+        Err(Refusal::IdExists)
+    );
+    let same_url = MemberChange::Add {
+        id: NodeId(2),
+        member: member(1, true),
+    };
+    assert_eq!(
+        change(&mut cluster, 1, same_url),
+        Err(Refusal::PeerUrlExists)
+    );
+    assert_eq!(
+        change(&mut cluster, 1, MemberChange::Remove { id: NodeId(1) }),
+        Err(Refusal::WouldLoseQuorum)
+    );
+}
+
+#[test]
+fn a_leader_that_removes_itself_hands_over() {
+    let mut cluster = Cluster::new(3);
+    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(1) }).unwrap();
+    assert_eq!(cluster.status(1).role, Role::Removed);
+    assert!(cluster.write(2, "a") < 100 * MS);
+}
+
+#[test]
+fn a_member_removed_while_away_finds_out_and_disturbs_nobody() {
+    let mut cluster = Cluster::new(3);
+    cluster.separate(&[3], &[1, 2]);
+    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(3) }).unwrap();
+    cluster.cut.clear();
+    cluster.within(3 * SECOND, |cluster| {
+        cluster.status(3).role == Role::Removed
+    });
+    assert_eq!(cluster.status(2).term.0, 1);
+}

@@ -1,0 +1,152 @@
+use tidewater_consensus::{Event, Grounds};
+
+use crate::cluster::*;
+
+/// Commits "a" on nodes 1 to 3 only, and returns node 3's disk from before.
+fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
+    let old = cluster.disks[&3].clone();
+    cluster.separate(&[1, 2, 3], &[4, 5]);
+    cluster.write(1, "a");
+    cluster.run(5 * MS);
+    old
+}
+
+#[test]
+fn a_majority_founds_a_cluster_after_a_wait_and_the_rest_join() {
+    let mut cluster = Cluster::stopped(5);
+    (1..=2).for_each(|id| cluster.start(id));
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.leader(), None);
+    cluster.start(3);
+    cluster.within(2 * SECOND, Cluster::all_serve);
+    (4..=5).for_each(|id| cluster.start(id));
+    cluster.within(SECOND, Cluster::all_serve);
+}
+
+#[test]
+fn a_rolling_restart_of_followers_causes_no_election() {
+    let mut cluster = Cluster::new(5);
+    for id in 2..=5 {
+        cluster.start(id);
+        cluster.within(500 * MS, Cluster::all_serve);
+    }
+    assert_eq!(cluster.status(5).term.0, 1);
+}
+
+#[test]
+fn all_five_restart_and_serve_within_half_a_second() {
+    let mut cluster = Cluster::new(5);
+    write_on_a_bare_majority(&mut cluster);
+    cluster.cut.clear();
+    (1..=5).for_each(|id| cluster.start(id));
+    cluster.within(500 * MS, Cluster::all_serve);
+    assert_eq!(cluster.payloads(5), ["a"]);
+}
+
+#[test]
+fn three_restart_while_two_stay_down() {
+    let mut cluster = Cluster::new(5);
+    cluster.write(1, "a");
+    (4..=5).for_each(|id| cluster.stop(id));
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.within(4 * SECOND, Cluster::all_serve);
+    assert!(cluster.saw(1, Event::Passed(Grounds::Patience)));
+    assert_eq!(cluster.payloads(3), ["a"]);
+}
+
+#[test]
+fn an_old_or_empty_disk_does_not_elect_a_node_that_missed_a_write() {
+    for wiped in [false, true] {
+        let mut cluster = Cluster::new(5);
+        let old = write_on_a_bare_majority(&mut cluster);
+        cluster.stop(1);
+        cluster.restart_with(3, if wiped { Disk::empty() } else { old });
+        cluster.cut.clear();
+        // Node 2 has the write, and can tell only node 3.
+        cluster.separate(&[2], &[4, 5]);
+        cluster.run(10 * SECOND);
+        assert!(cluster.saw(3, Event::VoteWithheld));
+        assert!(!cluster.status(3).serving);
+        cluster.cut.clear();
+        cluster.within(3 * SECOND, Cluster::all_serve);
+        assert_eq!(cluster.payloads(3), ["a"]);
+    }
+}
+
+#[test]
+fn a_node_that_knows_it_lost_data_never_gives_up_waiting() {
+    let mut cluster = Cluster::new(5);
+    write_on_a_bare_majority(&mut cluster);
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.restart_with(3, Disk::empty());
+    cluster.cut.clear();
+    cluster.run(30 * SECOND);
+    assert_eq!(cluster.leader(), None);
+}
+
+#[test]
+fn time_spent_alone_does_not_count_as_waiting() {
+    let mut cluster = Cluster::new(5);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.separate(&[3], &[1, 2]);
+    cluster.restart_with(3, old);
+    cluster.run(30 * SECOND);
+    assert!(cluster.status(3).recovering);
+}
+
+#[test]
+fn the_leader_sends_again_what_a_follower_has_lost() {
+    for wiped in [false, true] {
+        let mut cluster = Cluster::new(5);
+        let old = write_on_a_bare_majority(&mut cluster);
+        cluster.cut.clear();
+        cluster.restart_with(3, if wiped { Disk::empty() } else { old });
+        cluster.within(SECOND, |cluster| cluster.status(3).serving);
+        assert!(cluster.saw(1, Event::FollowerWentBackwards));
+        assert_eq!(
+            (cluster.payloads(3), cluster.status(3).term.0),
+            (vec!["a".into()], 1)
+        );
+    }
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_rollback_cannot_complete_a_majority() {
+    let mut cluster = Cluster::new(5);
+    let old = cluster.disks[&3].clone();
+    // Node 3 acknowledges "a", and the copy for node 2 is slow.
+    cluster.separate(&[1], &[4, 5]);
+    cluster.delayed.insert((1, 2));
+    cluster.propose(1, "a");
+    cluster.run(10 * MS);
+    // Node 3 forgets, and asks three nodes that have not seen "a".
+    cluster.separate(&[1], &[3]);
+    cluster.restart_with(3, old);
+    cluster.run(500 * MS);
+    cluster.delayed.clear();
+    cluster.run(10 * MS);
+    assert_eq!(
+        cluster.payloads(1),
+        ["a"],
+        "committed on the strength of the lost copy"
+    );
+    cluster.stop(1);
+    cluster.separate(&[2], &[4, 5]);
+    cluster.run(10 * SECOND);
+    cluster.cut.clear();
+    cluster.write(4, "b");
+    assert_eq!(cluster.payloads(4), ["a", "b"]);
+}
+
+#[test]
+fn a_floor_that_only_a_dead_node_reaches_is_given_up() {
+    let mut cluster = Cluster::new(5);
+    cluster.separate(&[1], &[2, 3, 4, 5]);
+    cluster.propose(1, "never committed");
+    cluster.run(5 * MS);
+    cluster.cut.clear();
+    (1..=5).for_each(|id| cluster.start(id));
+    cluster.run(20 * MS);
+    cluster.stop(1);
+    cluster.within(8 * SECOND, Cluster::all_serve);
+}

@@ -1,0 +1,98 @@
+use tidewater_consensus::Event;
+use tidewater_wire::{LogIndex, NodeId};
+
+use crate::cluster::*;
+
+fn start_replica(cluster: &mut Cluster, id: u64, source: u64) {
+    cluster.start(id);
+    cluster.core(id).set_sources(vec![NodeId(source)]);
+    cluster.within(SECOND, |cluster| cluster.status(id).serving);
+}
+
+#[test]
+fn a_replica_of_a_replica_writes_and_reads() {
+    let mut cluster = Cluster::new(3);
+    cluster.write(1, "a");
+    start_replica(&mut cluster, REPLICA, 2);
+    start_replica(&mut cluster, REPLICA + 1, REPLICA);
+    assert!(cluster.write(REPLICA + 1, "b") < 20 * MS);
+    assert_eq!(cluster.payloads(REPLICA + 1), ["a", "b"]);
+    let (written, ticket) = (
+        cluster.core(1).committed(),
+        cluster.core(REPLICA + 1).read(),
+    );
+    cluster.within(20 * MS, |cluster| {
+        cluster.nodes[&(REPLICA + 1)].confirmed.0 >= ticket
+    });
+    assert!(cluster.node(REPLICA + 1).confirmed.1 >= written);
+}
+
+#[test]
+fn the_leader_sends_no_more_for_forty_replicas_than_for_four() {
+    let [few, many] = [4, 40].map(|replicas| {
+        let mut cluster = Cluster::new(5);
+        (0..replicas).for_each(|n| start_replica(&mut cluster, REPLICA + n, 2 + n % 4));
+        let leader = cluster.node(1);
+        (leader.messages_sent, leader.bytes_sent) = (0, 0);
+        for n in 0..400 * 40 {
+            cluster.propose(REPLICA + n % replicas, "the same load, spread wider");
+            cluster.core(REPLICA + n % replicas).read();
+            cluster.run(u32::from(n % 40 == 0) * MS);
+        }
+        (
+            cluster.node(1).messages_sent as f64,
+            cluster.node(1).bytes_sent as f64,
+        )
+    });
+    assert!(
+        many.0 < few.0 * 1.05 && many.1 < few.1 * 1.05,
+        "{few:?} and {many:?}"
+    );
+}
+
+#[test]
+fn a_replica_leaves_the_leader_unless_nobody_else_will_do() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 1);
+    cluster.separate(&[REPLICA], &[1]);
+    assert!(cluster.write(REPLICA, "a") < 20 * MS);
+    cluster.cut.clear();
+    cluster.separate(&[REPLICA], &[2, 3]);
+    assert!(cluster.write(REPLICA, "b") < 2 * SECOND);
+
+    let mut cluster = Cluster::new(1);
+    start_replica(&mut cluster, REPLICA, 1);
+    cluster.write(REPLICA, "a");
+}
+
+#[test]
+fn a_replica_moves_on_when_its_source_dies() {
+    let mut cluster = Cluster::new(5);
+    start_replica(&mut cluster, REPLICA, 2);
+    cluster.stop(2);
+    assert!(cluster.write(REPLICA, "a") < 600 * MS);
+}
+
+#[test]
+fn replicas_that_feed_each_other_stop_serving_until_a_member_is_back() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    start_replica(&mut cluster, REPLICA + 1, REPLICA);
+    cluster.core(REPLICA).set_sources(vec![NodeId(REPLICA + 1)]);
+    cluster.separate(&[REPLICA, REPLICA + 1], &[1, 2, 3]);
+    cluster.within(3100 * MS, |cluster| {
+        !cluster.status(REPLICA).serving && !cluster.status(REPLICA + 1).serving
+    });
+    cluster.cut.clear();
+    cluster.within(5 * SECOND, Cluster::all_serve);
+}
+
+#[test]
+fn a_new_replica_starts_from_a_snapshot_of_its_source() {
+    let mut cluster = Cluster::new(3);
+    cluster.write(2, "a");
+    cluster.core(2).trim(LogIndex(u64::MAX));
+    start_replica(&mut cluster, REPLICA, 2);
+    assert!(cluster.saw(REPLICA, Event::SnapshotInstalled));
+    assert_eq!(cluster.payloads(REPLICA), ["a"]);
+}
