@@ -115,15 +115,17 @@ impl Node {
             (notes.applied, notes.checkpointed, notes.checkpoint_bytes)
         };
         let health = *shared.health.borrow();
+        let trimmed = store.log.base().index;
         NodeStatus {
             health,
             term: self.term(),
             committed: LogIndex(shared.committed.load(Relaxed)).max(applied),
             applied,
             checkpointed,
+            trimmed,
             proposals_pending: shared.pending_writes() as u64,
             quota_bytes: shared.config.quota_bytes,
-            log_bytes: store.log.bytes_after(store.log.base().index),
+            log_bytes: store.log.bytes_after(trimmed),
             checkpoint_bytes,
             history_bytes: store.history.disk_bytes(),
             oldest_revision: store.history.oldest(),

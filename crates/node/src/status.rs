@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub applied: LogIndex,
     /// The last entry that the newest checkpoint covers.
     pub checkpointed: LogIndex,
+    /// The last entry that has been dropped from the log.
+    pub trimmed: LogIndex,
     /// Writes taken from the front end and not yet answered.
     pub proposals_pending: u64,
     pub quota_bytes: u64,

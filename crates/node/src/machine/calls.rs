@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use tidewater_storage::Gap;
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
-use super::{Identity, Store};
+use super::{Identity, Store, image::Chunks};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 
@@ -86,7 +86,7 @@ pub(super) fn hash_at(call: &mut dyn Call, index: LogIndex) -> io::Result<u64> {
 /// The answering end of one connection.
 pub struct Session {
     store: Arc<Store>,
-    snapshot: Option<(LogIndex, Box<dyn Iterator<Item = Vec<u8>> + Send>)>,
+    snapshot: Option<(LogIndex, Chunks)>,
 }
 
 impl Session {

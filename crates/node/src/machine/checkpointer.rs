@@ -23,6 +23,7 @@ use super::{
     Call, Peers, Point, Store,
     apply::PUT_WORK,
     calls::{Question, ask},
+    image::Chunks,
 };
 
 /// After a checkpoint, wait this many times as long as it took. Under a flood of writes to a
@@ -48,7 +49,7 @@ struct Job {
 }
 
 enum Source {
-    Own(Box<dyn Iterator<Item = Vec<u8>> + Send>),
+    Own(Chunks),
     Peer(Box<dyn Call>),
 }
 

@@ -42,7 +42,8 @@ pub fn compaction_due(
     if let Some(limit) = retention.disk_bytes {
         // The next checkpoint is written beside the last, and segments are merged into new ones.
         let used = history.disk_bytes();
-        let room = (used + store.disks.data.available_bytes()?)
+        let room = used
+            .saturating_add(store.disks.data.available_bytes()?)
             .saturating_sub(store.notes().checkpoint_bytes);
         let budget = limit.min((room / 2).max(MIN_BUDGET_BYTES));
         if used > budget {

@@ -15,6 +15,9 @@ pub struct Image {
     pub state: State,
 }
 
+/// A state being encoded.
+pub(super) type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
 /// Where in which log a state stands.
 #[derive(Clone, Debug, Default)]
 pub struct Point {

@@ -1,6 +1,6 @@
 //! From whatever is on the disk to a node that may start.
 //!
-//! | What is found | With peers | As the only voter | Test in `tests/recovery.rs` |
+//! | What is found | With peers | As the only voter | Test in `tests/cluster/recovery.rs` |
 //! |---|---|---|---|
 //! | Nothing | Asks who it is; catches up before it votes | Founds a cluster | `a_wiped_member_rejoins` |
 //! | A checkpoint and the log after it | Replays | Replays | `every_node_restarts_from_its_disk` |

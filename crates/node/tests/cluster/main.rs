@@ -1,0 +1,6 @@
+//! Whole nodes, from the outside.
+
+mod membership;
+mod recovery;
+mod serving;
+mod support;

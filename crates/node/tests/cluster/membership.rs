@@ -1,0 +1,155 @@
+//! Nodes that come and go.
+
+use tidewater_node::{Fatal, Role, StartError};
+use tidewater_storage::MemDisk;
+use tidewater_wire::errors;
+
+use crate::support::*;
+
+/// A new node with the flags that `etcdctl member add` prints.
+fn joiner(cluster: &Cluster, name: &str) -> Member {
+    let mut member = Member::new(name);
+    let all = cluster.members.iter().chain([&member]);
+    member.config.initial_cluster = all
+        .map(|one| (one.config.name.clone(), one.urls()))
+        .collect();
+    member.config.cluster_state_existing = true;
+    member
+}
+
+#[tokio::test]
+async fn a_cluster_grows_from_one_node_and_outlives_it() {
+    let mut cluster = Cluster::start(1).await;
+    put(cluster.node(0), "early").await;
+    for (name, learner) in [("second", false), ("third", true)] {
+        let mut member = joiner(&cluster, name);
+        assert!(matches!(
+            member.try_start().err(),
+            Some(StartError::NotAMember { .. })
+        ));
+        let id = cluster
+            .node(0)
+            .add_member(member.urls(), learner)
+            .await
+            .unwrap();
+        member.start();
+        assert_eq!(member.node().id(), id);
+        cluster.members.push(member);
+        cluster.fill(name, 150).await;
+        cluster.assert_holds(name, 150).await;
+    }
+    assert_eq!(cluster.node(2).status().health.role, Role::Learner);
+    cluster
+        .node(1)
+        .promote_member(cluster.node(2).id())
+        .await
+        .unwrap();
+    cluster.converge().await;
+    let mut names: Vec<_> = cluster
+        .node(2)
+        .members()
+        .into_iter()
+        .map(|member| member.name)
+        .collect();
+    names.sort();
+    assert_eq!(names, ["n0", "second", "third"]);
+
+    cluster
+        .node(0)
+        .remove_member(cluster.node(0).id())
+        .await
+        .unwrap();
+    assert!(matches!(
+        *cluster.members[0].failure().await,
+        Fatal::Removed(_)
+    ));
+    cluster.members[0].stop().await;
+    put(cluster.node(2), "late").await;
+    assert_eq!(cluster.node(2).members().len(), 2);
+}
+
+#[tokio::test]
+async fn bad_changes_are_refused() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node(0);
+    let no_port = vec!["http://example".to_owned()];
+    assert_eq!(
+        node.add_member(no_port, false).await,
+        Err(errors::MEMBER_BAD_URLS)
+    );
+    assert_eq!(
+        node.add_member(cluster.members[1].urls(), true).await,
+        Err(errors::PEER_URL_EXISTS)
+    );
+    assert_eq!(
+        node.promote_member(node.id()).await,
+        Err(errors::MEMBER_NOT_LEARNER)
+    );
+    assert_eq!(node.members().len(), 3);
+}
+
+#[tokio::test]
+async fn a_member_moves_to_a_new_address() {
+    let mut cluster = Cluster::start(3).await;
+    let urls = vec![fresh_url()];
+    cluster
+        .node(0)
+        .update_member(cluster.node(2).id(), urls.clone())
+        .await
+        .unwrap();
+    let member = &mut cluster.members[2];
+    member.stop().await;
+    (
+        member.config.listen_peer_urls,
+        member.config.advertise_peer_urls,
+    ) = (urls.clone(), urls);
+    cluster.fill("key", 150).await;
+    cluster.members[2].start();
+    cluster.assert_holds("key", 150).await;
+}
+
+#[tokio::test]
+async fn leadership_moves_on_request() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.leader().await;
+    let (leader, other) = (cluster.node(leader), cluster.node((leader + 1) % 3));
+    assert_eq!(other.move_leader(other.id()).await, Err(errors::NOT_LEADER));
+    leader.move_leader(other.id()).await.unwrap();
+    assert_eq!(other.status().health.role, Role::Leader);
+}
+
+#[tokio::test]
+async fn a_node_of_another_cluster_is_kept_out() {
+    let mut cluster = Cluster::start(3).await;
+    let mut stranger = cluster.members.remove(2);
+    stranger.stop().await;
+    stranger.disk = MemDisk::new();
+    stranger.config.cluster_token = "another".into();
+    stranger.start();
+    assert_ne!(stranger.node().cluster_id(), cluster.node(0).cluster_id());
+    cluster.fill("key", 150).await;
+    assert!(!stranger.node().status().health.serving);
+    assert_eq!(stranger.node().state().key_count(), 0);
+}
+
+#[tokio::test]
+async fn a_replica_serves_and_outlives_its_source() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("key", 150).await;
+    let mut replica = Member::new("replica");
+    replica.config.replica_of = cluster.members[0].urls();
+    replica.start();
+    let mut second = Member::new("replica of a replica");
+    second.config.replica_of = replica.urls();
+    second.start();
+    cluster.members.extend([replica, second]);
+    cluster.assert_holds("key", 150).await;
+    assert_eq!(cluster.node(3).status().health.role, Role::Replica);
+    assert_eq!(cluster.node(3).members().len(), 3);
+
+    cluster.members[0].stop().await;
+    put(cluster.node(4), "through a replica").await;
+    put(cluster.node(1), "through a member").await;
+    cluster.node(3).confirm().await.unwrap();
+    assert!(cluster.node(3).state().get(b"through a member").is_some());
+}

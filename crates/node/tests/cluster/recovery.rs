@@ -1,0 +1,190 @@
+//! One test for each row of the table in `machine/recovery.rs`.
+
+use tidewater_node::{
+    Fatal, StartError,
+    machine::{Image, Point},
+};
+use tidewater_state::{Caller, Command, Terms};
+use tidewater_storage::{Checkpoints, MemDisk, StorageError};
+
+use crate::support::*;
+
+const KEYS: usize = 300;
+
+/// Three nodes with checkpoints, trimmed logs and sealed history. The last is then stopped.
+async fn with_last_stopped() -> Cluster {
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("key", KEYS).await;
+    cluster.members[2].stop().await;
+    cluster
+}
+
+/// Starts the last node, and shows that it is whole and that its vote counts again.
+async fn assert_last_recovers(mut cluster: Cluster) {
+    cluster.members[2].start();
+    cluster.assert_holds("key", KEYS).await;
+    cluster.members[0].stop().await;
+    put(cluster.node(2), "after").await;
+}
+
+#[tokio::test]
+async fn every_node_restarts_from_its_disk() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.fill("key", KEYS).await;
+    let last = put(cluster.node(4), "last").await;
+    for (seed, member) in (0..).zip(&mut cluster.members) {
+        member.stop().await;
+        member.disk.power_loss(seed);
+    }
+    cluster.members.iter_mut().for_each(Member::start);
+    cluster.assert_holds("key", KEYS).await;
+    assert_eq!(put(cluster.node(0), "next").await, last.next());
+}
+
+#[tokio::test]
+async fn a_member_that_was_long_away_gets_a_snapshot_and_the_history() {
+    let cluster = with_last_stopped().await;
+    cluster.fill("missed", KEYS).await;
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_wiped_member_rejoins() {
+    let mut cluster = with_last_stopped().await;
+    cluster.members[2].disk = MemDisk::new();
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_rolled_back_member_catches_up() {
+    let mut cluster = Cluster::start(3).await;
+    let old = cluster.members[2].disk.image();
+    cluster.fill("key", KEYS).await;
+    cluster.members[2].stop().await;
+    cluster.members[2].disk = old;
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_repaired() {
+    let cluster = with_last_stopped().await;
+    cluster.members[2].damage("log/");
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_damaged_checkpoint_is_repaired() {
+    let cluster = with_last_stopped().await;
+    cluster.members[2].damage("checkpoints/");
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn lost_history_is_fetched_from_peers() {
+    let cluster = with_last_stopped().await;
+    cluster.members[2].damage("history/");
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_damaged_identity_is_asked_for_again() {
+    let cluster = with_last_stopped().await;
+    cluster.members[2].damage("identity");
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_diverged_member_stops_and_is_repaired() {
+    let mut cluster = with_last_stopped().await;
+    let member = &mut cluster.members[2];
+    let folder = member.disk.disk().folder("checkpoints").unwrap();
+    let checkpoints = Checkpoints::open(folder).unwrap();
+    let Image { point, mut state } =
+        Image::load(&checkpoints.newest().unwrap().unwrap(), 1).unwrap();
+    let stray = Command {
+        caller: Caller::Server,
+        op: tidewater_state::Op::LeaseGrant(tidewater_wire::pb::LeaseGrantRequest {
+            id: 1,
+            ttl: 3600,
+        }),
+    };
+    state
+        .apply(stray, Terms::default(), false, &mut Vec::new())
+        .unwrap();
+    let mut writer = checkpoints.create(point.position.index).unwrap();
+    state
+        .into_chunks()
+        .for_each(|chunk| writer.push(&chunk).unwrap());
+    writer.finish(&Point::encode(&point)).unwrap();
+
+    member.start();
+    assert!(matches!(*member.failure().await, Fatal::Diverged { .. }));
+    assert!(!member.node().status().health.serving);
+    member.stop().await;
+    assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_with_damage_stops_and_says_why() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.fill("key", KEYS).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    let intact = member.disk.image();
+
+    for part in ["log/", "checkpoints/"] {
+        member.disk = intact.image();
+        member.damage(part);
+        for _ in 0..2 {
+            let error = member.try_start().err().expect("it does not start");
+            assert!(
+                matches!(error, StartError::Fatal(Fatal::NoPeerToRepair(_))),
+                "{error}"
+            );
+        }
+    }
+    member.disk = intact.image();
+    member.damage("history/");
+    member.start();
+    assert!(matches!(*member.failure().await, Fatal::NoPeerToRepair(_)));
+}
+
+#[tokio::test]
+async fn a_failed_sync_stops_the_node_without_an_acknowledgement() {
+    let cluster = Cluster::start(1).await;
+    let member = &cluster.members[0];
+    eventually("it has published its name", || {
+        !member.node().state().members().is_empty()
+    })
+    .await;
+    member.disk.fail_next_sync();
+    // A background thread may meet the failure first, and then this write is safe either way.
+    let acknowledged = run(member.node(), put_op("key")).await.is_ok();
+    let fatal = member.failure().await;
+    assert!(
+        matches!(*fatal, Fatal::Storage(StorageError::SyncFailed(..))),
+        "{fatal}"
+    );
+    assert!(run(member.node(), put_op("later")).await.is_err());
+
+    let mut cluster = cluster;
+    cluster.members[0].stop().await;
+    cluster.members[0].disk.power_loss(0);
+    cluster.members[0].start();
+    cluster.converge().await;
+    assert!(!acknowledged || cluster.node(0).state().get(b"key").is_some());
+}
+
+#[tokio::test]
+async fn a_second_node_on_the_folder_is_refused() {
+    let cluster = Cluster::start(1).await;
+    let error = cluster.members[0]
+        .try_start()
+        .err()
+        .expect("it does not start");
+    assert!(
+        error.to_string().contains("in use by another process"),
+        "{error}"
+    );
+    put(cluster.node(0), "key").await;
+}

@@ -1,0 +1,159 @@
+//! A healthy cluster at work.
+
+use std::time::Duration;
+
+use tidewater_node::{Node, NodeConfig};
+use tidewater_state::{Op, Proposal};
+use tidewater_wire::{LeaseId, Revision, errors, pb};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_write_on_any_node_is_read_on_every_node() {
+    let cluster = Cluster::start(5).await;
+    for (n, writer) in cluster.running().enumerate() {
+        let key = format!("key{n}");
+        let revision = put(writer, &key).await;
+        for reader in cluster.running() {
+            reader.confirm().await.unwrap();
+            assert_eq!(
+                reader.state().get(key.as_bytes()).unwrap().mod_revision(),
+                revision
+            );
+            assert!(reader.history().head() >= revision);
+        }
+    }
+}
+
+#[tokio::test]
+async fn writes_apply_in_the_order_of_the_calls_and_renewals_overtake() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node((cluster.leader().await + 1) % 3);
+    let grant = pb::LeaseGrantRequest { id: 7, ttl: 600 };
+    run(node, Op::LeaseGrant(grant)).await.unwrap();
+
+    // While apply cannot get the lock, the window fills and the rest of the writes queue.
+    let state = node.state();
+    let batch = |_| node.write(proposal((0..100).map(|n| put_op(&format!("key{n}")))));
+    let writes: Vec<_> = (0..200).map(batch).collect();
+    let renewal = node.write(Proposal {
+        renewals: vec![LeaseId(7), LeaseId(8)],
+        ..Proposal::default()
+    });
+    drop(state);
+
+    let renewed = renewal.await.unwrap();
+    assert_eq!(renewed.ttls, [600, 0]);
+    let mut last = Revision(1);
+    for write in writes {
+        let applied = write.await.unwrap();
+        assert_eq!(applied.revision, Revision(last.0 + 100));
+        last = applied.revision;
+    }
+    assert!(renewed.revision < last);
+}
+
+#[tokio::test]
+async fn an_abandoned_lease_expires_on_an_idle_cluster() {
+    let cluster = Cluster::start(3).await;
+    let started = std::time::Instant::now();
+    run(
+        cluster.node(0),
+        Op::LeaseGrant(pb::LeaseGrantRequest { id: 7, ttl: 2 }),
+    )
+    .await
+    .unwrap();
+    eventually("the lease is gone", || {
+        cluster.node(0).state().lease_count() == 0
+    })
+    .await;
+    assert!(started.elapsed() >= Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn history_is_compacted_to_the_configured_length() {
+    let cluster = Cluster::start_with(3, |config| config.retention.revisions = Some(50)).await;
+    for n in 0..200 {
+        put(cluster.node(0), &format!("key{n}")).await;
+    }
+    for node in cluster.running() {
+        eventually("history is short", || {
+            node.history().oldest() >= Revision(201 - 55)
+        })
+        .await;
+        assert!(node.history().oldest().0 <= node.state().revision().0 - 50);
+    }
+}
+
+#[tokio::test]
+async fn history_is_compacted_by_age() {
+    let age = Some(Duration::from_secs(1));
+    let cluster = Cluster::start_with(1, |config| config.retention.age = age).await;
+    put(cluster.node(0), "first").await;
+    let second = put(cluster.node(0), "second").await;
+    eventually("both are old", || {
+        cluster.node(0).state().compact_revision() == second
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_full_disk_refuses_puts_until_there_is_room() {
+    let cluster = Cluster::start(1).await;
+    let (node, disk) = (cluster.node(0), &cluster.members[0].disk);
+    put(node, "old").await;
+    disk.set_capacity(Some(disk.used_bytes() + (128 << 10)));
+    eventually("the node notices", || node.status().disk_full).await;
+
+    let delete = pb::DeleteRangeRequest {
+        key: "old".into(),
+        ..Default::default()
+    };
+    let applied = node
+        .write(proposal([put_op("new"), Op::DeleteRange(delete)]))
+        .await
+        .unwrap();
+    let errors: Vec<_> = applied.replies.into_iter().map(Result::err).collect();
+    assert_eq!(errors, [Some(errors::NO_SPACE), None]);
+    assert_eq!(node.state().key_count(), 0);
+
+    disk.set_capacity(None);
+    put(node, "new").await;
+}
+
+#[tokio::test]
+async fn a_leader_that_shuts_down_hands_over_first() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.leader().await;
+    let node = cluster.members[leader].node.take().unwrap();
+    node.shutdown().await;
+    assert!(!node.status().health.serving);
+    assert_eq!(node.confirm().await, Err(errors::STOPPED));
+    let named = |other: &Node| other.status().health.leader;
+    assert!(
+        cluster
+            .running()
+            .filter_map(named)
+            .any(|successor| successor != node.id())
+    );
+}
+
+#[tokio::test]
+async fn a_node_on_a_real_disk_keeps_its_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = NodeConfig {
+        data_dir: folder.path().join("data"),
+        wal_dir: Some(folder.path().join("wal")),
+        ..Member::new("alone").config
+    };
+    let revision = put(&Node::start(config.clone()).unwrap(), "key").await;
+    let mut node = None;
+    eventually("it starts again", || {
+        node = Node::start(config.clone()).ok();
+        node.is_some()
+    })
+    .await;
+    let node = node.unwrap();
+    node.confirm().await.unwrap();
+    assert_eq!(node.state().get(b"key").unwrap().mod_revision(), revision);
+}

@@ -1,0 +1,272 @@
+//! Nodes in this process, with real sockets and threads, on disks that a test can break.
+
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tidewater_node::{
+    Fatal, Node, NodeConfig, Role, StartError,
+    machine::{Disks, Tuning},
+};
+use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, Query, StorageError};
+use tidewater_wire::{KeyRange, Revision, Status, pb};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub members: Vec<Member>,
+}
+
+pub struct Member {
+    pub config: NodeConfig,
+    pub disk: MemDisk,
+    pub node: Option<Node>,
+}
+
+/// An address that no other test, in this process or another, listens on.
+pub fn fresh_url() -> String {
+    static NEXT: AtomicU32 = AtomicU32::new(0);
+    let [.., a, b, c] = std::process::id().to_be_bytes();
+    let port = 21_000 + NEXT.fetch_add(1, Relaxed);
+    format!("http://127.{}.{b}.{c}:{port}", 128 + a)
+}
+
+/// Small enough that a few hundred puts checkpoint, trim the log and seal history.
+fn tuning() -> Tuning {
+    Tuning {
+        checkpoint_work: 300_000,
+        log_bytes: 1024,
+        reserve_bytes: 256 << 10,
+        log: LogOptions {
+            segment_bytes: 32 << 10,
+            ..LogOptions::default()
+        },
+        history: HistoryOptions {
+            segment_bytes: 32 << 10,
+            recent_bytes: 16 << 10,
+            compaction_grace: Duration::ZERO,
+            scrub_interval: Duration::from_millis(50),
+            ..HistoryOptions::default()
+        },
+        ..Tuning::default()
+    }
+}
+
+impl Member {
+    pub fn new(name: &str) -> Self {
+        let url = fresh_url();
+        let config = NodeConfig {
+            name: name.into(),
+            listen_peer_urls: vec![url.clone()],
+            advertise_peer_urls: vec![url],
+            heartbeat: Duration::from_millis(50),
+            election_timeout: Duration::from_millis(500),
+            ..NodeConfig::default()
+        };
+        Self {
+            config,
+            disk: MemDisk::new(),
+            node: None,
+        }
+    }
+
+    pub fn node(&self) -> &Node {
+        self.node.as_ref().expect("the node is running")
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.config.advertise_peer_urls.clone()
+    }
+
+    pub fn try_start(&self) -> Result<Node, StartError> {
+        Node::start_on(self.config.clone(), Disks::new(self.disk.disk())?, tuning())
+    }
+
+    pub fn start(&mut self) {
+        self.node = Some(self.try_start().unwrap());
+    }
+
+    /// Stops the node without a handover, and waits until its threads have let go of the disk.
+    pub async fn stop(&mut self) {
+        self.node = None;
+        let locked = || matches!(self.disk.disk().lock(), Err(StorageError::Locked(_)));
+        eventually("the folder is unlocked", || !locked()).await;
+    }
+
+    pub async fn failure(&self) -> std::sync::Arc<Fatal> {
+        let failed = tokio::time::timeout(PATIENCE, self.node().failed());
+        failed.await.expect("the node stops")
+    }
+
+    /// Inverts a few bytes near the start of every file whose path has `part` in it.
+    pub fn damage(&self, part: &str) {
+        let files = self.disk.files().into_iter();
+        let files: Vec<_> = files.filter(|(path, _)| path.contains(part)).collect();
+        assert!(!files.is_empty(), "no file is named like {part}");
+        for (path, _) in files {
+            self.disk.damage(&path, 24, 8);
+        }
+    }
+}
+
+impl Cluster {
+    pub async fn start(size: usize) -> Self {
+        Self::start_with(size, |_| {}).await
+    }
+
+    pub async fn start_with(size: usize, adjust: impl Fn(&mut NodeConfig)) -> Self {
+        let mut members: Vec<_> = (0..size).map(|n| Member::new(&format!("n{n}"))).collect();
+        let founders = members
+            .iter()
+            .map(|member| (member.config.name.clone(), member.urls()));
+        let founders: Vec<_> = founders.collect();
+        for member in &mut members {
+            member.config.initial_cluster = founders.clone();
+            adjust(&mut member.config);
+            member.start();
+        }
+        let cluster = Self { members };
+        cluster.converge().await;
+        cluster
+    }
+
+    pub fn node(&self, number: usize) -> &Node {
+        self.members[number].node()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Node> {
+        self.members
+            .iter()
+            .filter_map(|member| member.node.as_ref())
+    }
+
+    pub async fn leader(&self) -> usize {
+        let leads = |member: &Member| {
+            member
+                .node
+                .as_ref()
+                .is_some_and(|node| node.status().health.role == Role::Leader)
+        };
+        let mut leader = None;
+        eventually("there is a leader", || {
+            leader = self.members.iter().position(leads);
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    /// Waits until every running node serves the same state and has all of its history.
+    pub async fn converge(&self) {
+        eventually("the nodes serve the same state", || {
+            let hashes: Vec<_> = self.running().map(|node| node.state().hash()).collect();
+            let mut statuses = self.running().map(Node::status);
+            hashes.iter().all(|hash| *hash == hashes[0])
+                && statuses.all(|status| status.health.serving && !status.backfilling)
+        })
+        .await;
+    }
+
+    /// Writes `count` keys under `prefix` through the first running node, then goes on until
+    /// every running node has dropped the log entries that were there before.
+    pub async fn fill(&self, prefix: &str, count: usize) {
+        let writer = self.running().next().unwrap();
+        let before = writer.status().applied;
+        for n in 0..count {
+            put(writer, &format!("{prefix}{n}")).await;
+        }
+        let started = Instant::now();
+        while self.running().any(|node| node.status().trimmed <= before) {
+            assert!(started.elapsed() < PATIENCE, "the logs are never trimmed");
+            put(writer, "filler").await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// Checks that every running node has what [`fill`](Self::fill) wrote, and the same history.
+    pub async fn assert_holds(&self, prefix: &str, count: usize) {
+        self.converge().await;
+        for node in self.running() {
+            let state = node.state();
+            let range = KeyRange::prefix(Bytes::from(prefix.to_owned()));
+            assert_eq!(state.records(&range).count(), count);
+        }
+        eventually("the nodes have the same whole history", || {
+            let histories: Option<Vec<_>> = self.running().map(history).collect();
+            histories.is_some_and(|all| all.iter().all(|one| *one == all[0] && one.len() >= count))
+        })
+        .await;
+    }
+}
+
+/// Every change since the first, or `None` if some cannot be read.
+pub fn history(node: &Node) -> Option<Vec<Vec<u8>>> {
+    let mut query = Query {
+        range: KeyRange::prefix(Bytes::new()),
+        after: Revision(1),
+        through: node.history().head(),
+        max_bytes: 1 << 20,
+        want_prev: true,
+    };
+    let mut records = Vec::new();
+    while query.after < query.through {
+        let page = node.history().read(&query).ok()?;
+        records.extend(
+            page.changes
+                .iter()
+                .map(|change| change.record.wire().to_vec()),
+        );
+        query.after = page.through;
+    }
+    Some(records)
+}
+
+pub fn proposal(ops: impl IntoIterator<Item = Op>) -> Proposal {
+    let commands = ops.into_iter().map(|op| Command {
+        caller: Caller::Anonymous,
+        op,
+    });
+    Proposal {
+        commands: commands.collect(),
+        ..Proposal::default()
+    }
+}
+
+pub fn put_op(key: &str) -> Op {
+    Op::Put(pb::PutRequest {
+        key: key.to_owned().into(),
+        value: vec![b'v'; 100].into(),
+        ..Default::default()
+    })
+}
+
+pub async fn run(node: &Node, op: Op) -> Result<Revision, Status> {
+    let mut applied = node.write(proposal([op])).await?;
+    applied.replies.remove(0).map(|reply| reply.revision)
+}
+
+/// Repeats a put until it is acknowledged.
+pub async fn put(node: &Node, key: &str) -> Revision {
+    let started = Instant::now();
+    loop {
+        match run(node, put_op(key)).await {
+            Ok(revision) => return revision,
+            Err(error) => assert!(started.elapsed() < PATIENCE, "cannot put {key}: {error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(
+            started.elapsed() < PATIENCE,
+            "timed out waiting until {what}"
+        );
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
