@@ -27,14 +27,21 @@ impl<P: Copy + Default> KeyIndex<P> {
         // Grouping first means sorting each distinct key once, however busy it is.
         let mut numbers = HashMap::with_capacity(changes.size_hint().0);
         let mut counts: Vec<usize> = Vec::new();
-        let mut numbered = Vec::new();
+        let mut numbered = Vec::with_capacity(changes.size_hint().0);
+        // Sorting copies that lie side by side avoids a cache miss in every comparison.
+        let (mut copies, mut bounds) = (Vec::new(), vec![0]);
         for (key, place) in changes {
-            let number = *numbers.entry(key).or_insert(counts.len());
-            counts.resize(counts.len().max(number + 1), 0);
+            let number = *numbers.entry(key).or_insert_with(|| {
+                copies.extend_from_slice(key);
+                bounds.push(copies.len());
+                counts.push(0);
+                counts.len() - 1
+            });
             counts[number] += 1;
             numbered.push((number, place));
         }
-        let mut sorted: Vec<_> = numbers.into_iter().collect();
+        let distinct = bounds.windows(2).map(|pair| &copies[pair[0]..pair[1]]);
+        let mut sorted: Vec<(_, usize)> = distinct.zip(0..).collect();
         sorted.sort_unstable();
 
         let mut index = Self::empty();

@@ -66,13 +66,15 @@ impl Writer<'_> {
     ) -> Result<(Vec<Extent>, Vec<u8>)> {
         let mut predecessors = vec![None; changes.len()];
         for pair in index.iter().flat_map(|(_, numbers)| numbers.windows(2)) {
-            if changes[pair[1]].prev.as_ref() == Some(&changes[pair[0]].record) {
-                predecessors[pair[1]] = Some(pair[0]);
-            }
+            predecessors[pair[1]] = Some(pair[0]);
         }
         // These come first and apart, so that a scan that wants no previous values reads none.
         let mut carried = Vec::with_capacity(changes.len());
-        for (change, predecessor) in changes.iter().zip(&predecessors) {
+        for (change, predecessor) in changes.iter().zip(&mut predecessors) {
+            // After a deletion, the key's last change is not a previous value.
+            predecessor.take_if(|earlier| {
+                change.prev.as_ref().map(Record::mod_revision) != Some(revision(changes[*earlier]))
+            });
             let prev = change.prev.as_ref().filter(|_| predecessor.is_none());
             carried.push(prev.map(|prev| self.write_item(prev, None)).transpose()?);
         }
