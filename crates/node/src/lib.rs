@@ -3,8 +3,10 @@
 //! The server sees only [`Node`]. Everything that decides anything is in [`machine`], which has no
 //! threads, sockets or clock, so that the simulator runs the code that ships.
 
+mod backup;
 mod config;
 mod error;
+mod founding;
 pub mod machine;
 mod metrics;
 mod node;
@@ -12,8 +14,10 @@ mod peer;
 mod runtime;
 mod status;
 
+pub use backup::{BACKUP_MAGIC, Backup, BackupContents, BackupError, read_backup};
 pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
 pub use error::{Fatal, StartError};
+pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
 pub use status::{Health, NodeStatus, Role};

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use parking_lot::RwLockReadGuard;
@@ -14,7 +14,7 @@ use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, errors
 use tokio::sync::{oneshot, watch};
 
 use crate::{
-    Applied, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
+    Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
     machine::{Disks, Tuning},
     peer::PeerUrl,
     runtime::{self, Answer, Input, Shared, Threads},
@@ -58,6 +58,12 @@ impl Node {
 
     pub fn history(&self) -> &Arc<History> {
         &self.shared.store.history
+    }
+
+    /// The state as it is now. It keeps what later writes replace in memory until it is dropped.
+    pub fn backup(&self) -> Backup {
+        let state = self.shared.store.capture().state;
+        Backup::new(state, self.cluster_id(), SystemTime::now())
     }
 
     pub fn id(&self) -> NodeId {

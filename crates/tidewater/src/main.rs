@@ -6,6 +6,7 @@ mod exit;
 mod interrupt;
 mod job;
 mod output;
+mod progress;
 
 use std::{
     io::{self, Write},
@@ -13,7 +14,7 @@ use std::{
 };
 
 use clap::{CommandFactory, Parser};
-use commands::{dev, keys, lock, service, status, watch};
+use commands::{backup, dev, found, keys, lock, service, status, watch};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -42,6 +43,12 @@ enum Command {
     Discover(service::DiscoverArgs),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
     Status(status::StatusArgs),
+    /// Save a backup of a running cluster, or verify one
+    Backup(backup::BackupArgs),
+    /// Make a member's data folder from a backup
+    Restore(found::RestoreArgs),
+    /// Make a member's data folder from an etcd snapshot
+    Import(found::FoundArgs),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -62,6 +69,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Register(args) => block_on(service::register(args)),
         Command::Discover(args) => block_on(service::discover(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Backup(args) => block_on(backup::run(args)),
+        Command::Restore(args) => block_on(found::restore(args)),
+        Command::Import(args) => block_on(found::import(args)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);

@@ -36,5 +36,6 @@ pub use compaction::compaction_due;
 pub use identity::Identity;
 pub use image::{Image, Point};
 pub use log::{Trimmer, stage};
+pub(crate) use recovery::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
 pub use recovery::{Disks, Recovery, recover};
 pub use store::{Store, Tuning};

@@ -96,11 +96,13 @@ pub enum ConfigError {
 impl Config {
     /// Reads `args`, this process's environment, and the configuration file if one is named.
     pub fn load(args: &ServeArgs) -> Result<Self, ConfigError> {
-        let text = |os: std::ffi::OsString| os.to_string_lossy().into_owned();
-        Self::from_sources(
-            args,
-            env::vars_os().map(|(name, value)| (text(name), text(value))),
-        )
+        Self::from_sources(args, environment())
+    }
+
+    /// Only who the node is and where its data goes, for commands that serve nothing.
+    pub fn load_node(args: &ServeArgs) -> Result<NodeConfig, ConfigError> {
+        let settings = Settings::gather(args, environment())?;
+        node::read(&settings, &PeerUrls::read(&settings)?, &[])
     }
 
     /// As [`Config::load`], with the environment given.
@@ -184,6 +186,11 @@ impl LogConfig {
             outputs: settings.list("log-outputs")?,
         })
     }
+}
+
+fn environment() -> impl Iterator<Item = (String, String)> {
+    let text = |os: std::ffi::OsString| os.to_string_lossy().into_owned();
+    env::vars_os().map(move |(name, value)| (text(name), text(value)))
 }
 
 fn listen_urls(

@@ -1,6 +1,8 @@
 //! The commands, each with its arguments.
 
+pub mod backup;
 pub mod dev;
+pub mod found;
 pub mod keys;
 pub mod lock;
 pub mod service;

@@ -1,0 +1,35 @@
+//! Why no data folder was made.
+
+use std::io;
+
+use tidewater_node::{BackupError, StartError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the file is damaged: {0}")]
+    Damaged(String),
+    /// The file may be sound, but it is not for this command.
+    #[error("{0}")]
+    WrongKind(&'static str),
+    #[error(transparent)]
+    Backup(#[from] BackupError),
+    #[error(transparent)]
+    Folder(#[from] StartError),
+    /// Going on could reuse a revision or a token.
+    #[error("{0}")]
+    Unsafe(String),
+    #[error("interrupted")]
+    Cancelled,
+}
+
+impl From<prost::DecodeError> for Error {
+    fn from(error: prost::DecodeError) -> Self {
+        damaged(error)
+    }
+}
+
+pub(crate) fn damaged(reason: impl ToString) -> Error {
+    Error::Damaged(reason.to_string())
+}

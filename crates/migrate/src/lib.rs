@@ -1,0 +1,95 @@
+//! Making a data folder from a file: an etcd snapshot ([`import`]) or a backup ([`restore`]).
+//!
+//! Each member of the new cluster runs this by itself, on the same file. They must end up with
+//! the same state without talking, so nothing here draws a random number or puts the local clock
+//! into the result. Whatever shapes the state also goes into the cluster's id, so members that
+//! were given different files or options refuse each other instead of diverging.
+
+mod bolt;
+mod error;
+mod import;
+mod progress;
+mod restore;
+mod source;
+
+use std::time::Duration;
+
+use ring::digest::{Context, SHA256};
+use tidewater_node::Founding;
+use tidewater_state::{Builder, State};
+use tidewater_wire::{ClusterId, Revision};
+
+pub use error::Error;
+pub use import::import;
+use progress::Meter;
+pub use progress::{Progress, Stage};
+pub use restore::{RestoreOptions, Verified, restore, verify};
+pub use source::check_download;
+
+/// What a new data folder holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Founded {
+    pub cluster: ClusterId,
+    pub contents: Contents,
+    /// The oldest revision that can be read or watched from.
+    pub oldest_revision: Revision,
+    /// How long the cluster will run before it grants a lease or a lock.
+    pub grants_held: Duration,
+}
+
+/// A state in a few numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contents {
+    pub revision: Revision,
+    pub keys: usize,
+    pub bytes: u64,
+    pub leases: usize,
+    pub auth_enabled: bool,
+}
+
+impl Contents {
+    fn of(state: &State) -> Self {
+        Self {
+            revision: state.revision(),
+            keys: state.key_count(),
+            bytes: state.live_bytes(),
+            leases: state.lease_count(),
+            auth_enabled: state.auth().enabled(),
+        }
+    }
+}
+
+/// The last step of both an import and a restore.
+fn write_state(
+    founding: Founding,
+    mut builder: Builder,
+    grants_held: Duration,
+    progress: Progress,
+) -> Result<Founded, Error> {
+    builder.hold_grants(grants_held);
+    let cluster = founding.cluster();
+    let state = builder.finish(cluster.0);
+    let founded = Founded {
+        cluster,
+        contents: Contents::of(&state),
+        oldest_revision: state.compact_revision().max(Revision(1)),
+        grants_held,
+    };
+    let mut meter = Meter::new(progress, Stage::Writing, state.live_bytes());
+    founding.finish(state, |bytes| meter.advance(bytes))?;
+    Ok(founded)
+}
+
+/// Bytes that every member computes alike, and that say nothing about those for another `purpose`.
+fn derive<'a>(purpose: &str, inputs: impl IntoIterator<Item = &'a [u8]>) -> [u8; 32] {
+    let mut context = Context::new(&SHA256);
+    context.update(purpose.as_bytes());
+    inputs.into_iter().for_each(|input| context.update(input));
+    let digest = context.finish();
+    digest.as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+fn derive_number<'a>(purpose: &str, inputs: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    let bytes = derive(purpose, inputs);
+    u64::from_le_bytes(*bytes.first_chunk().expect("32 bytes hold 8"))
+}

@@ -1,0 +1,193 @@
+//! The backup file: one state, without its history.
+//!
+//! ```text
+//! magic | version u32 | cluster u64 | seconds since 1970 u64
+//! (length u32 | a chunk of the state)... | 0 u32
+//! zeros up to a multiple of 512 bytes | SHA-256 of everything before
+//! ```
+//!
+//! Numbers are little-endian. The ending is that of an etcd snapshot, which `etcdctl snapshot
+//! save` insists on. History is left out because a restore has to compact all of it anyway.
+
+use std::{
+    io::{self, BufReader, Read},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use bytes::Bytes;
+use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
+use tidewater_state::{CheckpointError, Chunk, State};
+use tidewater_wire::ClusterId;
+
+/// How every backup starts.
+pub const BACKUP_MAGIC: &[u8; 16] = b"Tidewater backup";
+const VERSION: u32 = 1;
+const BLOCK_BYTES: u64 = 512;
+
+/// A backup's bytes, encoded as they are asked for, about 1 MiB at a time.
+pub struct Backup {
+    /// Waits for the next piece.
+    header: Vec<u8>,
+    chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    /// `None` once the checksum has been handed out.
+    tally: Option<Tally>,
+}
+
+/// A backup that has been read.
+pub struct BackupContents {
+    pub cluster: ClusterId,
+    pub taken_at: SystemTime,
+    pub state: State,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("the backup is damaged: {0}")]
+    Damaged(String),
+    #[error(
+        "the backup has format version {0}, and this build reads up to {VERSION}: \
+         use a newer Tidewater"
+    )]
+    NewerFormat(u32),
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+/// The bytes so far.
+struct Tally {
+    hash: Context,
+    len: u64,
+}
+
+struct Reader<R> {
+    input: BufReader<R>,
+    tally: Tally,
+}
+
+impl Backup {
+    pub fn new(state: State, cluster: ClusterId, taken_at: SystemTime) -> Self {
+        let seconds = taken_at
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs();
+        let numbers = [cluster.0.to_le_bytes(), seconds.to_le_bytes()];
+        Self {
+            header: [
+                &BACKUP_MAGIC[..],
+                &VERSION.to_le_bytes(),
+                numbers.as_flattened(),
+            ]
+            .concat(),
+            chunks: Box::new(state.into_chunks()),
+            tally: Some(Tally::new()),
+        }
+    }
+}
+
+impl Iterator for Backup {
+    type Item = Bytes;
+
+    fn next(&mut self) -> Option<Bytes> {
+        let mut tally = self.tally.take()?;
+        let chunk = self.chunks.next().unwrap_or_default();
+        let len = u32::try_from(chunk.len()).expect("a chunk is far below 4 GiB");
+        let mut piece = [
+            &std::mem::take(&mut self.header)[..],
+            &len.to_le_bytes(),
+            &chunk,
+        ]
+        .concat();
+        tally.add(&piece);
+        if chunk.is_empty() {
+            let padding = vec![0; tally.padding()];
+            tally.add(&padding);
+            piece.extend(padding);
+            piece.extend(tally.hash.finish().as_ref());
+        } else {
+            self.tally = Some(tally);
+        }
+        Some(piece.into())
+    }
+}
+
+/// Reads a whole backup, and checks both the file's checksum and the state's own hash.
+pub fn read_backup(input: impl Read) -> Result<BackupContents, BackupError> {
+    let mut reader = Reader {
+        input: BufReader::new(input),
+        tally: Tally::new(),
+    };
+    if reader.array()? != *BACKUP_MAGIC {
+        return Err(damaged("it does not start as a backup does"));
+    }
+    let version = u32::from_le_bytes(reader.array()?);
+    if version > VERSION {
+        return Err(BackupError::NewerFormat(version));
+    }
+    let cluster = ClusterId(u64::from_le_bytes(reader.array()?));
+    let since_1970 = Duration::from_secs(u64::from_le_bytes(reader.array()?));
+    let mut chunks = Vec::new();
+    while let len @ 1.. = u32::from_le_bytes(reader.array()?) {
+        chunks.push(Chunk::decode(&reader.bytes(len as usize)?)?);
+    }
+    reader.bytes(reader.tally.padding())?;
+    let checksum = reader.tally.hash.clone().finish();
+    if reader.array::<SHA256_OUTPUT_LEN>()? != checksum.as_ref() {
+        return Err(damaged("its contents do not match its checksum"));
+    }
+    if reader.input.read(&mut [0]).map_err(BackupError::Io)? > 0 {
+        return Err(damaged("it goes on after its checksum"));
+    }
+    Ok(BackupContents {
+        cluster,
+        taken_at: UNIX_EPOCH.checked_add(since_1970).unwrap_or(UNIX_EPOCH),
+        state: State::from_chunks(chunks)?,
+    })
+}
+
+impl Tally {
+    fn new() -> Self {
+        Self {
+            hash: Context::new(&SHA256),
+            len: 0,
+        }
+    }
+
+    fn add(&mut self, bytes: &[u8]) {
+        self.hash.update(bytes);
+        self.len += bytes.len() as u64;
+    }
+
+    fn padding(&self) -> usize {
+        (self.len.next_multiple_of(BLOCK_BYTES) - self.len) as usize
+    }
+}
+
+impl<R: Read> Reader<R> {
+    /// Memory grows with what the file has, not with what a damaged length claims.
+    fn bytes(&mut self, len: usize) -> Result<Vec<u8>, BackupError> {
+        let mut bytes = Vec::with_capacity(len.min(2 << 20));
+        let mut part = (&mut self.input).take(len as u64);
+        if part.read_to_end(&mut bytes).map_err(BackupError::Io)? < len {
+            return Err(damaged("it ends too soon"));
+        }
+        self.tally.add(&bytes);
+        Ok(bytes)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N], BackupError> {
+        Ok(self.bytes(N)?.try_into().expect("that many were read"))
+    }
+}
+
+impl From<CheckpointError> for BackupError {
+    fn from(error: CheckpointError) -> Self {
+        match error {
+            CheckpointError::UnknownVersion(version) => Self::NewerFormat(version),
+            _ => damaged(error),
+        }
+    }
+}
+
+fn damaged(reason: impl ToString) -> BackupError {
+    BackupError::Damaged(reason.to_string())
+}

@@ -1,0 +1,162 @@
+//! `backup` and `backup verify`.
+
+use std::{
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tidewater_client::wire::{Method, pb};
+use tidewater_migrate::{Contents, Verified};
+use tokio::time::timeout;
+
+use crate::{
+    connect::ConnectArgs,
+    exit,
+    interrupt::Interrupts,
+    output::Format,
+    progress::{self, ProgressBar},
+};
+
+/// Syncing as it goes keeps one huge flush from stalling a node that shares the disk.
+const SYNC_BYTES: u64 = 8 << 20;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct BackupArgs {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// Where to save it. It appears only once it is complete and checked
+    #[arg(required = true)]
+    file: Option<PathBuf>,
+    /// Replace FILE if it exists
+    #[arg(long)]
+    overwrite: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Check that a backup can be restored, and say what it holds
+    Verify {
+        file: PathBuf,
+        #[command(flatten)]
+        format: Format,
+    },
+}
+
+pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
+    if let Some(Action::Verify { file, format }) = args.action {
+        return verify(file, format).await;
+    }
+    let path = args.file.as_deref().expect("clap requires it");
+    let mut interrupts = Interrupts::catch()?;
+    let saved = tokio::select! {
+        saved = args.save(path) => saved,
+        signal = interrupts.next() => return Ok(exit::signalled(signal as i32)),
+    };
+    let bytes = saved.with_context(|| format!("cannot back up to {}", path.display()))?;
+    args.format.print(
+        || format!("saved {} ({})", path.display(), progress::size(bytes)),
+        || json!({ "file": path.display().to_string(), "bytes": bytes }),
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl BackupArgs {
+    async fn save(&self, path: &Path) -> anyhow::Result<u64> {
+        ensure!(
+            self.overwrite || !path.exists(),
+            "it exists; add --overwrite to replace it"
+        );
+        let folder = std::path::absolute(path)?.with_file_name("");
+        let mut file = tempfile::Builder::new()
+            .suffix(".part")
+            .tempfile_in(&folder)?;
+        let client = self.connect.client()?;
+        let mut replies = client
+            .replies(Method::Snapshot, &pb::SnapshotRequest {})
+            .await?;
+        let bar = ProgressBar::unbounded("receiving");
+        let mut bytes = 0;
+        loop {
+            let next = timeout(self.connect.timeout(), replies.next()).await;
+            let Some(pb::SnapshotResponse { blob, .. }) =
+                next.context("the node stopped sending")??
+            else {
+                break;
+            };
+            file.write_all(&blob)?;
+            bytes += blob.len() as u64;
+            if bytes % SYNC_BYTES < blob.len() as u64 {
+                file.as_file().sync_data()?;
+            }
+            bar.set(bytes);
+        }
+        drop(bar);
+        file.as_file().sync_all()?;
+        let part = file.path().to_owned();
+        progress::run(move |progress| tidewater_migrate::check_download(&part, progress)).await?;
+        if self.overwrite {
+            file.persist(path)?;
+        } else {
+            file.persist_noclobber(path)?;
+        }
+        File::open(folder)?.sync_all()?;
+        Ok(bytes)
+    }
+}
+
+async fn verify(file: PathBuf, format: Format) -> anyhow::Result<ExitCode> {
+    let name = file.display().to_string();
+    let Verified {
+        cluster,
+        taken_at,
+        contents,
+    } = progress::run(move |progress| tidewater_migrate::verify(&file, progress))
+        .await
+        .with_context(|| format!("cannot verify {name}"))?;
+    let taken_at = humantime::format_rfc3339_seconds(taken_at).to_string();
+    format.print(
+        || {
+            format!(
+                "{name} is sound: cluster {cluster} at {taken_at}\n{}",
+                contents_text(contents)
+            )
+        },
+        || {
+            let mut object = contents_json(contents);
+            object["cluster"] = cluster.to_string().into();
+            object["taken_at"] = taken_at.clone().into();
+            object
+        },
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(super) fn contents_text(contents: Contents) -> String {
+    format!(
+        "revision {}, {} keys ({}), {} leases, authentication {}",
+        contents.revision,
+        contents.keys,
+        progress::size(contents.bytes),
+        contents.leases,
+        if contents.auth_enabled { "on" } else { "off" },
+    )
+}
+
+pub(super) fn contents_json(contents: Contents) -> serde_json::Value {
+    json!({
+        "revision": contents.revision.0,
+        "keys": contents.keys,
+        "bytes": contents.bytes,
+        "leases": contents.leases,
+        "auth_enabled": contents.auth_enabled,
+    })
+}

@@ -1,0 +1,129 @@
+//! `import` and `restore`, which each make one member's data folder.
+
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use clap::Arg;
+use tidewater_migrate::{Founded, Progress, RestoreOptions};
+use tidewater_node::NodeConfig;
+use tidewater_server::config::{Config, ServeArgs};
+
+use super::backup::{contents_json, contents_text};
+use crate::{connect::parse_duration, output::Format, progress};
+
+/// The flags of `serve` that matter here. The rest are accepted too, but not listed, so that one
+/// command line or configuration file does for both.
+const SHOWN: [&str; 7] = [
+    "name",
+    "data-dir",
+    "wal-dir",
+    "initial-cluster",
+    "initial-cluster-token",
+    "initial-advertise-peer-urls",
+    "config-file",
+];
+
+#[derive(clap::Args)]
+pub struct FoundArgs {
+    #[command(flatten)]
+    member: Member,
+    /// The same file on every member
+    file: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+#[command(mut_args = hide_unless_shown)]
+struct Member {
+    #[command(flatten)]
+    flags: ServeArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    found: FoundArgs,
+    /// When the restore began, as `date +%s` prints it. The same on every member; revisions
+    /// continue from it. A cluster of one does not need it
+    #[arg(long, value_name = "SECONDS")]
+    epoch: Option<u64>,
+    /// Grant no lease or lock for this long [default: the backup's longest TTL, at least 60s]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    hold_grants: Option<Duration>,
+    /// Let old clients go on renewing their leases. Unsafe if any of them takes locks
+    #[arg(long)]
+    keep_lease_ids: bool,
+}
+
+fn hide_unless_shown(arg: Arg) -> Arg {
+    let hidden = !SHOWN.contains(&arg.get_id().as_str());
+    arg.hide(hidden)
+}
+
+pub async fn import(args: FoundArgs) -> anyhow::Result<ExitCode> {
+    let file = args.file.clone();
+    let job =
+        move |config: &_, progress: Progress| tidewater_migrate::import(&file, config, progress);
+    args.found("import", job).await
+}
+
+pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
+    let file = args.found.file.clone();
+    let options = RestoreOptions {
+        epoch: args.epoch,
+        hold_grants: args.hold_grants,
+        keep_lease_ids: args.keep_lease_ids,
+    };
+    let job = move |config: &_, progress: Progress| {
+        tidewater_migrate::restore(&file, config, options, SystemTime::now(), progress)
+    };
+    args.found.found("restore", job).await
+}
+
+impl FoundArgs {
+    async fn found(
+        &self,
+        verb: &str,
+        job: impl FnOnce(&NodeConfig, Progress) -> Result<Founded, tidewater_migrate::Error>
+        + Send
+        + 'static,
+    ) -> anyhow::Result<ExitCode> {
+        let config = Config::load_node(&self.member.flags)?;
+        let folder = config.data_dir.display().to_string();
+        let founded = progress::run(move |progress| job(&config, progress))
+            .await
+            .with_context(|| format!("cannot {verb} {}", self.file.display()))?;
+        let Founded {
+            cluster,
+            contents,
+            oldest_revision,
+            grants_held,
+        } = founded;
+        let text = || {
+            let mut text = format!(
+                "{folder} is ready for `tidewater serve`, in cluster {cluster}\n\
+                 {}\nhistory starts at revision {oldest_revision}",
+                contents_text(contents)
+            );
+            if !grants_held.is_zero() {
+                let hold = humantime::format_duration(grants_held);
+                text += &format!("\nno lease or lock will be granted for the first {hold}");
+            }
+            text
+        };
+        let json = || {
+            let mut object = contents_json(contents);
+            object["cluster"] = cluster.to_string().into();
+            object["oldest_revision"] = oldest_revision.0.into();
+            object["grants_held_seconds"] = grants_held.as_secs().into();
+            object
+        };
+        self.format.print(text, json)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
