@@ -1,0 +1,81 @@
+# Prometheus alert rules. Check changes with: promtool test rules alerts_test.yml
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterNodeDown
+        expr: up{job=~".*tidewater.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: TidewaterNoLeader
+        expr: etcd_server_has_leader{job=~".*(tidewater|etcd).*"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no leader. It is cut off, or a majority is down."
+      - alert: TidewaterNotServing
+        expr: tidewater_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is catching up, cut off or diverged, and answers no clients."
+      - alert: TidewaterFrequentElections
+        expr: increase(etcd_server_leader_changes_seen_total{job=~".*(tidewater|etcd).*"}[15m]) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps seeing new leaders. Check the network and the disks."
+      - alert: TidewaterSlowDisk
+        expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job=~".*(tidewater|etcd).*"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncing the log on {{ $labels.instance }} takes over 50 ms. Writes and renewals wait for it."
+      - alert: TidewaterDiskFull
+        expr: tidewater_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes until its disk has room."
+      - alert: TidewaterQuotaNearlyFull
+        expr: etcd_mvcc_db_total_size_in_bytes{job=~".*(tidewater|etcd).*"} / etcd_server_quota_backend_bytes > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Live data on {{ $labels.instance }} is over 85% of --quota-backend-bytes."
+      - alert: TidewaterRenewalsSlow
+        expr: tidewater_renewal_delay_seconds > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Renewals through {{ $labels.instance }} take over a second, so short sessions are at risk."
+      - alert: TidewaterExpiryLate
+        expr: tidewater_expiry_lag_seconds > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Leases are expiring late, so dead holders keep their locks. A node is lagging or leaders keep changing."
+      - alert: TidewaterWatchesLagging
+        expr: tidewater_watch_lag_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events take over a second to leave {{ $labels.instance }}. Add cores or replicas."
+      - alert: TidewaterCatchUpBacklog
+        expr: tidewater_catch_up_backlog > 1000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1,000 reads of history have been waiting on {{ $labels.instance }}."
+      - alert: TidewaterRefusing
+        expr: rate(tidewater_refusals_total[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been overloaded for longer than a restart storm lasts."
+      - alert: TidewaterDescriptorsShort
+        expr: process_open_fds / process_max_fds > 0.8 and on (job, instance) tidewater_serving
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will soon turn clients away. Raise its limit on open files, or add replicas."
