@@ -1,4 +1,27 @@
-//! Tidewater's server crate.
+//! A node's face to its clients: etcd's API over gRPC and JSON, and `tidewater serve`.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`config`], [`tls`], `run` | From flags to a running process, and its shutdown |
+//! | `front` | Threads, connections, admission, and rounds with the node |
+//! | `call`, `api` | One call as a handler sees it, and the handlers |
+//! | `auth` | Who is calling |
+//! | `web`, `metrics` | The JSON gateway, health checks and metrics |
 
+mod api;
+mod auth;
+mod call;
 pub mod config;
+mod front;
+mod logging;
+mod metrics;
+mod run;
+mod server;
 pub mod tls;
+mod web;
+
+pub use config::ServeArgs;
+pub use run::serve;
+
+/// The etcd release whose API is served. Clients parse each part as a number, so it has no suffix.
+const API_VERSION: &str = "3.7.0";

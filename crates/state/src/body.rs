@@ -112,7 +112,7 @@ impl Body {
         Some(chunk)
     }
 
-    pub(crate) fn of(message: &impl Message) -> Self {
+    pub fn of(message: &impl Message) -> Self {
         let mut body = Self::default();
         body.push_message_fields(message);
         body

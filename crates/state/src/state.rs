@@ -82,6 +82,11 @@ impl State {
         self.leases.len()
     }
 
+    /// How long the lease clock has run since the cluster was founded.
+    pub fn lease_clock(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.leases.clock_ms)
+    }
+
     /// Whether anything waits for the lease clock, so that an idle leader must log ticks.
     pub fn needs_ticks(&self) -> bool {
         self.leases.len() > 0 || self.leases.clock_ms < self.grants_from_ms

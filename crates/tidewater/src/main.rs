@@ -23,6 +23,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[derive(Parser)]
 #[command(name = "tidewater", version)]
 enum Command {
+    /// Run one node
+    Serve(tidewater_server::ServeArgs),
     /// Run a whole cluster on this machine until Ctrl-C
     Dev(dev::DevArgs),
     /// Print a key's value, or the keys under a prefix
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Serve(args) => tidewater_server::serve(args).map(|()| ExitCode::SUCCESS),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Get(args) => block_on(keys::get(args)),
         Command::Put(args) => block_on(keys::put(args)),

@@ -40,8 +40,11 @@ pub enum Group {
 
 const SWITCH: &str = "";
 
+/// A flag's name, the name of its value, and its help.
+type Row = (&'static str, &'static str, &'static str);
+
 #[rustfmt::skip]
-const USED: &[(Group, &[(&str, &str, &str)])] = &[
+const USED: &[(Group, &[Row])] = &[
     (Group::Node, &[
         ("name", "NAME", "This node's name in the cluster [default: default]"),
         ("data-dir", "DIR", "Where the data is kept [default: NAME.tidewater]"),

@@ -223,12 +223,14 @@ fn advertised_urls(
     if !given.is_empty() {
         return Ok(given);
     }
-    match listening.iter().find(|url| url.is_wildcard()) {
-        Some(url) => Err(ConfigError::Conflict(format!(
-            "--{name} is needed, because others cannot dial {url}"
-        ))),
-        None => Ok(listening.to_vec()),
+    let Some(url) = listening.iter().find(|url| url.is_wildcard()) else {
+        return Ok(listening.to_vec());
+    };
+    let mut problem = format!("--{name} is needed, because others cannot dial {url}");
+    if !url.tls && !settings.is_on("allow-unauthenticated")? {
+        problem += ". Listening there also takes authentication, or --allow-unauthenticated";
     }
+    Err(ConfigError::Conflict(problem))
 }
 
 /// Reads a duration as Go writes it: `90s`, `1h30m`, `0.5s`.

@@ -11,7 +11,6 @@ mod verify;
 use std::{
     fmt::Display,
     fs,
-    net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -20,10 +19,11 @@ use rustls::{
     ClientConfig, ServerConfig, SupportedCipherSuite, SupportedProtocolVersion,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, pem::PemObject},
+    pki_types::pem::PemObject,
     server::NoServerSessionStorage,
     version,
 };
+use tidewater_node::PeerTls;
 
 use crate::config::{Config, TlsConfig, TlsVersion, Url};
 use identity::OwnCertificate;
@@ -61,12 +61,6 @@ pub fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsErro
     // JSON gateway or the metrics, which are served over HTTP/1.1.
     server.alpn_protocols = vec![b"http/1.1".to_vec(), b"h2".to_vec()];
     Ok(Some(Arc::new(server)))
-}
-
-pub struct PeerTls {
-    pub server: Arc<ServerConfig>,
-    pub client: Arc<ClientConfig>,
-    pub admits: Arc<dyn Fn(&CertificateDer<'_>, IpAddr) -> bool + Send + Sync>,
 }
 
 /// What nodes accept and dial each other with.

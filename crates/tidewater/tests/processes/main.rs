@@ -2,6 +2,13 @@
 //!
 //! `TIDEWATER_TEST_SERVER=/path/to/etcd` runs the `library` and `commands` tests against etcd.
 
+mod access;
+mod calls;
+mod certificates;
 mod commands;
+mod gateway;
 mod library;
+mod serve;
 mod support;
+mod tls;
+mod web_client;

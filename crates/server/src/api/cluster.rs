@@ -1,0 +1,80 @@
+//! The Cluster service. The node refuses any change that would cost the quorum.
+
+use tidewater_wire::{NodeId, Status, errors, pb};
+
+use crate::{
+    call::{Answer, Call},
+    config::Url,
+};
+
+pub(super) async fn list(call: &Call, request: pb::MemberListRequest) -> Result<Answer, Status> {
+    call.read(!request.linearizable, |state, caller| {
+        state.auth().require_user(caller)
+    })
+    .await?;
+    let (header, members) = current(call);
+    Ok(pb::MemberListResponse { header, members }.into())
+}
+
+pub(super) async fn add(call: &Call, request: pb::MemberAddRequest) -> Result<Answer, Status> {
+    call.require_root(false).await?;
+    let urls = peer_urls(call, &request.peer_ur_ls)?;
+    let id = call.node().add_member(urls, request.is_learner).await?;
+    let (header, members) = current(call);
+    let member = members.iter().find(|member| member.id == id.0).cloned();
+    Ok(pb::MemberAddResponse {
+        header,
+        member,
+        members,
+    }
+    .into())
+}
+
+pub(super) async fn remove(
+    call: &Call,
+    request: pb::MemberRemoveRequest,
+) -> Result<Answer, Status> {
+    call.require_root(false).await?;
+    call.node().remove_member(NodeId(request.id)).await?;
+    let (header, members) = current(call);
+    Ok(pb::MemberRemoveResponse { header, members }.into())
+}
+
+pub(super) async fn update(
+    call: &Call,
+    request: pb::MemberUpdateRequest,
+) -> Result<Answer, Status> {
+    call.require_root(false).await?;
+    let urls = peer_urls(call, &request.peer_ur_ls)?;
+    call.node().update_member(NodeId(request.id), urls).await?;
+    let (header, members) = current(call);
+    Ok(pb::MemberUpdateResponse { header, members }.into())
+}
+
+pub(super) async fn promote(
+    call: &Call,
+    request: pb::MemberPromoteRequest,
+) -> Result<Answer, Status> {
+    call.require_root(false).await?;
+    call.node().promote_member(NodeId(request.id)).await?;
+    let (header, members) = current(call);
+    Ok(pb::MemberPromoteResponse { header, members }.into())
+}
+
+fn current(call: &Call) -> (Option<pb::ResponseHeader>, Vec<pb::Member>) {
+    (call.current_header(), call.node().members())
+}
+
+/// A plain URL in a cluster that uses TLS would send the whole store in the clear, to anyone.
+fn peer_urls(call: &Call, given: &[String]) -> Result<Vec<String>, Status> {
+    let tls = call.server().config.peer_tls.is_some();
+    let checked = |text: &String| {
+        text.parse::<Url>()
+            .ok()
+            .filter(|url| url.tls == tls)
+            .map(|url| url.to_string())
+    };
+    let urls: Option<Vec<_>> = given.iter().map(checked).collect();
+    urls.filter(|urls| !urls.is_empty())
+        .ok_or(errors::MEMBER_BAD_URLS)
+}

@@ -1,0 +1,193 @@
+//! The Election service: a lock (see `queue`) whose holder publishes a value.
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_state::{Caller, Record, Reply, State};
+use tidewater_wire::{
+    KeyRange, LeaseId, Revision, Status, electionpb, errors,
+    frame::Deframer,
+    mvccpb::{KeyValue, event::EventType},
+    pb::{self, compare::TargetUnion, request_op::Request},
+};
+
+use super::queue;
+use crate::{
+    call::{Answer, Call, Outbound},
+    front::subscription::Subscription,
+};
+
+pub(super) async fn campaign(
+    call: &Call,
+    request: electionpb::CampaignRequest,
+) -> Result<Answer, Status> {
+    let grant = queue::acquire(call, &request.name, LeaseId(request.lease), request.value).await?;
+    let response = electionpb::CampaignResponse {
+        header: call.header(grant.revision),
+        leader: Some(electionpb::LeaderKey {
+            name: request.name,
+            key: grant.key,
+            rev: grant.token.0,
+            lease: grant.lease.0,
+        }),
+    };
+    Ok(response.into())
+}
+
+pub(super) async fn proclaim(
+    call: &Call,
+    request: electionpb::ProclaimRequest,
+) -> Result<Answer, Status> {
+    let leader = request.leader.ok_or(errors::ELECTION_MISSING_LEADER_KEY)?;
+    // Revision 0 would compare equal to a missing key, and so create one.
+    if leader.rev == 0 {
+        return Err(errors::ELECTION_NOT_LEADER);
+    }
+    let put = Request::RequestPut(pb::PutRequest {
+        key: leader.key.clone(),
+        value: request.value,
+        lease: leader.lease,
+        ..Default::default()
+    });
+    let reply = as_leader(call, leader, put).await?;
+    if !reply.succeeded() {
+        return Err(errors::ELECTION_NOT_LEADER);
+    }
+    let header = call.header(reply.revision);
+    Ok(electionpb::ProclaimResponse { header }.into())
+}
+
+pub(super) async fn resign(
+    call: &Call,
+    request: electionpb::ResignRequest,
+) -> Result<Answer, Status> {
+    let leader = request.leader.ok_or(errors::ELECTION_MISSING_LEADER_KEY)?;
+    let delete = Request::RequestDeleteRange(queue::deletion(leader.key.clone()));
+    let header = call.header(as_leader(call, leader, delete).await?.revision);
+    Ok(electionpb::ResignResponse { header }.into())
+}
+
+async fn as_leader(
+    call: &Call,
+    leader: electionpb::LeaderKey,
+    request: Request,
+) -> Result<Reply, Status> {
+    let op = queue::guarded(leader.key, TargetUnion::CreateRevision(leader.rev), request);
+    Ok(call.write(op).await?.value)
+}
+
+pub(super) async fn leader(
+    call: &Call,
+    request: electionpb::LeaderRequest,
+) -> Result<Answer, Status> {
+    let prefix = queue::prefix(&request.name);
+    let (revision, holder) = call
+        .read(false, |state, caller| holder(state, caller, &prefix))
+        .await?;
+    let holder = holder.ok_or(errors::ELECTION_NO_LEADER)?;
+    Ok(announcement(call, revision, KeyValue::decode(holder.wire())?).into())
+}
+
+/// Sends the leader's key, then each value that it proclaims, then the same for its successors.
+pub(super) async fn observe(
+    call: &Call,
+    request: electionpb::LeaderRequest,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let prefix = queue::prefix(&request.name);
+    let caller = call.read(false, |_, caller| Ok(caller.clone())).await?;
+    let mut announced = Revision(0);
+    loop {
+        let (revision, holder) = holder(&call.node().state(), &caller, &prefix)?;
+        let range = match &holder {
+            Some(holder) => KeyRange::Key(Bytes::copy_from_slice(holder.key())),
+            None => KeyRange::prefix(prefix.clone()),
+        };
+        let mut puts = Puts::open(call, &caller, range, revision)?;
+        let Some(holder) = holder else {
+            puts.next().await?;
+            continue;
+        };
+        let mut next = Some((revision, KeyValue::decode(holder.wire())?));
+        while let Some((revision, kv)) = next {
+            if std::mem::replace(&mut announced, Revision(kv.mod_revision)).0 != kv.mod_revision {
+                outbound.send(announcement(call, revision, kv)).await?;
+            }
+            next = puts.next().await?.map(|kv| (Revision(kv.mod_revision), kv));
+        }
+    }
+}
+
+fn holder(
+    state: &State,
+    caller: &Caller,
+    prefix: &Bytes,
+) -> Result<(Revision, Option<Record>), Status> {
+    state
+        .auth()
+        .may_read(caller, &KeyRange::prefix(prefix.clone()))?;
+    Ok((state.revision(), state.oldest(prefix).cloned()))
+}
+
+fn announcement(call: &Call, revision: Revision, kv: KeyValue) -> electionpb::LeaderResponse {
+    electionpb::LeaderResponse {
+        header: call.header(revision),
+        kv: Some(kv),
+    }
+}
+
+/// The values put in a range, until a key in it is deleted or the watch ends.
+struct Puts {
+    subscription: Subscription,
+    messages: Deframer,
+    response: pb::WatchResponse,
+    filled: bool,
+}
+
+impl Puts {
+    fn open(
+        call: &Call,
+        caller: &Caller,
+        range: KeyRange,
+        after: Revision,
+    ) -> Result<Self, Status> {
+        let (key, range_end) = range.into_wire();
+        let request = pb::WatchCreateRequest {
+            key,
+            range_end,
+            start_revision: after.next().0,
+            ..Default::default()
+        };
+        let mut subscription = Subscription::open(&call.connection, Ok(caller.clone()));
+        subscription.catch_up();
+        subscription.try_create(&(&request).into(), &mut subscription.output())?;
+        Ok(Self {
+            subscription,
+            messages: Deframer::new(usize::MAX),
+            response: pb::WatchResponse::default(),
+            filled: false,
+        })
+    }
+
+    async fn next(&mut self) -> Result<Option<KeyValue>, Status> {
+        loop {
+            if let Some(event) = self.response.events.pop() {
+                let is_put = event.r#type() == EventType::Put;
+                return Ok(event.kv.filter(|_| is_put));
+            }
+            if let Some(message) = self.messages.next_message()? {
+                self.response = Message::decode(message)?;
+                self.response.events.reverse();
+                continue;
+            }
+            if self.subscription.watch_count() == 0 {
+                return Ok(None);
+            }
+            if std::mem::replace(&mut self.filled, true) {
+                self.subscription.ready().await?;
+            }
+            let mut out = self.subscription.output();
+            self.subscription.fill(&mut out);
+            self.messages.push(out.into_bytes().freeze());
+        }
+    }
+}

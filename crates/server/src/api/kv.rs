@@ -1,0 +1,88 @@
+//! The KV service.
+
+use tidewater_state::{Op, Reply, is_read_only, is_serializable, validate_range, validate_txn};
+use tidewater_wire::{Code, Status, pb};
+
+use crate::{
+    call::{Answer, Call, Outbound},
+    front::admission,
+};
+
+/// Well below the 4 MiB that stock clients accept in one message.
+const STREAM_CHUNK_BYTES: usize = 1 << 20;
+/// `RangeStreamResponse.range_response`.
+const RANGE_RESPONSE: u32 = 1;
+
+const UNSTREAMABLE: Status = Status::constant(
+    Code::Unimplemented,
+    "RangeStream does not support custom sort orders or revision filters",
+);
+
+pub(super) async fn range(call: &Call, request: pb::RangeRequest) -> Result<Answer, Status> {
+    call.answer(read_range(call, &request).await?).await
+}
+
+pub(super) async fn range_stream(
+    call: &Call,
+    request: pb::RangeRequest,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let by_key = request.sort_target() == pb::range_request::SortTarget::Key
+        && request.sort_order() != pb::range_request::SortOrder::Descend;
+    let filters = [
+        request.min_create_revision,
+        request.max_create_revision,
+        request.min_mod_revision,
+        request.max_mod_revision,
+    ];
+    if !by_key || filters != [0; 4] {
+        return Err(UNSTREAMABLE);
+    }
+    let reply = read_range(call, &request).await?;
+    let header = call.shard().header(reply.revision);
+    let mut body = call.body(reply).await?;
+    let _large = admission::reply_permit(&call.connection, body.len())?;
+    while let Some(chunk) = body.split_records(STREAM_CHUNK_BYTES) {
+        outbound
+            .send(Answer::without_header(chunk).nested_in(RANGE_RESPONSE))
+            .await?;
+    }
+    outbound
+        .send(Answer::with_header(header, body).nested_in(RANGE_RESPONSE))
+        .await
+}
+
+async fn read_range(call: &Call, request: &pb::RangeRequest) -> Result<Reply, Status> {
+    validate_range(request)?;
+    call.read(request.serializable, |state, caller| {
+        state.range(caller, request)
+    })
+    .await
+}
+
+pub(super) async fn put(call: &Call, request: pb::PutRequest) -> Result<Answer, Status> {
+    call.commit(Op::Put(request)).await
+}
+
+pub(super) async fn delete_range(
+    call: &Call,
+    request: pb::DeleteRangeRequest,
+) -> Result<Answer, Status> {
+    call.commit(Op::DeleteRange(request)).await
+}
+
+pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, Status> {
+    if !is_read_only(&request) {
+        return call.commit(Op::Txn(request)).await;
+    }
+    validate_txn(&request, &call.server().settings.limits)?;
+    let serializable = is_serializable(&request);
+    let reply = call.read(serializable, |state, caller| {
+        state.read_txn(caller, &request)
+    });
+    call.answer(reply.await?).await
+}
+
+pub(super) async fn compact(call: &Call, request: pb::CompactionRequest) -> Result<Answer, Status> {
+    call.commit(Op::Compact(request)).await
+}

@@ -1,0 +1,121 @@
+//! The Lease service.
+//!
+//! An acknowledgement is written only while it is fresh (see `front::rounds`). One that has been
+//! held up, by an election or by a client that was not reading, is earned again first.
+
+use bytes::{BufMut, BytesMut};
+use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
+use prost::Message;
+use tidewater_state::{Caller, Op};
+use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
+
+use crate::{
+    call::{Answer, Call, Inbound, Outbound},
+    front::rounds::Fresh,
+};
+
+/// Renewals in progress on one stream. More are read as these are answered.
+const MAX_PENDING: usize = 16_384;
+
+/// A lease, its TTL, and the revision to acknowledge it under.
+type Renewed = (LeaseId, Fresh<i64>, Revision);
+
+pub(super) async fn grant(call: &Call, request: pb::LeaseGrantRequest) -> Result<Answer, Status> {
+    let Fresh {
+        value: reply,
+        mut window,
+    } = call.write(Op::LeaseGrant(request)).await?;
+    let header = call.header(reply.revision);
+    let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
+    while !call.shard().rounds.is_fresh(window) {
+        // The grant was applied, so no failure from here on may say that it was not.
+        let renewed = call.shard().renew(LeaseId(granted.id)).await;
+        window = renewed
+            .ok()
+            .filter(|ttl| ttl.value > 0)
+            .ok_or(errors::TIMED_OUT)?
+            .window;
+    }
+    Ok(pb::LeaseGrantResponse { header, ..granted }.into())
+}
+
+pub(super) async fn revoke(call: &Call, request: pb::LeaseRevokeRequest) -> Result<Answer, Status> {
+    call.commit(Op::LeaseRevoke(request)).await
+}
+
+pub(super) async fn time_to_live(
+    call: &Call,
+    request: pb::LeaseTimeToLiveRequest,
+) -> Result<Answer, Status> {
+    let reply = call.read(false, |state, caller| state.time_to_live(caller, &request));
+    call.answer(reply.await?).await
+}
+
+pub(super) async fn list(call: &Call, _: pb::LeaseLeasesRequest) -> Result<Answer, Status> {
+    let reply = call.read(false, |state, caller| state.list_leases(caller));
+    call.answer(reply.await?).await
+}
+
+/// Answers each renewal in order, and goes on answering after the client stops sending.
+pub(super) async fn keep_alive(
+    call: &Call,
+    mut inbound: Inbound,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    // Identified once, so that a session does not break when its token's few minutes are up.
+    let caller = call.caller(&call.node().state())?;
+    let mut pending = FuturesOrdered::new();
+    let mut reading = true;
+    while reading || !pending.is_empty() {
+        let (waiting, full) = (!pending.is_empty(), pending.len() >= MAX_PENDING);
+        let next_outcome = async {
+            outbound.room().await;
+            pending.next().await
+        };
+        // Reading comes last, so that a flood of renewals cannot keep their answers waiting.
+        tokio::select! {
+            biased;
+            next = next_outcome, if waiting => {
+                let mut next: Option<Result<Renewed, Status>> = next;
+                let mut answers = BytesMut::new();
+                let mut stale = Vec::new();
+                while let Some(outcome) = next {
+                    let (lease, ttl, revision) = outcome?;
+                    if stale.is_empty() && call.shard().rounds.is_fresh(ttl.window) {
+                        acknowledge(call, lease, ttl.value, revision, &mut answers);
+                    } else {
+                        stale.push(lease);
+                    }
+                    next = pending.next().now_or_never().flatten();
+                }
+                outbound.send_framed(answers);
+                for lease in stale.into_iter().rev() {
+                    pending.push_front(renew(call, &caller, lease));
+                }
+            }
+            message = inbound.next(), if reading && !full => match message? {
+                Some(message) => {
+                    let request = pb::LeaseKeepAliveRequest::decode(message)?;
+                    pending.push_back(renew(call, &caller, LeaseId(request.id)));
+                }
+                None => reading = false,
+            },
+        }
+    }
+    Ok(())
+}
+
+async fn renew(call: &Call, caller: &Caller, lease: LeaseId) -> Result<Renewed, Status> {
+    call.node().state().may_renew(caller, lease)?;
+    let ttl = call.shard().renew(lease).await?;
+    Ok((lease, ttl, call.node().state().revision()))
+}
+
+fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {
+    let response = pb::LeaseKeepAliveResponse {
+        header: call.header(revision),
+        id: lease.0,
+        ttl,
+    };
+    out.put_slice(&frame::encode(&response));
+}

@@ -1,0 +1,181 @@
+//! The Maintenance service.
+
+use std::sync::Arc;
+
+use tidewater_node::Role;
+use tidewater_state::{Op, State};
+use tidewater_wire::{
+    NodeId, Revision, Status, errors,
+    pb::{self, AlarmType, alarm_request::AlarmAction, downgrade_request::DowngradeAction},
+};
+use tokio::sync::Semaphore;
+
+use crate::{
+    API_VERSION,
+    call::{Answer, Call, Outbound},
+    front::workers::Length,
+};
+
+/// Well within the 4 MiB that gRPC clients accept by default.
+const SNAPSHOT_MESSAGE_BYTES: usize = 1 << 20;
+/// Each backup pins a view of the store for as long as its client takes, so further ones wait.
+static BACKUPS: Semaphore = Semaphore::const_new(2);
+
+pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
+    let (node, server) = (call.node(), call.server());
+    let status = node.status();
+    let response = call.read(true, |state, caller| {
+        state.auth().require_user(caller)?;
+        // `etcdctl endpoint status` divides by the size.
+        let size = state.live_bytes().max(1) as i64;
+        let problems = [
+            (status.health.leader.is_none(), errors::NO_LEADER),
+            (status.disk_full, errors::NO_SPACE),
+        ];
+        let problems = problems
+            .into_iter()
+            .filter(|(holds, _)| *holds)
+            .map(|(_, error)| error.message.into_owned());
+        let alarms = state.alarms().iter().map(|alarm| {
+            format!(
+                "memberID:{} alarm:{}",
+                alarm.member_id,
+                alarm.alarm().as_str_name()
+            )
+        });
+        Ok(pb::StatusResponse {
+            header: call.header(state.revision()),
+            version: API_VERSION.into(),
+            db_size: size,
+            leader: status.health.leader.unwrap_or_default().0,
+            raft_index: status.committed.0,
+            raft_term: status.term.0,
+            raft_applied_index: status.applied.0,
+            errors: problems.chain(alarms).collect(),
+            db_size_in_use: size,
+            is_learner: status.health.role == Role::Learner,
+            storage_version: API_VERSION.into(),
+            db_size_quota: status.quota_bytes as i64,
+            downgrade_info: Some(pb::DowngradeInfo::default()),
+            node: Some(pb::NodeStatus {
+                name: server.config.node.name.clone(),
+                is_replica: status.health.role == Role::Replica,
+                leases: state.lease_count() as u64,
+                connections: server.seats.taken() as u64,
+                watches: server.load.sum(|shard| &shard.watches),
+                lagging_watches: server.workers.backlog() as u64,
+                keys: state.key_count() as u64,
+                oldest_revision: status.oldest_revision.0,
+                oldest_revision_age_seconds: 0,
+            }),
+        })
+    });
+    Ok(response.await?.into())
+}
+
+pub(super) async fn alarm(call: &Call, request: pb::AlarmRequest) -> Result<Answer, Status> {
+    if request.action != AlarmAction::Get as i32 {
+        return call.commit(Op::Alarm(request)).await;
+    }
+    let response = call.read(false, |state, caller| {
+        state.auth().require_user(caller)?;
+        let asked =
+            |alarm: &&pb::AlarmMember| [AlarmType::None, alarm.alarm()].contains(&request.alarm());
+        Ok(pb::AlarmResponse {
+            header: call.header(state.revision()),
+            alarms: state.alarms().iter().filter(asked).copied().collect(),
+        })
+    });
+    Ok(response.await?.into())
+}
+
+/// Compaction unlinks whole files, so there is never anything to do.
+pub(super) async fn defragment(call: &Call) -> Result<Answer, Status> {
+    call.require_root(true).await?;
+    Ok(pb::DefragmentResponse {
+        header: call.current_header(),
+    }
+    .into())
+}
+
+/// Covers the keys alone. The rest of the state moves with every tick of the lease clock, so
+/// two nodes asked one after the other would never agree on it.
+pub(super) async fn hash(call: &Call) -> Result<Answer, Status> {
+    let pb::HashKvResponse { header, hash, .. } = hash_keys(call, Revision(0)).await?;
+    Ok(pb::HashResponse { header, hash }.into())
+}
+
+pub(super) async fn hash_kv(call: &Call, request: pb::HashKvRequest) -> Result<Answer, Status> {
+    Ok(hash_keys(call, Revision(request.revision)).await?.into())
+}
+
+async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, Status> {
+    call.require_root(false).await?;
+    let state = State::clone(&call.node().state());
+    let (revision, compacted) = (state.revision(), state.compact_revision());
+    let history = Arc::clone(call.node().history());
+    let hash = call
+        .server()
+        .workers
+        .run(Length::Long, move || state.hash_keys(asked, &*history))
+        .await??;
+    Ok(pb::HashKvResponse {
+        header: call.header(revision),
+        hash: (hash ^ (hash >> 32)) as u32,
+        compact_revision: compacted.0,
+        hash_revision: if asked.0 > 0 { asked.0 } else { revision.0 },
+    })
+}
+
+/// Streams a backup that holds every write acknowledged before the call.
+pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
+    call.require_root(false).await?;
+    let _turn = BACKUPS.acquire().await;
+    let mut backup = call.node().backup();
+    loop {
+        let next = call
+            .server()
+            .workers
+            .run(Length::Long, move || (backup.next(), backup));
+        let (Some(mut chunk), rest) = next.await? else {
+            return Ok(());
+        };
+        backup = rest;
+        while !chunk.is_empty() {
+            let blob = chunk.split_to(chunk.len().min(SNAPSHOT_MESSAGE_BYTES));
+            outbound
+                .send(pb::SnapshotResponse {
+                    blob,
+                    version: API_VERSION.into(),
+                    ..Default::default()
+                })
+                .await?;
+        }
+    }
+}
+
+pub(super) async fn move_leader(
+    call: &Call,
+    request: pb::MoveLeaderRequest,
+) -> Result<Answer, Status> {
+    call.require_root(false).await?;
+    call.node().move_leader(NodeId(request.target_id)).await?;
+    Ok(pb::MoveLeaderResponse {
+        header: call.current_header(),
+    }
+    .into())
+}
+
+/// There is no earlier format to go back to.
+pub(super) async fn downgrade(
+    call: &Call,
+    request: pb::DowngradeRequest,
+) -> Result<Answer, Status> {
+    call.require_root(true).await?;
+    Err(match request.action() {
+        DowngradeAction::Validate | DowngradeAction::Enable => {
+            errors::INVALID_DOWNGRADE_TARGET_VERSION
+        }
+        DowngradeAction::Cancel => errors::NO_INFLIGHT_DOWNGRADE,
+    })
+}

@@ -1,0 +1,211 @@
+//! The handlers of etcd's API, and what every call goes through on its way to one.
+
+mod auth;
+mod cluster;
+mod election;
+mod health;
+mod kv;
+mod lease;
+mod maintenance;
+mod queue;
+mod watch;
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_wire::{Code, Method, MethodKind, Status, errors};
+use tokio::task::spawn_local;
+
+use crate::{
+    call::{Answer, Call, Inbound, Outbound},
+    front::{admission, shard::Service},
+};
+
+/// How long a call waits for a node that is catching up, before its client is sent elsewhere.
+const CATCH_UP_PATIENCE: Duration = Duration::from_millis(400);
+
+/// Not "no leader", which would end a Go client's watches for good.
+const NOT_CURRENT: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node has lost touch with the cluster",
+);
+
+/// Runs a call to its end, as a task of its own.
+pub(crate) fn spawn(call: Call, inbound: Inbound, outbound: Outbound) {
+    // Each kind of call has a task of its own type, so that the common, short ones stay small.
+    if lasts(call.method) {
+        spawn_local(serve(call, inbound, outbound, lasting));
+    } else {
+        spawn_local(serve(call, inbound, outbound, unary));
+    }
+}
+
+/// Whether the call may stay open for as long as its client likes.
+fn lasts(method: Method) -> bool {
+    method.kind() != MethodKind::Unary || matches!(method, Method::Lock | Method::Campaign)
+}
+
+/// Whether the call describes this node alone, and so is answered whatever state it is in.
+fn is_local(method: Method) -> bool {
+    matches!(
+        method,
+        Method::Status | Method::HealthCheck | Method::HealthWatch
+    )
+}
+
+async fn serve(
+    call: Call,
+    inbound: Inbound,
+    outbound: Outbound,
+    handler: impl AsyncFnOnce(&Call, Inbound, &Outbound) -> Result<(), Status>,
+) {
+    let (calls, started) = (&call.shard().load().calls, Instant::now());
+    calls.started(call.method);
+    let outcome = tokio::select! {
+        biased;
+        outcome = async {
+            admit(&call).await?;
+            handler(&call, inbound, &outbound).await
+        } => outcome,
+        () = outbound.closed() => Err(Status::constant(Code::Cancelled, "context canceled")),
+    };
+    let status = match outcome {
+        Ok(()) => Status::OK,
+        Err(status) if status.is(&errors::REFUSED) => {
+            Box::pin(admission::refuse(call.shard())).await
+        }
+        Err(status) => status,
+    };
+    outbound.finish(&status);
+    calls.handled(call.method, status.code, started.elapsed());
+}
+
+async fn admit(call: &Call) -> Result<(), Status> {
+    let shard = call.shard();
+    if is_local(call.method) {
+        return Ok(());
+    }
+    if call.require_leader && call.node().health().borrow().leader.is_none() {
+        return Err(errors::NO_LEADER);
+    }
+    if shard.service() == Service::NotCurrent {
+        let settled = shard.service_becomes(|service| service != Service::NotCurrent);
+        let _ = Box::pin(tokio::time::timeout(CATCH_UP_PATIENCE, settled)).await;
+    }
+    match shard.service() {
+        Service::Open => call.catch_up_with_token().await,
+        Service::NotCurrent | Service::Stopping => Err(errors::REFUSED),
+    }
+}
+
+async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
+    let request = inbound.only().await?;
+    // A client that is not reading its replies gets no more work done.
+    outbound.room().await;
+    drop(inbound);
+    let admitted = call.connection.intake.admit(request.len());
+    let answer = answer(call, request).await?;
+    drop(admitted);
+    // Only a read can be refused once it has been carried out.
+    let _large = match call.method {
+        Method::Range => admission::reply_permit(&call.connection, answer.len())?,
+        _ => None,
+    };
+    outbound.send(answer).await
+}
+
+async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
+    match call.method {
+        Method::Range => kv::range(call, Message::decode(request)?).await,
+        Method::Put => kv::put(call, Message::decode(request)?).await,
+        _ => Box::pin(answer_rarer(call, request)).await,
+    }
+}
+
+async fn answer_rarer(call: &Call, request: Bytes) -> Result<Answer, Status> {
+    match call.method {
+        Method::DeleteRange => kv::delete_range(call, Message::decode(request)?).await,
+        Method::Txn => kv::txn(call, Message::decode(request)?).await,
+        Method::Compact => kv::compact(call, Message::decode(request)?).await,
+        Method::LeaseGrant => lease::grant(call, Message::decode(request)?).await,
+        Method::LeaseRevoke => lease::revoke(call, Message::decode(request)?).await,
+        Method::LeaseTimeToLive => lease::time_to_live(call, Message::decode(request)?).await,
+        Method::LeaseLeases => lease::list(call, Message::decode(request)?).await,
+        Method::Unlock => queue::unlock(call, Message::decode(request)?).await,
+        Method::Proclaim => election::proclaim(call, Message::decode(request)?).await,
+        Method::Leader => election::leader(call, Message::decode(request)?).await,
+        Method::Resign => election::resign(call, Message::decode(request)?).await,
+        _ => Box::pin(answer_operator(call, request)).await,
+    }
+}
+
+async fn answer_operator(call: &Call, request: Bytes) -> Result<Answer, Status> {
+    match call.method {
+        Method::MemberList => cluster::list(call, Message::decode(request)?).await,
+        Method::MemberAdd => cluster::add(call, Message::decode(request)?).await,
+        Method::MemberRemove => cluster::remove(call, Message::decode(request)?).await,
+        Method::MemberUpdate => cluster::update(call, Message::decode(request)?).await,
+        Method::MemberPromote => cluster::promote(call, Message::decode(request)?).await,
+        Method::Status => maintenance::status(call).await,
+        Method::Alarm => maintenance::alarm(call, Message::decode(request)?).await,
+        Method::Defragment => maintenance::defragment(call).await,
+        Method::Hash => maintenance::hash(call).await,
+        Method::HashKV => maintenance::hash_kv(call, Message::decode(request)?).await,
+        Method::MoveLeader => maintenance::move_leader(call, Message::decode(request)?).await,
+        Method::Downgrade => maintenance::downgrade(call, Message::decode(request)?).await,
+        Method::HealthCheck => health::check(call, &Message::decode(request)?),
+        _ => auth::answer(call, request).await,
+    }
+}
+
+/// A node that cannot stay current never goes quiet: it ends these calls, so that clients move.
+async fn lasting(call: &Call, inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
+    let interrupted = call.shard().service_becomes(|service| match service {
+        Service::Open => false,
+        Service::NotCurrent => !is_local(call.method),
+        Service::Stopping => true,
+    });
+    let handler = async {
+        match call.method {
+            Method::Watch => watch::watch(call, inbound, outbound).await,
+            Method::LeaseKeepAlive => lease::keep_alive(call, inbound, outbound).await,
+            _ => Box::pin(lasting_on_one_request(call, inbound, outbound)).await,
+        }
+    };
+    tokio::select! {
+        biased;
+        service = interrupted => Err(match service {
+            Service::Stopping => errors::STOPPED,
+            // On a write, "no leader" would claim that nothing was proposed.
+            _ if call.require_leader && call.method.kind() != MethodKind::Unary => errors::NO_LEADER,
+            _ => NOT_CURRENT,
+        }),
+        outcome = handler => outcome,
+    }
+}
+
+async fn lasting_on_one_request(
+    call: &Call,
+    mut inbound: Inbound,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let request = inbound.only().await?;
+    match call.method {
+        Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
+        Method::Lock => {
+            outbound
+                .send(queue::lock(call, Message::decode(request)?).await?)
+                .await
+        }
+        Method::Campaign => {
+            outbound
+                .send(election::campaign(call, Message::decode(request)?).await?)
+                .await
+        }
+        Method::Observe => election::observe(call, Message::decode(request)?, outbound).await,
+        Method::Snapshot => maintenance::snapshot(call, outbound).await,
+        Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,
+        other => Err(Status::new(Code::Unimplemented, other.path())),
+    }
+}

@@ -1,0 +1,261 @@
+//! Waiting in line under a name, which is what both a lock and an election are; and the Lock
+//! service.
+//!
+//! A candidate puts the key `<name>/<lease in hex>`. The oldest key under the name holds it, and
+//! that key's create revision is the fencing token. Each waiter watches only the key before its
+//! own, so a release wakes one of them.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tidewater_state::{Caller, Command, Op, Record, State};
+use tidewater_wire::{
+    KeyRange, LeaseId, Revision, Status, errors, lockpb,
+    pb::{self, compare::TargetUnion, request_op::Request, watch_create_request::FilterType},
+};
+use tokio::{sync::oneshot, task::spawn_local};
+
+use crate::{
+    call::{Answer, Call},
+    front::{shard::Shard, subscription::Subscription},
+};
+
+/// As in etcd, a candidate that brings no lease is given one of this many seconds.
+const DEFAULT_TTL: i64 = 60;
+
+/// A place at the head of a line.
+pub(super) struct Grant {
+    pub key: Bytes,
+    pub lease: LeaseId,
+    pub token: Revision,
+    /// A revision at which the key held the name.
+    pub revision: Revision,
+}
+
+pub(super) async fn lock(call: &Call, request: lockpb::LockRequest) -> Result<Answer, Status> {
+    let grant = acquire(call, &request.name, LeaseId(request.lease), Bytes::new()).await?;
+    let response = lockpb::LockResponse {
+        header: call.header(grant.revision),
+        key: grant.key,
+        fencing_token: grant.token.0,
+    };
+    Ok(response.into())
+}
+
+pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Result<Answer, Status> {
+    let reply = call
+        .write(Op::DeleteRange(deletion(request.key)))
+        .await?
+        .value;
+    let header = call.header(reply.revision);
+    Ok(lockpb::UnlockResponse { header }.into())
+}
+
+/// Joins the line, or keeps the place that the lease already has, and waits to reach its head.
+pub(super) async fn acquire(
+    call: &Call,
+    name: &[u8],
+    lease: LeaseId,
+    value: Bytes,
+) -> Result<Grant, Status> {
+    let prefix = prefix(name);
+    let caller = call.read(true, |state, caller| {
+        state
+            .auth()
+            .may_read(caller, &KeyRange::prefix(prefix.clone()))?;
+        Ok(caller.clone())
+    });
+    let caller = caller.await?;
+    let lease = if lease.0 == 0 {
+        default_lease(call).await?
+    } else {
+        lease
+    };
+    let key: Bytes = [&prefix, lease.to_string().as_bytes()].concat().into();
+    let put = Op::Put(pb::PutRequest {
+        key: key.clone(),
+        value,
+        lease: lease.0,
+        prev_kv: true,
+        ..Default::default()
+    });
+    tidewater_state::validate(&put, &call.server().settings.limits)?;
+    let command = Command {
+        caller: caller.clone(),
+        op: put,
+    };
+    let (joined, place) = oneshot::channel();
+    let (granted, outcome) = oneshot::channel();
+    let line = Line { prefix, key };
+    spawn_local(
+        line.clone()
+            .attend(Rc::clone(call.shard()), command, joined, outcome),
+    );
+    let (token, mut confirmed) = place.await.unwrap_or(Err(errors::TIMED_OUT))?;
+    loop {
+        let (revision, predecessor) = line.position(&call.node().state(), token)?;
+        match predecessor {
+            Some(predecessor) => {
+                let keys = [Bytes::copy_from_slice(predecessor.key()), line.key.clone()];
+                any_deleted(call, &caller, keys, revision).await?;
+                confirmed = false;
+            }
+            // This node may be behind, and the lease may have ended in what it has not seen.
+            None if !confirmed => {
+                // The key was put, so no failure from here on may say that nothing was done.
+                call.shard()
+                    .confirm()
+                    .await
+                    .map_err(|_| errors::TIMED_OUT)?;
+                confirmed = true;
+            }
+            None => {
+                let _ = granted.send(());
+                return Ok(Grant {
+                    key: line.key,
+                    lease,
+                    token,
+                    revision,
+                });
+            }
+        }
+    }
+}
+
+/// One candidate's key, and the prefix that it waits under.
+#[derive(Clone)]
+struct Line {
+    prefix: Bytes,
+    key: Bytes,
+}
+
+impl Line {
+    /// The state's revision, and the key that comes just before the candidate's.
+    fn position(
+        &self,
+        state: &State,
+        token: Revision,
+    ) -> Result<(Revision, Option<Record>), Status> {
+        let own = state
+            .get(&self.key)
+            .filter(|own| own.create_revision() == token);
+        own.ok_or(errors::SESSION_EXPIRED)?;
+        Ok((
+            state.revision(),
+            state.newest_before(&self.prefix, token).cloned(),
+        ))
+    }
+
+    /// Puts the key, and takes it away again if the call ends without a grant. Otherwise a client
+    /// that gave up would block the line for as long as its session lives. This is a task of its
+    /// own because the call may be cancelled while the put is on its way.
+    ///
+    /// `joined` gets the token, and whether the put is recent enough to show the node current.
+    async fn attend(
+        self,
+        shard: Rc<Shard>,
+        put: Command,
+        joined: oneshot::Sender<Result<(Revision, bool), Status>>,
+        granted: oneshot::Receiver<()>,
+    ) {
+        let (caller, bytes) = (put.caller.clone(), put.op.encoded_len());
+        let joining = async {
+            let reply = shard.write(put, bytes).await?;
+            let modified = reply.value.revision;
+            let body = reply.value.finish(&**shard.node().history())?;
+            let earlier = body.decode::<pb::PutResponse>()?.prev_kv;
+            let token = earlier.map_or(modified, |earlier| Revision(earlier.create_revision));
+            Ok((token, modified, shard.rounds.is_fresh(reply.window)))
+        };
+        let (token, modified, fresh) = match joining.await {
+            Ok(place) => place,
+            Err(status) => return drop(joined.send(Err(status))),
+        };
+        // An earlier call may have been told that this key won, and must keep what it holds.
+        let held = token != modified
+            && matches!(self.position(&shard.node().state(), token), Ok((_, None)));
+        drop(joined.send(Ok((token, fresh))));
+        if granted.await.is_ok() || held {
+            return;
+        }
+        // A repeat of the call, perhaps on another node, puts the key again. The comparison then
+        // fails, and that call keeps its place.
+        let unchanged = TargetUnion::ModRevision(modified.0);
+        let withdrawal = Request::RequestDeleteRange(deletion(self.key.clone()));
+        let op = guarded(self.key, unchanged, withdrawal);
+        let bytes = op.encoded_len();
+        if let Err(error) = shard.write(Command { caller, op }, bytes).await {
+            tracing::debug!(%error, "a candidate's key stays until its lease ends");
+        }
+    }
+}
+
+/// Returns when one of `keys` has been deleted after `revision`, or may have been.
+async fn any_deleted(
+    call: &Call,
+    caller: &Caller,
+    keys: [Bytes; 2],
+    revision: Revision,
+) -> Result<(), Status> {
+    let mut subscription = Subscription::open(&call.connection, Ok(caller.clone()));
+    subscription.catch_up();
+    let mut out = subscription.output();
+    let watched = keys.len();
+    for key in keys {
+        let request = pb::WatchCreateRequest {
+            key,
+            start_revision: revision.next().0,
+            filters: vec![FilterType::Noput.into()],
+            ..Default::default()
+        };
+        subscription.try_create(&(&request).into(), &mut out)?;
+    }
+    loop {
+        subscription.fill(&mut out);
+        if out.event_count() > 0 || subscription.watch_count() < watched {
+            return Ok(());
+        }
+        subscription.ready().await?;
+    }
+}
+
+async fn default_lease(call: &Call) -> Result<LeaseId, Status> {
+    let request = pb::LeaseGrantRequest {
+        ttl: DEFAULT_TTL,
+        id: 0,
+    };
+    let reply = call.write(Op::LeaseGrant(request)).await?.value;
+    let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
+    Ok(LeaseId(granted.id))
+}
+
+pub(super) fn prefix(name: &[u8]) -> Bytes {
+    [name, b"/"].concat().into()
+}
+
+pub(super) fn deletion(key: Bytes) -> pb::DeleteRangeRequest {
+    pb::DeleteRangeRequest {
+        key,
+        ..Default::default()
+    }
+}
+
+/// A transaction that makes `request` only if one of the revisions of `key` is as `expected`.
+pub(super) fn guarded(key: Bytes, expected: TargetUnion, request: Request) -> Op {
+    let target = match expected {
+        TargetUnion::CreateRevision(_) => pb::compare::CompareTarget::Create,
+        _ => pb::compare::CompareTarget::Mod,
+    };
+    Op::Txn(pb::TxnRequest {
+        compare: vec![pb::Compare {
+            target: target.into(),
+            key,
+            target_union: Some(expected),
+            ..Default::default()
+        }],
+        success: vec![pb::RequestOp {
+            request: Some(request),
+        }],
+        failure: Vec::new(),
+    })
+}

@@ -1,0 +1,109 @@
+//! The Watch service: one task for each stream, which writes only when its client has room.
+
+use std::pin::Pin;
+
+use futures_util::{FutureExt, future::OptionFuture};
+use prost::Message;
+use tidewater_watch::{Output, WatchSpec};
+use tidewater_wire::{Status, pb, pb::watch_request::RequestUnion};
+use tokio::time::{Sleep, sleep};
+
+use crate::{
+    call::{Call, Inbound, Outbound},
+    front::subscription::Subscription,
+};
+
+/// Requests answered in one write, when a client sends many without waiting.
+const REQUESTS_PER_TURN: usize = 64;
+
+struct Stream<'a> {
+    call: &'a Call,
+    subscription: Subscription,
+    /// Runs from the first watch that asks for periodic progress notices.
+    progress_timer: Option<Pin<Box<Sleep>>>,
+    reading: bool,
+}
+
+pub(super) async fn watch(
+    call: &Call,
+    mut inbound: Inbound,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    // Identified once, so that a stream does not break when its token's few minutes are up.
+    let caller = call.caller(&call.node().state());
+    let mut stream = Stream {
+        call,
+        subscription: Subscription::open(&call.connection, caller),
+        progress_timer: None,
+        reading: true,
+    };
+    loop {
+        let (mut message, mut notice_due) = (None, false);
+        tokio::select! {
+            biased;
+            next = inbound.next(), if stream.reading => message = Some(next?),
+            Some(()) = OptionFuture::from(stream.progress_timer.as_mut()) => notice_due = true,
+            ready = stream.subscription.ready() => ready?,
+        }
+        outbound.room().await;
+        let mut out = stream.subscription.output();
+        let mut handled = 0;
+        while let Some(next) = message.take() {
+            match next {
+                Some(request) => stream.handle(Message::decode(request)?, &mut out).await,
+                // Half-closing leaves the watches running.
+                None => stream.reading = false,
+            }
+            handled += 1;
+            if stream.reading && handled < REQUESTS_PER_TURN {
+                message = inbound.next().now_or_never().transpose()?;
+            }
+        }
+        stream.subscription.fill(&mut out);
+        if notice_due {
+            stream.subscription.notify_idle(&mut out);
+            stream.start_progress_timer();
+        }
+        call.shard().load().events_sent.add(out.event_count());
+        outbound.send_framed(out.into_bytes());
+        if handled == REQUESTS_PER_TURN {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+impl Stream<'_> {
+    async fn handle(&mut self, request: pb::WatchRequest, out: &mut Output) {
+        match request.request_union {
+            Some(RequestUnion::CreateRequest(create)) => self.create(&(&create).into(), out).await,
+            Some(RequestUnion::CancelRequest(cancel)) => {
+                self.subscription.cancel(cancel.watch_id, out)
+            }
+            Some(RequestUnion::ProgressRequest(_)) => self.subscription.request_progress(),
+            // A request from a newer client. etcd ignores it too.
+            None => {}
+        }
+    }
+
+    async fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
+        let head = self.subscription.catch_up();
+        if spec.start.is_some_and(|start| start.previous() > head) {
+            // The client may have come from a node that is further on. If the reply named this
+            // node's revision, a client that resumes from it would see events twice. A node that
+            // cannot confirm ends its streams anyway.
+            let _ = Box::pin(self.call.shard().confirm()).await;
+            self.subscription.catch_up();
+        }
+        self.subscription.create(spec, out);
+        if spec.wants_progress() && self.progress_timer.is_none() {
+            self.start_progress_timer();
+        }
+    }
+
+    fn start_progress_timer(&mut self) {
+        // The jitter keeps streams that opened together from reporting together.
+        let interval = self.call.server().settings.progress_interval;
+        let jittered = interval.mul_f64(rand::random_range(1.0..1.1));
+        self.progress_timer = Some(Box::pin(sleep(jittered)));
+    }
+}

@@ -1,0 +1,120 @@
+//! Finds out who is calling. What they may do is for the state to say.
+//!
+//! A caller shows a token, which a password earned, or a client certificate. With neither they
+//! are anonymous, and the state refuses them everything while authentication is on.
+
+mod passwords;
+mod pool;
+mod token;
+
+use std::{
+    cell::RefCell,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use rustls::pki_types::CertificateDer;
+use tidewater_state::{Auth, Caller};
+use tidewater_wire::{Code, Status, errors};
+
+pub(crate) use passwords::Passwords;
+pub(crate) use token::Claims;
+
+use crate::{config::AuthConfig, tls};
+
+const EXPOSED: Status = Status::constant(
+    Code::PermissionDenied,
+    "tidewater: authentication is off, so this node serves only loopback clients; see --allow-unauthenticated",
+);
+
+/// What is known about the client on one connection.
+pub(crate) struct Credentials {
+    pub address: SocketAddr,
+    certificate_user: Option<Arc<str>>,
+    /// Nothing but the store's access rules stands between this client and the data.
+    exposed: bool,
+    token_ttl: Duration,
+    /// The latest good token, so that most calls cost a comparison and not a signature.
+    checked: RefCell<Option<Box<CheckedToken>>>,
+}
+
+struct CheckedToken {
+    token: Bytes,
+    claims: Claims,
+    /// The secret that signed it changes only along with this.
+    at_auth_revision: u64,
+}
+
+impl Credentials {
+    /// `certificate` has been verified.
+    pub fn new(
+        config: &AuthConfig,
+        address: SocketAddr,
+        certificate: Option<&CertificateDer<'_>>,
+    ) -> Self {
+        let is_local = address.ip().to_canonical().is_loopback();
+        Self {
+            address,
+            certificate_user: certificate
+                .filter(|_| config.trusts_common_name)
+                .and_then(tls::common_name)
+                .map(Arc::from),
+            exposed: config.exposed_url.is_some() && certificate.is_none() && !is_local,
+            token_ttl: config.token_ttl,
+            checked: RefCell::new(None),
+        }
+    }
+
+    /// `token` is the call's `token` or `authorization` metadata.
+    pub fn identify(&self, token: Option<&Bytes>, auth: &Auth) -> Result<Caller, Status> {
+        match (token, &self.certificate_user) {
+            _ if self.exposed && !auth.enabled() => Err(EXPOSED),
+            (Some(token), _) if auth.enabled() => self.check(token, auth, SystemTime::now()),
+            (_, Some(user)) => Ok(Caller::Certificate {
+                user: Arc::clone(user),
+            }),
+            // An anonymous call must not outlive the rules that would refuse it.
+            _ if self.exposed => Err(errors::USER_EMPTY),
+            _ => Ok(Caller::Anonymous),
+        }
+    }
+
+    /// False for a bad token, and for one from a node that knows newer rules than `auth`.
+    pub fn recognises(&self, token: &Bytes, auth: &Auth) -> bool {
+        matches!(self.check(token, auth, SystemTime::now()), Ok(Caller::Token { auth_revision, .. }) if auth_revision <= auth.revision())
+    }
+
+    fn check(&self, token: &Bytes, auth: &Auth, now: SystemTime) -> Result<Caller, Status> {
+        let mut slot = self.checked.borrow_mut();
+        let known = slot.as_mut().filter(|checked| checked.token == token);
+        let claims = match known {
+            Some(checked) if checked.at_auth_revision == auth.revision() => &mut checked.claims,
+            known => {
+                let bare = token.strip_prefix(b"Bearer ").unwrap_or(token);
+                let mut claims =
+                    Claims::verify(bare, auth.token_secret()).ok_or(errors::INVALID_AUTH_TOKEN)?;
+                if let Some(checked) = known {
+                    claims.expires = checked.claims.expires;
+                }
+                &mut slot
+                    .insert(Box::new(CheckedToken {
+                        token: token.clone(),
+                        claims,
+                        at_auth_revision: auth.revision(),
+                    }))
+                    .claims
+            }
+        };
+        if claims.expires < now {
+            return Err(errors::INVALID_AUTH_TOKEN);
+        }
+        // etcd's tokens live on while they are used, and several clients never log in again.
+        claims.expires = claims.expires.max(now + self.token_ttl);
+        Ok(Caller::Token {
+            user: Arc::clone(&claims.user),
+            auth_revision: claims.auth_revision,
+        })
+    }
+}

@@ -1,0 +1,246 @@
+//! Checks passwords without letting logins reopen the storm.
+//!
+//! Go's client logs in again for every stream, so 40,000 instances bring 120,000 logins: 100
+//! minutes of bcrypt. But they share a few passwords. Each answer is therefore remembered, under
+//! a hash keyed with a secret that never leaves this process, and identical checks that overlap
+//! share one run.
+//!
+//! A new wrong guess always pays for a full bcrypt run, even when the right password is known
+//! and the answer could be had at once. That cost is what makes guessing slow.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures_util::{
+    FutureExt,
+    future::{Shared, WeakShared},
+};
+use parking_lot::Mutex;
+use ring::hmac;
+use tidewater_wire::{Code, Status, errors};
+use tokio::sync::oneshot;
+
+use super::pool::{Pool, Rank};
+
+/// bcrypt reads no further.
+const MAX_PASSWORD_LEN: usize = 72;
+/// Most entries in each table: a few MiB. A full table is emptied.
+const MAX_REMEMBERED: usize = 65_536;
+/// How long a failure counts against its host.
+const SUSPICION: Duration = Duration::from_mins(1);
+/// A refusal waits this long, or Go's client would spend its hundred attempts at once.
+const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+
+const TOO_LONG: Status = Status::constant(
+    Code::InvalidArgument,
+    "a password may be at most 72 bytes long",
+);
+
+/// Stands for one password tried against one stored hash.
+type Fingerprint = [u8; 32];
+type Check = oneshot::Receiver<bool>;
+
+pub struct Passwords {
+    pool: Pool,
+    key: hmac::Key,
+    memory: Arc<Mutex<Memory>>,
+}
+
+struct Memory {
+    /// By stored hash, so that a changed password is never matched and failures evict nothing.
+    right: HashMap<Bytes, Fingerprint>,
+    wrong: HashSet<Fingerprint>,
+    running: HashMap<Fingerprint, WeakShared<Check>>,
+    failed_hosts: HashSet<IpAddr>,
+    attempts: HashMap<SocketAddr, u32>,
+    counting_since: Instant,
+}
+
+enum Lookup {
+    Known(bool),
+    Running(Shared<Check>),
+}
+
+impl Passwords {
+    pub fn start() -> io::Result<Self> {
+        let memory = Memory {
+            right: HashMap::new(),
+            wrong: HashSet::new(),
+            running: HashMap::new(),
+            failed_hosts: HashSet::new(),
+            attempts: HashMap::new(),
+            counting_since: Instant::now(),
+        };
+        Ok(Self {
+            pool: Pool::start()?,
+            key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
+            memory: Arc::new(Mutex::new(memory)),
+        })
+    }
+
+    /// Whether `password` is the one that `hash` was made from.
+    pub async fn verify(
+        &self,
+        hash: &[u8],
+        password: &str,
+        from: SocketAddr,
+    ) -> Result<bool, Status> {
+        let password = &password.as_bytes()[..password.len().min(MAX_PASSWORD_LEN)];
+        match self.look_up_or_start(hash, password, from) {
+            Lookup::Known(right) => Ok(right),
+            Lookup::Running(check) => or_refuse(check.await).await,
+        }
+    }
+
+    pub async fn hash(&self, password: String, cost: u32) -> Result<Bytes, Status> {
+        if password.len() > MAX_PASSWORD_LEN {
+            return Err(TOO_LONG);
+        }
+        let hashed = self
+            .pool
+            .submit(Rank::default(), move || bcrypt::hash(password, cost));
+        let hashed = or_refuse(hashed.await).await?;
+        hashed.map(Bytes::from).map_err(|error| {
+            Status::new(Code::Internal, format!("cannot hash the password: {error}"))
+        })
+    }
+
+    /// Checks that wait for a thread.
+    pub fn queued(&self) -> usize {
+        self.pool.queued()
+    }
+
+    fn look_up_or_start(&self, hash: &[u8], password: &[u8], from: SocketAddr) -> Lookup {
+        let fingerprint = self.fingerprint(hash, password);
+        let mut memory = self.memory.lock();
+        if memory.right.get(hash) == Some(&fingerprint) {
+            return Lookup::Known(true);
+        }
+        if memory.wrong.contains(&fingerprint) {
+            return Lookup::Known(false);
+        }
+        if let Some(check) = memory
+            .running
+            .get(&fingerprint)
+            .and_then(WeakShared::upgrade)
+        {
+            return Lookup::Running(check);
+        }
+
+        let (hash, password) = (Bytes::copy_from_slice(hash), password.to_vec());
+        let shared_memory = Arc::clone(&self.memory);
+        let job = move || {
+            let right = str::from_utf8(&hash)
+                .is_ok_and(|hash| bcrypt::verify(password, hash).unwrap_or(false));
+            shared_memory
+                .lock()
+                .remember(hash, fingerprint, right, from.ip());
+            right
+        };
+        let check = self.pool.submit(memory.rank(from), job).shared();
+        if memory.running.len() >= MAX_REMEMBERED {
+            memory.running.clear();
+        }
+        memory
+            .running
+            .extend(check.downgrade().map(|weak| (fingerprint, weak)));
+        Lookup::Running(check)
+    }
+
+    fn fingerprint(&self, hash: &[u8], password: &[u8]) -> Fingerprint {
+        let mut context = hmac::Context::with_key(&self.key);
+        context.update(&hash.len().to_le_bytes());
+        context.update(hash);
+        context.update(password);
+        context
+            .sign()
+            .as_ref()
+            .try_into()
+            .expect("SHA-256 gives 32 bytes")
+    }
+}
+
+impl Memory {
+    /// Counts an attempt. Those who have not been guessing go first.
+    fn rank(&mut self, from: SocketAddr) -> Rank {
+        if self.counting_since.elapsed() > SUSPICION || self.attempts.len() >= MAX_REMEMBERED {
+            self.counting_since = Instant::now();
+            self.failed_hosts.clear();
+            self.attempts.clear();
+        }
+        let attempts = self.attempts.entry(from).or_default();
+        *attempts += 1;
+        Rank {
+            host_failed_lately: self.failed_hosts.contains(&from.ip()),
+            recent_attempts_on_connection: *attempts,
+        }
+    }
+
+    fn remember(&mut self, hash: Bytes, fingerprint: Fingerprint, right: bool, host: IpAddr) {
+        self.running.remove(&fingerprint);
+        if right {
+            if self.right.len() >= MAX_REMEMBERED {
+                self.right.clear();
+            }
+            self.right.insert(hash, fingerprint);
+        } else {
+            if self.wrong.len() >= MAX_REMEMBERED {
+                self.wrong.clear();
+            }
+            self.wrong.insert(fingerprint);
+            self.failed_hosts.insert(host);
+        }
+    }
+}
+
+async fn or_refuse<T>(outcome: Result<T, oneshot::error::RecvError>) -> Result<T, Status> {
+    if let Ok(value) = outcome {
+        return Ok(value);
+    }
+    tokio::time::sleep(REFUSAL_DELAY).await;
+    Err(errors::refused(
+        REFUSAL_DELAY.mul_f32(rand::random_range(2.0..6.0)),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::{super::pool::MAX_QUEUED, *};
+
+    const FROM: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+    #[tokio::test]
+    async fn identical_logins_share_one_run_of_bcrypt() {
+        let passwords = Passwords::start().unwrap();
+        let hash = passwords.hash("right".into(), 4).await.unwrap();
+        let logins = (0..5 * MAX_QUEUED).map(|_| passwords.verify(&hash, "right", FROM));
+        assert!(
+            join_all(logins)
+                .await
+                .iter()
+                .all(|outcome| *outcome == Ok(true))
+        );
+        assert_eq!(passwords.memory.lock().attempts[&FROM], 1);
+    }
+
+    #[tokio::test]
+    async fn a_remembered_password_opens_only_its_own_hash() {
+        let passwords = Passwords::start().unwrap();
+        let old = passwords.hash("old".into(), 4).await.unwrap();
+        let new = passwords.hash("new".into(), 4).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(passwords.verify(&old, "old", FROM).await, Ok(true));
+            assert_eq!(passwords.verify(&old, "new", FROM).await, Ok(false));
+            assert_eq!(passwords.verify(&new, "old", FROM).await, Ok(false));
+            assert_eq!(passwords.verify(b"", "", FROM).await, Ok(false));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! One call, as a handler sees it, whether it came by gRPC or through the JSON gateway.
+
+mod backlog;
+mod inbound;
+mod outbound;
+
+use std::{cell::OnceCell, rc::Rc, sync::Arc};
+
+use bytes::Bytes;
+use tidewater_node::Node;
+use tidewater_state::{Body, Caller, Command, Op, Reply, State};
+use tidewater_wire::{Method, Revision, Status, pb};
+
+pub(crate) use backlog::{Backlogs, Chunk};
+pub(crate) use inbound::Inbound;
+pub(crate) use outbound::{Answer, Outbound, reject};
+
+use crate::{
+    front::{connection::Connection, rounds::Fresh, shard::Shard, workers::Length},
+    server::Server,
+};
+
+pub(crate) struct Call {
+    pub connection: Rc<Connection>,
+    pub method: Method,
+    /// The `token` or `authorization` metadata, as it was sent.
+    pub token: Option<Bytes>,
+    /// The client would rather fail than wait for an election.
+    pub require_leader: bool,
+    /// Found once, so that a long call outlives its token's few minutes.
+    caller: OnceCell<Caller>,
+}
+
+impl Call {
+    pub fn new(
+        connection: Rc<Connection>,
+        method: Method,
+        token: Option<Bytes>,
+        require_leader: bool,
+    ) -> Self {
+        connection.open_calls.update(|calls| calls + 1);
+        Self {
+            connection,
+            method,
+            token,
+            require_leader,
+            caller: OnceCell::new(),
+        }
+    }
+
+    pub fn shard(&self) -> &Rc<Shard> {
+        &self.connection.shard
+    }
+
+    pub fn server(&self) -> &Arc<Server> {
+        &self.shard().server
+    }
+
+    pub fn node(&self) -> &Node {
+        self.shard().node()
+    }
+
+    pub fn header(&self, revision: Revision) -> Option<pb::ResponseHeader> {
+        Some(self.shard().header(revision))
+    }
+
+    /// Who is calling. What they may do is for the state to say.
+    pub fn caller(&self, state: &State) -> Result<Caller, Status> {
+        if let Some(known) = self.caller.get() {
+            return Ok(known.clone());
+        }
+        let found = self
+            .connection
+            .credentials
+            .identify(self.token.as_ref(), state.auth())?;
+        Ok(self.caller.get_or_init(|| found).clone())
+    }
+
+    /// A token may come from a node that is further on. Catches up before such a one is judged.
+    pub async fn catch_up_with_token(&self) -> Result<(), Status> {
+        let Some(token) = &self.token else {
+            return Ok(());
+        };
+        if !self
+            .connection
+            .credentials
+            .recognises(token, self.node().state().auth())
+        {
+            Box::pin(self.shard().confirm()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn require_root(&self, serializable: bool) -> Result<(), Status> {
+        self.read(serializable, |state, caller| {
+            state.auth().require_root(caller)
+        })
+        .await
+    }
+
+    pub fn current_header(&self) -> Option<pb::ResponseHeader> {
+        self.header(self.node().state().revision())
+    }
+
+    /// Runs `read` on this node's state. Unless `serializable`, the state first catches up with
+    /// everything that was committed before the call.
+    pub async fn read<T>(
+        &self,
+        serializable: bool,
+        read: impl FnOnce(&State, &Caller) -> Result<T, Status>,
+    ) -> Result<T, Status> {
+        if !serializable {
+            self.shard().confirm().await?;
+        }
+        let state = self.node().state();
+        read(&state, &self.caller(&state)?)
+    }
+
+    /// Checks, commits and applies `op` on the caller's behalf.
+    pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
+        tidewater_state::validate(&op, &self.server().settings.limits)?;
+        let caller = self.caller(&self.node().state())?;
+        let bytes = op.encoded_len();
+        self.shard().write(Command { caller, op }, bytes).await
+    }
+
+    /// Does what work a reply has left, on a worker if that may take long.
+    pub async fn body(&self, reply: Reply) -> Result<Body, Status> {
+        let history = self.node().history();
+        if reply.is_cheap() {
+            return reply.finish(&**history);
+        }
+        let history = Arc::clone(history);
+        Box::pin(async {
+            let _turn = self.connection.heavy_reads.acquire().await;
+            let finish = move || reply.finish(&*history);
+            self.server().workers.run(Length::Short, finish).await?
+        })
+        .await
+    }
+
+    /// The reply under this node's header.
+    pub async fn answer(&self, reply: Reply) -> Result<Answer, Status> {
+        let header = self.shard().header(reply.revision);
+        Ok(Answer::with_header(header, self.body(reply).await?))
+    }
+
+    /// Commits `op` and answers with its reply, which is all that most writes do.
+    pub async fn commit(&self, op: Op) -> Result<Answer, Status> {
+        self.answer(self.write(op).await?.value).await
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.connection.open_calls.update(|calls| calls - 1);
+    }
+}

@@ -1,0 +1,217 @@
+//! The response messages of one call, and the status that ends it.
+
+use std::{cell::RefCell, future::poll_fn, rc::Rc};
+
+use bytes::{BufMut, BytesMut};
+use h2::{SendStream, server::SendResponse};
+use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
+use prost::{
+    Message,
+    encoding::{self, WireType},
+};
+use tidewater_state::Body;
+use tidewater_wire::{Code, Status, frame, pb};
+use tokio::sync::mpsc;
+
+use super::{
+    Call,
+    backlog::{Backlog, Chunk, STREAM_BYTES},
+};
+
+/// A long message is encoded this much at a time, as the client takes it.
+const CHUNK_BYTES: usize = 128 << 10;
+/// The field that holds the header in every response.
+const HEADER: u32 = 1;
+
+const TOO_LONG: Status = Status::constant(
+    Code::ResourceExhausted,
+    "tidewater: the reply exceeds gRPC's 4 GiB limit; read it in pages or with RangeStream",
+);
+
+/// One response message. Its body is encoded only as it is sent.
+#[derive(Debug)]
+pub(crate) struct Answer {
+    head: Vec<u8>,
+    body: Body,
+}
+
+impl Answer {
+    pub fn with_header(header: pb::ResponseHeader, body: Body) -> Self {
+        let mut head = Vec::with_capacity(encoding::message::encoded_len(HEADER, &header));
+        encoding::message::encode(HEADER, &header, &mut head);
+        Self { head, body }
+    }
+
+    pub fn without_header(body: Body) -> Self {
+        let head = Vec::new();
+        Self { head, body }
+    }
+
+    /// This message as field `field` of another.
+    pub fn nested_in(self, field: u32) -> Self {
+        let mut head = Vec::new();
+        encoding::encode_key(field, WireType::LengthDelimited, &mut head);
+        encoding::encode_varint(self.len() as u64, &mut head);
+        head.extend(self.head);
+        Self { head, ..self }
+    }
+
+    pub fn len(&self) -> usize {
+        self.head.len() + self.body.len()
+    }
+}
+
+impl<M: Message> From<M> for Answer {
+    fn from(message: M) -> Self {
+        Self {
+            head: message.encode_to_vec(),
+            body: Body::default(),
+        }
+    }
+}
+
+pub(crate) struct Outbound {
+    sink: Sink,
+    /// The stream's own, and its connection's.
+    backlogs: [Rc<Backlog>; 2],
+}
+
+enum Sink {
+    Grpc(RefCell<GrpcStream>),
+    /// The channel has no bound of its own: its chunks count against the backlogs.
+    Pipe(mpsc::UnboundedSender<Result<Chunk, Status>>),
+}
+
+enum GrpcStream {
+    Unanswered(SendResponse<Chunk>),
+    Open(SendStream<Chunk>),
+}
+
+impl Outbound {
+    pub fn grpc(call: &Call, respond: SendResponse<Chunk>) -> Self {
+        let stream = RefCell::new(GrpcStream::Unanswered(respond));
+        Self::new(call, Sink::Grpc(stream))
+    }
+
+    /// The receiver gets gRPC-framed bytes, then an error or, after success, the channel's end.
+    /// Dropping it cancels the call.
+    pub fn pipe(call: &Call) -> (Self, mpsc::UnboundedReceiver<Result<Chunk, Status>>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self::new(call, Sink::Pipe(sender)), receiver)
+    }
+
+    fn new(call: &Call, sink: Sink) -> Self {
+        let shared = Rc::clone(call.connection.backlogs.of(call.method));
+        let backlogs = [Rc::new(Backlog::new(STREAM_BYTES)), shared];
+        Self { sink, backlogs }
+    }
+
+    fn has_room(&self) -> bool {
+        self.backlogs.iter().all(|backlog| backlog.has_room())
+    }
+
+    /// Waits until the client has taken most of what was sent.
+    pub async fn room(&self) {
+        while !self.has_room() {
+            // Boxed so that the rare wait does not enlarge every call.
+            Box::pin(async {
+                for backlog in &self.backlogs {
+                    backlog.room().await;
+                }
+            })
+            .await;
+        }
+    }
+
+    /// Returns when the client cancels the call or its connection ends.
+    pub async fn closed(&self) {
+        match &self.sink {
+            Sink::Grpc(stream) => {
+                let reset = poll_fn(|cx| match &mut *stream.borrow_mut() {
+                    GrpcStream::Unanswered(respond) => respond.poll_reset(cx),
+                    GrpcStream::Open(stream) => stream.poll_reset(cx),
+                });
+                drop(reset.await);
+            }
+            Sink::Pipe(sender) => Box::pin(sender.closed()).await,
+        }
+    }
+
+    /// Sends one message, at the pace at which the client reads.
+    pub async fn send(&self, answer: impl Into<Answer>) -> Result<(), Status> {
+        let answer = answer.into();
+        let len = answer.len();
+        u32::try_from(len).map_err(|_| TOO_LONG)?;
+        let Answer { head, mut body } = answer;
+        self.room().await;
+        let first_len = frame::PREFIX_LEN + head.len() + body.len().min(CHUNK_BYTES);
+        let mut bytes = BytesMut::with_capacity(first_len);
+        bytes.put_slice(&frame::prefix(len));
+        bytes.put_slice(&head);
+        loop {
+            body.write_next(&mut bytes, CHUNK_BYTES);
+            self.send_framed(bytes);
+            if body.is_empty() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+            self.room().await;
+            bytes = BytesMut::with_capacity(body.len().min(CHUNK_BYTES));
+        }
+    }
+
+    /// Queues bytes that already carry their gRPC prefixes. Wait for [`Outbound::room`] first.
+    /// If the client has gone they are dropped, and [`Outbound::closed`] tells.
+    pub fn send_framed(&self, bytes: BytesMut) {
+        if bytes.is_empty() {
+            return;
+        }
+        let chunk = Chunk::new(bytes, self.backlogs.clone());
+        match &self.sink {
+            Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk)),
+            Sink::Pipe(sender) => drop(sender.send(Ok(chunk))),
+        }
+    }
+
+    pub fn finish(self, status: &Status) {
+        match self.sink {
+            Sink::Grpc(stream) => drop(stream.into_inner().finish(status)),
+            Sink::Pipe(_) if status.code == Code::Ok => {}
+            Sink::Pipe(sender) => drop(sender.send(Err(status.clone()))),
+        }
+    }
+}
+
+/// Answers a request that never became a call.
+pub(crate) fn reject(respond: SendResponse<Chunk>, status: &Status) {
+    drop(GrpcStream::Unanswered(respond).finish(status));
+}
+
+impl GrpcStream {
+    fn send(&mut self, chunk: Chunk) -> Result<(), h2::Error> {
+        match self {
+            Self::Unanswered(respond) => {
+                *self = Self::Open(respond.send_response(response(HeaderMap::new()), false)?);
+                self.send(chunk)
+            }
+            Self::Open(stream) => stream.send_data(chunk, false),
+        }
+    }
+
+    /// Always ends with trailers. Go's client would repeat a write whose stream was merely reset.
+    fn finish(self, status: &Status) -> Result<(), h2::Error> {
+        match self {
+            Self::Unanswered(mut respond) => respond
+                .send_response(response(status.to_trailers()), true)
+                .map(drop),
+            Self::Open(mut stream) => stream.send_trailers(status.to_trailers()),
+        }
+    }
+}
+
+fn response(mut headers: HeaderMap) -> Response<()> {
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    let mut response = Response::new(());
+    *response.headers_mut() = headers;
+    response
+}

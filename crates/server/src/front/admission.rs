@@ -1,0 +1,214 @@
+//! What a node takes on, and in what order.
+//!
+//! Overload meets these in turn. The first three only delay, which suits every client.
+//!
+//! | Limit | Protects | When it is reached |
+//! |---|---|---|
+//! | [`Seats`] | Descriptors for the disk and the peers | Silent and idle connections are shed; then new ones are closed |
+//! | [`open_door`] | Instances that are part-way up | New connections wait their turn |
+//! | [`Intake`] | Other connections, and memory | The connection is not read until some of its calls finish |
+//! | A lane's queue | Latency, and memory | The request is refused before it is proposed: see [`refuse`] |
+//! | [`reply_permit`] | Memory | A very large read is refused |
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use rustix::process::{Resource, getrlimit};
+use tidewater_wire::{Status, errors};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+
+use super::{
+    connection::{self, Connection},
+    listener::Arrival,
+    shard::Shard,
+};
+
+/// Descriptors that clients never get, or a quarter of the limit if that is less.
+const RESERVED_DESCRIPTORS: u64 = 512;
+const MAX_SEATS: u64 = 1 << 20;
+/// Shedding starts when fewer than one seat in this many is free.
+const CROWDED_RATIO: usize = 50;
+
+/// A connection that has waited this long goes in even if the shard is busy, since it may hold a
+/// session that needs renewing.
+const DOOR_PATIENCE: Duration = Duration::from_millis(1500);
+const IMPATIENT_PER_TURN: usize = 16;
+
+/// Calls and request bytes that one connection may have in progress.
+const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
+/// Past this much on the shard, a connection gets only `BUSY_SHARE`.
+const BUSY_SHARD: Usage = Usage::new(4096, 32 << 20);
+const BUSY_SHARE: Usage = Usage::new(32, 64 << 10);
+
+const LARGE_REPLY_BYTES: usize = 64 << 20;
+pub(super) const LARGE_REPLIES_PER_CONNECTION: usize = 2;
+pub(super) const LARGE_REPLIES_PER_SHARD: usize = 8;
+
+/// Go's client retries a refusal at once, and gives up after 100 tries.
+const REFUSAL_HOLD_MS: std::ops::Range<u64> = 50..150;
+const RETRY_HINT_MS: std::ops::Range<u64> = 100..1000;
+
+/// The number of client connections that the descriptor limit leaves room for.
+pub(crate) struct Seats {
+    free: Arc<Semaphore>,
+    total: u32,
+}
+
+pub(super) type Seat = OwnedSemaphorePermit;
+
+impl Seats {
+    pub fn within_descriptor_limit() -> Self {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let total = (limit - RESERVED_DESCRIPTORS.min(limit / 4)).min(MAX_SEATS) as u32;
+        Self {
+            free: Arc::new(Semaphore::new(total as usize)),
+            total,
+        }
+    }
+
+    pub fn taken(&self) -> usize {
+        self.total as usize - self.free.available_permits()
+    }
+
+    pub(super) fn take(&self) -> Option<Seat> {
+        Arc::clone(&self.free).try_acquire_owned().ok()
+    }
+
+    pub(super) fn are_crowded(&self) -> bool {
+        self.free.available_permits() <= self.total as usize / CROWDED_RATIO
+    }
+
+    pub(super) async fn all_free(&self) {
+        drop(self.free.acquire_many(self.total).await);
+    }
+}
+
+/// Starts one new connection for each pass that the shard makes over its other work. The more
+/// that work is, the more slowly they start, so finishing instances beats starting them.
+pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival>) {
+    let mut impatient = 0;
+    while let Some(arrival) = door.recv().await {
+        shard.load().waiting_connections.set(door.len() as u64);
+        if arrival.at.elapsed() > DOOR_PATIENCE && impatient < IMPATIENT_PER_TURN {
+            impatient += 1;
+        } else {
+            impatient = 0;
+        }
+        tokio::task::spawn_local(connection::serve(Rc::clone(&shard), arrival));
+        if impatient == 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// The answer to a request that was not proposed, and is safe to send again.
+pub(crate) async fn refuse(shard: &Shard) -> Status {
+    shard.load().refusals.add(1);
+    tokio::time::sleep(Duration::from_millis(rand::random_range(REFUSAL_HOLD_MS))).await;
+    errors::refused(Duration::from_millis(rand::random_range(RETRY_HINT_MS)))
+}
+
+/// Leave to send a reply of `bytes`, to be held until it is sent. A large one pins a view of the
+/// store for as long as its client takes to read it.
+pub(crate) fn reply_permit(
+    connection: &Connection,
+    bytes: usize,
+) -> Result<Option<[SemaphorePermit<'_>; 2]>, Status> {
+    if bytes < LARGE_REPLY_BYTES {
+        return Ok(None);
+    }
+    let own = connection.large_replies.try_acquire();
+    let shared = connection.shard.large_replies.try_acquire();
+    match (own, shared) {
+        (Ok(own), Ok(shared)) => Ok(Some([own, shared])),
+        _ => Err(errors::REFUSED),
+    }
+}
+
+/// A number of calls, and the bytes of their requests.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    pub calls: usize,
+    bytes: usize,
+}
+
+impl Usage {
+    const fn new(calls: usize, bytes: usize) -> Self {
+        Self { calls, bytes }
+    }
+
+    fn is_below(self, limit: Self) -> bool {
+        self.calls < limit.calls && self.bytes < limit.bytes
+    }
+}
+
+/// The calls that one connection has in progress. Only calls that finish without hearing from the
+/// client again may count, or a connection that is not being read would wait for ever.
+pub(crate) struct Intake {
+    own: Cell<Usage>,
+    shard: Rc<Cell<Usage>>,
+    reader: RefCell<Option<Waker>>,
+}
+
+/// One call's part of an [`Intake`], given back on drop.
+pub(crate) struct Admitted<'a> {
+    intake: &'a Intake,
+    bytes: usize,
+}
+
+impl Intake {
+    pub(super) fn new(shard: Rc<Cell<Usage>>) -> Self {
+        Self {
+            own: Cell::default(),
+            shard,
+            reader: RefCell::default(),
+        }
+    }
+
+    pub fn admit(&self, bytes: usize) -> Admitted<'_> {
+        for usage in [&self.own, &*self.shard] {
+            usage.update(|was| Usage::new(was.calls + 1, was.bytes + bytes));
+        }
+        Admitted {
+            intake: self,
+            bytes,
+        }
+    }
+
+    /// Ready while the connection may be read.
+    pub(super) fn poll_open(&self, cx: &Context<'_>) -> Poll<()> {
+        if self.is_open() {
+            return Poll::Ready(());
+        }
+        self.reader.replace(Some(cx.waker().clone()));
+        Poll::Pending
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        let idle_shard = self.shard.get().is_below(BUSY_SHARD);
+        let share = if idle_shard {
+            CONNECTION_SHARE
+        } else {
+            BUSY_SHARE
+        };
+        self.own.get().is_below(share)
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        for usage in [&self.intake.own, &*self.intake.shard] {
+            usage.update(|was| Usage::new(was.calls - 1, was.bytes - self.bytes));
+        }
+        if self.intake.is_open()
+            && let Some(reader) = self.intake.reader.take()
+        {
+            reader.wake();
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! One client connection: its handshake, its share of the node, and whether its client is alive.
+//!
+//! A host that loses power sends nothing, so silence is the only sign. A connection with calls
+//! open that stays silent is first pinged, then sent no more events, then closed:
+//!
+//! ```text
+//! silent for   3-4 s   4-5 s                20 s
+//!              ping    deliveries pause     closed
+//! ```
+//!
+//! Pausing loses nothing, since a watch is a cursor. It keeps a dead fleet from being told about
+//! its own expiry, which is millions of events.
+
+use std::{
+    cell::{Cell, RefCell},
+    future::poll_fn,
+    io,
+    rc::Rc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use bytes::BytesMut;
+
+use tokio::{io::AsyncReadExt, net::TcpStream, sync::Semaphore};
+
+use super::{
+    admission::{Intake, LARGE_REPLIES_PER_CONNECTION},
+    grpc,
+    listener::Arrival,
+    shard::{Service, Shard},
+    socket::{Io, Socket},
+};
+use crate::{auth::Credentials, call::Backlogs};
+
+pub(super) const CHECK_EVERY: Duration = Duration::from_secs(1);
+pub(super) const DEAD_AFTER: Duration = Duration::from_secs(20);
+// These count checks.
+const PING_AT: u64 = 4;
+const PAUSE_AT: u64 = 5;
+const CLOSE_AT: u64 = DEAD_AFTER.as_secs() / CHECK_EVERY.as_secs();
+
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How HTTP/2 begins, and no HTTP/1 method does.
+const HTTP2_START: &[u8] = b"PRI";
+/// Reads that one connection may have on the workers.
+const HEAVY_READS: usize = 4;
+
+pub(crate) struct Connection {
+    pub shard: Rc<Shard>,
+    pub credentials: Credentials,
+    pub is_tls: bool,
+    pub intake: Intake,
+    pub backlogs: Backlogs,
+    pub heavy_reads: Semaphore,
+    pub(super) large_replies: Semaphore,
+    pub open_calls: Cell<usize>,
+    /// Bytes of requests that have arrived and are not yet being worked on.
+    pub buffered_bytes: Cell<usize>,
+    pub watches: Cell<usize>,
+    /// Checks since the client was last heard.
+    silence: Cell<u64>,
+    /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
+    pingable: bool,
+    order: Cell<Option<Order>>,
+    driver: RefCell<Option<Waker>>,
+}
+
+/// What the shard asks of the task that drives a connection. A later variant overrides an earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Order {
+    Ping,
+    /// Take no new calls, and close when the open ones end.
+    WindDown,
+    Close,
+}
+
+/// Runs a connection from its first byte to its last.
+pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
+    let Arrival {
+        stream,
+        address,
+        tls,
+        seat,
+        ..
+    } = arrival;
+    let is_tls = tls.is_some();
+    let opening = async {
+        let stream = TcpStream::from_std(stream)?;
+        let credentials = |certificate: Option<&_>| {
+            Credentials::new(&shard.server.config.auth, address, certificate)
+        };
+        let (mut io, credentials): (Box<dyn Io>, _) = match tls {
+            Some(acceptor) => {
+                let secured = Box::pin(acceptor.accept(stream)).await?;
+                let chain = secured.get_ref().1.peer_certificates();
+                let credentials = credentials(chain.and_then(<[_]>::first));
+                (Box::new(secured), credentials)
+            }
+            None => (Box::new(stream), credentials(None)),
+        };
+        let mut start = BytesMut::with_capacity(512);
+        while start.len() < HTTP2_START.len() {
+            if io.read_buf(&mut start).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
+            }
+        }
+        Ok((io, credentials, start.freeze()))
+    };
+    let (io, credentials, start) = match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
+        Ok(Ok(opened)) => opened,
+        Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
+        Err(_) => return tracing::debug!("a client's handshake timed out"),
+    };
+    let http2 = start.starts_with(HTTP2_START);
+    let connection = Rc::new(Connection::new(
+        Rc::clone(&shard),
+        credentials,
+        is_tls,
+        http2,
+    ));
+    if shard.service() == Service::Stopping {
+        connection.wind_down();
+    }
+    let slot = shard
+        .connections
+        .borrow_mut()
+        .insert(Rc::clone(&connection));
+    let socket = Socket::new(io, start, Rc::clone(&connection));
+    if http2 {
+        grpc::serve(&connection, socket).await;
+    } else {
+        Box::pin(crate::web::serve(connection, socket)).await;
+    }
+    shard.connections.borrow_mut().remove(slot);
+    drop(seat);
+}
+
+impl Connection {
+    fn new(shard: Rc<Shard>, credentials: Credentials, is_tls: bool, pingable: bool) -> Self {
+        Self {
+            credentials,
+            is_tls,
+            intake: Intake::new(Rc::clone(&shard.usage)),
+            backlogs: Backlogs::default(),
+            heavy_reads: Semaphore::new(HEAVY_READS),
+            large_replies: Semaphore::new(LARGE_REPLIES_PER_CONNECTION),
+            open_calls: Cell::new(0),
+            buffered_bytes: Cell::new(0),
+            watches: Cell::new(0),
+            silence: Cell::new(0),
+            pingable,
+            order: Cell::new(None),
+            driver: RefCell::new(None),
+            shard,
+        }
+    }
+
+    /// The shard's next order. Only the task that drives the connection may wait for it.
+    pub async fn next_order(&self) -> Order {
+        poll_fn(|cx| self.poll_order(cx)).await
+    }
+
+    pub(super) fn poll_order(&self, cx: &Context<'_>) -> Poll<Order> {
+        self.driver
+            .borrow_mut()
+            .get_or_insert_with(|| cx.waker().clone());
+        self.order.take().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub(super) fn heard(&self) {
+        if self.silence.replace(0) >= PAUSE_AT {
+            self.backlogs.streams.set_paused(false);
+        }
+    }
+
+    /// Called every [`CHECK_EVERY`].
+    pub(super) fn check(&self) {
+        // A connection that is not being read cannot be blamed for its silence.
+        if !self.intake.is_open() {
+            return self.heard();
+        }
+        let watched = self.pingable && self.open_calls.get() > 0;
+        if !watched && self.silence.get() + 1 >= PING_AT {
+            return;
+        }
+        self.silence.update(|checks| checks + 1);
+        match self.silence.get() {
+            PING_AT => self.give(Order::Ping),
+            PAUSE_AT => self.backlogs.streams.set_paused(true),
+            CLOSE_AT => self.give(Order::Close),
+            _ => {}
+        }
+    }
+
+    /// Closes the connection if it is probably dead, or idle. Says whether it did.
+    pub(super) fn shed_if_unused(&self) -> bool {
+        let idle = self.open_calls.get() == 0 && self.silence.get() + 1 >= PING_AT;
+        let unused = idle || self.silence.get() >= PAUSE_AT;
+        if unused {
+            self.give(Order::Close);
+        }
+        unused
+    }
+
+    pub(super) fn wind_down(&self) {
+        self.give(Order::WindDown);
+    }
+
+    fn give(&self, order: Order) {
+        self.order.update(|earlier| earlier.max(Some(order)));
+        if let Some(driver) = &*self.driver.borrow() {
+            driver.wake_by_ref();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Drives one HTTP/2 connection, and turns its requests into calls.
+
+use std::{
+    future::poll_fn,
+    rc::Rc,
+    task::{Poll, ready},
+};
+
+use bytes::Bytes;
+use h2::{RecvStream, server::SendResponse};
+use http::{HeaderMap, HeaderName, Request, header::AUTHORIZATION};
+use tidewater_wire::{Code, Method, Status};
+
+use super::{
+    connection::{Connection, HANDSHAKE_TIMEOUT, Order},
+    socket::{Cork, Socket},
+};
+use crate::{
+    api,
+    call::{self, Call, Chunk, Inbound, Outbound},
+};
+
+const TOKEN: HeaderName = HeaderName::from_static("token");
+const REQUIRE_LEADER: HeaderName = HeaderName::from_static("hasleader");
+
+/// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
+const MAX_STREAMS: u32 = 16_384;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+const STREAM_WINDOW: u32 = 512 << 10;
+/// Several streams' worth, so that one that is not being read cannot stop the renewals beside it.
+const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
+/// h2 hangs up on a client whose unread small frames cost more than this. A window full of
+/// renewals must fit.
+const SMALL_FRAME_BUDGET: usize = 16 << 20;
+
+pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
+    let cork = Cork::new(socket);
+
+    let max_streams = connection.shard.server.settings.max_streams;
+    let handshake = h2::server::Builder::new()
+        .max_concurrent_streams(max_streams.unwrap_or(MAX_STREAMS))
+        .max_pending_accept_reset_streams(MAX_STREAMS as usize)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .data_frame_budget(SMALL_FRAME_BUDGET)
+        .handshake::<_, Chunk>(cork.clone());
+    let Ok(Ok(mut h2)) = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await else {
+        return;
+    };
+    let mut pings = h2.ping_pong().expect("the first and only ping handle");
+    poll_fn(|cx| {
+        match connection.poll_order(cx) {
+            Poll::Ready(Order::Ping) => {
+                // Any byte shows that the client is alive, so the last answer is only cleared
+                // away. If it has not come, that ping serves again.
+                let _ = pings.poll_pong(cx);
+                let _ = pings.send_ping(h2::Ping::opaque());
+            }
+            Poll::Ready(Order::WindDown) => h2.graceful_shutdown(),
+            Poll::Ready(Order::Close) => return Poll::Ready(()),
+            Poll::Pending => {}
+        }
+        while let Poll::Ready(accepted) = h2.poll_accept(cx) {
+            match accepted {
+                Some(Ok((request, respond))) => start_call(connection, request, respond),
+                Some(Err(_)) | None => return Poll::Ready(()),
+            }
+        }
+        match ready!(cork.poll_draw(cx)) {
+            Ok(()) => Poll::Pending,
+            Err(_) => Poll::Ready(()),
+        }
+    })
+    .await;
+}
+
+fn start_call(
+    connection: &Rc<Connection>,
+    request: Request<RecvStream>,
+    respond: SendResponse<Chunk>,
+) {
+    let (head, body) = request.into_parts();
+    let Some(method) = Method::from_path(head.uri.path()) else {
+        let message = format!("unknown method {}", head.uri.path());
+        return call::reject(respond, &Status::new(Code::Unimplemented, message));
+    };
+    let require_leader = head
+        .headers
+        .get(REQUIRE_LEADER)
+        .is_some_and(|value| value == "true");
+    let call = Call::new(
+        Rc::clone(connection),
+        method,
+        token(&head.headers),
+        require_leader,
+    );
+    let outbound = Outbound::grpc(&call, respond);
+    api::spawn(call, Inbound::grpc(connection, body), outbound);
+}
+
+fn token(headers: &HeaderMap) -> Option<Bytes> {
+    let value = headers.get(TOKEN).or_else(|| headers.get(AUTHORIZATION))?;
+    Some(Bytes::copy_from_slice(value.as_bytes()))
+}

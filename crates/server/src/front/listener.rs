@@ -1,0 +1,104 @@
+//! Accepts client connections and deals them out to the shards.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    sync::mpsc,
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::{admission::Seat, connection::DEAD_AFTER};
+use crate::server::Server;
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+/// Unsent bytes that the kernel holds for one connection, so that thousands of dead ones cost
+/// little. Bytes in flight do not count, so a fast link is not slowed.
+const UNSENT_BYTES: u32 = 64 << 10;
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(2));
+/// The pause after a failed `accept`, which would otherwise fail again at once.
+const ACCEPT_RETRY: Duration = Duration::from_millis(10);
+
+/// A bound client port.
+pub(crate) struct Listener {
+    socket: AsyncFd<Socket>,
+    tls: Option<TlsAcceptor>,
+}
+
+/// A connection on its way to a shard.
+pub(super) struct Arrival {
+    pub stream: std::net::TcpStream,
+    pub address: SocketAddr,
+    pub tls: Option<TlsAcceptor>,
+    pub seat: Seat,
+    pub at: Instant,
+}
+
+impl Listener {
+    #[allow(
+        deprecated,
+        reason = "AsyncFd is unsound only for a borrowed descriptor, and Socket owns its own"
+    )]
+    pub fn bind(address: SocketAddr, tls: Option<Arc<rustls::ServerConfig>>) -> io::Result<Self> {
+        let socket = Socket::new(
+            Domain::for_address(address),
+            Type::STREAM.nonblocking(),
+            None,
+        )?;
+        socket.set_reuse_address(true)?;
+        // Accepted sockets inherit these, which saves six system calls on each.
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        socket.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(Self {
+            socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
+            tls: tls.map(TlsAcceptor::from),
+        })
+    }
+
+    /// Accepts as fast as connections come, however busy the shards are: a full backlog would
+    /// cost each further client a second or more. The shards decide when to start on them.
+    pub(super) async fn accept(self, server: Arc<Server>, doors: Arc<[mpsc::Sender<Arrival>]>) {
+        let nonblocking = rustix::net::SocketFlags::NONBLOCK | rustix::net::SocketFlags::CLOEXEC;
+        let accept = |socket: &Socket| {
+            let (stream, address) = rustix::net::acceptfrom_with(socket, nonblocking)?;
+            Ok((
+                stream,
+                SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?,
+            ))
+        };
+        for door in doors.iter().cycle() {
+            let Ok((stream, address)) = self.socket.async_io(Interest::READABLE, accept).await
+            else {
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            // Without a seat the connection is closed, so that its client tries another node.
+            let seated = server.seats.take().is_some_and(|seat| {
+                let arrival = Arrival {
+                    stream: stream.into(),
+                    address,
+                    tls: self.tls.clone(),
+                    seat,
+                    at: Instant::now(),
+                };
+                door.try_send(arrival).is_ok()
+            });
+            if !seated {
+                server.load.turned_away.add(1);
+            }
+        }
+    }
+}

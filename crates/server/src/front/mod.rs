@@ -1,0 +1,68 @@
+//! The front end: everything that is done per client, on the node that holds the connection.
+//!
+//! One acceptor deals connections out to shards, one thread per core. A connection, its calls and
+//! its watches stay on their shard and take no lock. A shard talks to the node in rounds, so the
+//! cost of crossing threads is paid per batch, not per request.
+
+pub(crate) mod admission;
+pub(crate) mod connection;
+mod fan_out;
+mod grpc;
+mod lane;
+mod listener;
+pub(crate) mod load;
+pub(crate) mod rounds;
+pub(crate) mod shard;
+pub(crate) mod socket;
+pub(crate) mod subscription;
+pub(crate) mod workers;
+
+use std::{io, sync::Arc, time::Duration};
+
+use tokio::task::JoinSet;
+
+pub(crate) use listener::Listener;
+
+use crate::server::Server;
+
+/// How long a stopping node waits for its clients to finish their calls and hang up.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The running front end. Dropping it closes the listeners.
+pub(crate) struct Front {
+    server: Arc<Server>,
+    tasks: JoinSet<()>,
+}
+
+impl Front {
+    /// Starts the shards, and accepts connections on the caller's runtime.
+    pub fn start(server: &Arc<Server>, listeners: Vec<Listener>) -> io::Result<Self> {
+        let doors = (0..server.load.shards.len())
+            .map(|index| shard::spawn(Arc::clone(server), index))
+            .collect::<io::Result<Arc<[_]>>>()?;
+        let mut tasks = JoinSet::new();
+        for listener in listeners {
+            tasks.spawn(listener.accept(Arc::clone(server), Arc::clone(&doors)));
+        }
+        tasks.spawn(load::report(Arc::clone(server)));
+        Ok(Self {
+            server: Arc::clone(server),
+            tasks,
+        })
+    }
+
+    /// Sends GOAWAY, lets unary calls finish, and ends streams with Unavailable.
+    pub async fn drain(mut self) {
+        self.tasks.shutdown().await;
+        self.server.stopping.send_replace(true);
+        // Clients that are still there after this lose their connections with the process.
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, self.server.seats.all_free()).await;
+    }
+}
+
+/// Lowers the calling thread's share of the CPU, so that consensus and apply come first.
+pub(crate) fn yield_cpu(niceness: i32) {
+    if let Err(error) = rustix::process::nice(niceness) {
+        tracing::warn!(%error, "cannot lower a thread's priority");
+    }
+}

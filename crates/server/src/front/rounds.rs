@@ -1,0 +1,190 @@
+//! A shard's three lanes to the node: writes, renewals and read confirmations.
+//!
+//! Renewals have a lane of their own, so that no queue of writes delays them.
+//!
+//! A client counts its lease's TTL from when the acknowledgement arrives, but the store starts
+//! counting when the renewal is logged. Each round therefore asks for some slack on top of the TTL,
+//! and its acknowledgements may be written only until that slack has run out.
+
+use std::{
+    cell::Cell,
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use tidewater_state::{Command, Proposal, Reply};
+use tidewater_wire::{LeaseId, Status};
+use tokio::task::spawn_local;
+
+use super::{
+    lane::{Lane, LaneLimits},
+    shard::Shard,
+};
+
+const WRITES: LaneLimits = LaneLimits {
+    rounds_out: 4,
+    spacing: Duration::ZERO,
+    round_items: 1024,
+    round_bytes: 1 << 20,
+    queued_bytes: 64 << 20,
+    // Longer than an election, which clients should feel only as a delay.
+    queued_for: Duration::from_secs(2),
+};
+const READS: LaneLimits = LaneLimits {
+    rounds_out: 2,
+    round_items: usize::MAX,
+    queued_bytes: 128 << 20,
+    ..WRITES
+};
+const RENEWALS: LaneLimits = LaneLimits {
+    rounds_out: 8,
+    spacing: Duration::from_millis(15),
+    round_items: 65_536,
+    queued_bytes: 256 << 20,
+    queued_for: Duration::MAX,
+    ..WRITES
+};
+
+/// Every lease lasts this much longer than its TTL, which is what a dead holder's successor waits.
+const LEAST_SLACK: Duration = Duration::from_millis(150);
+const MOST_SLACK: Duration = Duration::from_secs(5);
+/// How long a slow round raises the slack of later ones.
+const SLOWNESS_MEMORY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Rounds {
+    writes: Lane<Command, Fresh<Reply>>,
+    renewals: Lane<LeaseId, Fresh<i64>>,
+    reads: Lane<(), ()>,
+    /// The longest that an acknowledgement has lately taken, and when.
+    slowest: Cell<Option<(Duration, Instant)>>,
+}
+
+/// An outcome, with the time for which a lease that it granted or renewed may be acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fresh<T> {
+    pub value: T,
+    pub window: Window,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Window {
+    proposed: Instant,
+    slack: Duration,
+}
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self {
+            writes: Lane::new(WRITES),
+            renewals: Lane::new(RENEWALS),
+            reads: Lane::new(READS),
+            slowest: Cell::new(None),
+        }
+    }
+}
+
+impl Rounds {
+    pub(super) fn start(shard: &Rc<Shard>) {
+        let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(shard));
+        spawn_local(async move {
+            let round = |commands| write_round(&for_writes, commands);
+            for_writes.rounds.writes.run(round).await;
+        });
+        spawn_local(async move {
+            let round = |leases| renewal_round(Rc::clone(&for_renewals), leases);
+            for_renewals.rounds.renewals.run(round).await;
+        });
+        spawn_local(async move {
+            let round = |_| {
+                let confirmed = for_reads.node().confirm();
+                async { confirmed.await.map(|()| std::iter::repeat(Ok(()))) }
+            };
+            for_reads.rounds.reads.run(round).await;
+        });
+    }
+
+    /// Whether an acknowledgement from `window` may still be written. If not, the lease must be
+    /// renewed again, and that round will ask for enough slack.
+    pub fn is_fresh(&self, window: Window) -> bool {
+        let age = window.proposed.elapsed();
+        if age > window.slack / 2 && age > self.recent_slowness() {
+            self.slowest.set(Some((age, Instant::now())));
+        }
+        age <= window.slack
+    }
+
+    fn recent_slowness(&self) -> Duration {
+        let recent = self
+            .slowest
+            .get()
+            .filter(|(_, at)| at.elapsed() < SLOWNESS_MEMORY);
+        recent.map_or(Duration::ZERO, |(slowness, _)| slowness)
+    }
+
+    fn open_window(&self) -> Window {
+        Window {
+            proposed: Instant::now(),
+            slack: (2 * self.recent_slowness()).clamp(LEAST_SLACK, MOST_SLACK),
+        }
+    }
+}
+
+impl Shard {
+    /// Commits and applies a command of about `bytes`.
+    pub async fn write(&self, command: Command, bytes: usize) -> Result<Fresh<Reply>, Status> {
+        self.rounds.writes.submit(command, bytes).await
+    }
+
+    /// Renews a lease. The value is its TTL, or zero if it is gone.
+    pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
+        self.rounds
+            .renewals
+            .submit(lease, size_of::<LeaseId>())
+            .await
+    }
+
+    /// Returns once this node's state holds everything that was committed before the call.
+    pub async fn confirm(&self) -> Result<(), Status> {
+        self.rounds.reads.submit((), 0).await
+    }
+}
+
+fn write_round(
+    shard: &Shard,
+    commands: Vec<Command>,
+) -> impl Future<Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>>
++ use<> {
+    let window = shard.rounds.open_window();
+    let applied = shard.node().write(Proposal {
+        slack: window.slack,
+        commands,
+        ..Proposal::default()
+    });
+    async move {
+        let replies = applied.await?.replies.into_iter();
+        Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
+    }
+}
+
+async fn renewal_round(
+    shard: Rc<Shard>,
+    leases: Vec<LeaseId>,
+) -> Result<impl Iterator<Item = Result<Fresh<i64>, Status>>, Status> {
+    // An overdue client sends the same renewal every 500 ms.
+    let mut distinct = leases.clone();
+    distinct.sort_unstable();
+    distinct.dedup();
+    let window = shard.rounds.open_window();
+    let proposal = Proposal {
+        renewals: distinct.clone(),
+        slack: window.slack,
+        ..Proposal::default()
+    };
+    let ttls = shard.node().write(proposal).await?.ttls;
+    let delay_ms = window.proposed.elapsed().as_millis() as u64;
+    shard.load().renewal_delay_ms.set(delay_ms);
+    Ok(leases.into_iter().map(move |lease| {
+        let value = ttls[distinct.partition_point(|&other| other < lease)];
+        Ok(Fresh { value, window })
+    }))
+}

@@ -1,0 +1,182 @@
+//! One thread of the front end, and what its connections share.
+
+use std::{
+    cell::{Cell, RefCell},
+    io,
+    rc::Rc,
+    sync::Arc,
+};
+
+use slab::Slab;
+use tidewater_node::Node;
+use tidewater_watch::Hub;
+use tidewater_wire::{Revision, pb};
+use tokio::{
+    runtime::{Builder, LocalOptions},
+    sync::{Notify, Semaphore, mpsc, watch},
+    task::{spawn_local, yield_now},
+};
+
+use super::{
+    admission::{self, Usage},
+    connection::{CHECK_EVERY, Connection},
+    fan_out,
+    listener::Arrival,
+    load::{BEAT, ShardLoad},
+    rounds::Rounds,
+};
+use crate::server::Server;
+
+/// Shards give way to consensus, the log and apply, which every request waits for.
+const NICENESS: i32 = 4;
+/// Accepted connections that may wait for one shard.
+const DOOR_CAPACITY: usize = 65_536;
+/// Connections shed in one check while descriptors are short.
+const SHED_PER_CHECK: usize = 256;
+/// Connections checked between two passes over the shard's other work.
+const CHECK_SLICE: usize = 64;
+
+pub(crate) struct Shard {
+    pub server: Arc<Server>,
+    pub rounds: Rounds,
+    pub(super) large_replies: Semaphore,
+    pub(super) hub: RefCell<Hub<Rc<Notify>>>,
+    /// Wakes the task that tells streams when to send.
+    pub(super) streams_due: Notify,
+    pub(super) connections: RefCell<Slab<Rc<Connection>>>,
+    pub(super) usage: Rc<Cell<Usage>>,
+    service: watch::Sender<Service>,
+    index: usize,
+}
+
+/// Whether the node answers clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Service {
+    Open,
+    /// Still catching up, cut off or diverged.
+    NotCurrent,
+    Stopping,
+}
+
+/// Starts the shard's thread, and returns the way in for its connections.
+pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sender<Arrival>> {
+    let (entrance, door) = mpsc::channel(DOOR_CAPACITY);
+    let thread = std::thread::Builder::new().name(format!("shard-{index}"));
+    thread.spawn(move || {
+        super::yield_cpu(NICENESS);
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .build_local(LocalOptions::default())
+            .expect("descriptors for a shard's runtime");
+        runtime.block_on(async {
+            let shard = Rc::new(Shard::new(server, index));
+            Rounds::start(&shard);
+            fan_out::start(&shard);
+            spawn_local(admission::open_door(Rc::clone(&shard), door));
+            spawn_local(Rc::clone(&shard).beat());
+            spawn_local(Rc::clone(&shard).check_connections());
+            shard.follow_health().await;
+            std::future::pending::<()>().await;
+        });
+    })?;
+    Ok(entrance)
+}
+
+impl Shard {
+    fn new(server: Arc<Server>, index: usize) -> Self {
+        Self {
+            rounds: Rounds::default(),
+            large_replies: Semaphore::new(admission::LARGE_REPLIES_PER_SHARD),
+            hub: RefCell::new(Hub::new(server.node.history().head())),
+            streams_due: Notify::new(),
+            connections: RefCell::default(),
+            usage: Rc::default(),
+            service: watch::Sender::new(Service::NotCurrent),
+            index,
+            server,
+        }
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.server.node
+    }
+
+    pub fn load(&self) -> &ShardLoad {
+        &self.server.load.shards[self.index]
+    }
+
+    pub fn header(&self, revision: Revision) -> pb::ResponseHeader {
+        let node = self.node();
+        pb::ResponseHeader {
+            cluster_id: node.cluster_id().0,
+            member_id: node.id().0,
+            revision: revision.0,
+            raft_term: node.term().0,
+        }
+    }
+
+    pub fn service(&self) -> Service {
+        *self.service.borrow()
+    }
+
+    pub async fn service_becomes(&self, wanted: impl Fn(Service) -> bool) -> Service {
+        let mut service = self.service.subscribe();
+        let reached = service.wait_for(|&service| wanted(service)).await;
+        *reached.expect("the shard holds the sender")
+    }
+
+    /// Copies the node's health to this thread, so that calls can ask without sharing a lock.
+    async fn follow_health(&self) {
+        let mut health = self.node().health();
+        let mut stopping = self.server.stopping.subscribe();
+        loop {
+            let now = match health.borrow_and_update().serving {
+                true => Service::Open,
+                false => Service::NotCurrent,
+            };
+            self.service
+                .send_if_modified(|service| std::mem::replace(service, now) != now);
+            tokio::select! {
+                Ok(()) = health.changed() => {}
+                _ = stopping.wait_for(|&stopping| stopping) => break,
+            }
+        }
+        self.service.send_replace(Service::Stopping);
+        for (_, connection) in self.connections.borrow().iter() {
+            connection.wind_down();
+        }
+    }
+
+    async fn beat(self: Rc<Self>) {
+        loop {
+            self.server.load.beat(self.index);
+            let load = self.load();
+            load.watches.set(self.hub.borrow().total_watches() as u64);
+            load.calls_in_progress.set(self.usage.get().calls as u64);
+            tokio::time::sleep(BEAT).await;
+        }
+    }
+
+    /// One timer serves all connections, so that an idle one costs nothing else.
+    async fn check_connections(self: Rc<Self>) {
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let mut to_shed = match self.server.seats.are_crowded() {
+                true => SHED_PER_CHECK,
+                false => 0,
+            };
+            let slots = self.connections.borrow().capacity();
+            for slot in 0..slots {
+                if let Some(connection) = self.connections.borrow().get(slot) {
+                    connection.check();
+                    if to_shed > 0 && connection.shed_if_unused() {
+                        to_shed -= 1;
+                    }
+                }
+                if slot % CHECK_SLICE == 0 {
+                    yield_now().await;
+                }
+            }
+        }
+    }
+}

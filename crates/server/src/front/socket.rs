@@ -1,0 +1,195 @@
+//! A client's socket, with fair reading and one write for everything that is due.
+//!
+//! h2 writes each data frame over 256 bytes with a system call of its own, and a system call
+//! costs more than everything else in a small reply. [`Cork`] collects what h2 writes in one turn
+//! of the connection, and sends it together.
+
+use std::{
+    cell::{Cell, RefCell},
+    io::{self, IoSlice},
+    pin::Pin,
+    rc::Rc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::connection::Connection;
+
+/// A connection that has been read this much lets the others have a turn.
+const TURN_BYTES: usize = 32 << 10;
+/// The cork is drawn early at this size.
+const CORK_BYTES: usize = 128 << 10;
+
+thread_local! {
+    /// Nearly every turn ends with all its bytes in the kernel, so one buffer serves the thread.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// A plain or TLS stream.
+pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Io for T {}
+
+/// A client's stream, read only while its connection is within its share of the node.
+pub(crate) struct Socket {
+    io: Box<dyn Io>,
+    /// What was read to tell the protocols apart.
+    start: Bytes,
+    read_in_turn: usize,
+    connection: Rc<Connection>,
+}
+
+impl Socket {
+    pub(super) fn new(io: Box<dyn Io>, start: Bytes, connection: Rc<Connection>) -> Self {
+        Self {
+            io,
+            start,
+            read_in_turn: 0,
+            connection,
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if !self.start.is_empty() {
+            let len = self.start.len().min(buf.remaining());
+            buf.put_slice(&self.start[..len]);
+            self.start.advance(len);
+            return Poll::Ready(Ok(()));
+        }
+        let read_in_turn = std::mem::take(&mut self.read_in_turn);
+        if read_in_turn >= TURN_BYTES {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        ready!(self.connection.intake.poll_open(cx));
+        let before = buf.filled().len();
+        ready!(Pin::new(&mut self.io).poll_read(cx, buf))?;
+        let read = buf.filled().len() - before;
+        self.read_in_turn = read_in_turn + read;
+        self.connection.heard();
+        self.connection.shard.load().bytes_received.add(read as u64);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.io).poll_write(cx, bytes))?;
+        self.connection.shard.load().bytes_sent.add(written as u64);
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(cx)
+    }
+}
+
+/// A socket whose writes wait for [`Cork::poll_draw`]. One clone goes to h2, and the connection's
+/// driver keeps another.
+#[derive(Clone)]
+pub(super) struct Cork(Rc<RefCell<Corked>>);
+
+struct Corked {
+    socket: Socket,
+    held: Vec<u8>,
+    written: usize,
+    /// TLS may still hold bytes that it has accepted.
+    needs_flush: bool,
+}
+
+impl Cork {
+    pub fn new(socket: Socket) -> Self {
+        Self(Rc::new(RefCell::new(Corked {
+            socket,
+            held: Vec::new(),
+            written: 0,
+            needs_flush: false,
+        })))
+    }
+
+    /// Sends everything that has been written.
+    pub fn poll_draw(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let corked = &mut *self.0.borrow_mut();
+        while corked.written < corked.held.len() {
+            let rest = &corked.held[corked.written..];
+            corked.needs_flush = true;
+            match ready!(Pin::new(&mut corked.socket).poll_write(cx, rest))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => corked.written += written,
+            }
+        }
+        if std::mem::take(&mut corked.written) > 0 {
+            corked.held.clear();
+            SPARE.set(std::mem::take(&mut corked.held));
+        }
+        if corked.needs_flush {
+            ready!(Pin::new(&mut corked.socket).poll_flush(cx))?;
+            corked.needs_flush = false;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncRead for Cork {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0.borrow_mut().socket).poll_read(cx, buf)
+    }
+}
+
+impl AsyncWrite for Cork {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if self.0.borrow().held.len() >= CORK_BYTES {
+            ready!(self.poll_draw(cx))?;
+        }
+        let held = &mut self.0.borrow_mut().held;
+        if held.capacity() == 0 {
+            *held = SPARE.take();
+        }
+        Poll::Ready(io::Write::write_vectored(held, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_draw(cx))?;
+        Pin::new(&mut self.0.borrow_mut().socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,242 @@
+//! One stream of watches in the shard's hub, with its reads from the disk.
+//!
+//! The Watch call, and the Lock and Election calls that wait for a change, all loop over
+//! [`Subscription::ready`] and [`Subscription::fill`].
+
+use std::{
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::LocalBoxFuture;
+use tidewater_state::{Caller, State};
+use tidewater_storage::{HistoryError, Page};
+use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
+use tidewater_wire::{Code, Revision, Status};
+use tokio::sync::Notify;
+
+use super::{connection::Connection, shard::Shard, workers::Length};
+
+/// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
+const MAX_WATCHES: usize = 131_072;
+/// How long a cursor waits for history that this node is still getting from its peers, before its
+/// client is sent to another node.
+const GAP_PATIENCE: Duration = Duration::from_secs(2);
+const GAP_RETRY: Duration = Duration::from_millis(100);
+
+/// A page, or the oldest start that compaction has left.
+type Fetched = Result<Page, Revision>;
+
+pub(crate) struct Subscription {
+    connection: Rc<Connection>,
+    id: StreamId,
+    caller: Result<Caller, Status>,
+    /// The version of the access rules that the running watches were checked against.
+    checked_rules: (bool, u64),
+    due: Rc<Notify>,
+    more: bool,
+    fetching: Option<LocalBoxFuture<'static, Result<Fetched, Status>>>,
+    fetched: Option<Fetched>,
+    /// This stream's part of its connection's count of watches.
+    counted: usize,
+}
+
+impl Subscription {
+    /// A caller who could not be identified gets each watch refused with the reason, as in etcd.
+    pub fn open(connection: &Rc<Connection>, caller: Result<Caller, Status>) -> Self {
+        let due = Rc::new(Notify::new());
+        let shard = &connection.shard;
+        Self {
+            connection: Rc::clone(connection),
+            id: shard.hub.borrow_mut().open(Rc::clone(&due)),
+            caller,
+            checked_rules: rules_version(&shard.node().state()),
+            due,
+            more: false,
+            fetching: None,
+            fetched: None,
+            counted: 0,
+        }
+    }
+
+    pub fn output(&self) -> Output {
+        let shard = self.shard();
+        Output::new(
+            shard.header(Revision(0)),
+            shard.server.settings.limits.max_request_bytes,
+        )
+    }
+
+    /// Returns the revision that the hub has reached, which is at least the one that the state
+    /// showed before the call.
+    pub fn catch_up(&self) -> Revision {
+        let shard = self.shard();
+        let wanted = shard.node().history().head();
+        while shard.follow() && shard.hub.borrow().head() < wanted {}
+        shard.hub.borrow().head()
+    }
+
+    /// Answers a request for a watch. Call [`Subscription::catch_up`] first, or "from now" may
+    /// mean a little earlier.
+    pub fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
+        if let Err(status) = self.try_create(spec, out) {
+            self.shard().hub.borrow().refuse(&reason(&status), out);
+        }
+    }
+
+    /// As [`Subscription::create`], but a watch that the caller may not have is an error.
+    pub fn try_create(&mut self, spec: &WatchSpec, out: &mut Output) -> Result<(), Status> {
+        let caller = self.caller.as_ref().map_err(Status::clone)?;
+        let state = self.shard().node().state();
+        state.auth().may_read(caller, &spec.range)?;
+        let oldest = state.compact_revision();
+        drop(state);
+        if self.connection.watches.get() >= MAX_WATCHES {
+            let message = format!("tidewater: a connection may have at most {MAX_WATCHES} watches");
+            return Err(Status::new(Code::ResourceExhausted, message));
+        }
+        self.shard()
+            .hub
+            .borrow_mut()
+            .create(self.id, spec, oldest, out);
+        self.recount();
+        Ok(())
+    }
+
+    pub fn cancel(&mut self, watch: i64, out: &mut Output) {
+        self.shard()
+            .hub
+            .borrow_mut()
+            .cancel(self.id, watch, "", out);
+    }
+
+    pub fn watch_count(&self) -> usize {
+        self.counted
+    }
+
+    pub fn request_progress(&mut self) {
+        self.catch_up();
+        self.shard().hub.borrow_mut().request_progress(self.id);
+    }
+
+    pub fn notify_idle(&mut self, out: &mut Output) {
+        self.end_forbidden_watches(out);
+        self.shard().hub.borrow_mut().notify_idle(self.id, out);
+    }
+
+    /// Waits until [`Subscription::fill`] may have something to write. Safe to cancel.
+    pub async fn ready(&mut self) -> Result<(), Status> {
+        let due = async {
+            match self.more {
+                true => tokio::task::yield_now().await,
+                false => self.due.notified().await,
+            }
+        };
+        let Some(fetching) = &mut self.fetching else {
+            due.await;
+            return Ok(());
+        };
+        tokio::select! {
+            biased;
+            fetched = fetching => {
+                self.fetching = None;
+                self.fetched = Some(fetched?);
+            }
+            () = due => {}
+        }
+        Ok(())
+    }
+
+    /// Writes the next part of what the stream is owed.
+    pub fn fill(&mut self, out: &mut Output) {
+        self.end_forbidden_watches(out);
+        let shard = &self.connection.shard;
+        let mut hub = shard.hub.borrow_mut();
+        if let Some(fetched) = self.fetched.take() {
+            hub.fetched(self.id, fetched, out);
+        }
+        self.more = hub.fill(self.id, shard.node().history(), out);
+        if let Some(fetch) = hub.next_fetch(self.id) {
+            self.fetching = Some(Box::pin(read_history(Rc::clone(shard), fetch)));
+        }
+        drop(hub);
+        self.recount();
+    }
+
+    /// Comes before every write, so that no event follows the loss of a permission.
+    fn end_forbidden_watches(&mut self, out: &mut Output) {
+        let shard = &self.connection.shard;
+        let state = shard.node().state();
+        let rules = rules_version(&state);
+        let unchanged = std::mem::replace(&mut self.checked_rules, rules) == rules;
+        let (false, Ok(caller)) = (unchanged, &self.caller) else {
+            return;
+        };
+        let mut hub = shard.hub.borrow_mut();
+        let check = |(id, range)| Some((id, state.auth().may_read(caller, range).err()?));
+        let forbidden: Vec<(i64, Status)> = hub.ranges(self.id).filter_map(check).collect();
+        for (id, status) in forbidden {
+            hub.cancel(self.id, id, &reason(&status), out);
+        }
+    }
+
+    fn recount(&mut self) {
+        let count = self.shard().hub.borrow().watch_count(self.id);
+        let before = std::mem::replace(&mut self.counted, count);
+        self.connection
+            .watches
+            .update(|total| total - before + count);
+    }
+
+    fn shard(&self) -> &Shard {
+        &self.connection.shard
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.shard().hub.borrow_mut().close(self.id);
+        self.connection.watches.update(|total| total - self.counted);
+    }
+}
+
+/// Changes whenever what a caller may read does.
+pub(super) fn rules_version(state: &State) -> (bool, u64) {
+    (state.auth().enabled(), state.auth().revision())
+}
+
+/// etcd's clients compare a cancellation's reason with an error as Go prints it.
+fn reason(status: &Status) -> String {
+    format!(
+        "rpc error: code = {:?} desc = {}",
+        status.code, status.message
+    )
+}
+
+async fn read_history(shard: Rc<Shard>, fetch: Fetch) -> Result<Fetched, Status> {
+    let length = if fetch.first {
+        Length::Short
+    } else {
+        Length::Long
+    };
+    let (query, started) = (Arc::new(fetch.query), Instant::now());
+    loop {
+        let (history, query) = (Arc::clone(shard.node().history()), Arc::clone(&query));
+        let read = shard
+            .server
+            .workers
+            .run(length, move || history.read(&query));
+        match read.await? {
+            Ok(page) => return Ok(Ok(page)),
+            Err(HistoryError::Compacted { oldest }) => return Ok(Err(oldest)),
+            Err(HistoryError::Missing) if started.elapsed() < GAP_PATIENCE => {
+                tokio::time::sleep(GAP_RETRY).await;
+            }
+            Err(error) => {
+                let message = format!("tidewater: this node cannot read that history now: {error}");
+                return Err(Status::new(Code::Unavailable, message));
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What `/metrics` reports.
+//!
+//! Each figure is kept by the thread that it describes, and read only when Prometheus asks.
+
+mod calls;
+mod process;
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use prometheus_client::{
+    encoding::prometheus_text,
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+use tidewater_node::{Node, Role};
+
+pub(crate) use self::calls::Calls;
+use crate::{
+    front::load::{Figure, ShardLoad},
+    server::Server,
+};
+
+/// Expiry lag is measured over this many samples, a second apart.
+const LAG_SAMPLES: usize = 10;
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    expiry_lag_ms: Figure,
+    started: SystemTime,
+}
+
+impl Metrics {
+    pub fn new(node: &Node) -> Self {
+        let mut registry = Registry::default();
+        node.register_metrics(&mut registry);
+        Self {
+            registry,
+            expiry_lag_ms: Figure::default(),
+            started: SystemTime::now(),
+        }
+    }
+}
+
+/// Compares the lease clock with real time. Whatever it falls behind by, expiry is late by.
+pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
+    let mut samples: VecDeque<(Instant, Duration)> = VecDeque::new();
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let (clock, is_running) = {
+            let state = server.node.state();
+            (state.lease_clock(), state.needs_ticks())
+        };
+        // With no lease alive the clock rests, and delays nothing.
+        if !is_running {
+            samples.clear();
+        }
+        let lag = samples.front().map(|&(then, clock_then)| {
+            then.elapsed()
+                .saturating_sub(clock.saturating_sub(clock_then))
+        });
+        server
+            .metrics
+            .expiry_lag_ms
+            .set(lag.unwrap_or_default().as_millis() as u64);
+        if is_running {
+            samples.push_back((Instant::now(), clock));
+        }
+        if samples.len() > LAG_SAMPLES {
+            samples.pop_front();
+        }
+    }
+}
+
+/// Prometheus's text format. Counting open files takes milliseconds, so keep this off a shard.
+pub(crate) fn render(server: &Server) -> String {
+    let mut readings = Readings(Registry::default());
+    readings.of_node(server);
+    readings.of_front_end(server);
+    readings.of_process(server.metrics.started);
+    let mut text = String::new();
+    for registry in [&server.metrics.registry, &readings.0] {
+        prometheus_text::encode(&mut text, registry).expect("a String takes any text");
+    }
+    text
+}
+
+/// The figures of one moment.
+struct Readings(Registry);
+
+#[rustfmt::skip]
+impl Readings {
+    fn of_node(&mut self, server: &Server) {
+        let status = server.node.status();
+        let role = status.health.role;
+        self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.leader.is_some());
+        self.flag("etcd_server_is_leader", "Whether this node leads", role == Role::Leader);
+        self.flag("etcd_server_is_learner", "Whether this node is a member without a vote", role == Role::Learner);
+        self.counter("etcd_server_proposals_committed", "Log entries committed", status.committed.0);
+        self.counter("etcd_server_proposals_applied", "Log entries applied", status.applied.0);
+        self.gauge("etcd_server_proposals_pending", "Batches of writes not yet answered", status.proposals_pending);
+        self.gauge("etcd_server_quota_backend_bytes", "Most live data that the store accepts", status.quota_bytes);
+        self.flag("tidewater_serving", "Whether this node is current and answers clients", status.health.serving);
+        self.flag("tidewater_disk_full", "Whether writes are refused for want of disk", status.disk_full);
+        self.gauge("tidewater_log_bytes", "The log's size on disk", status.log_bytes);
+        self.gauge("tidewater_checkpoint_bytes", "Checkpoints' size on disk", status.checkpoint_bytes);
+        self.gauge("tidewater_history_bytes", "History's size on disk", status.history_bytes);
+        self.gauge("tidewater_history_oldest_revision", "Where retained history starts", status.oldest_revision.0.max(0) as u64);
+        self.flag("tidewater_history_backfilling", "Whether history is being fetched from peers", status.backfilling);
+        self.millis("tidewater_apply_lag_seconds", "How long committed entries last waited to be applied", status.apply_lag.as_millis() as u64);
+        self.millis("tidewater_expiry_lag_seconds", "How far the lease clock lately fell behind real time", server.metrics.expiry_lag_ms.get());
+
+        let (revision, live_bytes, keys, leases) = {
+            let state = server.node.state();
+            (state.revision(), state.live_bytes(), state.key_count(), state.lease_count())
+        };
+        self.gauge("etcd_mvcc_db_total_size_in_bytes", "Live data, which counts against the quota", live_bytes);
+        self.gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Live data", live_bytes);
+        self.gauge("tidewater_revision", "The latest revision applied here", revision.0 as u64);
+        self.gauge("tidewater_keys", "Live keys", keys as u64);
+        self.gauge("tidewater_leases", "Live leases", leases as u64);
+    }
+
+    fn of_front_end(&mut self, server: &Server) {
+        let load = &server.load;
+        let calls = Calls::default();
+        load.shards.iter().for_each(|shard| calls.include(&shard.calls));
+        self.0.register_collector(Box::new(calls));
+        let sum = |figure: fn(&ShardLoad) -> &Figure| load.sum(figure);
+        self.counter("etcd_network_client_grpc_sent_bytes", "Bytes sent to clients", sum(|shard| &shard.bytes_sent));
+        self.counter("etcd_network_client_grpc_received_bytes", "Bytes received from clients", sum(|shard| &shard.bytes_received));
+        self.gauge("tidewater_connections", "Open client connections", server.seats.taken() as u64);
+        self.gauge("tidewater_connections_waiting", "Connections that wait for admission", sum(|shard| &shard.waiting_connections));
+        self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor", load.turned_away.get());
+        self.gauge("tidewater_calls_in_progress", "Admitted unary calls", sum(|shard| &shard.calls_in_progress));
+        self.counter("tidewater_refusals", "Calls refused with a retry hint", sum(|shard| &shard.refusals));
+        self.gauge("tidewater_password_checks_waiting", "Logins that wait for bcrypt", server.passwords.queued() as u64);
+        self.gauge("tidewater_watches", "Open watches", sum(|shard| &shard.watches));
+        self.counter("tidewater_watch_events", "Events sent to watchers", sum(|shard| &shard.events_sent));
+        self.gauge("tidewater_catch_up_backlog", "Long reads that wait for a thread", server.workers.backlog() as u64);
+        self.millis("tidewater_watch_lag_seconds", "How long the latest pass over streams owed events took", load.max(|shard| &shard.delivery_lag_ms));
+        self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));
+        self.millis("tidewater_front_end_lag_seconds", "How far behind the slowest client thread is", load.lag().as_millis() as u64);
+    }
+
+    fn of_process(&mut self, started: SystemTime) {
+        self.0.register("process_cpu_seconds", "CPU time used", ConstCounter::new(process::cpu_seconds()));
+        for (name, help, value) in [
+            ("process_start_time_seconds", "When the node started", started.duration_since(SystemTime::UNIX_EPOCH).ok().map(|since| since.as_secs())),
+            ("process_resident_memory_bytes", "Resident memory", process::resident_bytes()),
+            ("process_open_fds", "Open file descriptors", process::open_descriptors()),
+            ("process_max_fds", "The limit on open file descriptors", process::max_descriptors()),
+        ] {
+            if let Some(value) = value {
+                self.gauge(name, help, value);
+            }
+        }
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
+    }
+
+    fn flag(&mut self, name: &str, help: &str, holds: bool) {
+        self.gauge(name, help, holds.into());
+    }
+
+    fn millis(&mut self, name: &str, help: &str, millis: u64) {
+        self.0.register(name, help, ConstGauge::new(millis as f64 / 1e3));
+    }
+}

@@ -1,0 +1,193 @@
+//! The life of a `tidewater serve` process, from its flags to its exit.
+
+use std::{fs, sync::Arc};
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sd_notify::NotifyState;
+use tidewater_node::{Node, NodeConfig};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{Signal, SignalKind, signal},
+};
+use tracing::{info, warn};
+
+use crate::{
+    config::{Config, ConfigError, ServeArgs},
+    front::{Front, Listener},
+    logging, metrics,
+    server::Server,
+    tls, web,
+};
+
+/// Runs a node until it is told to stop, or fails.
+pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
+    let config = Config::load(&args)?;
+    logging::init(&config.log)?;
+    for notice in &config.notices {
+        warn!("{notice}");
+    }
+    if let Some(url) = &config.auth.exposed_url {
+        if founds_alone(&config.node) {
+            return Err(ConfigError::OpenClientPort(url.clone()).into());
+        }
+        info!("{url} will be served only if authentication is on; see --allow-unauthenticated");
+    }
+    raise_descriptor_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(run(config))
+}
+
+async fn run(config: Config) -> anyhow::Result<()> {
+    // Everything that can be wrong with the flags shows before the data folder is touched.
+    let node_config = NodeConfig {
+        peer_tls: tls::peer_port(&config)?,
+        ..config.node.clone()
+    };
+    let ports = Ports::bind(&config).await?;
+    let mut stop = StopSignals::listen()?;
+
+    info!(version = env!("CARGO_PKG_VERSION"), name = node_config.name, data_dir = %node_config.data_dir.display(), "starting");
+    let node = Node::start(node_config)?;
+    let server = Arc::new(Server::new(node.clone(), config)?);
+    let front = Front::start(&server, ports.clients)?;
+    for (listener, tls) in ports.monitoring {
+        tokio::spawn(web::monitoring_port::serve(
+            Arc::clone(&server),
+            listener,
+            tls,
+        ));
+    }
+    tokio::spawn(metrics::measure_expiry_lag(Arc::clone(&server)));
+
+    let outcome = tokio::select! {
+        () = stop.next() => Ok(()),
+        Err(error) = announce_ready(&server) => Err(error.into()),
+        fatal = node.failed() => {
+            // Calls in flight are told that the node has gone, not left to time out.
+            front.drain().await;
+            return Err(fatal.into());
+        }
+    };
+    info!("stopping");
+    notify_systemd(NotifyState::Stopping);
+    let wind_down = async {
+        node.hand_over().await;
+        front.drain().await;
+        node.shutdown().await;
+    };
+    tokio::select! {
+        () = wind_down => info!("stopped"),
+        () = stop.next() => warn!("stopped without draining"),
+    }
+    outcome
+}
+
+/// Whether authentication is on is known only once the node has caught up.
+async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
+    if server
+        .node
+        .health()
+        .wait_for(|health| health.serving)
+        .await
+        .is_err()
+    {
+        return Ok(());
+    }
+    let config = &server.config;
+    if let Some(url) = config
+        .auth
+        .exposed_url
+        .as_ref()
+        .filter(|_| !server.node.state().auth().enabled())
+    {
+        return Err(ConfigError::OpenClientPort(url.clone()));
+    }
+    let (id, cluster) = (server.node.id(), server.node.cluster_id());
+    info!(%id, %cluster, urls = config.node.advertise_client_urls.join(","), "ready to serve client requests");
+    notify_systemd(NotifyState::Ready);
+    Ok(())
+}
+
+/// A new cluster of one has nobody to learn access rules from.
+fn founds_alone(node: &NodeConfig) -> bool {
+    let has_data = fs::read_dir(&node.data_dir).is_ok_and(|mut entries| entries.next().is_some());
+    !has_data && node.initial_cluster.len() <= 1 && node.replica_of.is_empty()
+}
+
+/// The usual soft limit of 1,024 would not hold a tenth of a node's clients.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn notify_systemd(state: NotifyState<'_>) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        warn!(%error, "cannot notify systemd");
+    }
+}
+
+struct Ports {
+    clients: Vec<Listener>,
+    monitoring: Vec<(TcpListener, Option<tokio_rustls::TlsAcceptor>)>,
+}
+
+impl Ports {
+    async fn bind(config: &Config) -> anyhow::Result<Self> {
+        let tls = tls::client_port(config)?;
+        let mut ports = Self {
+            clients: Vec::new(),
+            monitoring: Vec::new(),
+        };
+        let clients = config.listen_client_urls.iter().map(|url| (url, true));
+        for (url, for_clients) in
+            clients.chain(config.listen_metrics_urls.iter().map(|url| (url, false)))
+        {
+            let problem = || format!("cannot listen on {url}");
+            let address = url.socket_addr().with_context(problem)?;
+            let tls = tls.clone().filter(|_| url.tls);
+            if for_clients {
+                ports
+                    .clients
+                    .push(Listener::bind(address, tls).with_context(problem)?);
+            } else {
+                ports.monitoring.push((
+                    TcpListener::bind(address).await.with_context(problem)?,
+                    tls.map(Into::into),
+                ));
+            }
+        }
+        Ok(ports)
+    }
+}
+
+struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    fn listen() -> std::io::Result<Self> {
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! The JSON gateway: each POST under `/v3/` becomes a call to the same handler that gRPC uses.
+
+use std::{rc::Rc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use futures_util::{StreamExt, stream};
+use http::{
+    HeaderMap, HeaderName, Request, Response, StatusCode,
+    header::{AUTHORIZATION, RETRY_AFTER},
+};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use serde_json::json;
+use tidewater_wire::{Code, Method, MethodKind, Status, frame::Deframer};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+
+use super::{Body, JSON, json, objects::Objects, page, whole};
+use crate::{
+    api,
+    call::{Call, Chunk, Inbound, Outbound},
+    front::{connection::Connection, workers::Length},
+};
+
+const TOKEN: HeaderName = HeaderName::from_static("grpc-metadata-token");
+const REQUIRE_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader");
+const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
+
+/// How long a request may pause in the middle of an object.
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Unlike gRPC's, a JSON reply is built whole in memory.
+const MAX_REPLY_BYTES: usize = 128 << 20;
+/// A longer reply is translated on a worker, and needs one of [`LARGE_REPLIES`].
+const SMALL_REPLY_BYTES: usize = 256 << 10;
+static LARGE_REPLIES: Semaphore = Semaphore::const_new(4);
+
+const CUT_SHORT: Status =
+    Status::constant(Code::InvalidArgument, "bad JSON request: it was cut short");
+const TOO_LONG: Status = Status::constant(
+    Code::ResourceExhausted,
+    "tidewater: the reply exceeds the JSON gateway's 128 MiB limit; read it in pages or over gRPC",
+);
+
+pub(super) async fn respond(
+    connection: &Rc<Connection>,
+    method: Method,
+    request: Request<Incoming>,
+) -> Response<Body> {
+    let (head, body) = request.into_parts();
+    let token = head
+        .headers
+        .get(TOKEN)
+        .or_else(|| head.headers.get(AUTHORIZATION));
+    let token = token.map(|value| Bytes::copy_from_slice(value.as_bytes()));
+    let require_leader = head
+        .headers
+        .get(REQUIRE_LEADER)
+        .is_some_and(|value| value == "true");
+    let call = Call::new(Rc::clone(connection), method, token, require_leader);
+
+    // Base64 takes four bytes for three.
+    let max_len = call.server().settings.max_message_bytes() / 3 * 4;
+    let requests = Requests {
+        method,
+        body,
+        objects: Objects::new(max_len),
+        is_first: true,
+    };
+    let requests = stream::try_unfold(requests, async |mut requests| {
+        Ok(requests.next().await?.map(|request| (request, requests)))
+    });
+    let (outbound, chunks) = Outbound::pipe(&call);
+    api::spawn(call, Inbound::messages(requests.boxed_local()), outbound);
+
+    let mut replies = Replies {
+        method,
+        chunks,
+        deframer: Deframer::new(MAX_REPLY_BYTES),
+        connection: Rc::clone(connection),
+    };
+    match replies.next().await {
+        Err(status) => failure(method, &status),
+        Ok(first) if method.kind() == MethodKind::Unary => {
+            whole(page(StatusCode::OK, JSON, first.unwrap_or_default()))
+        }
+        Ok(first) => {
+            // Each message is one HTTP chunk: some clients parse every chunk by itself.
+            let rest = stream::unfold(Some(replies), async |replies| {
+                let mut replies = replies?;
+                match replies.next().await {
+                    Ok(reply) => Some((reply?, Some(replies))),
+                    Err(status) => Some((error_json(replies.method, &status).into(), None)),
+                }
+            });
+            let frames = stream::iter(first)
+                .chain(rest)
+                .map(|reply| Ok(Frame::data(reply)));
+            page(
+                StatusCode::OK,
+                JSON,
+                Box::pin(StreamBody::new(frames)) as Body,
+            )
+        }
+    }
+}
+
+struct Requests {
+    method: Method,
+    body: Incoming,
+    objects: Objects,
+    is_first: bool,
+}
+
+impl Requests {
+    async fn next(&mut self) -> Result<Option<Bytes>, Status> {
+        let is_first = std::mem::take(&mut self.is_first);
+        let needs_one = is_first && self.method.kind() != MethodKind::Bidi;
+        loop {
+            if let Some(object) = self.objects.next_object()? {
+                return json::request_from_json(self.method, &object).map(Some);
+            }
+            let frame = if self.objects.is_empty() && !needs_one {
+                self.body.frame().await
+            } else {
+                tokio::time::timeout(BODY_TIMEOUT, self.body.frame())
+                    .await
+                    .map_err(|_| CUT_SHORT)?
+            };
+            match frame {
+                Some(Ok(frame)) => self.objects.push(&frame.into_data().unwrap_or_default()),
+                // An empty body is a request with no fields.
+                None if self.objects.is_empty() => return Ok(needs_one.then(Bytes::new)),
+                None | Some(Err(_)) => return Err(CUT_SHORT),
+            }
+        }
+    }
+}
+
+struct Replies {
+    method: Method,
+    chunks: mpsc::UnboundedReceiver<Result<Chunk, Status>>,
+    deframer: Deframer,
+    connection: Rc<Connection>,
+}
+
+/// A reply that holds its permit until the socket has taken it.
+struct LargeReply {
+    json: Vec<u8>,
+    _permit: Option<SemaphorePermit<'static>>,
+}
+
+impl AsRef<[u8]> for LargeReply {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
+impl Replies {
+    /// The next reply as JSON, or `None` when the call has ended well.
+    async fn next(&mut self) -> Result<Option<Bytes>, Status> {
+        let (mut received, mut permit) = (0, None);
+        let message = loop {
+            if let Some(message) = self.deframer.next_message().map_err(|_| TOO_LONG)? {
+                break message;
+            }
+            if received > SMALL_REPLY_BYTES && permit.is_none() {
+                permit = LARGE_REPLIES.acquire().await.ok();
+            }
+            let Some(mut chunk) = self.chunks.recv().await.transpose()? else {
+                return Ok(None);
+            };
+            received += chunk.remaining();
+            self.deframer.push(chunk.copy_to_bytes(chunk.remaining()));
+        };
+        let method = self.method;
+        if message.len() <= SMALL_REPLY_BYTES {
+            return Ok(Some(reply_json(method, message)?.into()));
+        }
+        let workers = &self.connection.shard.server.workers;
+        let json = workers
+            .run(Length::Short, move || reply_json(method, message))
+            .await??;
+        Ok(Some(Bytes::from_owner(LargeReply {
+            json,
+            _permit: permit,
+        })))
+    }
+}
+
+fn reply_json(method: Method, message: Bytes) -> Result<Vec<u8>, Status> {
+    let (before, after) = match method.kind() {
+        MethodKind::Unary => ("", ""),
+        _ => ("{\"result\":", "}\n"),
+    };
+    let mut json = Vec::from(before);
+    json::response_to_json(method, message, &mut json)?;
+    json.extend(after.as_bytes());
+    Ok(json)
+}
+
+fn error_json(method: Method, status: &Status) -> String {
+    let (code, message) = (status.code as u8, &status.message);
+    match method.kind() {
+        // Clients written for etcd 3.4 and 3.5 read `error`.
+        MethodKind::Unary => {
+            json!({ "code": code, "message": message, "error": message }).to_string()
+        }
+        _ => format!(
+            "{}\n",
+            json!({ "error": { "code": code, "message": message } })
+        ),
+    }
+}
+
+fn failure(method: Method, status: &Status) -> Response<Body> {
+    let mut response = page(http_status(status.code), JSON, error_json(method, status));
+    add_hints(status, response.headers_mut());
+    whole(response)
+}
+
+fn add_hints(status: &Status, headers: &mut HeaderMap) {
+    if let Some(delay) = status.retry_after {
+        headers.insert(RETRY_AFTER, (delay.as_secs_f64().ceil() as u64).into());
+    }
+    if let Some(oldest) = status.oldest_revision {
+        headers.insert(OLDEST_REVISION, oldest.0.into());
+    }
+}
+
+fn http_status(code: Code) -> StatusCode {
+    match code {
+        Code::Ok => StatusCode::OK,
+        Code::InvalidArgument | Code::FailedPrecondition | Code::OutOfRange => {
+            StatusCode::BAD_REQUEST
+        }
+        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+        Code::PermissionDenied => StatusCode::FORBIDDEN,
+        Code::NotFound => StatusCode::NOT_FOUND,
+        Code::Cancelled => StatusCode::REQUEST_TIMEOUT,
+        Code::AlreadyExists | Code::Aborted => StatusCode::CONFLICT,
+        Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
+        Code::Unknown | Code::Internal | Code::DataLoss => StatusCode::INTERNAL_SERVER_ERROR,
+        Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
+        Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        Code::DeadlineExceeded => StatusCode::GATEWAY_TIMEOUT,
+    }
+}

@@ -1,0 +1,101 @@
+//! HTTP/1.1 on the client port: the JSON gateway, health checks and metrics.
+
+mod browser;
+mod gateway;
+mod json;
+pub(crate) mod monitoring_port;
+mod objects;
+mod probes;
+
+use std::{
+    convert::Infallible,
+    pin::{Pin, pin},
+    rc::Rc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http::{HeaderValue, Method, Request, Response, StatusCode, header::CONTENT_TYPE};
+use http_body_util::Full;
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+
+use crate::front::{
+    connection::{Connection, Order},
+    socket::Socket,
+};
+
+const JSON: &str = "application/json";
+const TEXT: &str = "text/plain; charset=utf-8";
+/// How long a connection may sit between requests. Clients that poll reuse theirs well within it.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
+/// Bounds a request's headers, and what waits to be written.
+const BUFFER_BYTES: usize = 64 << 10;
+
+type Body = Pin<Box<dyn hyper::body::Body<Data = Bytes, Error = Infallible>>>;
+
+pub(crate) async fn serve(connection: Rc<Connection>, socket: Socket) {
+    let service =
+        service_fn(|request| async { Ok::<_, Infallible>(route(&connection, request).await) });
+    let mut serving = pin!(http1().serve_connection(TokioIo::new(socket), service));
+    loop {
+        tokio::select! {
+            _ = &mut serving => return,
+            order = connection.next_order() => match order {
+                Order::Ping => {}
+                Order::WindDown => serving.as_mut().graceful_shutdown(),
+                Order::Close => return,
+            },
+        }
+    }
+}
+
+fn http1() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES)
+        .title_case_headers(true);
+    builder
+}
+
+async fn route(connection: &Rc<Connection>, request: Request<Incoming>) -> Response<Body> {
+    let server = &connection.shard.server;
+    let config = &server.config.gateway;
+    let for_browser = match browser::check(config, request.headers(), connection.is_tls) {
+        Ok(headers) => headers,
+        Err(reason) => return whole(page(StatusCode::FORBIDDEN, TEXT, reason)),
+    };
+    let call = json::method_at(request.uri().path()).filter(|_| config.enabled);
+    let mut response = match (request.method(), call) {
+        (&Method::OPTIONS, _) => whole(page(StatusCode::OK, TEXT, "")),
+        (&Method::POST, Some(method)) => gateway::respond(connection, method, request).await,
+        (_, Some(_)) => whole(page(
+            StatusCode::METHOD_NOT_ALLOWED,
+            JSON,
+            r#"{"code":12,"message":"Method Not Allowed: use POST"}"#,
+        )),
+        (&Method::POST, None) => whole(page(
+            StatusCode::NOT_FOUND,
+            JSON,
+            r#"{"code":5,"message":"Not Found"}"#,
+        )),
+        (method, None) => whole(probes::respond(server, method, request.uri()).await),
+    };
+    response.headers_mut().extend(for_browser);
+    response
+}
+
+fn page<B>(status: StatusCode, content_type: &'static str, body: B) -> Response<B> {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+fn whole(response: Response<impl Into<Bytes>>) -> Response<Body> {
+    response.map(|body| Box::pin(Full::new(body.into())) as Body)
+}

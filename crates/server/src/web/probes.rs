@@ -1,0 +1,173 @@
+//! The pages that need no login: health checks, the version and the metrics.
+
+use std::{fmt::Write, sync::Arc, time::Duration};
+
+use http::{Method, Response, StatusCode, Uri};
+use serde_json::json;
+use tidewater_node::Role;
+use tidewater_wire::pb::AlarmType;
+
+use super::{JSON, TEXT, page};
+use crate::{API_VERSION, front::workers::Length, metrics, server::Server};
+
+/// Kubernetes gives a probe one second by default, and would rather have an answer.
+const CONFIRM_TIMEOUT: Duration = Duration::from_millis(900);
+
+const LIVE: &[&str] = &["serializable_read"];
+const READY: &[&str] = &[
+    "data_corruption",
+    "serializable_read",
+    "linearizable_read",
+    "non_learner",
+];
+
+pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) -> Response<String> {
+    if ![Method::GET, Method::HEAD].contains(method) {
+        return page(
+            StatusCode::METHOD_NOT_ALLOWED,
+            TEXT,
+            "Method Not Allowed\n".into(),
+        );
+    }
+    let query = Query(uri.query().unwrap_or_default());
+    let parts: Vec<_> = uri.path().split('/').skip(1).collect();
+    match parts[..] {
+        ["health"] => health(server, query).await,
+        ["livez"] => checklist(server, LIVE, query).await,
+        ["readyz"] => checklist(server, READY, query).await,
+        ["livez", check] if LIVE.contains(&check) => checklist(server, &[check], query).await,
+        ["readyz", check] if READY.contains(&check) => checklist(server, &[check], query).await,
+        ["version"] => {
+            let versions = json!({
+                "etcdserver": API_VERSION,
+                "etcdcluster": API_VERSION,
+                "storage": API_VERSION,
+                "tidewater": env!("CARGO_PKG_VERSION"),
+            });
+            page(StatusCode::OK, JSON, versions.to_string())
+        }
+        ["metrics"] => {
+            let shared = Arc::clone(server);
+            match server
+                .workers
+                .run(Length::Short, move || metrics::render(&shared))
+                .await
+            {
+                Ok(text) => page(
+                    StatusCode::OK,
+                    "text/plain; version=0.0.4; charset=utf-8",
+                    text,
+                ),
+                Err(status) => page(StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{status}\n")),
+            }
+        }
+        _ => page(StatusCode::NOT_FOUND, TEXT, "404 page not found\n".into()),
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Query<'a>(&'a str);
+
+impl Query<'_> {
+    fn has(self, name: &str, value: &str) -> bool {
+        self.0
+            .split('&')
+            .any(|pair| pair.split_once('=') == Some((name, value)))
+    }
+
+    fn is_verbose(self) -> bool {
+        self.0
+            .split('&')
+            .any(|pair| pair.split('=').next() == Some("verbose"))
+    }
+}
+
+async fn health(server: &Server, query: Query<'_>) -> Response<String> {
+    let mut alarms = raised(server).into_iter().map(|alarm| alarm.as_str_name());
+    let reason = if let Some(alarm) = alarms.find(|alarm| !query.has("exclude", alarm)) {
+        format!("ALARM {alarm}")
+    } else if query.has("serializable", "true") {
+        String::new()
+    } else if server.node.health().borrow().leader.is_none() {
+        "RAFT NO LEADER".into()
+    } else {
+        confirm(server)
+            .await
+            .err()
+            .map(|problem| format!("RANGE ERROR:{problem}"))
+            .unwrap_or_default()
+    };
+    let healthy = reason.is_empty();
+    page(
+        verdict(healthy),
+        JSON,
+        json!({ "health": healthy.to_string(), "reason": reason }).to_string(),
+    )
+}
+
+async fn checklist(server: &Server, checks: &[&str], query: Query<'_>) -> Response<String> {
+    let (mut report, mut healthy) = (String::new(), true);
+    for check in checks.iter().filter(|check| !query.has("exclude", check)) {
+        let outcome = run(server, check).await;
+        healthy &= outcome.is_ok();
+        let _ = match outcome {
+            Ok(()) => writeln!(report, "[+]{check} ok"),
+            Err(problem) => writeln!(report, "[-]{check} failed: {problem}"),
+        };
+    }
+    if healthy && !query.is_verbose() {
+        report.clear();
+    }
+    page(
+        verdict(healthy),
+        TEXT,
+        report + if healthy { "ok\n" } else { "" },
+    )
+}
+
+async fn run(server: &Server, check: &str) -> Result<(), String> {
+    match check {
+        "linearizable_read" => confirm(server).await,
+        "data_corruption" if raised(server).contains(&AlarmType::Corrupt) => {
+            Err("alarm activated: CORRUPT".into())
+        }
+        "non_learner" if server.node.health().borrow().role == Role::Learner => {
+            Err("not supported for learner".into())
+        }
+        // If the state's lock is stuck, this never answers, and the prober restarts the node.
+        _ => Ok(drop(server.node.state())),
+    }
+}
+
+async fn confirm(server: &Server) -> Result<(), String> {
+    if *server.stopping.borrow() {
+        return Err("this node is stopping".into());
+    }
+    if !server.node.health().borrow().serving {
+        return Err("this node is catching up or cut off".into());
+    }
+    match tokio::time::timeout(CONFIRM_TIMEOUT, server.node.confirm()).await {
+        Ok(confirmed) => confirmed.map_err(|status| status.message.into_owned()),
+        Err(_) => Err("no majority answered in time".into()),
+    }
+}
+
+fn raised(server: &Server) -> Vec<AlarmType> {
+    let disk_full = server.node.status().disk_full.then_some(AlarmType::Nospace);
+    server
+        .node
+        .state()
+        .alarms()
+        .iter()
+        .map(|alarm| alarm.alarm())
+        .chain(disk_full)
+        .collect()
+}
+
+fn verdict(healthy: bool) -> StatusCode {
+    if healthy {
+        StatusCode::OK
+    } else {
+        StatusCode::SERVICE_UNAVAILABLE
+    }
+}

@@ -1,0 +1,71 @@
+//! A certificate authority for tests. It writes `<name>.pem` and `<name>.key` into one folder.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
+    IsCa, KeyIdMethod, KeyPair, RevokedCertParams, SerialNumber, date_time_ymd,
+};
+
+pub struct Authority {
+    issuer: CertifiedIssuer<'static, KeyPair>,
+    dir: PathBuf,
+}
+
+impl Authority {
+    pub fn new(dir: &Path, name: &str) -> Self {
+        let mut params = named(name, &[]);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+        fs::write(dir.join(format!("{name}.pem")), issuer.pem()).unwrap();
+        Self {
+            issuer,
+            dir: dir.to_owned(),
+        }
+    }
+
+    /// `name` is also the common name.
+    pub fn issue(&self, name: &str, hosts: &[String]) {
+        let key = KeyPair::generate().unwrap();
+        let certificate = named(name, hosts).signed_by(&key, &self.issuer).unwrap();
+        fs::write(self.dir.join(format!("{name}.pem")), certificate.pem()).unwrap();
+        fs::write(self.dir.join(format!("{name}.key")), key.serialize_pem()).unwrap();
+    }
+
+    /// Writes `revoked.pem`.
+    pub fn revoke(&self, names: &[&str]) {
+        let revoked = |name: &&str| RevokedCertParams {
+            serial_number: serial(name),
+            revocation_time: date_time_ymd(2020, 1, 1),
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: date_time_ymd(2020, 1, 1),
+            next_update: date_time_ymd(4000, 1, 1),
+            crl_number: 1.into(),
+            issuing_distribution_point: None,
+            revoked_certs: names.iter().map(revoked).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        fs::write(
+            self.dir.join("revoked.pem"),
+            list.signed_by(&self.issuer).unwrap().pem().unwrap(),
+        )
+        .unwrap();
+    }
+}
+
+fn named(name: &str, hosts: &[String]) -> CertificateParams {
+    let mut params = CertificateParams::new(hosts).unwrap();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.serial_number = Some(serial(name));
+    params
+}
+
+fn serial(name: &str) -> SerialNumber {
+    SerialNumber::from_slice(name.as_bytes())
+}

@@ -1,0 +1,231 @@
+//! `tidewater serve` as an operator sees it: starting, stopping, probes, metrics and membership.
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    os::unix::net::UnixDatagram,
+};
+
+use serde_json::json;
+use tidewater_client::wire::{Code, Method, errors};
+
+use crate::{
+    calls::{Caller, under},
+    support::{Background, PATIENCE, TestCluster, eventually, fail, spec, status, tidewater},
+    web_client::get,
+};
+
+/// A free port on the first node's own loopback address.
+fn spare_address(cluster: &TestCluster) -> SocketAddr {
+    TcpListener::bind((cluster.client_address(0).ip(), 0))
+        .unwrap()
+        .local_addr()
+        .unwrap()
+}
+
+#[test]
+fn a_refused_start_names_the_remedy_and_leaves_nothing_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    for (flags, remedy) in [
+        (
+            "--listen-client-urls=http://0.0.0.0:0",
+            "--allow-unauthenticated",
+        ),
+        (
+            "--listen-client-urls=http://0.0.0.0:0 --advertise-client-urls=http://localhost:1",
+            "--allow-unauthenticated",
+        ),
+        (
+            "--listen-peer-urls=http://0.0.0.0:0 --initial-advertise-peer-urls=http://localhost:1",
+            "--allow-unauthenticated",
+        ),
+        (
+            "--listen-client-urls=https://127.0.0.1:0 --cert-file=a.pem --key-file=missing.key",
+            "missing.key",
+        ),
+    ] {
+        let complaint = fail(
+            tidewater(["serve"])
+                .args(flags.split(' '))
+                .current_dir(&dir),
+            1,
+        );
+        assert!(complaint.contains(remedy), "{flags}: {complaint}");
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+    }
+}
+
+#[tokio::test]
+async fn passwords_alone_let_a_node_listen_beyond_loopback() {
+    let mut cluster = TestCluster::start(1).await;
+    let anonymous = Caller::at(&cluster, 0).await;
+    anonymous.secure(&[]).await;
+    let urls = format!(
+        "--listen-client-urls={},http://0.0.0.0:0",
+        cluster.client_url(0)
+    );
+    cluster.extra_flags_mut().push(urls.into());
+    cluster.start_all().await;
+    Caller::at(&cluster, 0)
+        .await
+        .log_in("root")
+        .await
+        .ok(Method::AuthDisable, json!({}))
+        .await;
+
+    cluster.restart(0).unwrap();
+    eventually(async || cluster.check_alive().is_err()).await;
+    assert!(cluster.log_tail(0).contains("run `etcdctl auth enable`"));
+}
+
+#[test]
+fn systemd_hears_when_the_node_is_ready_and_when_it_stops() {
+    let dir = tempfile::tempdir().unwrap();
+    let systemd = UnixDatagram::bind(dir.path().join("notify")).unwrap();
+    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut command = tidewater(["serve", "--log-level=error"]);
+    command
+        .current_dir(&dir)
+        .env("NOTIFY_SOCKET", dir.path().join("notify"));
+    command.envs(
+        ["ETCD_LISTEN_CLIENT_URLS", "ETCD_LISTEN_PEER_URLS"]
+            .map(|name| (name, "http://127.0.0.1:0")),
+    );
+    let node = Background::start(command);
+    let told = || {
+        let mut message = [0; 64];
+        let len = systemd.recv(&mut message).unwrap();
+        message[..len].to_vec()
+    };
+    assert_eq!(told(), b"READY=1\n");
+    node.signal(nix::sys::signal::Signal::SIGTERM);
+    assert_eq!(told(), b"STOPPING=1\n");
+    assert_eq!(node.finish(), Some(0));
+}
+
+#[tokio::test]
+async fn a_stopping_leader_hands_over_and_tells_its_watchers_to_move() {
+    let mut cluster = TestCluster::start(3).await;
+    let before = status(&cluster.client()).await;
+    let mut leader = 0;
+    while status(&cluster.client_of(&[leader]))
+        .await
+        .header
+        .unwrap()
+        .member_id
+        != before.leader
+    {
+        leader += 1;
+    }
+    let caller = Caller::at(&cluster, leader).await;
+    let mut watch = caller
+        .open(Method::Watch, &json!({"create_request": under("any")}))
+        .unwrap();
+    watch.next().await.unwrap();
+
+    assert!(cluster.terminate(leader).unwrap().success());
+    assert_eq!(watch.next().await.unwrap_err().code, Code::Unavailable);
+    assert_ne!(status(&cluster.client()).await.leader, before.leader);
+}
+
+#[tokio::test]
+async fn a_node_without_a_majority_is_alive_but_not_ready() {
+    let mut cluster = TestCluster::start(3).await;
+    let address = cluster.client_address(0);
+    eventually(async || get(address, "/readyz").await == (200, "ok\n".into())).await;
+    eventually(async || {
+        get(address, "/health").await == (200, r#"{"health":"true","reason":""}"#.into())
+    })
+    .await;
+    assert!(
+        get(address, "/version")
+            .await
+            .1
+            .contains(r#""etcdserver":"3.7."#)
+    );
+
+    cluster.kill_together(&[1, 2]).unwrap();
+    let (code, report) = get(address, "/readyz").await;
+    assert!(
+        code == 503 && report.contains("[-]linearizable_read"),
+        "{report}"
+    );
+    assert_eq!(get(address, "/health").await.0, 503);
+    for page in [
+        "/livez",
+        "/readyz?verbose&exclude=linearizable_read",
+        "/health?serializable=true",
+    ] {
+        assert_eq!(get(address, page).await.0, 200, "{page}");
+    }
+    let caller = Caller::at(&cluster, 0).await;
+    eventually(async || caller.ok(Method::HealthCheck, json!({})).await["status"] == "NOT_SERVING")
+        .await;
+    eventually(async || {
+        caller.ok(Method::Status, json!({})).await["errors"] == json!([errors::NO_LEADER.message])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_metrics_port_has_every_series_that_the_alerts_and_dashboard_use_and_no_data() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let address = spare_address(&cluster);
+    cluster
+        .extra_flags_mut()
+        .push(format!("--listen-metrics-urls=http://{address}").into());
+    cluster.start_all().await;
+    cluster.client().put("key", "value").await.unwrap();
+
+    let (_, metrics) = get(address, "/metrics").await;
+    let shipped = [
+        include_str!("../../../../deploy/prometheus/alerts.yml"),
+        include_str!("../../../../deploy/grafana/dashboard.json"),
+    ]
+    .concat();
+    let words = shipped.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for name in words.filter(|word| {
+        ["tidewater_", "etcd_", "grpc_server_", "process_"]
+            .iter()
+            .any(|prefix| word.starts_with(prefix))
+    }) {
+        assert!(
+            metrics
+                .lines()
+                .any(|line| line.split([' ', '{']).next() == Some(name)),
+            "{name}"
+        );
+    }
+    assert!(metrics.contains(r#"grpc_server_started_total{grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"} 1"#));
+    assert_eq!(
+        crate::web_client::post(address, "/v3/kv/range", &[], under("any"))
+            .await
+            .status(),
+        405
+    );
+}
+
+#[tokio::test]
+async fn every_node_gives_the_same_hash_for_a_revision() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.client();
+    client.put("key", "first").await.unwrap();
+    let first = Caller::at(&cluster, 0)
+        .await
+        .ok(Method::HashKV, json!({}))
+        .await;
+    client.put("key", "second").await.unwrap();
+    for node in cluster.nodes() {
+        let caller = Caller::at(&cluster, node).await;
+        assert_eq!(
+            caller
+                .ok(Method::HashKV, json!({"revision": first["hash_revision"]}))
+                .await["hash"],
+            first["hash"]
+        );
+        assert_ne!(
+            caller.ok(Method::Hash, json!({})).await["hash"],
+            first["hash"]
+        );
+    }
+}

@@ -1,0 +1,208 @@
+//! TLS on both ports: who gets in, as whom, and what happens when the files change.
+
+use std::{ffi::OsString, fs};
+
+use serde_json::json;
+use tidewater_client::{
+    transport::{Options, TlsFiles},
+    wire::{Method, errors},
+};
+use tidewater_cluster::Spec;
+
+use crate::{
+    calls::{Caller, under},
+    certificates::Authority,
+    support::{TestCluster, eventually, spec},
+    web_client::get,
+};
+
+/// Each flag with the path of a file in the cluster's folder.
+fn file_flags(cluster: &TestCluster, flags: &[(&str, &str)]) -> Vec<OsString> {
+    let flag = |(name, file): &(&str, &str)| {
+        format!("--{name}={}", cluster.dir().join(file).display()).into()
+    };
+    flags.iter().map(flag).collect()
+}
+
+fn client_hosts(cluster: &TestCluster) -> [String; 1] {
+    [cluster.client_address(0).ip().to_string()]
+}
+
+/// One node that demands certificates from the authority "ca", which has made one for root.
+async fn mutual_tls() -> (TestCluster, Authority) {
+    let mut cluster = TestCluster::stopped(Spec {
+        client_tls: true,
+        ..spec(1)
+    });
+    let authority = Authority::new(cluster.dir(), "ca");
+    authority.issue("server", &client_hosts(&cluster));
+    authority.issue("root", &[]);
+    authority.revoke(&[]);
+    let files = [
+        ("cert-file", "server.pem"),
+        ("key-file", "server.key"),
+        ("trusted-ca-file", "ca.pem"),
+        ("client-crl-file", "revoked.pem"),
+    ];
+    *cluster.extra_flags_mut() = [
+        file_flags(&cluster, &files),
+        vec!["--client-cert-auth".into(), "--bcrypt-cost=4".into()],
+    ]
+    .concat();
+    cluster.restart(0).unwrap();
+    eventually(async || connect(&cluster, "ca", Some("root")).await.is_some()).await;
+    (cluster, authority)
+}
+
+/// `None` unless both sides accept each other and the node is serving.
+async fn connect(cluster: &TestCluster, trusting: &str, as_user: Option<&str>) -> Option<Caller> {
+    let file = |name: &str, kind: &str| cluster.dir().join(format!("{name}.{kind}"));
+    let files = TlsFiles {
+        ca: Some(file(trusting, "pem")),
+        identity: as_user.map(|name| (file(name, "pem"), file(name, "key"))),
+    };
+    let options = Options {
+        tls: Some(files.load().unwrap()),
+        ..Options::default()
+    };
+    let caller = Caller::with_options(cluster, 0, &options).await.ok()?;
+    let health = caller.call(Method::HealthCheck, json!({})).await.ok()?;
+    (health["status"] == "SERVING").then_some(caller)
+}
+
+#[tokio::test]
+async fn a_certificates_common_name_is_its_user() {
+    let (cluster, authority) = mutual_tls().await;
+    authority.issue("owner", &[]);
+    authority.issue("unknown", &[]);
+    Authority::new(cluster.dir(), "other-ca").issue("intruder", &[]);
+    assert!(connect(&cluster, "ca", None).await.is_none());
+    assert!(connect(&cluster, "ca", Some("intruder")).await.is_none());
+
+    let root = connect(&cluster, "ca", Some("root")).await.unwrap();
+    root.secure(&["owner"]).await;
+    let owner = connect(&cluster, "ca", Some("owner")).await.unwrap();
+    let unknown = connect(&cluster, "ca", Some("unknown")).await.unwrap();
+    owner.ok(Method::Range, under("owner")).await;
+    assert_eq!(
+        owner.call(Method::Range, under("root")).await,
+        Err(errors::PERMISSION_DENIED)
+    );
+    assert_eq!(
+        unknown.call(Method::Range, under("owner")).await,
+        Err(errors::PERMISSION_DENIED)
+    );
+    // A token comes before the certificate.
+    assert_eq!(
+        root.log_in("owner")
+            .await
+            .call(Method::UserList, json!({}))
+            .await,
+        Err(errors::PERMISSION_DENIED)
+    );
+}
+
+#[tokio::test]
+async fn certificates_authorities_and_revocations_change_without_a_restart() {
+    let (cluster, authority) = mutual_tls().await;
+    let already_open = connect(&cluster, "ca", Some("root")).await.unwrap();
+
+    fs::write(cluster.dir().join("server.key"), "half written").unwrap();
+    eventually(async || {
+        assert!(connect(&cluster, "ca", Some("root")).await.is_some());
+        cluster
+            .log_tail(0)
+            .contains("keeping the previous TLS files")
+    })
+    .await;
+
+    let next = Authority::new(cluster.dir(), "next-ca");
+    next.issue("server", &client_hosts(&cluster));
+    eventually(async || connect(&cluster, "next-ca", Some("root")).await.is_some()).await;
+
+    authority.revoke(&["root"]);
+    eventually(async || connect(&cluster, "next-ca", Some("root")).await.is_none()).await;
+
+    next.issue("newcomer", &[]);
+    fs::copy(
+        cluster.dir().join("next-ca.pem"),
+        cluster.dir().join("ca.pem"),
+    )
+    .unwrap();
+    eventually(async || {
+        connect(&cluster, "next-ca", Some("newcomer"))
+            .await
+            .is_some()
+    })
+    .await;
+    already_open.ok(Method::Range, under("any")).await;
+}
+
+/// Starts `node` with https peer URLs and `flags`.
+fn start_peer(cluster: &mut TestCluster, node: usize, flags: Vec<OsString>) {
+    let url = |node| cluster.peer_url(node).replace("http:", "https:");
+    let members: Vec<_> = cluster
+        .nodes()
+        .map(|node| format!("{}={}", cluster.name(node), url(node)))
+        .collect();
+    let urls = [
+        format!("--listen-peer-urls={}", url(node)),
+        format!("--initial-advertise-peer-urls={}", url(node)),
+        format!("--initial-cluster={}", members.join(",")),
+    ];
+    *cluster.extra_flags_mut() = flags.into_iter().chain(urls.map(Into::into)).collect();
+    cluster.restart(node).unwrap();
+}
+
+#[tokio::test]
+async fn a_clients_certificate_from_the_same_authority_does_not_open_the_peer_port() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    let authority = Authority::new(cluster.dir(), "ca");
+    let host = |node| {
+        cluster
+            .peer_url(node)
+            .split(['/', ':'])
+            .nth(3)
+            .unwrap()
+            .to_owned()
+    };
+    // Connections within 127.0.0.0/8 come from localhost.
+    authority.issue("peer", &[host(0), host(1), host(2), "localhost".into()]);
+    authority.issue("client", &[]);
+    let files = [
+        ("peer-cert-file", "peer.pem"),
+        ("peer-key-file", "peer.key"),
+        ("peer-trusted-ca-file", "ca.pem"),
+    ];
+    let proper = file_flags(&cluster, &files);
+    for node in cluster.nodes() {
+        start_peer(&mut cluster, node, proper.clone());
+    }
+    cluster.client_of(&[0]).put("key", "value").await.unwrap();
+
+    let as_client = file_flags(
+        &cluster,
+        &[
+            ("peer-client-cert-file", "client.pem"),
+            ("peer-client-key-file", "client.key"),
+        ],
+    );
+    start_peer(&mut cluster, 2, [proper.clone(), as_client].concat());
+    eventually(async || cluster.log_tail(0).contains("certificate")).await;
+    cluster
+        .wait_until_listening(crate::support::PATIENCE)
+        .unwrap();
+    assert_eq!(get(cluster.client_address(2), "/readyz").await.0, 503);
+
+    start_peer(&mut cluster, 2, proper);
+    assert!(cluster.client_of(&[2]).get("key").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn peers_can_encrypt_without_any_files() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    for node in cluster.nodes() {
+        start_peer(&mut cluster, node, vec!["--peer-auto-tls".into()]);
+    }
+    cluster.client().put("key", "value").await.unwrap();
+}

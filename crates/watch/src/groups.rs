@@ -1,0 +1,171 @@
+//! The watched ranges, and the latest changes to each.
+
+use std::{collections::VecDeque, ops};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use interavl::IntervalTree;
+use slab::Slab;
+use tidewater_state::Change;
+use tidewater_wire::{KeyRange, Revision};
+
+/// What all groups of a hub may keep together. The oldest change goes first. At the peak of a
+/// restart of 40,000 instances this is several seconds' worth, and a cursor further back reads
+/// history instead.
+const KEPT_BYTES: usize = 16 << 20;
+/// The cost of keeping a change, beyond its records.
+const KEPT_OVERHEAD_BYTES: usize = 128;
+
+pub(crate) type GroupId = usize;
+
+/// All watches on one range.
+#[derive(Debug)]
+pub(crate) struct Group {
+    pub range: KeyRange,
+    /// `latest` holds every change to the range after this revision.
+    pub floor: Revision,
+    pub latest: VecDeque<Change>,
+    /// The watches that are owed nothing. The next change empties this list, so a burst of changes
+    /// touches each watch once.
+    pub waiting: Vec<usize>,
+    pub members: usize,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Groups {
+    groups: Slab<Group>,
+    keys: HashMap<Bytes, GroupId>,
+    spans: IntervalTree<Edge, GroupId>,
+    /// The owner and the size of each kept change, oldest first.
+    kept: VecDeque<(GroupId, usize)>,
+    kept_bytes: usize,
+}
+
+/// One end of a span of keys.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Edge {
+    Before(Box<[u8]>),
+    End,
+}
+
+/// Where a range is indexed.
+enum Place<'a> {
+    Key(&'a Bytes),
+    Span(ops::Range<Edge>),
+}
+
+impl<'a> From<&'a KeyRange> for Place<'a> {
+    fn from(range: &'a KeyRange) -> Self {
+        let before = |key: &Bytes| Edge::Before(key[..].into());
+        match range {
+            KeyRange::Key(key) => Self::Key(key),
+            KeyRange::Between(start, end) => Self::Span(before(start)..before(end)),
+            KeyRange::From(start) => Self::Span(before(start)..Edge::End),
+        }
+    }
+}
+
+impl Groups {
+    /// Adds a member to the group of `range`, which starts at `head` if it is new.
+    pub fn join(&mut self, range: &KeyRange, head: Revision) -> GroupId {
+        let create = || {
+            self.groups.insert(Group {
+                range: range.clone(),
+                floor: head,
+                latest: VecDeque::new(),
+                waiting: Vec::new(),
+                members: 0,
+            })
+        };
+        let id = *match range.into() {
+            Place::Key(key) => self.keys.entry(key.clone()).or_insert_with(create),
+            Place::Span(span) => self.spans.entry(span).or_insert_with(create),
+        };
+        self.groups[id].members += 1;
+        id
+    }
+
+    pub fn leave(&mut self, id: GroupId) {
+        let group = &mut self.groups[id];
+        group.members -= 1;
+        if group.members == 0 {
+            match (&group.range).into() {
+                Place::Key(key) => self.keys.remove(key),
+                Place::Span(span) => self.spans.remove(&span),
+            };
+            self.free_if_unused(id);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.spans.max_interval_end().is_none()
+    }
+
+    /// Appends the groups whose range holds `key`.
+    pub fn matching(&self, key: &[u8], found: &mut Vec<GroupId>) {
+        found.extend(self.keys.get(key));
+        if self.spans.max_interval_end().is_some() {
+            let point = Edge::Before(key.into())..Edge::Before([key, &[0]].concat().into());
+            found.extend(self.spans.iter_overlaps(&point).map(|(_, id)| id));
+        }
+    }
+
+    pub fn keep(&mut self, id: GroupId, change: &Change) {
+        let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire().len());
+        let bytes = KEPT_OVERHEAD_BYTES + change.record.wire().len() + prev_len;
+        self.groups[id].latest.push_back(change.clone());
+        self.kept.push_back((id, bytes));
+        self.kept_bytes += bytes;
+        while self.kept_bytes > KEPT_BYTES && self.drop_oldest() {}
+    }
+
+    /// Forgets every kept change, because those up to `head` were not all seen. Returns the groups.
+    pub fn restart_at(&mut self, head: Revision) -> Vec<GroupId> {
+        while self.drop_oldest() {}
+        let restart = |(id, group): (GroupId, &mut Group)| {
+            group.floor = head;
+            id
+        };
+        self.groups.iter_mut().map(restart).collect()
+    }
+
+    fn drop_oldest(&mut self) -> bool {
+        let Some((id, bytes)) = self.kept.pop_front() else {
+            return false;
+        };
+        self.kept_bytes -= bytes;
+        let group = &mut self.groups[id];
+        let dropped = group
+            .latest
+            .pop_front()
+            .expect("each kept change is listed");
+        group.floor = dropped.record.mod_revision();
+        if group.latest.len() < group.latest.capacity() / 4 {
+            group.latest.shrink_to(group.latest.len() * 2);
+        }
+        self.free_if_unused(id);
+        true
+    }
+
+    /// A group outlives its members while `kept` names it, so that its id is not reused early.
+    fn free_if_unused(&mut self, id: GroupId) {
+        let group = &self.groups[id];
+        if group.members == 0 && group.latest.is_empty() {
+            self.groups.remove(id);
+        }
+    }
+}
+
+impl ops::Index<GroupId> for Groups {
+    type Output = Group;
+
+    fn index(&self, id: GroupId) -> &Group {
+        &self.groups[id]
+    }
+}
+
+impl ops::IndexMut<GroupId> for Groups {
+    fn index_mut(&mut self, id: GroupId) -> &mut Group {
+        &mut self.groups[id]
+    }
+}

@@ -1,0 +1,227 @@
+//! The streams and watches of one thread: creating and ending them.
+//!
+//! `marking` finds out who is owed something, and `filling` writes it.
+
+mod filling;
+mod marking;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use slab::Slab;
+use tidewater_wire::{KeyRange, Revision};
+
+pub use filling::Fetch;
+pub use marking::Lane;
+
+use crate::{
+    Output, WatchSpec,
+    groups::{GroupId, Groups},
+    output::NO_WATCH,
+    spec::Options,
+};
+
+const EMPTY_RANGE: &str = "mvcc: watcher range is empty";
+const DUPLICATE_ID: &str = "mvcc: duplicate watch ID provided on the WatchStream";
+
+/// All watch streams of one thread. `T` is whatever the caller needs to find a stream's reader.
+#[derive(Debug)]
+pub struct Hub<T> {
+    /// Every change up to here has been matched against the groups. No watch is sent a later one.
+    head: Revision,
+    groups: Groups,
+    watches: Slab<Watch>,
+    streams: Slab<Stream<T>>,
+    /// The streams that are owed something, by [`Lane`].
+    due: [VecDeque<StreamId>; 2],
+}
+
+/// Names an open stream. It may be reused once the stream is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamId(usize);
+
+#[derive(Debug)]
+struct Stream<T> {
+    owner: T,
+    by_id: BTreeMap<i64, usize>,
+    next_id: i64,
+    /// Watches that are owed something, in the order in which they are served.
+    owed: VecDeque<usize>,
+    /// Watches that need the disk. While `fetching`, the first one's read is under way.
+    behind: VecDeque<usize>,
+    fetching: bool,
+    /// Ended watches that `owed` or `behind` still name.
+    ended: usize,
+    due: Option<Lane>,
+    progress_requested: bool,
+}
+
+#[derive(Debug)]
+struct Watch {
+    /// Every matching change up to here is on the stream, or precedes the watch's start.
+    sent: Revision,
+    id: i64,
+    stream: StreamId,
+    group: GroupId,
+    position: Position,
+    options: Options,
+    /// No event has been sent since the last periodic progress notice.
+    idle: bool,
+    /// Has read from the disk before, and so is not a short catch-up.
+    fetched: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Position {
+    /// At this index of its group's `waiting`. It is current, however old `sent` is.
+    Waiting(usize),
+    /// In its stream's `owed` or `behind`.
+    Queued,
+    /// Still in one of those, and freed when it reaches the front. Searching for it would make
+    /// cancelling many watches quadratic.
+    Ended,
+}
+
+impl<T> Hub<T> {
+    /// A hub that will deliver the changes after `head`.
+    pub fn new(head: Revision) -> Self {
+        Self {
+            head,
+            groups: Groups::default(),
+            watches: Slab::new(),
+            streams: Slab::new(),
+            due: Default::default(),
+        }
+    }
+
+    pub fn head(&self) -> Revision {
+        self.head
+    }
+
+    /// How many watches the hub holds memory for.
+    pub fn total_watches(&self) -> usize {
+        self.watches.len()
+    }
+
+    pub fn open(&mut self, owner: T) -> StreamId {
+        StreamId(self.streams.insert(Stream {
+            owner,
+            by_id: BTreeMap::new(),
+            next_id: 0,
+            owed: VecDeque::new(),
+            behind: VecDeque::new(),
+            fetching: false,
+            ended: 0,
+            due: None,
+            progress_requested: false,
+        }))
+    }
+
+    pub fn close(&mut self, stream: StreamId) {
+        for slot in std::mem::take(&mut self.streams[stream.0].by_id).into_values() {
+            self.end(slot);
+        }
+        let closed = self.streams.remove(stream.0);
+        for slot in closed.owed.into_iter().chain(closed.behind) {
+            self.watches.remove(slot);
+        }
+    }
+
+    pub fn owners(&self) -> impl Iterator<Item = &T> {
+        self.streams.iter().map(|(_, stream)| &stream.owner)
+    }
+
+    /// How many watches the stream holds memory for.
+    pub fn watch_count(&self, stream: StreamId) -> usize {
+        let stream = &self.streams[stream.0];
+        stream.by_id.len() + stream.ended
+    }
+
+    /// Answers a request for a watch. `oldest` is the oldest start that compaction has left.
+    pub fn create(
+        &mut self,
+        stream: StreamId,
+        spec: &WatchSpec,
+        oldest: Revision,
+        out: &mut Output,
+    ) {
+        let id = match self.streams[stream.0].take_id(spec) {
+            Ok(id) => id,
+            Err(reason) => return self.refuse(reason, out),
+        };
+        let sent = spec.start.map_or(self.head, Revision::previous);
+        // Some clients resume from this header, so it must not be ahead of the cursor.
+        out.created(id, sent.clamp(Revision(0), self.head));
+        if sent < Revision(0) || sent.next() < oldest {
+            return out.compacted(id, self.head, oldest.max(Revision(1)));
+        }
+        let slot = self.watches.insert(Watch {
+            sent,
+            id,
+            stream,
+            group: self.groups.join(&spec.range, self.head),
+            position: Position::Queued,
+            options: spec.options,
+            idle: true,
+            fetched: false,
+        });
+        let stream = &mut self.streams[stream.0];
+        stream.by_id.insert(id, slot);
+        stream.owed.push_back(slot);
+    }
+
+    /// Answers a request for a watch with a refusal.
+    pub fn refuse(&self, reason: &str, out: &mut Output) {
+        out.refused(self.head, reason);
+    }
+
+    /// Ends a watch and tells its client. An unknown id is ignored, as in etcd.
+    pub fn cancel(&mut self, stream: StreamId, id: i64, reason: &str, out: &mut Output) {
+        if let Some(slot) = self.streams[stream.0].by_id.remove(&id) {
+            self.end(slot);
+            out.cancelled(id, self.head, reason);
+        }
+    }
+
+    /// The id and the range of each running watch of the stream.
+    pub fn ranges(&self, stream: StreamId) -> impl Iterator<Item = (i64, &KeyRange)> {
+        let by_id = self.streams[stream.0].by_id.iter();
+        by_id.map(|(&id, &slot)| (id, &self.groups[self.watches[slot].group].range))
+    }
+
+    fn end(&mut self, slot: usize) {
+        let watch = &mut self.watches[slot];
+        let group = watch.group;
+        if let Position::Waiting(index) = watch.position {
+            self.watches.remove(slot);
+            let waiting = &mut self.groups[group].waiting;
+            waiting.swap_remove(index);
+            if let Some(&moved) = waiting.get(index) {
+                self.watches[moved].position = Position::Waiting(index);
+            }
+        } else {
+            watch.position = Position::Ended;
+            self.streams[watch.stream.0].ended += 1;
+        }
+        self.groups.leave(group);
+    }
+}
+
+impl<T> Stream<T> {
+    /// The id for a new watch, or the reason to refuse it.
+    fn take_id(&mut self, spec: &WatchSpec) -> Result<i64, &'static str> {
+        if spec.range.is_empty() {
+            return Err(EMPTY_RANGE);
+        }
+        match spec.id {
+            Some(id) if id == NO_WATCH || self.by_id.contains_key(&id) => Err(DUPLICATE_ID),
+            Some(id) => Ok(id),
+            None => {
+                while self.by_id.contains_key(&self.next_id) {
+                    self.next_id += 1;
+                }
+                self.next_id += 1;
+                Ok(self.next_id - 1)
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Writes what a stream is owed, a budget at a time, and moves its cursors.
+
+use tidewater_storage::{History, Page, Query};
+use tidewater_wire::{Revision, planted::Bug};
+
+use super::{Hub, Position, StreamId};
+use crate::{
+    Output,
+    output::{NO_WATCH, event_len},
+};
+
+/// A fill stops once it has written this much. It never splits a revision, so it may write more.
+const FILL_BYTES: usize = 64 << 10;
+/// A fill also stops after this many watches, since a filtered one writes nothing.
+const FILL_WATCHES: usize = 256;
+/// The size of one read from the disk, far below the 4 MiB that stock clients accept.
+const FETCH_BYTES: usize = 256 << 10;
+
+/// A read from the disk that one of a stream's watches waits for.
+#[derive(Debug)]
+pub struct Fetch {
+    pub query: Query,
+    /// The watch's first read. Serving these first keeps short catch-ups ahead of long ones.
+    pub first: bool,
+}
+
+impl<T> Hub<T> {
+    /// Writes some of what the stream is owed. Returns whether to call again without waiting.
+    /// Follow it with [`Hub::next_fetch`].
+    pub fn fill(&mut self, stream: StreamId, history: &History, out: &mut Output) -> bool {
+        self.streams[stream.0].due = None;
+        for _ in 0..FILL_WATCHES {
+            if out.len() >= FILL_BYTES {
+                break;
+            }
+            let Some(slot) = self.streams[stream.0].owed.pop_front() else {
+                break;
+            };
+            if !self.free_if_ended(slot) {
+                self.advance(slot, history, out);
+            }
+        }
+        while !self.streams[stream.0].fetching
+            && let Some(&slot) = self.streams[stream.0].behind.front()
+            && self.free_if_ended(slot)
+        {
+            self.streams[stream.0].behind.pop_front();
+        }
+        self.answer_progress_request(stream, out);
+        !self.streams[stream.0].owed.is_empty()
+    }
+
+    /// The stream's next read from the disk, unless one is under way. Call it straight after
+    /// [`Hub::fill`], and answer it with [`Hub::fetched`].
+    pub fn next_fetch(&mut self, stream: StreamId) -> Option<Fetch> {
+        let stream = &mut self.streams[stream.0];
+        let slot = *stream.behind.front().filter(|_| !stream.fetching)?;
+        stream.fetching = true;
+        Some(Fetch {
+            query: self.query(slot, FETCH_BYTES),
+            first: !std::mem::replace(&mut self.watches[slot].fetched, true),
+        })
+    }
+
+    /// Takes the answer to a [`Fetch`]: the page, or the oldest start that compaction has left.
+    /// Follow it with [`Hub::fill`].
+    pub fn fetched(&mut self, stream: StreamId, page: Result<Page, Revision>, out: &mut Output) {
+        let stream = &mut self.streams[stream.0];
+        assert!(std::mem::take(&mut stream.fetching), "nothing was fetched");
+        let slot = stream.behind.pop_front().expect("the watch that fetched");
+        stream.owed.push_back(slot);
+        let watch = &self.watches[slot];
+        match page {
+            _ if watch.position == Position::Ended => {}
+            Ok(page) => self.write_page(slot, &page, out),
+            Err(oldest) => {
+                out.compacted(watch.id, self.head, oldest);
+                stream.by_id.remove(&watch.id);
+                self.end(slot);
+            }
+        }
+    }
+
+    /// Asks for one progress notice for the whole stream. [`Hub::fill`] writes it as soon as every
+    /// watch is current, so that it never overtakes an event that it covers.
+    pub fn request_progress(&mut self, stream: StreamId) {
+        self.streams[stream.0].progress_requested = true;
+    }
+
+    /// Writes a progress notice for each current watch that asked for them and has had no event
+    /// since the last call.
+    pub fn notify_idle(&mut self, stream: StreamId, out: &mut Output) {
+        for &slot in self.streams[stream.0].by_id.values() {
+            let watch = &mut self.watches[slot];
+            let current = matches!(watch.position, Position::Waiting(_)) && watch.sent <= self.head;
+            if std::mem::replace(&mut watch.idle, true) && current && watch.options.progress_notify
+            {
+                out.progress(watch.id, self.head);
+            }
+        }
+    }
+
+    /// Moves one cursor forward from memory, and puts the watch where it now belongs.
+    fn advance(&mut self, slot: usize, history: &History, out: &mut Output) {
+        let watch = &self.watches[slot];
+        let stream = watch.stream;
+        if watch.sent >= self.groups[watch.group].floor {
+            self.write_latest(slot, out);
+        } else if let Some(page) = history.read_recent(&self.query(slot, FILL_BYTES)) {
+            self.write_page(slot, &page, out);
+        } else {
+            self.streams[stream.0].behind.push_back(slot);
+            return;
+        }
+        let watch = &mut self.watches[slot];
+        if watch.sent < self.head {
+            self.streams[stream.0].owed.push_back(slot);
+        } else {
+            let waiting = &mut self.groups[watch.group].waiting;
+            watch.position = Position::Waiting(waiting.len());
+            waiting.push(slot);
+        }
+    }
+
+    fn write_latest(&mut self, slot: usize, out: &mut Output) {
+        let watch = &mut self.watches[slot];
+        let latest = &self.groups[watch.group].latest;
+        let revision_at = |index: usize| latest[index].record.mod_revision();
+        // A cursor is nearly always within a few changes of the end, where a search from the
+        // middle would touch many records that are not in the cache.
+        let mut step = 1;
+        while step < latest.len() && revision_at(latest.len() - step) > watch.sent {
+            step *= 2;
+        }
+        let (mut start, mut high) = (latest.len().saturating_sub(step), latest.len());
+        while start < high {
+            let middle = start.midpoint(high);
+            if revision_at(middle) <= watch.sent {
+                start = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        let (mut end, mut bytes) = (start, 0);
+        while end < latest.len() && (bytes < FILL_BYTES || revision_at(end) == revision_at(end - 1))
+        {
+            bytes += event_len(&latest[end], watch.options);
+            end += 1;
+        }
+        watch.idle &= !out.events(watch.id, watch.options, latest.range(start..end));
+        watch.sent = if end < latest.len() {
+            revision_at(end - 1)
+        } else {
+            watch.sent.max(self.head)
+        };
+    }
+
+    fn write_page(&mut self, slot: usize, page: &Page, out: &mut Output) {
+        let watch = &mut self.watches[slot];
+        let dropped =
+            Bug::DroppedEvent.is_planted() && page.through >= self.groups[watch.group].floor;
+        let changes = page
+            .changes
+            .iter()
+            .take(page.changes.len().saturating_sub(dropped.into()));
+        watch.idle &= !out.events(watch.id, watch.options, changes);
+        watch.sent = page.through;
+    }
+
+    fn query(&self, slot: usize, max_bytes: usize) -> Query {
+        let watch = &self.watches[slot];
+        Query {
+            range: self.groups[watch.group].range.clone(),
+            after: watch.sent,
+            through: self.head,
+            max_bytes,
+            want_prev: watch.options.prev_kv,
+        }
+    }
+
+    fn answer_progress_request(&mut self, stream: StreamId, out: &mut Output) {
+        let stream = &mut self.streams[stream.0];
+        if !stream.progress_requested || !stream.owed.is_empty() || !stream.behind.is_empty() {
+            return;
+        }
+        stream.progress_requested = false;
+        // Clients move every cursor to the notice, which would move a future start backwards.
+        let started = |&slot: &usize| self.watches[slot].sent <= self.head;
+        if !stream.by_id.is_empty() && stream.by_id.values().all(started) {
+            out.progress(NO_WATCH, self.head);
+        }
+    }
+
+    fn free_if_ended(&mut self, slot: usize) -> bool {
+        let ended = self.watches[slot].position == Position::Ended;
+        if ended {
+            let stream = self.watches.remove(slot).stream;
+            self.streams[stream.0].ended -= 1;
+        }
+        ended
+    }
+}

@@ -1,0 +1,91 @@
+//! Reads the change feed, and marks the watches and streams that are owed something.
+
+use tidewater_storage::History;
+use tidewater_wire::Revision;
+
+use super::{Hub, Position};
+use crate::groups::GroupId;
+
+/// Changes matched in one call, so that a burst of them cannot keep the thread from its requests.
+const FEED_SLICE: usize = 1024;
+/// A group with at most this many watches is [`Lane::Direct`].
+const DIRECT_GROUP_MEMBERS: usize = 2;
+
+/// Why a stream is due, which decides how soon it is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// A change that hardly anyone else watches, such as the release that a lock's next waiter
+    /// needs. These cost no more than the writes that cause them, and are not held back.
+    Direct,
+    /// A change that goes to many. Waiting lets one socket write carry several.
+    FanOut,
+}
+
+impl<T> Hub<T> {
+    /// Matches a slice of the changes that history has gained. Returns whether more are left.
+    pub fn follow(&mut self, history: &History) -> bool {
+        let newest = history.head();
+        if newest <= self.head {
+            return false;
+        }
+        if self.groups.is_empty() {
+            self.head = newest;
+            return false;
+        }
+        let mut changes = Vec::new();
+        let Some(through) = history.feed(self.head, FEED_SLICE, &mut changes) else {
+            // The feed has moved on, or a snapshot has replaced it. Every cursor reads the stretch
+            // that was missed from history, or learns that it is gone.
+            for group in self.groups.restart_at(newest) {
+                self.mark(group, self.head);
+            }
+            self.head = newest;
+            return false;
+        };
+        let mut matched = Vec::new();
+        for change in &changes {
+            self.groups.matching(change.record.key(), &mut matched);
+            for group in matched.drain(..) {
+                self.mark(group, change.record.mod_revision().previous());
+                self.groups.keep(group, change);
+            }
+        }
+        self.head = through;
+        through < newest
+    }
+
+    /// An upper bound on the streams that are due in `lane`.
+    pub fn due_count(&self, lane: Lane) -> usize {
+        self.due[lane as usize].len()
+    }
+
+    /// Takes the longest-waiting place in `lane`. Returns its stream's owner, who should now call
+    /// [`Hub::fill`], unless that stream has been filled or closed in the meantime.
+    pub fn take_due(&mut self, lane: Lane) -> Option<&T> {
+        let id = self.due[lane as usize].pop_front()?;
+        let stream = self.streams.get_mut(id.0)?;
+        stream.due.take().map(|_| &stream.owner)
+    }
+
+    /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
+    fn mark(&mut self, group: GroupId, current_through: Revision) {
+        let group = &mut self.groups[group];
+        let lane = if group.members <= DIRECT_GROUP_MEMBERS {
+            Lane::Direct
+        } else {
+            Lane::FanOut
+        };
+        for slot in group.waiting.drain(..) {
+            let watch = &mut self.watches[slot];
+            // Moving the cursor over the quiet stretch keeps an idle watch ahead of compaction.
+            watch.sent = watch.sent.max(current_through);
+            watch.position = Position::Queued;
+            let stream = &mut self.streams[watch.stream.0];
+            stream.owed.push_back(slot);
+            if stream.due != Some(lane) && stream.due != Some(Lane::Direct) {
+                stream.due = Some(lane);
+                self.due[lane as usize].push_back(watch.stream);
+            }
+        }
+    }
+}

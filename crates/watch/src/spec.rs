@@ -1,0 +1,65 @@
+//! What a client asks a watch to do.
+
+use bytes::Bytes;
+use tidewater_state::Change;
+use tidewater_wire::{KeyRange, Revision, pb, pb::watch_create_request::FilterType};
+
+/// A request for one watch.
+#[derive(Clone, Debug)]
+pub struct WatchSpec {
+    pub range: KeyRange,
+    /// The first revision to deliver. `None` means the next one.
+    pub start: Option<Revision>,
+    /// An id of the client's choosing.
+    pub(crate) id: Option<i64>,
+    pub(crate) options: Options,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Options {
+    pub puts: bool,
+    pub deletes: bool,
+    pub prev_kv: bool,
+    pub fragment: bool,
+    pub progress_notify: bool,
+}
+
+impl Options {
+    pub fn wants(self, change: &Change) -> bool {
+        if change.record.is_tombstone() {
+            self.deletes
+        } else {
+            self.puts
+        }
+    }
+}
+
+impl WatchSpec {
+    pub fn wants_progress(&self) -> bool {
+        self.options.progress_notify
+    }
+}
+
+impl From<&pb::WatchCreateRequest> for WatchSpec {
+    fn from(request: &pb::WatchCreateRequest) -> Self {
+        // The keys are copied: a slice would keep the connection's read buffer alive for as long
+        // as the watch lasts.
+        let key = match &request.key[..] {
+            [] => Bytes::from_static(&[0]),
+            key => Bytes::copy_from_slice(key),
+        };
+        let allows = |filter: FilterType| !request.filters.contains(&(filter as i32));
+        Self {
+            range: KeyRange::new(key, Bytes::copy_from_slice(&request.range_end)),
+            start: (request.start_revision != 0).then_some(Revision(request.start_revision)),
+            id: (request.watch_id != 0).then_some(request.watch_id),
+            options: Options {
+                puts: allows(FilterType::Noput),
+                deletes: allows(FilterType::Nodelete),
+                prev_kv: request.prev_kv,
+                fragment: request.fragment,
+                progress_notify: request.progress_notify,
+            },
+        }
+    }
+}
