@@ -107,14 +107,10 @@ async fn look_up<M: Message>(
 
 async fn new_user(call: &Call, request: pb::AuthUserAddRequest) -> Result<Credentials, Status> {
     let no_password = request.options.is_some_and(|options| options.no_password);
-    let password_hash = if no_password {
-        Bytes::new()
-    } else {
-        hash(call, request.password, &request.hashed_password).await?
-    };
+    let password = (!no_password).then_some((request.password, request.hashed_password));
     Ok(Credentials {
         name: request.name,
-        password_hash,
+        password_hash: hash(call, password).await?,
         no_password,
     })
 }
@@ -125,19 +121,19 @@ async fn new_password(
 ) -> Result<Credentials, Status> {
     // As in etcd, changing to no password locks the user out rather than letting anyone in.
     let locked = request.password.is_empty() && request.hashed_password.is_empty();
-    let password_hash = if locked {
-        Bytes::new()
-    } else {
-        hash(call, request.password, &request.hashed_password).await?
-    };
+    let password = (!locked).then_some((request.password, request.hashed_password));
     Ok(Credentials {
         name: request.name,
-        password_hash,
+        password_hash: hash(call, password).await?,
         no_password: false,
     })
 }
 
-async fn hash(call: &Call, password: String, already_hashed: &str) -> Result<Bytes, Status> {
+/// Takes a password in the clear and one already hashed. No password matches the hash of `None`.
+async fn hash(call: &Call, given: Option<(String, String)>) -> Result<Bytes, Status> {
+    let Some((password, already_hashed)) = given else {
+        return Ok(Bytes::new());
+    };
     // Apply checks this again. Checking now keeps strangers from spending the node's time.
     call.require_root(false).await?;
     if password.is_empty() && !already_hashed.is_empty() {

@@ -1,6 +1,6 @@
 //! The Maintenance service.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use tidewater_node::Role;
 use tidewater_state::{Op, State};
@@ -24,6 +24,8 @@ static BACKUPS: Semaphore = Semaphore::const_new(2);
 pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let (node, server) = (call.node(), call.server());
     let status = node.status();
+    let oldest_at = node.history().time_of(status.oldest_revision);
+    let oldest_age = oldest_at.and_then(|at| (SystemTime::UNIX_EPOCH + at).elapsed().ok());
     let response = call.read(true, |state, caller| {
         state.auth().require_user(caller)?;
         // `etcdctl endpoint status` divides by the size.
@@ -66,7 +68,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
                 lagging_watches: server.workers.backlog() as u64,
                 keys: state.key_count() as u64,
                 oldest_revision: status.oldest_revision.0,
-                oldest_revision_age_seconds: 0,
+                oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
             }),
         })
     });

@@ -24,7 +24,8 @@ fn parse(text: &str, path: &Path) -> Result<Vec<Setting>, String> {
         .collect();
     let mut settings = Vec::new();
     match documents[..] {
-        [] => {}
+        // A failed deployment leaves an empty file, and the defaults would found a new cluster.
+        [] => return Err("holds no settings".into()),
         [document] => collect(document, None, path, &mut settings)?,
         _ => return Err("holds more than one YAML document".into()),
     }

@@ -214,6 +214,11 @@ fn a_file_replaces_flags_but_never_silently() {
             .unwrap_err()
             .contains("move it into the file")
     );
+    assert!(
+        load_file("# nothing\n", "")
+            .unwrap_err()
+            .contains("holds no settings")
+    );
     let typo = FILE.replace("client-cert-auth", "client-cert-auht");
     assert!(
         load_file(&typo, "")

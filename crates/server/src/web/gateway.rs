@@ -1,6 +1,6 @@
 //! The JSON gateway: each POST under `/v3/` becomes a call to the same handler that gRPC uses.
 
-use std::{rc::Rc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, stream};
@@ -19,6 +19,7 @@ use crate::{
     api,
     call::{Call, Chunk, Inbound, Outbound},
     front::{connection::Connection, workers::Length},
+    server::Server,
 };
 
 const TOKEN: HeaderName = HeaderName::from_static("grpc-metadata-token");
@@ -29,7 +30,9 @@ const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-re
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Unlike gRPC's, a JSON reply is built whole in memory.
 const MAX_REPLY_BYTES: usize = 128 << 20;
-/// A longer reply is translated on a worker, and needs one of [`LARGE_REPLIES`].
+/// Anything longer is translated on a worker, where it cannot hold up renewals.
+const INLINE_BYTES: usize = 32 << 10;
+/// A longer reply needs one of [`LARGE_REPLIES`].
 const SMALL_REPLY_BYTES: usize = 256 << 10;
 static LARGE_REPLIES: Semaphore = Semaphore::const_new(4);
 
@@ -64,6 +67,7 @@ pub(super) async fn respond(
         body,
         objects: Objects::new(max_len),
         is_first: true,
+        server: Arc::clone(call.server()),
     };
     let requests = stream::try_unfold(requests, async |mut requests| {
         Ok(requests.next().await?.map(|request| (request, requests)))
@@ -75,7 +79,7 @@ pub(super) async fn respond(
         method,
         chunks,
         deframer: Deframer::new(MAX_REPLY_BYTES),
-        connection: Rc::clone(connection),
+        server: Arc::clone(&connection.shard.server),
     };
     match replies.next().await {
         Err(status) => failure(method, &status),
@@ -108,6 +112,7 @@ struct Requests {
     body: Incoming,
     objects: Objects,
     is_first: bool,
+    server: Arc<Server>,
 }
 
 impl Requests {
@@ -116,7 +121,12 @@ impl Requests {
         let needs_one = is_first && self.method.kind() != MethodKind::Bidi;
         loop {
             if let Some(object) = self.objects.next_object()? {
-                return json::request_from_json(self.method, &object).map(Some);
+                let method = self.method;
+                return translate(&self.server, object, move |object| {
+                    json::request_from_json(method, &object)
+                })
+                .await
+                .map(Some);
             }
             let frame = if self.objects.is_empty() && !needs_one {
                 self.body.frame().await
@@ -139,16 +149,16 @@ struct Replies {
     method: Method,
     chunks: mpsc::UnboundedReceiver<Result<Chunk, Status>>,
     deframer: Deframer,
-    connection: Rc<Connection>,
+    server: Arc<Server>,
 }
 
-/// A reply that holds its permit until the socket has taken it.
-struct LargeReply {
+/// A reply that holds its permit, if it needed one, until the socket has taken it.
+struct HeldReply {
     json: Vec<u8>,
     _permit: Option<SemaphorePermit<'static>>,
 }
 
-impl AsRef<[u8]> for LargeReply {
+impl AsRef<[u8]> for HeldReply {
     fn as_ref(&self) -> &[u8] {
         &self.json
     }
@@ -172,18 +182,29 @@ impl Replies {
             self.deframer.push(chunk.copy_to_bytes(chunk.remaining()));
         };
         let method = self.method;
-        if message.len() <= SMALL_REPLY_BYTES {
-            return Ok(Some(reply_json(method, message)?.into()));
-        }
-        let workers = &self.connection.shard.server.workers;
-        let json = workers
-            .run(Length::Short, move || reply_json(method, message))
-            .await??;
-        Ok(Some(Bytes::from_owner(LargeReply {
+        let json = translate(&self.server, message, move |message| {
+            reply_json(method, message)
+        })
+        .await?;
+        Ok(Some(Bytes::from_owner(HeldReply {
             json,
             _permit: permit,
         })))
     }
+}
+
+async fn translate<T: Send + 'static>(
+    server: &Server,
+    input: Bytes,
+    translation: impl FnOnce(Bytes) -> Result<T, Status> + Send + 'static,
+) -> Result<T, Status> {
+    if input.len() <= INLINE_BYTES {
+        return translation(input);
+    }
+    server
+        .workers
+        .run(Length::Short, || translation(input))
+        .await?
 }
 
 fn reply_json(method: Method, message: Bytes) -> Result<Vec<u8>, Status> {

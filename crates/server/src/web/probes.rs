@@ -135,7 +135,10 @@ async fn run(server: &Server, check: &str) -> Result<(), String> {
             Err("not supported for learner".into())
         }
         // If the state's lock is stuck, this never answers, and the prober restarts the node.
-        _ => Ok(drop(server.node.state())),
+        _ => {
+            drop(server.node.state());
+            Ok(())
+        }
     }
 }
 

@@ -48,15 +48,30 @@ impl History {
     /// The newest revision known to have been committed by `time`, on the clock given to
     /// [`maintain`](Self::maintain). Compacting there keeps everything that is younger.
     pub fn revision_at(&self, time: Duration) -> Option<Revision> {
-        let view = self.view.load();
-        let segments = view.segments.iter();
-        let sealed = segments.map(|segment| (segment.sealed_at, segment.through));
-        let timeline = self.timeline.lock();
-        let known = sealed.chain(timeline.samples.iter().copied());
+        let known = self.samples().into_iter();
         let newest = known
             .filter(|sample| sample.0 <= time)
             .map(|sample| sample.1);
         newest.max().map(|revision| revision.min(self.head()))
+    }
+
+    /// The earliest time by which `revision` is known to have been committed.
+    pub fn time_of(&self, revision: Revision) -> Option<Duration> {
+        let known = self.samples().into_iter();
+        known
+            .filter(|sample| sample.1 >= revision)
+            .map(|sample| sample.0)
+            .min()
+    }
+
+    /// Times, each with a revision that had been committed by then.
+    fn samples(&self) -> Vec<(Duration, Revision)> {
+        let view = self.view.load();
+        let segments = view.segments.iter();
+        let sealed = segments.map(|segment| (segment.sealed_at, segment.through));
+        sealed
+            .chain(self.timeline.lock().samples.iter().copied())
+            .collect()
     }
 
     /// Where to compact so that the segments take at most `bytes`. `None` if they will anyway
