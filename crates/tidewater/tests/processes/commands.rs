@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use tidewater_client::Revision;
 
-use crate::{library::compact, support::*};
+use crate::{shortcuts::*, support::*};
 
 #[tokio::test]
 async fn get_returns_exactly_what_put_was_given() {

@@ -3,37 +3,13 @@
 use std::time::Duration;
 
 use tidewater_client::{
-    Client, Condition, Credentials, Error, Fence, KeyRange, Operation, Revision, Session,
-    SessionState, Txn, Watch, WatchOptions,
+    Client, Condition, Error, Fence, KeyRange, Operation, Revision, Session, SessionState, Txn,
+    WatchOptions,
     wire::{Method, errors, pb},
 };
 use tokio::{task::JoinSet, time::sleep};
 
-use crate::support::*;
-
-fn from(revision: Revision) -> WatchOptions {
-    WatchOptions {
-        from: Some(revision),
-        ..Default::default()
-    }
-}
-
-pub async fn next_revisions(watch: &mut Watch, count: usize) -> Vec<Revision> {
-    let mut seen = Vec::new();
-    while seen.len() < count {
-        let events = soon(watch.next()).await.unwrap().events.into_iter();
-        seen.extend(events.map(|event| Revision(event.kv.unwrap().mod_revision)));
-    }
-    seen
-}
-
-pub async fn compact(client: &Client, Revision(revision): Revision) {
-    let request = pb::CompactionRequest {
-        revision,
-        physical: true,
-    };
-    let _: pb::CompactionResponse = client.write(Method::Compact, &request).await.unwrap();
-}
+use crate::{shortcuts::*, support::*};
 
 /// Ends a session behind its back, as expiry does.
 async fn revoke(client: &Client, session: &Session) {
@@ -307,35 +283,6 @@ async fn an_instance_registers_again_after_losing_its_session() {
         client.discover("a/b").await,
         Err(Error::Invalid(_))
     ));
-}
-
-/// Creates root with the password "secret", and turns authentication on.
-pub async fn enable_auth(client: &Client) {
-    let user = pb::AuthUserAddRequest {
-        name: "root".into(),
-        password: "secret".into(),
-        ..Default::default()
-    };
-    let role = pb::AuthRoleAddRequest {
-        name: "root".into(),
-    };
-    let grant = pb::AuthUserGrantRoleRequest {
-        user: "root".into(),
-        role: "root".into(),
-    };
-    let () = client.write(Method::UserAdd, &user).await.unwrap();
-    let () = client.write(Method::RoleAdd, &role).await.unwrap();
-    let () = client.write(Method::UserGrantRole, &grant).await.unwrap();
-    let () = client.write(Method::AuthEnable, &()).await.unwrap();
-}
-
-pub fn logged_in(cluster: &TestCluster, user: &str, password: &str) -> Client {
-    let mut config = cluster.config();
-    config.credentials = Some(Credentials {
-        user: user.into(),
-        password: password.into(),
-    });
-    Client::new(config).unwrap()
 }
 
 #[tokio::test]

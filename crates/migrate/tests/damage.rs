@@ -1,0 +1,260 @@
+//! Whatever is wrong with the file or the folder, the result is an error and no change on disk.
+
+use std::{
+    cell::Cell,
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use proptest::prelude::*;
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use tempfile::TempDir;
+use tidewater_migrate::{Error, Founded, RestoreOptions, Stage, import, restore, verify};
+use tidewater_node::{Backup, BackupError, NodeConfig, StartError};
+use tidewater_state::{Builder, Record};
+use tidewater_wire::{ClusterId, LeaseId, Revision};
+
+const SNAPSHOT: &[u8] = include_bytes!("data/etcd/3.7.db");
+const NOW: u64 = 1_800_000_000;
+
+/// A file, and a data folder that does not exist yet.
+struct Attempt {
+    scratch: TempDir,
+    file: PathBuf,
+    config: NodeConfig,
+}
+
+impl Attempt {
+    fn new(contents: &[u8]) -> Self {
+        let scratch = TempDir::new().unwrap();
+        let file = scratch.path().join("file");
+        fs::write(&file, contents).unwrap();
+        let config = NodeConfig {
+            data_dir: scratch.path().join("parent/data"),
+            ..NodeConfig::default()
+        };
+        Self {
+            scratch,
+            file,
+            config,
+        }
+    }
+
+    fn import(&self) -> Result<Founded, Error> {
+        self.tidy_if_failed(import(&self.file, &self.config, &|_, _, _| true))
+    }
+
+    fn restore(&self, options: RestoreOptions, now: u64) -> Result<Founded, Error> {
+        let outcome = restore(&self.file, &self.config, options, at(now), &|_, _, _| true);
+        self.tidy_if_failed(outcome)
+    }
+
+    fn tidy_if_failed(&self, outcome: Result<Founded, Error>) -> Result<Founded, Error> {
+        if outcome.is_err() {
+            assert_eq!(names(self.scratch.path()), ["file"], "after {outcome:?}");
+        }
+        outcome
+    }
+}
+
+fn at(seconds: u64) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(seconds)
+}
+
+fn names(folder: &Path) -> Vec<String> {
+    let name = |entry: std::io::Result<fs::DirEntry>| entry.unwrap().file_name().into_string();
+    let mut names: Vec<_> = fs::read_dir(folder).unwrap().flat_map(name).collect();
+    names.sort();
+    names
+}
+
+/// One leased key, backed up a minute before [`NOW`].
+fn backup(ttl: i64) -> Vec<u8> {
+    let mut builder = Builder::default();
+    builder.replay(Record::new(
+        b"k",
+        b"v",
+        Revision(2),
+        Revision(2),
+        1,
+        LeaseId(7),
+    ));
+    builder.set_leases([(LeaseId(7), ttl)]);
+    Backup::new(builder.finish(1), ClusterId(1), at(NOW - 60))
+        .flatten()
+        .collect()
+}
+
+fn with_fresh_checksum(mut file: Vec<u8>) -> Vec<u8> {
+    file.truncate(file.len() - SHA256_OUTPUT_LEN);
+    let checksum = digest(&SHA256, &file);
+    [&file, checksum.as_ref()].concat()
+}
+
+#[test]
+fn each_mistake_is_named() {
+    let mut flipped = SNAPSHOT.to_vec();
+    flipped[20_000] ^= 1;
+    let cases: [(&[u8], &str); 7] = [
+        (b"", "empty"),
+        (b"\x1f\x8b\x08", "compressed"),
+        (b"some notes", "neither"),
+        (&SNAPSHOT[..30_000], "cut short"),
+        (
+            &SNAPSHOT[..SNAPSHOT.len() - SHA256_OUTPUT_LEN],
+            "etcd's data folder",
+        ),
+        (&flipped, "checksum"),
+        (&backup(10), "tidewater restore"),
+    ];
+    for (contents, cause) in cases {
+        let message = Attempt::new(contents).import().unwrap_err().to_string();
+        assert!(message.contains(cause), "{message}");
+    }
+    let wrong_way = Attempt::new(SNAPSHOT).restore(RestoreOptions::default(), NOW);
+    assert!(
+        wrong_way
+            .unwrap_err()
+            .to_string()
+            .contains("tidewater import")
+    );
+}
+
+#[test]
+fn every_flipped_byte_of_a_backup_is_noticed() {
+    let sound = backup(10);
+    let attempt = Attempt::new(&sound);
+    assert_eq!(
+        verify(&attempt.file, &|_, _, _| true)
+            .unwrap()
+            .contents
+            .keys,
+        1
+    );
+    for position in 0..sound.len() {
+        let mut flipped = sound.clone();
+        flipped[position] ^= 0x10;
+        fs::write(&attempt.file, flipped).unwrap();
+        assert!(
+            verify(&attempt.file, &|_, _, _| true).is_err(),
+            "{position}"
+        );
+    }
+    assert!(attempt.restore(RestoreOptions::default(), NOW).is_err());
+}
+
+#[test]
+fn a_backup_of_a_newer_format_is_refused() {
+    let mut newer = backup(10);
+    newer[tidewater_node::BACKUP_MAGIC.len()] = 2;
+    let outcome = Attempt::new(&with_fresh_checksum(newer)).restore(RestoreOptions::default(), NOW);
+    assert!(matches!(
+        outcome,
+        Err(Error::Backup(BackupError::NewerFormat(2)))
+    ));
+}
+
+#[test]
+fn a_folder_in_use_is_left_alone_and_an_empty_one_will_do() {
+    let attempt = Attempt::new(SNAPSHOT);
+    let folder = &attempt.config.data_dir;
+    let run = || import(&attempt.file, &attempt.config, &|_, _, _| true);
+    fs::create_dir_all(folder.join("lost+found")).unwrap();
+    fs::write(folder.join("notes"), "mine").unwrap();
+    assert!(matches!(run(), Err(Error::Folder(StartError::NotEmpty(_)))));
+    assert_eq!(names(folder), ["lost+found", "notes"]);
+
+    // As a crash in an earlier attempt leaves it.
+    fs::remove_file(folder.join("notes")).unwrap();
+    fs::create_dir_all(folder.join("tidewater-unfinished/history")).unwrap();
+    run().unwrap();
+    let made = names(folder);
+    assert_eq!(
+        made,
+        ["checkpoints", "history", "identity", "log", "lost+found"]
+    );
+    assert!(matches!(run(), Err(Error::Folder(StartError::NotEmpty(_)))));
+    assert_eq!(names(folder), made);
+}
+
+#[test]
+fn cancelling_at_the_last_stage_leaves_nothing() {
+    let (attempt, reached) = (Attempt::new(SNAPSHOT), Cell::new(false));
+    let outcome = import(&attempt.file, &attempt.config, &|stage, _, _| {
+        reached.set(stage == Stage::Writing);
+        !reached.get()
+    });
+    assert!(reached.get());
+    assert!(matches!(
+        attempt.tidy_if_failed(outcome),
+        Err(Error::Cancelled)
+    ));
+}
+
+#[test]
+fn restoring_one_backup_again_jumps_further_and_makes_another_cluster() {
+    let run = |now| {
+        Attempt::new(&backup(90))
+            .restore(RestoreOptions::default(), now)
+            .unwrap()
+    };
+    let (first, twin, later) = (run(NOW), run(NOW), run(NOW + 10));
+    assert_eq!(first, twin);
+    assert_eq!(first.grants_held, Duration::from_secs(90));
+    assert_eq!(first.oldest_revision, first.contents.revision);
+    assert_eq!(
+        later.contents.revision.0 - first.contents.revision.0,
+        10_000_000
+    );
+    assert_ne!(first.cluster, later.cluster);
+}
+
+#[test]
+fn a_restore_that_could_reuse_revisions_or_block_for_hours_is_refused() {
+    let refused = |attempt: Attempt, epoch, now, cause: &str| {
+        let options = RestoreOptions {
+            epoch,
+            ..Default::default()
+        };
+        let message = attempt.restore(options, now).unwrap_err().to_string();
+        assert!(message.contains(cause), "{message}");
+    };
+    let short = || Attempt::new(&backup(10));
+    refused(short(), None, 5, "clock");
+    refused(
+        short(),
+        Some(NOW),
+        NOW + 86_400,
+        "not the time of this restore",
+    );
+    refused(short(), Some(u64::MAX), NOW, "not the time of this restore");
+    refused(Attempt::new(&backup(86_400)), None, NOW, "--hold-grants");
+    let mut pair = short();
+    pair.config.initial_cluster = vec![Default::default(); 2];
+    refused(pair, None, NOW, "--epoch");
+}
+
+proptest! {
+    /// The checksum is made to fit, so that the damage reaches the parser.
+    #[test]
+    fn a_scrambled_snapshot_never_panics_or_hangs(
+        edits in prop::collection::vec((0..SNAPSHOT.len() / 4096, 0..4096usize, 0..6u32, any::<u8>()), 1..12),
+    ) {
+        let mut file = SNAPSHOT.to_vec();
+        for (page, offset, bias, byte) in edits {
+            // Biased towards the start of a page, where its structure is.
+            file[page * 4096 + (offset >> (2 * bias))] = byte;
+        }
+        let _ = Attempt::new(&with_fresh_checksum(file)).import();
+    }
+
+    #[test]
+    fn a_scrambled_backup_never_panics(edits in prop::collection::vec((16..160usize, any::<u8>()), 1..4)) {
+        let mut file = backup(10);
+        for (position, byte) in edits {
+            file[position] = byte;
+        }
+        let _ = Attempt::new(&with_fresh_checksum(file)).restore(RestoreOptions::default(), NOW);
+    }
+}

@@ -1,0 +1,277 @@
+//! Moving in from etcd, backing up and restoring.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::Value;
+use tidewater_client::{
+    Client, Error, Event, KeyValue, Operation, Revision, Txn,
+    wire::{Method, errors, pb},
+};
+
+use crate::{shortcuts::*, support::*};
+
+/// Runs `import` or `restore` for each node, with the very flags that it will be served with.
+pub fn found(cluster: &TestCluster, args: &[&str]) -> Value {
+    let reports = cluster.nodes().map(|node| {
+        let mut command = tidewater(args);
+        command
+            .arg("--json")
+            .args(cluster.command(node).get_args().skip(1));
+        json_lines(&succeed(&mut command)).remove(0)
+    });
+    let reports: Vec<_> = reports.collect();
+    assert!(
+        reports.iter().all(|report| *report == reports[0]),
+        "{reports:?}"
+    );
+    reports[0].clone()
+}
+
+fn fixture(name: String) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../migrate/tests/data/etcd")
+        .join(name)
+}
+
+/// One list from each reply that etcdctl printed.
+fn recorded(version: &str, name: &str, list: &str) -> Vec<Value> {
+    let text = fs::read_to_string(fixture(format!("{version}.{name}.json"))).unwrap();
+    let replies = json_lines(&text).into_iter();
+    replies
+        .flat_map(|reply| reply[list].as_array().unwrap().clone())
+        .collect()
+}
+
+fn key_value(object: &Value) -> KeyValue {
+    let bytes = |name| {
+        BASE64_STANDARD
+            .decode(object[name].as_str().unwrap_or(""))
+            .unwrap()
+    };
+    let number = |name| object[name].as_i64().unwrap_or(0);
+    KeyValue {
+        key: bytes("key").into(),
+        value: bytes("value").into(),
+        create_revision: number("create_revision"),
+        mod_revision: number("mod_revision"),
+        version: number("version"),
+        lease: number("lease"),
+    }
+}
+
+async fn granted_ttl(client: &Client, id: i64) -> i64 {
+    let request = pb::LeaseTimeToLiveRequest { id, keys: false };
+    let reply: pb::LeaseTimeToLiveResponse = client
+        .read(Method::LeaseTimeToLive, &request)
+        .await
+        .unwrap();
+    reply.granted_ttl
+}
+
+async fn answers_as_etcd_did(version: &str, voters: usize) {
+    let mut cluster = TestCluster::stopped(spec(voters));
+    let snapshot = fixture(format!("{version}.db"));
+    let report = found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    assert_eq!(
+        (&report["revision"], &report["leases"]),
+        (&74.into(), &2.into())
+    );
+    cluster.start_all().await;
+    let root = logged_in(&cluster, "root", "secret");
+
+    let compacted = Revision(6);
+    for (name, at) in [("keys", None), ("oldest", Some(compacted))] {
+        let page = root
+            .scan(prefix(""), at)
+            .next_page()
+            .await
+            .unwrap()
+            .unwrap();
+        let expected: Vec<_> = recorded(version, name, "kvs")
+            .iter()
+            .map(key_value)
+            .collect();
+        assert_eq!(page.entries, expected, "{name}");
+    }
+    let too_old = root
+        .scan(prefix(""), Some(compacted.previous()))
+        .next_page()
+        .await;
+    assert_eq!(
+        too_old.unwrap_err(),
+        Error::Compacted {
+            oldest: Some(compacted)
+        }
+    );
+
+    let expected = recorded(version, "events", "Events")
+        .into_iter()
+        .map(|event| Event {
+            r#type: event["type"].as_i64().unwrap_or(0) as i32,
+            kv: event.get("kv").map(key_value),
+            prev_kv: event.get("prev_kv").map(key_value),
+        });
+    let mut options = from(compacted);
+    options.previous_values = true;
+    let (mut watch, mut events) = (root.watch(prefix(""), options).await.unwrap(), Vec::new());
+    while watch.through() < Revision(74) {
+        events.extend(soon(watch.next()).await.unwrap().events);
+    }
+    assert_eq!(events, expected.collect::<Vec<_>>());
+
+    let holder = root.contenders("locks/report").await.unwrap().remove(0);
+    assert_eq!(granted_ttl(&root, holder.lease).await, 600);
+    assert_eq!(root.put("next", "v").await, Ok(Revision(75)));
+    assert_eq!(next_revisions(&mut watch, 1).await, [Revision(75)]);
+
+    let reader = logged_in(&cluster, "reader", "password");
+    assert!(reader.get("app/old").await.unwrap().is_some());
+    assert!(
+        reader
+            .get("next")
+            .await
+            .unwrap_err()
+            .is(&errors::PERMISSION_DENIED)
+    );
+    assert!(
+        cluster
+            .client()
+            .get("app/old")
+            .await
+            .unwrap_err()
+            .is(&errors::USER_EMPTY)
+    );
+}
+
+#[tokio::test]
+async fn an_import_answers_as_etcd_did() {
+    tokio::join!(
+        answers_as_etcd_did("3.4", 1),
+        answers_as_etcd_did("3.5", 1),
+        answers_as_etcd_did("3.6", 1),
+        answers_as_etcd_did("3.7", 3),
+    );
+}
+
+#[tokio::test]
+async fn a_wiped_member_of_an_imported_cluster_gets_the_data_and_its_history() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    found(
+        &cluster,
+        &["import", fixture("3.7.db".into()).to_str().unwrap()],
+    );
+    cluster.start_all().await;
+    cluster.wipe(0).unwrap();
+    cluster.restart(0).unwrap();
+    let mut config = cluster.config();
+    config.endpoints.truncate(1);
+    let root = with_login(config, "root", "secret");
+    let mut watch = root
+        .watch(prefix("app/gone"), from(Revision(6)))
+        .await
+        .unwrap();
+    assert_eq!(next_revisions(&mut watch, 1).await, [Revision(6)]);
+}
+
+#[tokio::test]
+async fn a_restore_reuses_no_revision_token_or_lease() {
+    let mut cluster = TestCluster::start(3).await;
+    let client = cluster.client();
+    client.put("kept", "v").await.unwrap();
+    let session = client.session(Duration::from_secs(6)).await.unwrap();
+    let backed_up = session.lock("l").await.unwrap();
+    let path = cluster.dir().join("backup");
+    let file = path.to_str().unwrap();
+    cluster.run(&["backup", file]);
+    assert!(fail(&mut cluster.tidewater(&["backup", file]), 1).contains("--overwrite"));
+    let verified = json_lines(&cluster.run(&["backup", "verify", file, "--json"])).remove(0);
+    assert_eq!(
+        (&verified["revision"], &verified["keys"]),
+        (&3.into(), &2.into())
+    );
+
+    // The period that the backup knows nothing of.
+    backed_up.release().await.unwrap();
+    let forgotten = session.lock("l").await.unwrap();
+    let last = client.put("forgotten", "v").await.unwrap();
+    let mut watch = client.watch(prefix(""), from(last.next())).await.unwrap();
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    for node in cluster.nodes() {
+        cluster.wipe(node).unwrap();
+    }
+
+    let epoch = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap()
+        .as_secs()
+        .to_string();
+    let report = found(
+        &cluster,
+        &["restore", file, "--epoch", &epoch, "--hold-grants=4s"],
+    );
+    assert_ne!(report["cluster"], verified["cluster"]);
+    let restarted = Instant::now();
+    cluster.start_all().await;
+    let successor = client.session(LONG_TTL).await.unwrap();
+    assert!(restarted.elapsed() >= Duration::from_secs(4));
+
+    let oldest = report["revision"].as_i64().map(Revision);
+    assert_eq!(
+        soon(watch.next()).await.unwrap_err(),
+        Error::Compacted { oldest }
+    );
+    assert_eq!(client.get("kept").await.unwrap().unwrap().mod_revision, 2);
+    assert_eq!(client.get("forgotten").await, Ok(None));
+    soon(session.lost()).await;
+    let lock = soon(successor.lock("l")).await.unwrap();
+    assert!(lock.token() > last);
+    let late = Txn::new().then(Operation::put("kept", "stale"));
+    assert_eq!(
+        client.guarded(forgotten.fence(), late).await,
+        Err(Error::Fenced)
+    );
+
+    cluster.start_all().await;
+    let mut watch = client
+        .watch(prefix("l/"), from(lock.token()))
+        .await
+        .unwrap();
+    assert_eq!(next_revisions(&mut watch, 1).await, [lock.token()]);
+}
+
+#[tokio::test]
+async fn a_backup_needs_root_and_carries_users_and_leases() {
+    let cluster = TestCluster::start(1).await;
+    let root = logged_in(&cluster, "root", "secret");
+    let session = root.session(LONG_TTL).await.unwrap();
+    session.put("leased", "v").await.unwrap();
+    enable_auth(&root).await;
+    let path = cluster.dir().join("backup");
+    let file = path.to_str().unwrap();
+    fail(&mut cluster.tidewater(&["backup", file]), 1);
+    assert!(!path.exists());
+    cluster.run(&["backup", file, "--user=root:secret"]);
+
+    let mut restored = TestCluster::stopped(spec(1));
+    found(&restored, &["restore", file, "--keep-lease-ids"]);
+    restored.start_all().await;
+    assert!(
+        restored
+            .client()
+            .get("leased")
+            .await
+            .unwrap_err()
+            .is(&errors::USER_EMPTY)
+    );
+    let root = logged_in(&restored, "root", "secret");
+    assert_eq!(
+        root.get("leased").await.unwrap().unwrap().lease,
+        session.id().0
+    );
+    assert_eq!(granted_ttl(&root, session.id().0).await, 120);
+}
