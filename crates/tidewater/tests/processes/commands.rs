@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use tidewater_client::Revision;
 
-use crate::{shortcuts::*, support::*};
+use crate::{certificates::Authority, shortcuts::*, support::*};
 
 #[tokio::test]
 async fn get_returns_exactly_what_put_was_given() {
@@ -195,12 +195,12 @@ async fn commands_use_mutual_tls() {
         ..spec(1)
     });
     let dir = cluster.dir().to_owned();
-    write_certificates(&dir, &cluster.client_address(0).ip().to_string());
+    Authority::new(&dir, "ca").issue("both", &[cluster.client_address(0).ip().to_string()]);
     let flag = |name: &str, file: &str| format!("--{name}={}", dir.join(file).display());
     let server_flags = [
-        ("cert-file", "cert"),
-        ("key-file", "key"),
-        ("trusted-ca-file", "ca"),
+        ("cert-file", "both.pem"),
+        ("key-file", "both.key"),
+        ("trusted-ca-file", "ca.pem"),
     ];
     cluster
         .extra_flags_mut()
@@ -208,14 +208,14 @@ async fn commands_use_mutual_tls() {
     cluster.restart(0).unwrap();
 
     // As an editor on Windows saves it.
-    let ca = fs::read_to_string(dir.join("ca"))
+    let ca = fs::read_to_string(dir.join("ca.pem"))
         .unwrap()
         .replace('\n', "\r\n");
     fs::write(dir.join("ca-windows"), format!("\u{feff}{ca}")).unwrap();
     let (ca, cert, key) = (
         flag("cacert", "ca-windows"),
-        flag("cert", "cert"),
-        flag("key", "key"),
+        flag("cert", "both.pem"),
+        flag("key", "both.key"),
     );
     cluster.run(&["put", "k", "v", "--timeout=60s", &ca, &cert, &key]);
     fail(
@@ -228,27 +228,6 @@ async fn commands_use_mutual_tls() {
     );
     assert!(distrust.contains("UnknownIssuer"), "{distrust}");
     assert_eq!(cluster.run(&["get", "k", &ca, &cert, &key]), "v");
-}
-
-/// An authority in `ca`, and in `cert` and `key` an identity for both ends.
-fn write_certificates(dir: &Path, address: &str) {
-    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-    let mut authority = CertificateParams::default();
-    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    authority
-        .distinguished_name
-        .push(DnType::CommonName, "authority");
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
-    let key = KeyPair::generate().unwrap();
-    let identity = CertificateParams::new([address.to_owned()]).unwrap();
-    let cert = identity.signed_by(&key, &authority).unwrap();
-    for (name, pem) in [
-        ("ca", authority.pem()),
-        ("cert", cert.pem()),
-        ("key", key.serialize_pem()),
-    ] {
-        fs::write(dir.join(name), pem).unwrap();
-    }
 }
 
 #[test]

@@ -209,8 +209,9 @@ async fn a_replica_serves_clients_and_shows_in_status() {
     ];
     assert_eq!(next_revisions(&mut watch, 2).await, written);
 
-    let nodes = json_lines(&cluster.run(&["status", "--json"]));
-    let shown =
-        ["name", "role", "sessions", "watches", "keys"].map(|field| nodes[3][field].to_string());
-    assert_eq!(shown, ["\"r1\"", "\"replica\"", "1", "1", "1"]);
+    // A node counts its watches only now and then.
+    let row = || json_lines(&cluster.run(&["status", "--json"])).remove(3);
+    eventually(async || row()["watches"] == 1).await;
+    let shown = ["name", "role", "sessions", "keys"].map(|field| row()[field].to_string());
+    assert_eq!(shown, ["\"r1\"", "\"replica\"", "1", "1"]);
 }

@@ -241,7 +241,7 @@ async fn a_restore_reuses_no_revision_token_or_lease() {
         .watch(prefix("l/"), from(lock.token()))
         .await
         .unwrap();
-    assert_eq!(next_revisions(&mut watch, 1).await, [lock.token()]);
+    assert_eq!(next_revisions(&mut watch, 1).await[0], lock.token());
 }
 
 #[tokio::test]
