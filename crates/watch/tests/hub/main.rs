@@ -1,0 +1,5 @@
+//! The hub over a real history on an in-memory disk.
+
+mod model;
+mod rig;
+mod stories;

@@ -1,0 +1,158 @@
+use tidewater_watch::Lane;
+use tidewater_wire::{Revision, pb};
+
+use crate::rig::{FRAGMENT_BYTES, Rig, responses, revisions, watch};
+
+#[test]
+fn an_idle_watch_outlives_compaction() {
+    let mut rig = Rig::new();
+    let stream = rig.hub.open(0);
+    rig.create(stream, &watch("quiet", "", 0));
+    rig.drain(stream);
+    for _ in 0..500 {
+        rig.write([("busy", 200)]);
+        rig.follow();
+    }
+    rig.history.compact(rig.history.head());
+    rig.maintain();
+    let revision = rig.write([("quiet", 1)]);
+    rig.follow();
+    assert_eq!(revisions(&rig.drain(stream)), [revision.0]);
+}
+
+#[test]
+fn a_compacted_start_is_created_and_then_cancelled() {
+    let mut rig = Rig::new();
+    for _ in 0..9 {
+        rig.write([("a", 1)]);
+    }
+    rig.follow();
+    rig.history.compact(Revision(6));
+    let stream = rig.hub.open(0);
+
+    let [created, cancelled] = &rig.create(stream, &watch("a", "", 5))[..] else {
+        panic!()
+    };
+    assert!(created.created && !created.canceled);
+    assert!(cancelled.canceled && !cancelled.created);
+    assert_eq!(cancelled.compact_revision, 6);
+
+    let created = rig.create(stream, &watch("a", "", 6));
+    assert_eq!(
+        created[0].header.unwrap().revision,
+        5,
+        "clients resume from this header"
+    );
+    assert_eq!(revisions(&rig.drain(stream)), [6, 7, 8, 9, 10]);
+}
+
+#[test]
+fn a_stalled_reader_gets_everything_from_history() {
+    let mut rig = Rig::new();
+    let stream = rig.hub.open(0);
+    rig.create(stream, &watch("k", "l", 0));
+    rig.drain(stream);
+    // More than the groups keep.
+    for _ in 0..300 {
+        rig.write([("k1", 64 << 10)]);
+        rig.follow();
+    }
+    rig.maintain();
+    assert_eq!(rig.hub.due_count(Lane::Direct), 1);
+    assert_eq!(revisions(&rig.drain(stream)), (2..=301).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_large_revision_is_split_only_for_a_watch_that_asks() {
+    let mut rig = Rig::new();
+    let (whole, split) = (rig.hub.open(0), rig.hub.open(1));
+    rig.create(whole, &watch("k", "l", 0));
+    rig.create(
+        split,
+        &pb::WatchCreateRequest {
+            fragment: true,
+            ..watch("k", "l", 0)
+        },
+    );
+    rig.write(["k1", "k2", "k3"].map(|key| (key, FRAGMENT_BYTES * 100)));
+    rig.follow();
+    let shape = |responses: Vec<pb::WatchResponse>| -> Vec<_> {
+        responses
+            .iter()
+            .map(|response| (response.events.len(), response.fragment))
+            .collect()
+    };
+    assert_eq!(shape(rig.drain(whole)), [(3, false)]);
+    assert_eq!(shape(rig.drain(split)), [(1, true), (1, true), (1, false)]);
+}
+
+#[test]
+fn chosen_ids_are_honoured_and_bad_requests_refused() {
+    let mut rig = Rig::new();
+    let stream = rig.hub.open(0);
+    let with_id = |watch_id| pb::WatchCreateRequest {
+        watch_id,
+        ..watch("a", "", 0)
+    };
+    let requests = [
+        with_id(1),
+        with_id(0),
+        with_id(0),
+        with_id(1),
+        watch("b", "a", 0),
+    ];
+    let answers = requests.map(|request| {
+        let response = rig.create(stream, &request).remove(0);
+        assert!(response.created);
+        (response.watch_id, response.canceled)
+    });
+    assert_eq!(
+        answers,
+        [(1, false), (0, false), (2, false), (-1, true), (-1, true)]
+    );
+}
+
+#[test]
+fn periodic_progress_goes_only_to_idle_watches_that_asked() {
+    let mut rig = Rig::new();
+    let stream = rig.hub.open(0);
+    for (key, progress_notify) in [("idle", true), ("busy", true), ("idle", false)] {
+        rig.create(
+            stream,
+            &pb::WatchCreateRequest {
+                progress_notify,
+                ..watch(key, "", 0)
+            },
+        );
+    }
+    rig.write([("busy", 1)]);
+    rig.follow();
+    rig.drain(stream);
+    let mut notified = || -> Vec<_> {
+        let notices = responses(|out| rig.hub.notify_idle(stream, out));
+        notices
+            .iter()
+            .map(|notice| (notice.watch_id, notice.header.unwrap().revision))
+            .collect()
+    };
+    assert_eq!(notified(), [(0, 2)]);
+    assert_eq!(notified(), [(0, 2), (1, 2)]);
+}
+
+#[test]
+fn a_change_that_many_watch_waits_for_a_sweep() {
+    let mut rig = Rig::new();
+    for (number, key) in ["popular", "popular", "popular", "own"]
+        .into_iter()
+        .enumerate()
+    {
+        let stream = rig.hub.open(number);
+        rig.create(stream, &watch(key, "", 0));
+        rig.drain(stream);
+    }
+    rig.write([("popular", 1), ("own", 1)]);
+    rig.write([("popular", 1)]);
+    rig.follow();
+    assert_eq!(rig.hub.take_due(Lane::Direct), Some(&3));
+    assert_eq!(rig.hub.due_count(Lane::FanOut), 3);
+}
