@@ -1,0 +1,90 @@
+//go:build thirdparty
+
+package compat
+
+// The programs in tests/compat take a mode and endpoints.
+//
+// In mode "kill" a program exercises its client, sets up a lease and a watch on "signal", prints
+// "kill the leader" and waits for a line. By then the leader is dead and "signal" is "killed". It
+// checks that the lease and the watch survived, exercises the client again, and exits with 0.
+//
+// In mode "catch-up" it watches "history/" from revision 2 and prints each event's revision.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func tool(path string) string {
+	return filepath.Join(os.Getenv("COMPAT_TOOLS"), path)
+}
+
+// program is a command line that lacks only the mode and the endpoints.
+type program []string
+
+func (p program) start(r *rig, mode string, endpoints ...string) *process {
+	return r.start(r.command(p[0], slices.Concat(p[1:], []string{mode}, endpoints)...))
+}
+
+func (p program) survivesKill(r *rig, endpoints ...string) {
+	running := p.start(r, "kill", endpoints...)
+	running.expect("kill the leader")
+	_, err := r.dial(r.killLeader()[0].ClientURL).Put(r.ctx, "signal", "killed")
+	require.NoError(r.t, err)
+	_, err = fmt.Fprintln(running.stdin)
+	require.NoError(r.t, err)
+	require.NoError(r.t, running.Wait())
+}
+
+// onFollower is for clients that never move to another node.
+func (p program) onFollower(t *testing.T) {
+	r := newRig(t)
+	_, followers := r.leaderAndFollowers()
+	p.survivesKill(r, followers[0].ClientURL)
+}
+
+// onAllNodes puts the leader first, so that a client that starts there has to move.
+func (p program) onAllNodes(t *testing.T) {
+	r := newRig(t)
+	leader, followers := r.leaderAndFollowers()
+	endpoints := []string{leader.ClientURL}
+	for _, node := range followers {
+		endpoints = append(endpoints, node.ClientURL)
+	}
+	p.survivesKill(r, endpoints...)
+}
+
+func (p program) catchesUpWithoutGap(t *testing.T) {
+	r := newRig(t)
+	running := p.start(r, "catch-up", r.brokenCatchUp())
+	for revision := range historyLength {
+		running.expect(fmt.Sprint(2 + revision))
+	}
+}
+
+func TestPython(t *testing.T) {
+	for _, client := range []string{"aetcd", "etcd3gw"} {
+		t.Run(client, program{tool("python/bin/python"), "../../compat/python/with_" + client + ".py"}.onFollower)
+	}
+}
+
+func TestNode(t *testing.T) {
+	node := program{"env", "NODE_PATH=" + tool("node/node_modules"), "node", "../../compat/node/with_etcd3.js"}
+	t.Run("kill", node.onAllNodes)
+	t.Run("catch-up", node.catchesUpWithoutGap)
+}
+
+func TestJava(t *testing.T) {
+	java := program{"java", "-enableassertions", "--class-path", tool("java/*"), "../../compat/java/WithJetcd.java"}
+	t.Run("kill", java.onAllNodes)
+	t.Run("catch-up", java.catchesUpWithoutGap)
+}
+
+func TestRust(t *testing.T) {
+	program{tool("rust/target/debug/with-etcd-client")}.onFollower(t)
+}

@@ -1,0 +1,90 @@
+package differential
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// TestDeliberateDifferences pins both sides of the differences in docs/compatibility.md that the
+// random sequences steer around, so that the list stays true as either server changes.
+func TestDeliberateDifferences(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 0)
+	p.call("Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: 7, TTL: longTTL}, &pb.LeaseGrantResponse{})
+	for _, key := range []string{"c", "b", "a", "a"} {
+		p.call("KV/Put", &pb.PutRequest{Key: []byte(key), Lease: 7}, &pb.PutResponse{})
+	}
+	p.call("KV/Compact", &pb.CompactionRequest{Revision: 5, Physical: true}, &pb.CompactionResponse{})
+	p.call("KV/Put", &pb.PutRequest{Key: []byte("d")}, &pb.PutResponse{})
+	endless := []byte{0}
+
+	read := func(s *side, request *pb.RangeRequest) *pb.RangeResponse {
+		got := p.ask(s, "KV/Range", request, &pb.RangeResponse{})
+		require.NoError(t, got.err)
+		return got.response.(*pb.RangeResponse)
+	}
+	run := func(s *side, ops ...*pb.RequestOp) error {
+		return p.ask(s, "KV/Txn", &pb.TxnRequest{Success: ops}, &pb.TxnResponse{}).err
+	}
+	nest := func(op *pb.RequestOp) *pb.RequestOp { return txnOp(&pb.TxnRequest{Success: []*pb.RequestOp{op}}) }
+
+	t.Run("a sort with order NONE covers every key before the limit", func(t *testing.T) {
+		oldest := &pb.RangeRequest{Key: []byte("a"), RangeEnd: endless, Limit: 1, SortTarget: pb.RangeRequest_CREATE}
+		require.EqualValues(t, "b", read(p.etcd, oldest).Kvs[0].Key)
+		require.EqualValues(t, "c", read(p.ours, oldest).Kvs[0].Key)
+	})
+
+	t.Run("keys_only leaves the lease out whatever the sort", func(t *testing.T) {
+		request := &pb.RangeRequest{Key: []byte("a"), KeysOnly: true, SortTarget: pb.RangeRequest_VALUE}
+		require.EqualValues(t, 7, read(p.etcd, request).Kvs[0].Lease)
+		require.Zero(t, read(p.ours, request).Kvs[0].Lease)
+	})
+
+	t.Run("a negative revision means the present in a transaction too", func(t *testing.T) {
+		op := rangeOp(&pb.RangeRequest{Key: []byte("a"), Revision: -1})
+		require.ErrorIs(t, run(p.etcd, op), rpctypes.ErrGRPCCompacted)
+		require.NoError(t, run(p.ours, op))
+	})
+
+	t.Run("a watch from the past is created at its start and keeps prev_kv there", func(t *testing.T) {
+		w := newWatches(p)
+		defer w.close()
+		var created, first []*pb.WatchResponse
+		for _, stream := range w.streams {
+			request := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5, PrevKv: true}
+			require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+			created = append(created, w.await(stream, patience, (*pb.WatchResponse).GetCreated))
+			first = append(first, w.await(stream, patience, func(r *pb.WatchResponse) bool { return len(r.Events) > 0 }))
+		}
+		require.EqualValues(t, 6, created[0].Header.Revision)
+		require.EqualValues(t, 4, created[1].Header.Revision)
+		require.Nil(t, first[0].Events[0].PrevKv)
+		require.EqualValues(t, 4, first[1].Events[0].PrevKv.GetModRevision())
+	})
+
+	t.Run("transactions nest at most 32 deep", func(t *testing.T) {
+		op := rangeOp(&pb.RangeRequest{Key: []byte("a")})
+		for range 31 {
+			op = nest(op)
+		}
+		require.NoError(t, run(p.ours, op))
+		require.NoError(t, run(p.etcd, nest(op)))
+		require.Equal(t, codes.InvalidArgument, status.Code(run(p.ours, nest(op))))
+	})
+
+	t.Run("every put inside a deleted range is a duplicate", func(t *testing.T) {
+		put := putOp(&pb.PutRequest{Key: []byte("x")})
+		for _, ops := range [][]*pb.RequestOp{
+			{deleteOp(&pb.DeleteRangeRequest{Key: []byte("w"), RangeEnd: endless}), put},
+			{nest(put), nest(deleteOp(&pb.DeleteRangeRequest{Key: []byte("x")}))},
+		} {
+			require.NoError(t, run(p.etcd, ops...))
+			require.ErrorIs(t, run(p.ours, ops...), rpctypes.ErrGRPCDuplicateKey)
+		}
+	})
+}
