@@ -28,6 +28,10 @@ impl Core {
         else {
             return;
         };
+        if !self.may_take_part() && message.members > self.members.current.version {
+            // Every peer that this node knows of may have been replaced while it was away.
+            self.send(from, Body::Members((&self.members.current).into()));
+        }
         // raft-rs takes term zero to mean that the message is local.
         if message.term == 0 || !self.may_take_part() {
             return;

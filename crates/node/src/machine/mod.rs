@@ -24,6 +24,7 @@ mod compaction;
 mod identity;
 mod image;
 mod log;
+mod planted;
 mod recovery;
 mod store;
 
@@ -36,6 +37,7 @@ pub use compaction::compaction_due;
 pub use identity::Identity;
 pub use image::{Image, Point};
 pub use log::{Trimmer, stage};
+pub use planted::planted_renewal;
 pub(crate) use recovery::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
 pub use recovery::{Disks, Recovery, recover};
 pub use store::{Store, Tuning};

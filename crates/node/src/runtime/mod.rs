@@ -120,6 +120,13 @@ impl Shared {
                     ..Applied::default()
                 }),
             );
+        } else if let Some(applied) = crate::machine::planted_renewal(
+            &self.store,
+            || self.health.borrow().role == crate::Role::Leader,
+            &proposal,
+        ) {
+            reply(answer, Ok(applied));
+            self.queue(&proposal, oneshot::channel().0);
         } else {
             proposal.quota_bytes = self.config.quota_bytes;
             self.queue(&proposal, answer);

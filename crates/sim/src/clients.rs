@@ -1,0 +1,490 @@
+//! The load, and the check on each answer.
+//!
+//! Every answer names a revision, and revisions are the order of the linearization. So a history
+//! is linearizable if each answer agrees with the oracle at its revision, and that revision is no
+//! older than any that a client had been told of when the request was sent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_node::Applied;
+use tidewater_state::{Caller, Command, Op, Proposal, Record};
+use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
+use tidewater_wire::{KeyRange, LeaseId, Revision, errors, pb};
+
+use crate::dice::{MS, SECOND};
+use crate::process::Input;
+use crate::world::{Event, World};
+
+pub const DATA: &str = "/data/";
+const LOCK: &str = "/lock/";
+const KEYS: usize = 8;
+const SESSIONS: usize = 3;
+const TTL: Duration = Duration::from_secs(2);
+const SLACK: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub struct Clients {
+    stopped: bool,
+    requests: u64,
+    sessions: [Session; SESSIONS],
+    /// The last holder of the lock that a fenced write has proved: its revision and token.
+    last_fenced: (Revision, Revision),
+    lost_sessions: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Session {
+    lease: Option<LeaseId>,
+    /// Its fencing token, once it has been told that it holds the lock.
+    token: Option<Revision>,
+}
+
+/// A write on its way.
+pub struct Request {
+    pub proposal: Proposal,
+    intent: Intent,
+    sent_at: Duration,
+    seen: Revision,
+}
+
+enum Intent {
+    /// Puts this key and value, if the key's last change is still the given one.
+    Put(pb::PutRequest, Option<Revision>),
+    Grant(usize, LeaseId),
+    Renew(usize, LeaseId),
+    Fenced(Revision),
+    Other,
+}
+
+/// A read on its way.
+pub struct Read {
+    kind: ReadKind,
+    /// The answer must be at least this new.
+    seen: Revision,
+}
+
+enum ReadKind {
+    /// At this revision, or at the newest for zero.
+    List(Revision),
+    Holder(usize),
+}
+
+impl Clients {
+    pub fn stop(&mut self) {
+        self.stopped = true;
+    }
+}
+
+pub fn key(number: usize) -> Bytes {
+    format!("{DATA}{number}").into()
+}
+
+fn lock_key(lease: LeaseId) -> Bytes {
+    format!("{LOCK}{lease}").into()
+}
+
+fn proposal(ops: impl IntoIterator<Item = Op>) -> Proposal {
+    let commands = ops.into_iter().map(|op| Command {
+        caller: Caller::Anonymous,
+        op,
+    });
+    Proposal {
+        commands: commands.collect(),
+        ..Proposal::default()
+    }
+}
+
+fn put_if(key: Bytes, target: CompareTarget, value: TargetUnion, put: pb::PutRequest) -> Op {
+    let compare = pb::Compare {
+        key,
+        target: target.into(),
+        target_union: Some(value),
+        ..Default::default()
+    };
+    let put = pb::RequestOp {
+        request: Some(pb::request_op::Request::RequestPut(put)),
+    };
+    Op::Txn(pb::TxnRequest {
+        compare: vec![compare],
+        success: vec![put],
+        failure: Vec::new(),
+    })
+}
+
+impl World {
+    pub fn start_clients(&mut self) {
+        self.schedule(Duration::ZERO, Event::Client);
+        (0..SESSIONS).for_each(|session| self.schedule(Duration::ZERO, Event::Renew(session)));
+    }
+
+    /// Any node that takes requests. It may be paused or cut off, and not know it.
+    pub fn pick_server(&mut self) -> Option<usize> {
+        let serving: Vec<_> = (0..self.machines.len())
+            .filter(|index| self.machines[*index].is_serving())
+            .collect();
+        (!serving.is_empty()).then(|| self.dice.pick(&serving))
+    }
+
+    pub fn run_client(&mut self) {
+        if self.clients.stopped {
+            return;
+        }
+        let pause = self.dice.time(MS..=200 * MS);
+        self.schedule(self.now + pause, Event::Client);
+        let Some(machine) = self.pick_server() else {
+            return;
+        };
+        let seen = self.oracle.seen();
+        let old = Revision((seen.0 - self.dice.size(1..=200) as i64).max(1));
+        match self.dice.below(100) {
+            0 => (0..self.dice.size(8..=64)).for_each(|_| self.put(machine)),
+            1 => self.compact(machine, old),
+            2..6 => {
+                let (key, range_end) = (key(self.dice.below(KEYS)), key(self.dice.below(KEYS)));
+                let delete = Op::DeleteRange(pb::DeleteRangeRequest {
+                    key,
+                    range_end,
+                    prev_kv: false,
+                });
+                self.write(machine, proposal([delete]), Intent::Other);
+            }
+            6..55 => self.put(machine),
+            55..65 => self.give(
+                machine,
+                Input::Read(Read {
+                    kind: ReadKind::List(old),
+                    seen,
+                }),
+            ),
+            65..90 => self.give(
+                machine,
+                Input::Read(Read {
+                    kind: ReadKind::List(Revision(0)),
+                    seen,
+                }),
+            ),
+            // A serializable read may be stale, but not from before the node last started.
+            _ => {
+                let process = self.process(machine);
+                let (at, seen) = (process.store.state().revision(), process.seen_at_start);
+                assert!(
+                    at >= seen,
+                    "P9: a node served revision {at} after a start that followed {seen}"
+                );
+                self.answer_read(
+                    machine,
+                    Read {
+                        kind: ReadKind::List(Revision(0)),
+                        seen,
+                    },
+                );
+            }
+        }
+    }
+
+    fn write(&mut self, machine: usize, mut proposal: Proposal, intent: Intent) {
+        self.clients.requests += 1;
+        // A quota that is never reached, and makes every payload unique.
+        proposal.quota_bytes = (1 << 40) + self.clients.requests;
+        proposal.slack = SLACK;
+        let request = Request {
+            proposal,
+            intent,
+            sent_at: self.now,
+            seen: self.oracle.seen(),
+        };
+        self.give(machine, Input::Write(request));
+    }
+
+    fn put(&mut self, machine: usize) {
+        let width = self.dice.size(4..=400) as usize;
+        let value = format!("{:width$}", self.clients.requests).into();
+        let put = pb::PutRequest {
+            key: key(self.dice.below(KEYS)),
+            value,
+            ..Default::default()
+        };
+        let expected = self
+            .dice
+            .one_in(3)
+            .then(|| self.last_change(&put.key, self.oracle.seen()));
+        let op = match expected {
+            Some(at) => put_if(
+                put.key.clone(),
+                CompareTarget::Mod,
+                TargetUnion::ModRevision(at.0),
+                put.clone(),
+            ),
+            None => Op::Put(put.clone()),
+        };
+        self.write(machine, proposal([op]), Intent::Put(put, expected));
+    }
+
+    pub fn compact(&mut self, machine: usize, revision: Revision) {
+        let compact = Op::Compact(pb::CompactionRequest {
+            revision: revision.0,
+            physical: false,
+        });
+        self.write(machine, proposal([compact]), Intent::Other);
+    }
+
+    fn record_at(&self, key: &Bytes, revision: Revision) -> Option<Record> {
+        self.oracle
+            .records_at(&KeyRange::new(key.clone(), Bytes::new()), revision)
+            .next()
+            .cloned()
+    }
+
+    fn last_change(&self, key: &Bytes, revision: Revision) -> Revision {
+        self.record_at(key, revision)
+            .map_or(Revision(0), |record| record.mod_revision())
+    }
+
+    fn holder_at(&self, revision: Revision) -> Option<Record> {
+        let queue = KeyRange::prefix(LOCK.into());
+        self.oracle
+            .records_at(&queue, revision)
+            .min_by_key(|record| record.create_revision())
+            .cloned()
+    }
+
+    /// A session renews its lease, queues for the lock, and writes under it. Now and then it
+    /// resigns, or dies without a word.
+    pub fn run_session(&mut self, index: usize) {
+        if self.clients.stopped {
+            return;
+        }
+        let pause = self.dice.time(TTL / 8..=TTL / 3);
+        self.schedule(self.now + pause, Event::Renew(index));
+        let Some(machine) = self.pick_server() else {
+            return;
+        };
+        let session = self.clients.sessions[index];
+        let Some(lease) = session.lease else {
+            let lease = LeaseId(self.clients.requests as i64 + 1);
+            let grant = Op::LeaseGrant(pb::LeaseGrantRequest {
+                id: lease.0,
+                ttl: TTL.as_secs() as i64,
+            });
+            let join = Op::Put(pb::PutRequest {
+                key: lock_key(lease),
+                lease: lease.0,
+                ..Default::default()
+            });
+            return self.write(
+                machine,
+                proposal([grant, join]),
+                Intent::Grant(index, lease),
+            );
+        };
+        self.give(machine, Input::Lag(Duration::ZERO));
+        self.write(
+            machine,
+            Proposal {
+                renewals: vec![lease],
+                ..Proposal::default()
+            },
+            Intent::Renew(index, lease),
+        );
+        match (self.dice.below(16), session.token) {
+            (0, _) => self.clients.sessions[index] = Session::default(),
+            (1..3, _) => {
+                self.clients.sessions[index] = Session::default();
+                let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id: lease.0 });
+                self.write(machine, proposal([revoke]), Intent::Other);
+            }
+            (_, None) => {
+                let read = Read {
+                    kind: ReadKind::Holder(index),
+                    seen: self.oracle.seen(),
+                };
+                self.give(machine, Input::Read(read));
+            }
+            (_, Some(token)) => {
+                let put = pb::PutRequest {
+                    key: "/fenced".into(),
+                    ..Default::default()
+                };
+                let op = put_if(
+                    lock_key(lease),
+                    CompareTarget::Create,
+                    TargetUnion::CreateRevision(token.0),
+                    put,
+                );
+                self.write(machine, proposal([op]), Intent::Fenced(token));
+            }
+        }
+    }
+
+    pub fn refuse(&mut self, request: Request) {
+        self.count("client: write refused");
+        self.oracle.note_refused(request.proposal.encode());
+    }
+
+    pub fn answer_write(&mut self, machine: usize, request: Request, applied: Applied) {
+        let Request {
+            intent,
+            sent_at,
+            seen,
+            ..
+        } = request;
+        let at = applied.revision;
+        tracing::debug!(%at, ?sent_at, "answered a write");
+        self.count("client: write answered");
+        self.machines[machine].wrote_at = sent_at.max(self.machines[machine].wrote_at);
+        let succeeded = applied
+            .replies
+            .iter()
+            .all(|reply| reply.as_ref().is_ok_and(|reply| reply.succeeded()));
+        // The TTL counts from the reply, unless that was held up for longer than the slack.
+        let promise = self.now.min(sent_at + SLACK) + TTL;
+        if !matches!(intent, Intent::Renew(..)) {
+            assert!(
+                at >= seen,
+                "P4: a write was ordered at {at}, before {seen}, which preceded it"
+            );
+            self.oracle.note_seen(at);
+        }
+        match intent {
+            Intent::Put(put, expected) => {
+                let before = if succeeded { at.previous() } else { at };
+                let should_succeed =
+                    expected.is_none_or(|expected| self.last_change(&put.key, before) == expected);
+                assert_eq!(
+                    succeeded, should_succeed,
+                    "P4: a comparison came out wrong at {at}"
+                );
+                let stored = self
+                    .record_at(&put.key, at)
+                    .filter(|record| record.mod_revision() == at);
+                let is_stored =
+                    at > seen && stored.is_some_and(|record| record.value() == put.value);
+                assert_eq!(
+                    is_stored, succeeded,
+                    "P1: the put answered at {at} is not in history"
+                );
+            }
+            Intent::Grant(session, lease) => {
+                self.oracle.note_promise(lease, promise);
+                self.clients.sessions[session] = Session {
+                    lease: Some(lease),
+                    token: None,
+                };
+            }
+            Intent::Renew(_, lease) if applied.ttls[0] > 0 => {
+                self.oracle.note_promise(lease, promise)
+            }
+            Intent::Renew(session, lease)
+                if self.clients.sessions[session].lease == Some(lease) =>
+            {
+                self.count("client: session lost");
+                self.clients.lost_sessions += 1;
+                self.clients.sessions[session] = Session::default();
+            }
+            Intent::Fenced(token) if succeeded => {
+                self.count("client: fenced write accepted");
+                let holder = self.holder_at(at).map(|record| record.create_revision());
+                assert_eq!(
+                    holder,
+                    Some(token),
+                    "P6: a write by a former holder was accepted at {at}"
+                );
+                let (last_at, last_token) = self.clients.last_fenced;
+                assert!(
+                    at < last_at || token >= last_token,
+                    "P6: token {token} followed {last_token}"
+                );
+                self.clients.last_fenced = self.clients.last_fenced.max((at, token));
+            }
+            Intent::Fenced(_) => self.count("client: fenced write turned away"),
+            Intent::Renew(..) | Intent::Other => {}
+        }
+    }
+
+    pub fn answer_read(&mut self, machine: usize, read: Read) {
+        let store = self.process(machine).store.clone();
+        let at = store.state().revision();
+        tracing::debug!(%at, "answered a read");
+        self.count("client: read answered");
+        assert!(
+            at >= read.seen,
+            "P4: a read at {at} missed revision {}, which preceded it",
+            read.seen
+        );
+        self.oracle.note_seen(at);
+        match read.kind {
+            ReadKind::List(revision) => {
+                let range = KeyRange::prefix(DATA.into());
+                let (key, range_end) = range.clone().into_wire();
+                let request = pb::RangeRequest {
+                    key,
+                    range_end,
+                    revision: revision.0,
+                    ..Default::default()
+                };
+                let reply = store.state().range(&Caller::Anonymous, &request);
+                let revision = if revision == Revision(0) {
+                    at
+                } else {
+                    revision
+                };
+                match reply.and_then(|reply| reply.finish(&*store.history)) {
+                    Ok(body) => {
+                        let listed = body
+                            .decode::<pb::RangeResponse>()
+                            .expect("the state encoded it")
+                            .kvs;
+                        let expected = self.oracle.records_at(&range, revision).map(Record::wire);
+                        let agrees = listed.iter().map(Message::encode_to_vec).eq(expected);
+                        assert!(
+                            agrees,
+                            "P4: a list at revision {revision} differs from history"
+                        );
+                    }
+                    Err(status) if status.is(&errors::COMPACTED) => {
+                        assert!(
+                            revision < self.oracle.compacted(),
+                            "P5: revision {revision} is not compacted"
+                        );
+                    }
+                    Err(status) => {
+                        let excused =
+                            self.machines[machine].damaged || !store.history.gaps().is_empty();
+                        assert!(excused, "a list at revision {revision} failed: {status}");
+                        self.count("client: old revision not yet fetched");
+                    }
+                }
+            }
+            ReadKind::Holder(session) => {
+                let holder = store.state().oldest(LOCK.as_bytes()).cloned();
+                assert_eq!(holder, self.holder_at(at), "P6: the wrong holder at {at}");
+                let session = &mut self.clients.sessions[session];
+                if let Some(holder) = holder.filter(|holder| Some(holder.lease()) == session.lease)
+                {
+                    session.token = Some(holder.create_revision());
+                }
+            }
+        }
+    }
+
+    pub fn check_load_did_no_harm(&mut self) {
+        self.count("run: load without faults");
+        assert_eq!(
+            self.oracle.elections(),
+            1,
+            "P8: load alone caused an election"
+        );
+        assert_eq!(
+            self.clients.lost_sessions, 0,
+            "P8: load alone cost a live session"
+        );
+        assert!(
+            self.machines
+                .iter()
+                .all(|machine| machine.wrote_at > SECOND),
+            "P8: a node took no writes"
+        );
+    }
+}

@@ -1,0 +1,357 @@
+//! One computer: its flags, disk and clocks, and the starting and stopping of its node.
+
+use std::time::Duration;
+
+use tidewater_node::machine::{Disks, Identity, Peers, Tuning, describe, recover};
+use tidewater_node::{Fatal, NodeConfig, StartError};
+use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, StorageError};
+use tidewater_wire::{NodeId, Revision};
+
+use crate::dice::{Dice, MS, SECOND};
+use crate::network::Dialler;
+use crate::process::{Input, Process};
+use crate::world::{Event, World};
+
+pub const MAX_MACHINES: usize = 10;
+/// Where wall clocks start, so that they can step back.
+const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+const MILLION: u32 = 1_000_000;
+
+/// What the threads of a real node do. The simulator interleaves their steps at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    Start,
+    Consensus,
+    Log,
+    Fetch,
+    Apply,
+    Checkpoint,
+    History,
+    Chores,
+}
+
+impl Task {
+    pub const ALL: [Self; 8] = [
+        Self::Start,
+        Self::Consensus,
+        Self::Log,
+        Self::Fetch,
+        Self::Apply,
+        Self::Checkpoint,
+        Self::History,
+        Self::Chores,
+    ];
+
+    pub fn uses_disk(self) -> bool {
+        !matches!(self, Self::Consensus | Self::Apply)
+    }
+}
+
+/// The faults that a machine is suffering, and until when.
+#[derive(Default)]
+pub struct Ailments {
+    pub down_until: Duration,
+    pub disk_stalled_until: Duration,
+    pub disk_slow_until: Duration,
+    pub disk_full_until: Duration,
+    pub apply_stalled_until: Duration,
+    /// The power fails in a step of this task that gets further than so many disk operations.
+    pub ambush: Option<(Task, u64)>,
+}
+
+/// Why a machine's data cannot be relied on, until it has caught up again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Loss {
+    Known,
+    /// Rolled back, which the node cannot see for itself.
+    Hidden,
+}
+
+pub struct Machine {
+    pub config: NodeConfig,
+    tuning: Tuning,
+    pub disk: MemDisk,
+    pub old_disk: Option<MemDisk>,
+    pub process: Option<Process>,
+    /// As of its last start.
+    pub id: Option<NodeId>,
+    wakes: [Option<Duration>; Task::ALL.len()],
+    pub ailments: Ailments,
+    pub loss: Option<Loss>,
+    /// Some file has been damaged, and nothing says when the node will notice.
+    pub damaged: bool,
+    pub sync_sabotaged: bool,
+    /// Removed from the cluster.
+    pub retired: bool,
+    /// When the last write that it acknowledged was sent.
+    pub wrote_at: Duration,
+    /// The monotonic clock's microseconds in each real second.
+    clock_rate: u32,
+    pub wall_offset: Duration,
+}
+
+pub fn url(machine: usize) -> String {
+    format!("http://machine-{machine}:2380")
+}
+
+impl Machine {
+    pub fn new(config: NodeConfig, dice: &mut Dice) -> Self {
+        let tuning = Tuning {
+            checkpoint_work: dice.size(100_000..=4_000_000),
+            log_bytes: dice.size(200..=50_000),
+            reserve_bytes: 1000,
+            load_threads: 1,
+            log: LogOptions {
+                segment_bytes: dice.size(4096..=65_536),
+                salt: dice.number(),
+            },
+            history: HistoryOptions {
+                segment_bytes: dice.size(4000..=64_000),
+                recent_bytes: dice.size(1000..=64_000),
+                cache_bytes: dice.size(1000..=1_000_000),
+                chunk_changes: dice.size(2..=64) as usize,
+                compaction_grace: dice.time(MS..=4 * SECOND),
+                scrub_interval: dice.time(200 * MS..=2 * SECOND),
+            },
+            ..Tuning::default()
+        };
+        Self {
+            config,
+            tuning,
+            disk: MemDisk::new(),
+            old_disk: None,
+            process: None,
+            id: None,
+            wakes: Default::default(),
+            ailments: Ailments::default(),
+            loss: Some(Loss::Known),
+            damaged: false,
+            sync_sabotaged: false,
+            retired: false,
+            wrote_at: Duration::ZERO,
+            // From a tenth slow to as fast as the promise on expiry allows.
+            clock_rate: dice.pick(&[900_000, 999_000, MILLION, MILLION, 1_001_000]),
+            wall_offset: dice.time(MS..=100 * SECOND),
+        }
+    }
+
+    pub fn is_replica(&self) -> bool {
+        !self.config.replica_of.is_empty()
+    }
+
+    pub fn monotonic(&self, now: Duration) -> Duration {
+        now * self.clock_rate / MILLION
+    }
+
+    /// The real time by which the monotonic clock has reached `reading`.
+    pub fn real(&self, reading: Duration) -> Duration {
+        reading * MILLION / self.clock_rate + Duration::from_micros(1)
+    }
+
+    pub fn wall(&self, now: Duration) -> Duration {
+        EPOCH + self.wall_offset + self.monotonic(now)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.core.status().serving)
+    }
+
+    /// Whether it serves, may vote freely, and has all the retained history through `revision`.
+    pub fn is_whole_at(&self, revision: Revision) -> bool {
+        self.process.as_ref().is_some_and(|process| {
+            let (status, history) = (process.core.status(), &process.store.history);
+            status.serving
+                && !status.recovering
+                && history.head() >= revision
+                && history.gaps().is_empty()
+        })
+    }
+}
+
+impl World {
+    /// Runs the task no later than `at`.
+    pub fn wake(&mut self, machine: usize, task: Task, at: Duration) {
+        let at = at.max(self.now);
+        let planned = &mut self.machines[machine].wakes[task as usize];
+        if planned.is_none_or(|planned| at < planned) {
+            *planned = Some(at);
+            self.schedule(at, Event::Wake(machine, task));
+        }
+    }
+
+    pub fn wake_within(&mut self, machine: usize, task: Task, longest: Duration) {
+        let delay = self.dice.time(longest / 8..=longest);
+        self.wake(machine, task, self.now + delay);
+    }
+
+    pub fn run_task(&mut self, index: usize, task: Task) {
+        let machine = &mut self.machines[index];
+        if machine.wakes[task as usize]
+            .take_if(|planned| *planned == self.now)
+            .is_none()
+            || machine.retired && machine.process.is_none()
+            || machine.process.is_some() == (task == Task::Start)
+        {
+            return;
+        }
+        let ailments = &machine.ailments;
+        let blocked_until = self.network.0.lock().paused_until[index].max(match task {
+            Task::Start => ailments.down_until,
+            Task::Apply => ailments.apply_stalled_until,
+            Task::Consensus => Duration::ZERO,
+            _ => ailments.disk_stalled_until,
+        });
+        if self.now < blocked_until {
+            let jitter = self.dice.time(MS / 100..=MS);
+            return self.wake(index, task, blocked_until + jitter);
+        }
+        let _span = tracing::info_span!("on", machine = index).entered();
+        if task.uses_disk() && self.now >= ailments.disk_full_until {
+            machine.disk.set_capacity(None);
+        }
+        let ambush = ailments
+            .ambush
+            .filter(|(target, _)| *target == task)
+            .map(|(_, steps)| steps);
+        let disk = machine.disk.clone();
+        disk.crash_after(ambush);
+        let result = if task == Task::Start {
+            self.start(index)
+        } else {
+            self.step(index, task)
+        };
+        disk.crash_after(None);
+        if let Err(fatal) = result {
+            self.die(index, task, ambush.is_some(), fatal);
+        }
+    }
+
+    /// A node may stop itself only for a reason that the nemesis has given it.
+    fn die(&mut self, index: usize, task: Task, ambushed: bool, fatal: Fatal) {
+        tracing::info!(%fatal, ?task, "the node stopped");
+        let machine = &mut self.machines[index];
+        let mut power_fails = false;
+        match fatal {
+            Fatal::Storage(StorageError::Io(..)) if ambushed => {
+                (machine.ailments.ambush, power_fails) = (None, true);
+                self.count(&format!("node: power failed inside {task:?}"));
+            }
+            Fatal::Storage(StorageError::SyncFailed(..)) if machine.sync_sabotaged || ambushed => {
+                self.count("node: stopped after a failed sync");
+            }
+            Fatal::Storage(StorageError::Full(_)) if task == Task::Start => {
+                self.count("node: could not start on a full disk");
+            }
+            Fatal::Storage(StorageError::Damaged { .. })
+                if machine.damaged && task != Task::Start =>
+            {
+                self.count("node: stopped on finding damage");
+            }
+            Fatal::Removed(_) if machine.retired => self.count("node: stopped once removed"),
+            fatal => panic!("machine {index} stopped in {task:?}: {fatal}"),
+        }
+        let down_for = self.dice.time(20 * MS..=SECOND);
+        self.crash(index, power_fails, down_for);
+    }
+
+    fn start(&mut self, index: usize) -> Result<(), Fatal> {
+        let (machine, entropy) = (&self.machines[index], self.dice.number());
+        let choose = || Identity::choose(&machine.config, self.ask_around(index), entropy);
+        let recovery = match recover(
+            Disks::new(machine.disk.disk())?,
+            machine.tuning.clone(),
+            choose,
+        ) {
+            Ok(recovery) => recovery,
+            Err(StartError::Fatal(fatal)) => return Err(fatal),
+            // No peer that knows of this node can be reached just now.
+            Err(StartError::NoCluster { .. } | StartError::NotAMember { .. }) => {
+                self.wake_within(index, Task::Start, 500 * MS);
+                return Ok(());
+            }
+            Err(error) => panic!("machine {index} cannot start: {error}"),
+        };
+        tracing::info!(id = %recovery.store.id, state = ?recovery.recovered.state, terms = ?recovery.recovered.terms, "started");
+        self.oracle.note_start(&recovery);
+        self.network.0.lock().listen(index, recovery.store.clone());
+        let machine = &mut self.machines[index];
+        machine.id = Some(recovery.store.id);
+        let now = machine.monotonic(self.now);
+        let process = Process::new(
+            recovery,
+            &self.settings,
+            self.dice.number(),
+            now,
+            self.oracle.seen(),
+        );
+        machine.process = Some(process);
+        for task in [
+            Task::Consensus,
+            Task::Checkpoint,
+            Task::History,
+            Task::Chores,
+        ] {
+            self.wake_within(index, task, MS);
+        }
+        Ok(())
+    }
+
+    pub fn dialler(&self, machine: usize) -> Dialler {
+        Dialler {
+            network: self.network.clone(),
+            machine,
+        }
+    }
+
+    /// The ids of the nodes at these URLs.
+    pub fn resolve(&self, urls: &[String]) -> Vec<NodeId> {
+        let named = self
+            .machines
+            .iter()
+            .filter(|machine| urls.contains(&machine.config.advertise_peer_urls[0]));
+        named.filter_map(|machine| machine.id).collect()
+    }
+
+    /// What the peers in a machine's flags say about their cluster.
+    fn ask_around(&self, index: usize) -> Vec<Identity> {
+        let config = &self.machines[index].config;
+        let members = config.initial_cluster.iter().flat_map(|(_, urls)| urls);
+        let urls: Vec<_> = members.chain(&config.replica_of).cloned().collect();
+        let calls = self
+            .resolve(&urls)
+            .into_iter()
+            .flat_map(|id| self.dialler(index).open(id));
+        calls.flat_map(|mut call| describe(&mut *call)).collect()
+    }
+
+    /// Ends the process without letting it tidy up.
+    pub fn stop(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        machine.disk.crash_after(Some(0));
+        self.network.0.lock().hang_up(index);
+        if let Some(process) = machine.process.take() {
+            for (event, times) in process.core.events() {
+                self.coverage.add(&format!("consensus: {event:?}"), *times);
+            }
+        }
+        machine.disk.crash_after(None);
+        machine.wakes = Default::default();
+        self.network.0.lock().paused_until[index] = Duration::ZERO;
+    }
+
+    pub fn crash(&mut self, index: usize, power_fails: bool, down_for: Duration) {
+        tracing::info!(machine = index, power_fails, ?down_for, "crashed");
+        self.stop(index);
+        let machine = &mut self.machines[index];
+        machine.ailments.down_until = self.now + down_for;
+        if power_fails {
+            machine.disk.power_loss(self.dice.number());
+        } else if let Some(id) = machine.id {
+            // Its kernel resets its connections.
+            (0..self.machines.len()).for_each(|peer| self.give(peer, Input::Unreachable(id)));
+        }
+        self.wake(index, Task::Start, self.now + down_for);
+    }
+}

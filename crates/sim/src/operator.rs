@@ -1,0 +1,159 @@
+//! Building the cluster, and changing its membership as an operator would.
+
+use tidewater_consensus::{Member, MemberChange};
+use tidewater_node::{NodeConfig, Retention};
+use tidewater_wire::NodeId;
+
+use crate::dice::{MS, SECOND};
+use crate::machine::{MAX_MACHINES, Machine, Task, url};
+use crate::process::Input;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Operator {
+    /// The membership that the machines have been set up for.
+    version: u64,
+    /// The version that each change asked for would make, at least. One may commit much later.
+    requested: u64,
+    removal_requested: bool,
+    additions: usize,
+}
+
+impl Operator {
+    /// Whether the voters may be about to change.
+    pub fn is_changing(&self) -> bool {
+        self.requested > self.version
+    }
+}
+
+fn name(machine: usize) -> String {
+    format!("machine-{machine}")
+}
+
+impl World {
+    pub fn build_cluster(&mut self) {
+        let voters = self.dice.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5]);
+        let initial_cluster: Vec<_> = (0..voters)
+            .map(|index| (name(index), vec![url(index)]))
+            .collect();
+        for _ in 0..voters {
+            self.add_machine(NodeConfig {
+                initial_cluster: initial_cluster.clone(),
+                ..NodeConfig::default()
+            });
+        }
+        for _ in 0..self.dice.pick(&[0, 0, 1, 2]) {
+            // The second source may be another replica, or even this one.
+            let replica_of = vec![
+                url(self.dice.below(voters)),
+                url(self.dice.below(voters + 2)),
+            ];
+            self.add_machine(NodeConfig {
+                replica_of,
+                ..NodeConfig::default()
+            });
+        }
+    }
+
+    fn add_machine(&mut self, config: NodeConfig) {
+        let index = self.machines.len();
+        let retention = Retention {
+            age: self
+                .dice
+                .one_in(4)
+                .then(|| self.dice.time(2 * SECOND..=60 * SECOND)),
+            revisions: self.dice.one_in(4).then(|| self.dice.size(20..=300)),
+            disk_bytes: None,
+        };
+        let config = NodeConfig {
+            name: name(index),
+            advertise_peer_urls: vec![url(index)],
+            retention,
+            ..config
+        };
+        self.machines.push(Machine::new(config, &mut self.dice));
+        self.wake_within(index, Task::Start, 200 * MS);
+    }
+
+    /// Asks any node for any change. Two may be under way at once.
+    pub fn change_membership(&mut self) {
+        let Some(machine) = self.pick_server() else {
+            return;
+        };
+        let members = self.oracle.membership.members.clone();
+        let (id, member) = self.dice.pick(&members.into_iter().collect::<Vec<_>>());
+        let operator = &mut self.operator;
+        let change = match self.dice.below(4) {
+            _ if member.learner => MemberChange::Promote { id },
+            0 => MemberChange::Update {
+                id,
+                peer_urls: member.peer_urls,
+            },
+            // One removal leaves every old disk and every machine's flags naming a live member.
+            1 if !operator.removal_requested && self.oracle.membership.voters().count() > 2 => {
+                operator.removal_requested = true;
+                MemberChange::Remove { id }
+            }
+            _ if operator.additions < 3 && self.machines.len() < MAX_MACHINES => {
+                operator.additions += 1;
+                let member = Member {
+                    peer_urls: vec![url(self.machines.len())],
+                    learner: self.dice.one_in(2),
+                };
+                MemberChange::Add {
+                    id: NodeId(self.dice.number()),
+                    member,
+                }
+            }
+            _ => return,
+        };
+        tracing::info!(machine, ?change, "asked for a change of membership");
+        operator.requested += 1;
+        self.give(machine, Input::Change(change));
+    }
+
+    /// Sets up and retires machines to match the committed membership.
+    pub fn follow_membership(&mut self) {
+        if self.oracle.membership.version == self.operator.version {
+            return;
+        }
+        let membership = self.oracle.membership.clone();
+        tracing::info!(?membership, "the membership changed");
+        self.operator.version = membership.version;
+        let urls: Vec<_> = membership
+            .members
+            .values()
+            .map(|member| member.peer_urls.clone())
+            .collect();
+        for machine in self
+            .machines
+            .iter_mut()
+            .filter(|machine| !machine.is_replica())
+        {
+            machine.retired = !urls.contains(&machine.config.advertise_peer_urls);
+        }
+        // A replica that is still empty can ask only the peers in its flags.
+        for machine in self
+            .machines
+            .iter_mut()
+            .filter(|machine| machine.is_replica() && machine.loss.is_some())
+        {
+            machine.config.replica_of = urls.concat();
+        }
+        if urls.contains(&vec![url(self.machines.len())]) {
+            let initial_cluster = urls.into_iter().map(|urls| (urls.concat(), urls)).collect();
+            self.add_machine(NodeConfig {
+                initial_cluster,
+                cluster_state_existing: true,
+                ..NodeConfig::default()
+            });
+        }
+    }
+
+    /// Makes a leader hand over, to a voter of the operator's choice or of its own.
+    pub fn move_leader(&mut self, leader: usize) {
+        let target = self.dice.below(self.machines.len());
+        let target = self.machines[target].id.filter(|_| self.dice.one_in(2));
+        self.give(leader, Input::Transfer(target));
+    }
+}

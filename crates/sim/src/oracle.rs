@@ -1,0 +1,268 @@
+//! The one true log and history.
+//!
+//! The first node to call an entry committed defines it. The oracle checks that a majority really
+//! has synced it, applies it to a state of its own, and from then on holds every node and every
+//! answer to the result. Reads are checked against the list of changes, not against that state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::{Committed, Content, Membership, Origin, Position, Seq};
+use tidewater_node::machine::{Recovery, Store};
+use tidewater_state::{Change, Op, Proposal, Record, State};
+use tidewater_wire::{KeyRange, LeaseId, LogIndex, NodeId, Revision, Term};
+
+#[derive(Default)]
+pub struct Oracle {
+    /// Each entry, and the state's hash after it.
+    log: Vec<(Committed, u64)>,
+    state: State,
+    founded: bool,
+    pub membership: Membership,
+    /// A leader commits under this one until it knows that the change has committed.
+    earlier_membership: Membership,
+    changes: Vec<Change>,
+    /// For each key, its records in order, tombstones included.
+    versions: BTreeMap<Bytes, Vec<Record>>,
+    /// The highest index of each term that each node has ever synced.
+    synced: BTreeMap<(NodeId, Term), LogIndex>,
+    leaders: BTreeMap<Term, NodeId>,
+    last_seq: BTreeMap<Origin, Seq>,
+    /// Every payload is unique, so these say what became of each request.
+    applied: BTreeSet<Bytes>,
+    refused: BTreeSet<Bytes>,
+    seen: Revision,
+    live: BTreeSet<LeaseId>,
+    /// Until when each lease has been promised, and when it expired.
+    promised: BTreeMap<LeaseId, Duration>,
+    expired: BTreeMap<LeaseId, Duration>,
+}
+
+impl Oracle {
+    pub fn committed(&self) -> LogIndex {
+        LogIndex(self.log.len() as u64)
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.state.revision()
+    }
+
+    pub fn compacted(&self) -> Revision {
+        self.state.compact_revision()
+    }
+
+    pub fn leases(&self) -> usize {
+        self.live.len()
+    }
+
+    pub fn expiries(&self) -> u64 {
+        self.expired.len() as u64
+    }
+
+    pub fn elections(&self) -> usize {
+        self.leaders.len()
+    }
+
+    /// The highest revision that any client has been told of.
+    pub fn seen(&self) -> Revision {
+        self.seen
+    }
+
+    pub fn note_seen(&mut self, revision: Revision) {
+        assert!(
+            revision <= self.revision(),
+            "P3: a client was told of uncommitted revision {revision}"
+        );
+        self.seen = self.seen.max(revision);
+    }
+
+    pub fn note_start(&mut self, recovery: &Recovery) {
+        if !std::mem::replace(&mut self.founded, true) {
+            self.state = recovery.store.state().clone();
+            self.membership = recovery.recovered.membership.clone();
+            self.earlier_membership = self.membership.clone();
+        }
+        // A write that the crash cut short may have reached the disk all the same.
+        self.note_synced(recovery.store.id, recovery.recovered.terms.clone());
+        self.check_state(&recovery.store);
+    }
+
+    pub fn note_synced(&mut self, node: NodeId, entries: Vec<Position>) {
+        for Position { term, index } in entries {
+            let highest = self.synced.entry((node, term)).or_default();
+            *highest = index.max(*highest);
+        }
+    }
+
+    pub fn note_leader(&mut self, term: Term, node: NodeId) {
+        let first = *self.leaders.entry(term).or_insert(node);
+        assert_eq!(first, node, "P1: term {term} has two leaders");
+    }
+
+    pub fn note_committed(&mut self, entry: &Committed, now: Duration) {
+        let Position { term, index } = entry.position;
+        if let Some((first, _)) = self.log.get(index.0 as usize - 1) {
+            let was = first.position.term;
+            return assert!(
+                first == entry,
+                "P1: entry {index} committed in term {was}, and again in {term}"
+            );
+        }
+        assert_eq!(index, self.committed().next(), "P2: an entry was skipped");
+        let is_durable = |members: &Membership| {
+            let holders = members
+                .voters()
+                .filter(|id| self.synced.get(&(*id, term)) >= Some(&index));
+            holders.count() >= members.majority()
+        };
+        assert!(
+            is_durable(&self.membership) || is_durable(&self.earlier_membership),
+            "P3: entry {index} was committed before a majority had synced it"
+        );
+        self.apply(entry, now);
+        self.log.push((entry.clone(), self.state.hash()));
+    }
+
+    fn apply(&mut self, entry: &Committed, now: Duration) {
+        let mut changes = Vec::new();
+        self.state.advance_clock(entry.advance);
+        for batch in &entry.batches {
+            let before = self.last_seq.insert(batch.origin, batch.seq);
+            assert!(
+                before < Some(batch.seq),
+                "P4: a batch was repeated or reordered"
+            );
+            match &batch.content {
+                Content::Payload(payload) => self.apply_payload(payload, &mut changes),
+                Content::Membership(membership) => {
+                    assert_eq!(
+                        membership.version,
+                        self.membership.version + 1,
+                        "changes of membership crossed"
+                    );
+                    self.earlier_membership =
+                        std::mem::replace(&mut self.membership, membership.clone());
+                }
+                Content::Refused(_) => {}
+            }
+        }
+        while self.state.expire_next(&mut changes) {}
+        let expired: Vec<_> = self
+            .live
+            .extract_if(.., |id| self.state.lease_ttl(*id).is_none())
+            .collect();
+        for id in expired {
+            self.expired.insert(id, now);
+            self.check_lease(id);
+        }
+        for change in changes {
+            let last = self
+                .changes
+                .last()
+                .map_or(Revision(1), |last| last.record.mod_revision());
+            let revision = change.record.mod_revision();
+            assert!(
+                revision == last || revision == last.next(),
+                "P2: revision {revision} follows {last}"
+            );
+            let key = Bytes::copy_from_slice(change.record.key());
+            self.versions
+                .entry(key)
+                .or_default()
+                .push(change.record.clone());
+            self.changes.push(change);
+        }
+    }
+
+    fn apply_payload(&mut self, payload: &Bytes, changes: &mut Vec<Change>) {
+        assert!(
+            self.applied.insert(payload.clone()),
+            "P4: a request was applied twice"
+        );
+        assert!(
+            !self.refused.contains(payload),
+            "P3: a refused request was applied"
+        );
+        let proposal = Proposal::decode(payload.clone()).expect("a client encoded it");
+        let terms = proposal.terms();
+        for lease in proposal.renewals {
+            self.state.renew(lease, terms.slack);
+        }
+        for command in proposal.commands {
+            match &command.op {
+                Op::LeaseGrant(grant) => _ = self.live.insert(LeaseId(grant.id)),
+                Op::LeaseRevoke(revoke) => _ = self.live.remove(&LeaseId(revoke.id)),
+                _ => {}
+            }
+            // A command that fails, such as a put under a lease that has ended, changes nothing.
+            let _ = self.state.apply(command, terms, false, changes);
+        }
+    }
+
+    pub fn note_refused(&mut self, payload: Bytes) {
+        assert!(
+            !self.applied.contains(&payload),
+            "P3: a request that was applied was refused"
+        );
+        self.refused.insert(payload);
+    }
+
+    pub fn note_promise(&mut self, lease: LeaseId, until: Duration) {
+        let promised = self.promised.entry(lease).or_default();
+        *promised = until.max(*promised);
+        self.check_lease(lease);
+    }
+
+    fn check_lease(&self, lease: LeaseId) {
+        if let (Some(promised), Some(expired)) =
+            (self.promised.get(&lease), self.expired.get(&lease))
+        {
+            assert!(
+                expired >= promised,
+                "P7: lease {lease} expired at {expired:?}, promised until {promised:?}"
+            );
+        }
+    }
+
+    pub fn check_state(&self, store: &Store) {
+        let index = store.applied();
+        if let Some(at) = index.0.checked_sub(1) {
+            let expected = self.log.get(at as usize).map(|(_, hash)| *hash);
+            assert_eq!(
+                Some(store.state().hash()),
+                expected,
+                "P2: a node's state differs at entry {index}"
+            );
+        }
+    }
+
+    /// The live records in `range` as of `revision`, in key order.
+    pub fn records_at<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        revision: Revision,
+    ) -> impl Iterator<Item = &'a Record> {
+        let keys = self.versions.iter().filter(|(key, _)| range.contains(key));
+        keys.filter_map(move |(_, versions)| {
+            let known = versions.partition_point(|record| record.mod_revision() <= revision);
+            versions[..known]
+                .last()
+                .filter(|record| !record.is_tombstone())
+        })
+    }
+
+    /// The changes to `range` that come after `revision`.
+    pub fn changes_after<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        revision: Revision,
+    ) -> impl Iterator<Item = &'a Change> {
+        let start = self
+            .changes
+            .partition_point(|change| change.record.mod_revision() <= revision);
+        self.changes[start..]
+            .iter()
+            .filter(|change| range.contains(change.record.key()))
+    }
+}

@@ -1,0 +1,490 @@
+//! A running node: the shipping parts, joined by queues as the real threads join them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::{
+    Committed, Config, Core, Entry, Fate, MemberChange, Membership, Message, Output, Position,
+    Role, Seq, Ticket, Write, WriteId,
+};
+use tidewater_node::Fatal;
+use tidewater_node::machine::{
+    Applier, Auditor, Backfiller, Checkpointer, Progress, Recovery, Store, Trimmer, compaction_due,
+    stage,
+};
+use tidewater_storage::{Log, StorageError};
+use tidewater_watch::Hub;
+use tidewater_wire::{LogIndex, NodeId, Revision};
+
+use crate::clients::{Read, Request};
+use crate::dice::{MS, SECOND};
+use crate::machine::Task;
+use crate::world::{Event, Settings, World};
+
+/// The election timeout, in heartbeats, as in etcd's defaults.
+pub const ELECTION_HEARTBEATS: u32 = 10;
+
+/// What waits for the consensus thread.
+pub enum Input {
+    Message(NodeId, Bytes),
+    Unreachable(NodeId),
+    Synced(WriteId),
+    Fetched(LogIndex, Vec<Entry>),
+    Applied(LogIndex, bool),
+    Snapshot(Position, Membership),
+    Write(Request),
+    Read(Read),
+    Change(MemberChange),
+    Transfer(Option<NodeId>),
+    Lag(Duration),
+}
+
+enum LogJob {
+    Write(Write),
+    Trim(LogIndex),
+}
+
+enum ApplyJob {
+    Entry(Committed),
+    Install(Position),
+}
+
+pub struct Process {
+    pub core: Core,
+    pub store: Arc<Store>,
+    pub hub: Hub<()>,
+    /// The highest revision that any client had seen when the process started.
+    pub seen_at_start: Revision,
+    inputs: VecDeque<Input>,
+    log: Log,
+    log_jobs: Vec<LogJob>,
+    /// The last write that is staged but not synced, and the entries up to it.
+    staged: Option<(Option<WriteId>, Vec<Position>)>,
+    fetches: VecDeque<(LogIndex, LogIndex, usize)>,
+    applier: Applier,
+    apply_jobs: VecDeque<ApplyJob>,
+    checkpointer: Checkpointer,
+    /// A fetched snapshot is neither installed nor declined yet.
+    offering: bool,
+    trimmer: Trimmer,
+    backfiller: Backfiller,
+    auditor: Auditor,
+    writes: BTreeMap<Seq, Request>,
+    unconfirmed: VecDeque<(Ticket, Read)>,
+    confirmed: VecDeque<(LogIndex, Read)>,
+}
+
+impl Process {
+    pub fn new(
+        recovery: Recovery,
+        settings: &Settings,
+        incarnation: u64,
+        now: Duration,
+        seen: Revision,
+    ) -> Self {
+        let Recovery {
+            store,
+            log,
+            recovered,
+        } = recovery;
+        let config = Config {
+            id: store.id,
+            incarnation,
+            heartbeat: settings.heartbeat,
+            election_timeout: settings.heartbeat * ELECTION_HEARTBEATS,
+            replica: store.identity().replica,
+            limits: settings.limits,
+        };
+        let core = Core::new(config, recovered, now);
+        Self {
+            hub: Hub::new(store.history.head()),
+            seen_at_start: seen,
+            inputs: VecDeque::new(),
+            log,
+            log_jobs: Vec::new(),
+            staged: None,
+            fetches: VecDeque::new(),
+            applier: Applier::new(store.clone(), core.origin()),
+            apply_jobs: VecDeque::new(),
+            checkpointer: Checkpointer::new(store.clone()),
+            offering: false,
+            trimmer: Trimmer::default(),
+            backfiller: Backfiller::default(),
+            auditor: Auditor::default(),
+            writes: BTreeMap::new(),
+            unconfirmed: VecDeque::new(),
+            confirmed: VecDeque::new(),
+            core,
+            store,
+        }
+    }
+}
+
+impl World {
+    pub fn process(&mut self, machine: usize) -> &mut Process {
+        self.machines[machine]
+            .process
+            .as_mut()
+            .expect("it is running")
+    }
+
+    /// Queues an input for the machine's node, if that is running.
+    pub fn give(&mut self, machine: usize, input: Input) {
+        if let Some(process) = &mut self.machines[machine].process {
+            process.inputs.push_back(input);
+            self.wake_within(machine, Task::Consensus, MS / 5);
+        }
+    }
+
+    pub fn step(&mut self, machine: usize, task: Task) -> Result<(), Fatal> {
+        let result = match task {
+            Task::Start => unreachable!("a running node is not started"),
+            Task::Consensus => self.step_consensus(machine),
+            Task::Log => self.step_log(machine),
+            Task::Fetch => self.step_fetch(machine),
+            Task::Apply => self.step_apply(machine),
+            Task::Checkpoint => self.step_checkpoint(machine),
+            Task::History => self.step_history(machine),
+            Task::Chores => self.step_chores(machine),
+        };
+        if let Err(Fatal::Storage(StorageError::Full(_))) = result {
+            self.count(&format!("node: disk full in {task:?}"));
+            self.wake(machine, task, self.now + 100 * MS);
+            return Ok(());
+        }
+        result
+    }
+
+    fn step_consensus(&mut self, machine: usize) -> Result<(), Fatal> {
+        let now = self.machines[machine].monotonic(self.now);
+        while let Some(input) = self.process(machine).inputs.pop_front() {
+            self.handle_input(machine, input, now);
+        }
+        let mut outputs = Vec::new();
+        self.process(machine).core.poll(now, &mut outputs);
+        for output in outputs {
+            self.act(machine, output)?;
+        }
+        let deadline = self.process(machine).core.next_deadline();
+        self.wake(
+            machine,
+            Task::Consensus,
+            self.machines[machine]
+                .real(deadline)
+                .max(self.now + MS / 100),
+        );
+        Ok(())
+    }
+
+    fn handle_input(&mut self, machine: usize, input: Input, now: Duration) {
+        let process = self.process(machine);
+        let core = &mut process.core;
+        match input {
+            Input::Message(from, bytes) => {
+                let message = Message::decode(bytes).expect("a core encoded it");
+                tracing::trace!(%from, content = ?message, "received");
+                core.handle_message(from, message, now);
+            }
+            Input::Unreachable(peer) => core.handle_unreachable(peer),
+            Input::Synced(through) => core.handle_synced(through),
+            Input::Fetched(from, entries) => core.handle_fetched(from, entries),
+            Input::Applied(through, has_leases) => core.handle_applied(through, has_leases),
+            Input::Snapshot(position, membership) => {
+                process.offering = core.handle_snapshot(position, membership);
+                if process.offering {
+                    process.apply_jobs.push_back(ApplyJob::Install(position));
+                    self.wake_within(machine, Task::Apply, 50 * MS);
+                }
+            }
+            Input::Write(request) => {
+                let (leads, store) = (core.status().role == Role::Leader, &process.store);
+                let early =
+                    tidewater_node::machine::planted_renewal(store, || leads, &request.proposal);
+                match (core.propose(request.proposal.encode()), early) {
+                    (_, Some(applied)) => self.answer_write(machine, request, applied),
+                    (Ok(seq), None) => _ = process.writes.insert(seq, request),
+                    (Err(_), None) => self.refuse(request),
+                }
+            }
+            Input::Read(read) => process.unconfirmed.push_back((core.read(), read)),
+            // The operator learns the outcome from the log, and does not mind a refusal.
+            Input::Change(change) => _ = core.propose_change(change),
+            Input::Transfer(to) => _ = core.transfer_leadership(to),
+            Input::Lag(lag) => core.report_front_end(lag, true),
+        }
+    }
+
+    fn act(&mut self, machine: usize, output: Output) -> Result<(), Fatal> {
+        let process = self.process(machine);
+        let id = process.store.id;
+        match output {
+            Output::Send { to, message } => self.send(machine, id, to, &message),
+            Output::Write(write) => self.queue_for_log(machine, LogJob::Write(write)),
+            Output::Apply(entries) => {
+                for entry in entries {
+                    self.oracle.note_committed(&entry, self.now);
+                    self.follow_membership();
+                    self.process(machine)
+                        .apply_jobs
+                        .push_back(ApplyJob::Entry(entry));
+                }
+                self.wake_within(machine, Task::Apply, MS);
+            }
+            Output::ReadReady { through, index } => {
+                while let Some((_, read)) = process
+                    .unconfirmed
+                    .pop_front_if(|(ticket, _)| *ticket <= through)
+                {
+                    process.confirmed.push_back((index, read));
+                }
+                self.answer_confirmed_reads(machine);
+            }
+            Output::Abandoned { seq, fate } => match process.writes.remove(&seq) {
+                Some(request) if fate == Fate::NotApplied => self.refuse(request),
+                _ => self.count("client: outcome unknown"),
+            },
+            Output::Fetch {
+                from,
+                through,
+                max_bytes,
+            } => {
+                process.fetches.push_back((from, through, max_bytes));
+                self.wake_within(machine, Task::Fetch, 2 * MS);
+            }
+            Output::FetchSnapshot { from, at_least } => {
+                process.checkpointer.want_snapshot(from, at_least)
+            }
+            Output::Peers(membership) => process.store.learn(&membership),
+            Output::Status(status) => {
+                tracing::info!(?status);
+                match status.role {
+                    Role::Leader => self.oracle.note_leader(status.term, id),
+                    Role::Removed => return Err(Fatal::Removed(id)),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, machine: usize, from: NodeId, to: NodeId, message: &Message) {
+        let Some(receiver) = self
+            .machines
+            .iter()
+            .position(|machine| machine.id == Some(to))
+        else {
+            return;
+        };
+        let mut bytes = Vec::with_capacity(message.encoded_len());
+        message.encode(&mut bytes);
+        let bytes = Bytes::from(bytes);
+        let arrivals =
+            self.network
+                .0
+                .lock()
+                .arrivals(machine, receiver, message.lane(), &mut self.dice);
+        for at in arrivals.into_iter().flatten() {
+            self.schedule(
+                at,
+                Event::Arrive {
+                    from,
+                    to,
+                    bytes: bytes.clone(),
+                },
+            );
+        }
+    }
+
+    fn queue_for_log(&mut self, machine: usize, job: LogJob) {
+        let process = self.process(machine);
+        process.log_jobs.push(job);
+        if process.staged.is_none() {
+            self.wake_within(machine, Task::Log, MS / 10);
+        }
+    }
+
+    /// One step takes what is queued, and the next, a sync's time later, makes it durable.
+    fn step_log(&mut self, machine: usize) -> Result<(), Fatal> {
+        let process = self.process(machine);
+        if process.staged.is_some() {
+            process.log.sync()?;
+        }
+        if let Some((last, entries)) = process.staged.take() {
+            let id = process.store.id;
+            self.oracle.note_synced(id, entries);
+            last.into_iter()
+                .for_each(|last| self.give(machine, Input::Synced(last)));
+        }
+        let process = self.process(machine);
+        for job in process.log_jobs.drain(..) {
+            let (last, entries) = process.staged.get_or_insert_default();
+            match job {
+                LogJob::Write(write) => {
+                    *last = Some(write.id);
+                    entries.extend(write.entries.iter().map(|entry| Position {
+                        term: entry.term,
+                        index: entry.index,
+                    }));
+                    stage(&mut process.log, write);
+                }
+                LogJob::Trim(through) => process.log.trim(through),
+            }
+        }
+        if process.staged.is_some() {
+            let slow = self.now < self.machines[machine].ailments.disk_slow_until;
+            self.wake_within(machine, Task::Log, if slow { 400 * MS } else { 4 * MS });
+        }
+        Ok(())
+    }
+
+    fn step_fetch(&mut self, machine: usize) -> Result<(), Fatal> {
+        while let Some((from, through, max_bytes)) = self.process(machine).fetches.pop_front() {
+            let entries = self
+                .process(machine)
+                .store
+                .fetch(from, through, max_bytes)?;
+            self.give(machine, Input::Fetched(from, entries));
+        }
+        Ok(())
+    }
+
+    fn step_apply(&mut self, machine: usize) -> Result<(), Fatal> {
+        let store = self.process(machine).store.clone();
+        let mut outcomes = Vec::new();
+        for _ in 0..self.dice.size(2..=64) {
+            let process = self.process(machine);
+            match process
+                .apply_jobs
+                .pop_front_if(|_| !store.history.is_backlogged())
+            {
+                Some(ApplyJob::Entry(entry)) => process.applier.apply(entry, &mut outcomes)?,
+                Some(ApplyJob::Install(position)) => {
+                    process.applier.install(position)?;
+                    process.offering = false;
+                }
+                None => break,
+            }
+            self.oracle.check_state(&store);
+        }
+        for (seq, result) in outcomes {
+            if let Some(request) = self.process(machine).writes.remove(&seq) {
+                self.answer_write(
+                    machine,
+                    request,
+                    result.expect("only changes of membership are refused"),
+                );
+            }
+        }
+        self.answer_confirmed_reads(machine);
+        self.give(
+            machine,
+            Input::Applied(store.applied(), store.state().needs_ticks()),
+        );
+        if !self.process(machine).apply_jobs.is_empty() {
+            self.wake_within(
+                machine,
+                Task::Apply,
+                if store.history.is_backlogged() {
+                    50 * MS
+                } else {
+                    MS
+                },
+            );
+        }
+        Ok(())
+    }
+
+    fn answer_confirmed_reads(&mut self, machine: usize) {
+        let applied = self.process(machine).store.applied();
+        while let Some((_, read)) = self
+            .process(machine)
+            .confirmed
+            .pop_front_if(|(index, _)| *index <= applied)
+        {
+            self.answer_read(machine, read);
+        }
+    }
+
+    fn step_checkpoint(&mut self, machine: usize) -> Result<(), Fatal> {
+        let (peers, now) = (
+            self.dialler(machine),
+            self.machines[machine].monotonic(self.now),
+        );
+        let process = self.process(machine);
+        let progress = if process.offering {
+            Progress::Idle
+        } else {
+            process.checkpointer.step(&peers, now)?
+        };
+        let idle = matches!(progress, Progress::Idle);
+        match progress {
+            Progress::Idle | Progress::Busy => {}
+            Progress::Written(_) => self.count("node: checkpoint written"),
+            Progress::Fetched(position, membership) => {
+                process.offering = true;
+                self.give(machine, Input::Snapshot(position, membership));
+            }
+        }
+        self.wake_within(
+            machine,
+            Task::Checkpoint,
+            if idle { 400 * MS } else { 100 * MS },
+        );
+        Ok(())
+    }
+
+    fn step_history(&mut self, machine: usize) -> Result<(), Fatal> {
+        let host = &self.machines[machine];
+        let (peers, now, wall) = (
+            self.dialler(machine),
+            host.monotonic(self.now),
+            host.wall(self.now),
+        );
+        let process = self.process(machine);
+        process.store.history.maintain(wall)?;
+        let fetched = process.core.status().serving
+            && process.backfiller.step(&process.store, &peers, now)?;
+        self.coverage
+            .add("node: history fetched from a peer", fetched.into());
+        self.wake_within(
+            machine,
+            Task::History,
+            if fetched { 10 * MS } else { 400 * MS },
+        );
+        Ok(())
+    }
+
+    fn step_chores(&mut self, machine: usize) -> Result<(), Fatal> {
+        let host = &self.machines[machine];
+        let (peers, now, wall) = (
+            self.dialler(machine),
+            host.monotonic(self.now),
+            host.wall(self.now),
+        );
+        let (retention, sources) = (host.config.retention, self.resolve(&host.config.replica_of));
+        let process = self.process(machine);
+        let store = process.store.clone();
+        process.core.set_sources(sources);
+        let status = process.core.status();
+        if let Some(through) = process.trimmer.step(&store, &mut process.core, now) {
+            self.count("node: log trimmed");
+            self.queue_for_log(machine, LogJob::Trim(through));
+        }
+        let process = self.process(machine);
+        process.log.keeper().maintain()?;
+        process.auditor.step(&store, &peers, now)?;
+        if status.serving
+            && status.role == Role::Leader
+            && let Some(revision) = compaction_due(&store, retention, wall)?
+        {
+            self.compact(machine, revision);
+        }
+        if self.machines[machine].is_whole_at(Revision(0)) {
+            self.machines[machine].loss = None;
+        }
+        self.wake_within(machine, Task::Chores, SECOND);
+        Ok(())
+    }
+}

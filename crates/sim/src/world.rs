@@ -1,0 +1,197 @@
+//! The event loop, and the stages of a run.
+//!
+//! 1. Faults, under load.
+//! 2. Only a majority is healed, and each of its nodes must commit a write.
+//! 3. Everything is healed and the load stops. Every lease must expire, every node must reach the
+//!    same state with all its history, and every watch must catch up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::Limits;
+use tidewater_wire::NodeId;
+
+use crate::clients::Clients;
+use crate::dice::{Dice, MS, SECOND};
+use crate::machine::{Machine, Task};
+use crate::nemesis::Nemesis;
+use crate::network::Network;
+use crate::operator::Operator;
+use crate::oracle::Oracle;
+use crate::process::Input;
+use crate::report::Coverage;
+use crate::watchers::Watcher;
+
+const FAULT_STAGE: Duration = Duration::from_secs(12);
+/// Covers the longest message delay, a recovery that runs out of patience, and some elections.
+const HEALING_LIMIT: Duration = Duration::from_secs(30);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const WATCHERS: usize = 3;
+
+pub enum Event {
+    Wake(usize, Task),
+    Arrive {
+        from: NodeId,
+        to: NodeId,
+        bytes: Bytes,
+    },
+    Client,
+    Renew(usize),
+    Watch(usize),
+    Fault,
+}
+
+/// What is the same on every machine of a run.
+pub struct Settings {
+    pub heartbeat: Duration,
+    pub limits: Limits,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub dice: Dice,
+    pub settings: Settings,
+    /// By time, and then in the order of scheduling.
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    pub nemesis: Nemesis,
+    pub operator: Operator,
+    pub clients: Clients,
+    pub watchers: Vec<Watcher>,
+    pub oracle: Oracle,
+    pub coverage: Coverage,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let message = dice.size(100..=20_000) as usize;
+        let limits = Limits {
+            message,
+            window: message * dice.pick(&[1, 4, 16]),
+            queue: message * 16 + dice.size(2000..=50_000) as usize,
+            cache: dice.size(100..=100_000) as usize,
+        };
+        let network = Network::default();
+        network.0.lock().latency = dice.time(MS / 20..=4 * MS);
+        let mut world = Self {
+            now: Duration::ZERO,
+            settings: Settings {
+                heartbeat: dice.pick(&[50, 100, 100, 100]) * MS,
+                limits,
+            },
+            events: BTreeMap::new(),
+            scheduled: 0,
+            network,
+            machines: Vec::new(),
+            nemesis: Nemesis::new(&mut dice),
+            operator: Operator::default(),
+            clients: Clients::default(),
+            watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
+            oracle: Oracle::default(),
+            coverage: Coverage::default(),
+            dice,
+        };
+        world.build_cluster();
+        world.start_clients();
+        (0..WATCHERS).for_each(|watcher| world.schedule(Duration::ZERO, Event::Watch(watcher)));
+        let first_fault = world.dice.time(50 * MS..=3 * SECOND);
+        world.schedule(first_fault, Event::Fault);
+        world
+    }
+
+    pub fn run(mut self) -> Coverage {
+        self.run_until(FAULT_STAGE);
+        self.nemesis.retire();
+        if self.nemesis.is_harmless() {
+            self.check_load_did_no_harm();
+        }
+
+        let healed = self.heal_a_majority();
+        tracing::info!(?healed, "healed a majority");
+        let healed_at = self.now;
+        self.demand("P8: a connected majority did not commit", |world| {
+            let committing = |machine: &Machine| machine.retired || machine.wrote_at > healed_at;
+            healed
+                .iter()
+                .all(|index| committing(&world.machines[*index]))
+        });
+
+        tracing::info!("healed everything");
+        self.heal();
+        self.clients.stop();
+        self.demand("P7: an abandoned lease did not expire", |world| {
+            world.oracle.leases() == 0
+        });
+        self.demand("P9: a node did not catch up", |world| {
+            world
+                .machines
+                .iter()
+                .all(|machine| machine.retired || machine.is_whole_at(world.oracle.revision()))
+        });
+        self.demand("P5: a watch did not catch up", |world| {
+            world
+                .watchers
+                .iter()
+                .all(|watcher| watcher.is_current(&world.oracle))
+        });
+
+        (0..self.machines.len()).for_each(|machine| self.stop(machine));
+        self.coverage
+            .add("log: entries committed", self.oracle.committed().0);
+        self.coverage
+            .add("log: leases expired", self.oracle.expiries());
+        Coverage {
+            simulated: self.now,
+            ..self.coverage
+        }
+    }
+
+    fn demand(&mut self, complaint: &str, done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + HEALING_LIMIT;
+        while !done(self) {
+            assert!(self.now < deadline, "{complaint} within {HEALING_LIMIT:?}");
+            self.run_until(self.now + CHECK_INTERVAL);
+        }
+    }
+
+    pub fn schedule(&mut self, at: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events
+            .insert((at.max(self.now), self.scheduled), event);
+    }
+
+    fn run_until(&mut self, end: Duration) {
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), event) = next.remove_entry();
+            self.set_time(at);
+            let _span = tracing::info_span!("at", t = ?at).entered();
+            match event {
+                Event::Wake(machine, task) => self.run_task(machine, task),
+                Event::Arrive { from, to, bytes } => {
+                    let machine = self.network.0.lock().machine_of(to);
+                    if let Some(machine) = machine {
+                        self.give(machine, Input::Message(from, bytes));
+                    }
+                }
+                Event::Client => self.run_client(),
+                Event::Renew(session) => self.run_session(session),
+                Event::Watch(watcher) => self.run_watcher(watcher),
+                Event::Fault => self.run_nemesis(),
+            }
+        }
+        self.set_time(end);
+    }
+
+    fn set_time(&mut self, now: Duration) {
+        self.now = now;
+        self.network.0.lock().now = now;
+    }
+
+    pub fn count(&mut self, what: &str) {
+        self.coverage.add(what, 1);
+    }
+}

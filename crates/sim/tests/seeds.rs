@@ -1,0 +1,51 @@
+//! The fixed seeds that every change must pass.
+
+use tidewater_sim::{run_seed, run_seeds};
+
+/// Paths that the seeds must reach, or their passing would say little.
+const RARE_PATHS: [&str; 24] = [
+    "client: fenced write turned away",
+    "client: outcome unknown",
+    "client: write refused",
+    "consensus: BatchesRetagged",
+    "consensus: DiskStalled",
+    "consensus: EntriesReplaced",
+    "consensus: FetchedFromDisk",
+    "consensus: FollowerWentBackwards",
+    "consensus: MembersChanged",
+    "consensus: Passed(Fence)",
+    "consensus: Passed(Patience)",
+    "consensus: RollbackProved",
+    "consensus: SnapshotInstalled",
+    "consensus: SourceChanged",
+    "consensus: VoteWithheld",
+    "fault: Damage",
+    "node: disk full in Log",
+    "node: history fetched from a peer",
+    "node: power failed inside Checkpoint",
+    "node: power failed inside History",
+    "node: stopped after a failed sync",
+    "run: load without faults",
+    "watch: compacted",
+    "watch: read from disk",
+];
+
+#[test]
+fn every_promise_holds_and_the_rare_paths_run() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let report = run_seeds(0..300, threads);
+    assert!(report.failures.is_empty(), "{report}");
+    for path in RARE_PATHS {
+        assert!(
+            report.coverage.contains_key(path),
+            "no seed reached {path}:\n{report}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_replays_the_same_run() {
+    for seed in 0..10 {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+}
