@@ -6,6 +6,7 @@ mod access;
 mod calls;
 mod certificates;
 mod commands;
+mod formats;
 mod gateway;
 mod library;
 mod membership;

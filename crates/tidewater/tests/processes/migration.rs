@@ -8,29 +8,9 @@ use std::{
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
-use tidewater_client::{
-    Client, Error, Event, KeyValue, Operation, Revision, Txn,
-    wire::{Method, errors, pb},
-};
+use tidewater_client::{Error, Event, KeyValue, Operation, Revision, Txn, wire::errors};
 
 use crate::{shortcuts::*, support::*};
-
-/// Runs `import` or `restore` for each node, with the very flags that it will be served with.
-pub fn found(cluster: &TestCluster, args: &[&str]) -> Value {
-    let reports = cluster.nodes().map(|node| {
-        let mut command = tidewater(args);
-        command
-            .arg("--json")
-            .args(cluster.command(node).get_args().skip(1));
-        json_lines(&succeed(&mut command)).remove(0)
-    });
-    let reports: Vec<_> = reports.collect();
-    assert!(
-        reports.iter().all(|report| *report == reports[0]),
-        "{reports:?}"
-    );
-    reports[0].clone()
-}
 
 fn fixture(name: String) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -62,15 +42,6 @@ fn key_value(object: &Value) -> KeyValue {
         version: number("version"),
         lease: number("lease"),
     }
-}
-
-async fn granted_ttl(client: &Client, id: i64) -> i64 {
-    let request = pb::LeaseTimeToLiveRequest { id, keys: false };
-    let reply: pb::LeaseTimeToLiveResponse = client
-        .read(Method::LeaseTimeToLive, &request)
-        .await
-        .unwrap();
-    reply.granted_ttl
 }
 
 async fn answers_as_etcd_did(version: &str, voters: usize) {

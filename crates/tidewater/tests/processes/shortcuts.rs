@@ -1,11 +1,12 @@
 //! Calls that several tests make.
 
+use serde_json::Value;
 use tidewater_client::{
     Client, Config, Credentials, Revision, Watch, WatchOptions,
     wire::{Method, pb},
 };
 
-use crate::support::{TestCluster, soon};
+use crate::support::{TestCluster, json_lines, soon, succeed, tidewater};
 
 pub fn from(revision: Revision) -> WatchOptions {
     WatchOptions {
@@ -61,4 +62,30 @@ pub fn with_login(mut config: Config, user: &str, password: &str) -> Client {
         password: password.into(),
     });
     Client::new(config).unwrap()
+}
+
+/// Runs `import` or `restore` for each node, with the very flags that it will be served with.
+pub fn found(cluster: &TestCluster, args: &[&str]) -> Value {
+    let reports = cluster.nodes().map(|node| {
+        let mut command = tidewater(args);
+        command
+            .arg("--json")
+            .args(cluster.command(node).get_args().skip(1));
+        json_lines(&succeed(&mut command)).remove(0)
+    });
+    let reports: Vec<_> = reports.collect();
+    assert!(
+        reports.iter().all(|report| *report == reports[0]),
+        "{reports:?}"
+    );
+    reports[0].clone()
+}
+
+pub async fn granted_ttl(client: &Client, id: i64) -> i64 {
+    let request = pb::LeaseTimeToLiveRequest { id, keys: false };
+    let reply: pb::LeaseTimeToLiveResponse = client
+        .read(Method::LeaseTimeToLive, &request)
+        .await
+        .unwrap();
+    reply.granted_ttl
 }

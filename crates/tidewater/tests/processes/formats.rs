@@ -1,0 +1,94 @@
+//! Files written in format 1 stay readable. `tests/data/make.sh` says what they hold.
+
+use std::{fs, os::unix::fs::FileExt, path::Path};
+
+use tidewater_client::{Error, KeyRange, Revision};
+
+use crate::{shortcuts::*, support::*};
+
+const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
+const BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
+
+fn with_recorded_folder() -> TestCluster {
+    let cluster = TestCluster::stopped(spec(1));
+    let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(FOLDER));
+    archive.unpack(cluster.data_dir(0)).unwrap();
+    cluster
+}
+
+async fn holds_the_recorded_keys(cluster: &TestCluster) {
+    let root = logged_in(cluster, "root", "secret");
+    let entries = root.list(prefix("")).await.unwrap().entries;
+    let seen: Vec<_> = entries
+        .iter()
+        .map(|kv| (&kv.key[..], &kv.value[..], kv.mod_revision))
+        .collect();
+    assert_eq!(
+        seen,
+        [(&b"colour"[..], &b"blue"[..], 7), (b"leased", b"value", 6)]
+    );
+    assert_eq!(granted_ttl(&root, entries[1].lease).await, 600);
+    assert!(cluster.client().get("colour").await.is_err());
+}
+
+#[tokio::test]
+async fn a_data_folder_in_format_1_opens_with_its_history() {
+    let mut cluster = with_recorded_folder();
+    cluster.start_all().await;
+    holds_the_recorded_keys(&cluster).await;
+    let root = logged_in(&cluster, "root", "secret");
+    let mut watch = root.watch(prefix(""), from(Revision(3))).await.unwrap();
+    assert_eq!(
+        next_revisions(&mut watch, 5).await,
+        [3, 4, 5, 6, 7].map(Revision)
+    );
+    let mut too_old = root.scan(KeyRange::Key("colour".into()), Some(Revision(2)));
+    assert!(matches!(
+        too_old.next_page().await,
+        Err(Error::Compacted { .. })
+    ));
+    assert_eq!(root.put("colour", "teal").await, Ok(Revision(8)));
+}
+
+#[tokio::test]
+async fn a_backup_in_format_1_restores() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    found(&cluster, &["restore", BACKUP]);
+    cluster.start_all().await;
+    holds_the_recorded_keys(&cluster).await;
+}
+
+#[tokio::test]
+async fn each_kind_of_file_is_refused_in_a_newer_format() {
+    for part in ["identity", "log", "checkpoints", "history"] {
+        let mut cluster = with_recorded_folder();
+        mark_as_version_2(&cluster.data_dir(0).join(part));
+        cluster.restart(0).unwrap();
+        eventually(async || cluster.check_alive().is_err()).await;
+        let log = cluster.log_tail(0);
+        assert!(log.contains("format version 2"), "{part}: {log}");
+    }
+}
+
+/// Every file starts with 12 bytes that name its kind, its version, and their checksum.
+fn mark_as_version_2(path: &Path) {
+    if path.is_dir() {
+        let files = fs::read_dir(path)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        files
+            .filter(|file| !file.ends_with("synced"))
+            .for_each(|file| mark_as_version_2(&file));
+        return;
+    }
+    let file = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(path)
+        .unwrap();
+    let mut preamble = vec![0; 12];
+    file.read_exact_at(&mut preamble, 0).unwrap();
+    preamble.extend(2u32.to_le_bytes());
+    preamble.extend(xxhash_rust::xxh3::xxh3_64(&preamble).to_le_bytes());
+    file.write_all_at(&preamble, 0).unwrap();
+}
