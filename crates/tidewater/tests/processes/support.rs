@@ -18,6 +18,7 @@ use nix::{
 use serde_json::Value;
 use tidewater_client::{
     Client, Config, KeyRange,
+    transport::{Connection, Options},
     wire::{Method, pb},
 };
 use tidewater_cluster::{Cluster, Spec};
@@ -82,6 +83,14 @@ impl TestCluster {
 
     pub fn client_of(&self, nodes: &[usize]) -> Client {
         client_at(nodes.iter().map(|&node| self.client_url(node)))
+    }
+
+    /// A bare connection, for requests that the client library would not make.
+    pub async fn connection(&self, node: usize) -> Connection {
+        let endpoint = self.client_url(node).parse().unwrap();
+        Connection::connect(&endpoint, &Options::default())
+            .await
+            .unwrap()
     }
 
     /// The node that `client` is connected to.

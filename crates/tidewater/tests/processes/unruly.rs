@@ -1,0 +1,200 @@
+//! Clients that send too much, read too little, send nonsense or go silent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tidewater_client::{
+    transport::{Connection, Metadata, Options, Receiver, Sender},
+    wire::{Code, Method, errors, frame, pb},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::support::{LONG_TTL, TestCluster, prefix, soon, status};
+
+fn watch_request(key: &'static str) -> Bytes {
+    let create = pb::WatchCreateRequest {
+        key: key.into(),
+        ..Default::default()
+    };
+    frame::encode(&pb::WatchRequest {
+        request_union: Some(pb::watch_request::RequestUnion::CreateRequest(create)),
+    })
+}
+
+async fn watch(connection: &Connection, key: &'static str) -> (Sender, Receiver) {
+    let (mut sender, mut receiver) = connection
+        .stream(Method::Watch, &Metadata::default())
+        .unwrap();
+    sender.send_raw(watch_request(key));
+    assert!(next_response(&mut receiver).await.created);
+    (sender, receiver)
+}
+
+async fn next_response(receiver: &mut Receiver) -> pb::WatchResponse {
+    soon(receiver.next()).await.unwrap().unwrap()
+}
+
+fn put_request(key: impl Into<Bytes>, bytes: usize) -> Bytes {
+    frame::encode(&pb::PutRequest {
+        key: key.into(),
+        value: vec![b'v'; bytes].into(),
+        ..Default::default()
+    })
+}
+
+#[tokio::test]
+async fn malformed_and_oversized_requests_get_an_error_and_change_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let connection = cluster.connection(0).await;
+    let framed = |message: &[u8]| Bytes::from([&frame::prefix(message.len()), message].concat());
+    let cases = [
+        (framed(b"\xff\xff\xff"), Code::InvalidArgument),
+        (put_request("key", 10).slice(..9), Code::InvalidArgument),
+        (Bytes::new(), Code::InvalidArgument),
+        (put_request("", 10), errors::EMPTY_KEY.code),
+        (
+            put_request("key", 1600 << 10),
+            errors::REQUEST_TOO_LARGE.code,
+        ),
+        (
+            Bytes::copy_from_slice(&frame::prefix(1 << 30)),
+            Code::ResourceExhausted,
+        ),
+        (Bytes::from_static(b"\x01\0\0\0\0"), Code::Unimplemented),
+    ];
+    for (request, code) in cases {
+        let error = soon(connection.unary_raw(Method::Put, request, &Metadata::default()))
+            .await
+            .unwrap_err();
+        assert_eq!(error.code, code, "{error}");
+    }
+    assert_eq!(status(&cluster.client()).await.header.unwrap().revision, 1);
+}
+
+#[tokio::test]
+async fn unread_watches_stop_neither_renewals_nor_requests_and_lose_nothing() {
+    const PUTS: i64 = 40;
+    let cluster = TestCluster::start(1).await;
+    let options = Options {
+        stream_window_bytes: 16 << 10,
+        ..Options::default()
+    };
+    let endpoint = cluster.client_url(0).parse().unwrap();
+    let connection = Connection::connect(&endpoint, &options).await.unwrap();
+    let mut streams = join_all((0..100).map(|_| watch(&connection, "key"))).await;
+    let metadata = Metadata::default();
+    for _ in 0..PUTS {
+        soon(connection.unary_raw(Method::Put, put_request("key", 100 << 10), &metadata))
+            .await
+            .unwrap();
+    }
+
+    let session = cluster.client().session(LONG_TTL).await.unwrap();
+    let renewal = pb::LeaseKeepAliveRequest { id: session.id().0 };
+    let renewed: pb::LeaseKeepAliveResponse =
+        soon(connection.unary(Method::LeaseKeepAlive, &renewal, &metadata))
+            .await
+            .unwrap();
+    assert_eq!(renewed.ttl, LONG_TTL.as_secs().cast_signed());
+
+    join_all(streams.iter_mut().map(async |(_, receiver)| {
+        let mut revisions = Vec::new();
+        while revisions.len() < PUTS as usize {
+            let events = next_response(receiver).await.events.into_iter();
+            revisions.extend(events.map(|event| event.kv.unwrap().mod_revision));
+        }
+        assert_eq!(revisions, Vec::from_iter(2..PUTS + 2));
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_flood_is_delayed_or_refused_with_a_hint_and_a_refusal_is_not_applied() {
+    let cluster = TestCluster::start(1).await;
+    let connection = cluster.connection(0).await;
+    let metadata = Metadata::default();
+    let put = |number| {
+        connection.unary_raw(
+            Method::Put,
+            put_request(format!("flood/{number}"), 2000),
+            &metadata,
+        )
+    };
+    let outcomes = soon(join_all((0..10_000).map(put))).await;
+    for refusal in outcomes.iter().filter_map(|outcome| outcome.as_ref().err()) {
+        assert!(
+            refusal.is(&errors::REFUSED) && refusal.retry_after.is_some(),
+            "{refusal}"
+        );
+    }
+    let stored = cluster.client().list(prefix("flood/")).await.unwrap();
+    assert_eq!(stored.entries.len(), outcomes.iter().flatten().count());
+}
+
+#[tokio::test]
+async fn a_connection_is_refused_watches_past_its_limit_and_others_are_not() {
+    const LIMIT: usize = 131_072;
+    let cluster = TestCluster::start(1).await;
+    let (mut sender, mut receiver) = watch(&cluster.connection(0).await, "key").await;
+    sender.send_raw(watch_request("key").repeat(LIMIT).into());
+    for _ in 1..LIMIT {
+        assert!(!next_response(&mut receiver).await.canceled);
+    }
+    let refusal = next_response(&mut receiver).await;
+    assert!(refusal.canceled && refusal.cancel_reason.contains("at most 131072 watches"));
+
+    let (_sender, mut other) = watch(&cluster.connection(0).await, "key").await;
+    cluster.client().put("key", "value").await.unwrap();
+    assert_eq!(next_response(&mut other).await.events.len(), 1);
+}
+
+#[tokio::test]
+async fn a_client_that_goes_silent_is_hung_up_on_and_one_that_answers_pings_is_not() {
+    let cluster = TestCluster::start(1).await;
+    let options = Options {
+        keepalive: None,
+        ..Options::default()
+    };
+    let endpoint = cluster.client_url(0).parse().unwrap();
+    let quiet = Connection::connect(&endpoint, &options).await.unwrap();
+    let (_sender, mut events) = watch(&quiet, "key").await;
+
+    // This client's bytes pass through a relay, which then stops passing them.
+    let (near, mut far) = tokio::io::duplex(1 << 16);
+    let mut socket = TcpStream::connect(cluster.client_address(0)).await.unwrap();
+    let _silent = tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut far, &mut socket) => panic!("hung up early"),
+        stream = async { watch(&Connection::over(near, &endpoint, &options).await.unwrap(), "key").await } => stream,
+    };
+    soon(socket.read_to_end(&mut Vec::new())).await.unwrap();
+
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.client().put("key", "value").await.unwrap();
+    assert_eq!(next_response(&mut events).await.events.len(), 1);
+}
+
+#[tokio::test]
+async fn a_node_out_of_descriptors_keeps_writing_and_sheds_idle_connections_for_new_clients() {
+    let mut spec = crate::support::spec(1);
+    let limited = ["sh", "-c", "ulimit -n 512 && exec \"$@\"", "sh"];
+    spec.command.splice(..0, limited.map(Into::into));
+    let mut cluster = TestCluster::stopped(spec);
+    cluster.start_all().await;
+    let established = cluster.connection(0).await;
+    let _open_call = watch(&established, "key").await;
+    let mut idle = Vec::new();
+    for _ in 0..600 {
+        let mut socket = TcpStream::connect(cluster.client_address(0)).await.unwrap();
+        // The node may already have closed it.
+        let _ = socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await;
+        idle.push(socket);
+    }
+    soon(established.unary_raw(Method::Put, put_request("key", 1), &Metadata::default()))
+        .await
+        .unwrap();
+    assert!(cluster.client().get("key").await.unwrap().is_some());
+}
