@@ -46,7 +46,7 @@ mod write;
 pub use auth::Auth;
 pub use body::Body;
 pub use builder::Builder;
-pub use checkpoint::{CheckpointError, Chunk};
+pub use checkpoint::{CheckpointError, Chunk, Delta};
 pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
 };

@@ -12,7 +12,7 @@ use tidewater_state::{Change, Proposal, Reply, State};
 use tidewater_storage::StorageError;
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
-use super::{Image, Store};
+use super::Store;
 use crate::Fatal;
 
 /// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
@@ -122,15 +122,20 @@ impl Applier {
     /// must not see the empty one, and a node this far behind has nothing to tell them.
     pub fn install(&self, position: Position) -> Result<(), Fatal> {
         let store = &*self.store;
-        let checkpoint = store.checkpoints.newest()?;
-        let checkpoint = checkpoint
-            .filter(|checkpoint| checkpoint.index() == position.index)
-            .ok_or_else(|| StorageError::NotFound(format!("the snapshot at {}", position.index)))?;
         let mut point = store.point.lock();
         let mut state = store.state.write();
         *state = State::default();
-        let image = match Image::load(&checkpoint, store.tuning.load_threads) {
-            Ok(image) => image,
+        let loaded = store
+            .shelf
+            .load(store.tuning.load_threads)
+            .and_then(|loaded| {
+                let missing = StorageError::NotFound(format!("the snapshot at {}", position.index));
+                Ok(loaded
+                    .filter(|(image, _)| image.point.position == position)
+                    .ok_or(missing)?)
+            });
+        let (image, base) = match loaded {
+            Ok(loaded) => loaded,
             Err(error) => {
                 // The node stops, and until it has, nobody may read the empty state.
                 std::mem::forget(state);
@@ -140,6 +145,7 @@ impl Applier {
         store.history.jump(image.state.revision());
         store.history.compact(image.state.compact_revision());
         (*state, *point) = (image.state, image.point);
+        *store.loaded_base.lock() = Some(base);
         store.learn(&point.membership);
         let mut notes = store.notes();
         (notes.applied, notes.work) = (position.index, point.work);
@@ -207,6 +213,16 @@ impl Writer<'_> {
 
     fn publish(&mut self) {
         if !self.changes.is_empty() {
+            let deleted = self
+                .changes
+                .iter()
+                .filter(|change| change.record.is_tombstone());
+            self.store
+                .deletions
+                .lock()
+                .extend(deleted.filter_map(|Change { record, prev }| {
+                    Some((record.clone(), prev.as_ref()?.create_revision()))
+                }));
             self.store.history.append(std::mem::take(&mut self.changes));
         }
     }

@@ -17,18 +17,16 @@ use std::{io, sync::Arc, time::Duration};
 
 use tidewater_consensus::{Membership, Position};
 use tidewater_storage::{CheckpointWriter, StorageError};
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
     Call, Peers, Point, Store,
     apply::PUT_WORK,
     calls::{Question, ask},
     image::Chunks,
+    shelf::Base,
 };
 
-/// After a checkpoint, wait this many times as long as it took. Under a flood of writes to a
-/// large state, replay gets longer rather than checkpoints taking a whole core and the disk.
-const REST_FACTOR: u32 = 2;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Checkpointer {
@@ -38,18 +36,24 @@ pub struct Checkpointer {
     wanted: Option<(NodeId, LogIndex)>,
     /// The work that the newest checkpoint covers.
     work: u64,
+    /// Each checkpoint is followed by a rest as long as itself. Under a flood of writes to a large
+    /// state, replay gets longer rather than checkpoints taking a whole core and the disk.
     rest_until: Duration,
+    /// The newest base, if a delta may be written on it.
+    base: Option<Base>,
 }
 
 struct Job {
     point: Point,
+    meta: Vec<u8>,
     source: Source,
     writer: CheckpointWriter,
     started: Duration,
 }
 
 enum Source {
-    Own(Chunks),
+    Base(Revision, Chunks),
+    Delta(Chunks),
     Peer(Box<dyn Call>),
 }
 
@@ -84,6 +88,7 @@ impl Checkpointer {
             wanted: None,
             work,
             rest_until: Duration::ZERO,
+            base: None,
         }
     }
 
@@ -112,7 +117,7 @@ impl Checkpointer {
                     .job
                     .take()
                     .map_or(Duration::ZERO, |job| now - job.started);
-                self.rest_until = now + RETRY_DELAY.max(spent * REST_FACTOR);
+                self.rest_until = now + RETRY_DELAY.max(spent);
                 Ok(Progress::Idle)
             }
         }
@@ -127,13 +132,13 @@ impl Checkpointer {
             if now < self.rest_until || !self.is_due() {
                 return Ok(Progress::Idle);
             }
-            let image = self.store.capture();
-            let source = Source::Own(Box::new(image.state.into_chunks()));
-            self.job = Some(self.begin(image.point, source, now)?);
+            self.job = Some(self.begin_own(now)?);
             return Ok(Progress::Busy);
         };
         let chunk = match &mut job.source {
-            Source::Own(chunks) => chunks.next().unwrap_or_default().into(),
+            Source::Base(_, chunks) | Source::Delta(chunks) => {
+                chunks.next().unwrap_or_default().into()
+            }
             Source::Peer(call) => ask(&mut **call, Question::NextChunk(()))?,
         };
         if chunk.is_empty() {
@@ -176,13 +181,45 @@ impl Checkpointer {
         let point = ask(&mut *call, Question::Snapshot(at_least.0))?;
         let point = Point::decode(&point).map_err(io::Error::other)?;
         tracing::info!(peer = %from, index = %point.position.index, "fetching a snapshot");
-        Ok(self.begin(point, Source::Peer(call), now)?)
+        Ok(Job {
+            writer: self.store.shelf.create_base(point.position.index)?,
+            meta: point.encode(),
+            point,
+            source: Source::Peer(call),
+            started: now,
+        })
     }
 
-    fn begin(&self, point: Point, source: Source, started: Duration) -> Result<Job, StorageError> {
-        let writer = self.store.checkpoints.create(point.position.index)?;
+    fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
+        let store = &self.store;
+        // Deletions must be split at the same entry as the state, or the next base would miss some.
+        let (image, deletions) =
+            store.capture_with(|| std::mem::take(&mut *store.deletions.lock()));
+        if let Some(loaded) = store.loaded_base.lock().take() {
+            self.base = Some(loaded);
+        }
+        if let Some(base) = &mut self.base {
+            base.note_deletions(deletions);
+        }
+        let (point, index) = (image.point.clone(), image.point.position.index);
+        let (source, meta, writer) = match self.base.as_ref().filter(|base| !base.is_worn_out()) {
+            Some(base) => {
+                let (chunks, meta) = base.delta(image);
+                (
+                    Source::Delta(chunks),
+                    meta,
+                    store.shelf.create_delta(index)?,
+                )
+            }
+            None => {
+                let source =
+                    Source::Base(image.state.revision(), Box::new(image.state.into_chunks()));
+                (source, point.encode(), store.shelf.create_base(index)?)
+            }
+        };
         Ok(Job {
             point,
+            meta,
             source,
             writer,
             started,
@@ -190,26 +227,35 @@ impl Checkpointer {
     }
 
     fn finish(&mut self, job: Job, now: Duration) -> Result<Progress, StorageError> {
-        let Job {
-            point,
-            source,
-            writer,
-            started,
-        } = job;
-        let (store, took) = (&self.store, now - started);
+        let (store, index, took) = (&self.store, job.point.position.index, now - job.started);
         // Replay starts after the checkpoint, so it cannot make earlier history again.
         store.history.seal_through(store.history.head())?;
-        let progress = match source {
-            Source::Own(_) => Progress::Written(took),
-            Source::Peer(_) => Progress::Fetched(point.position, point.membership.clone()),
+        // From here on a new base may be in place, even after an error.
+        let old_base = self
+            .base
+            .take()
+            .filter(|_| matches!(job.source, Source::Delta(_)));
+        store.loaded_base.lock().take();
+        let bytes = job.writer.finish(&job.meta)?;
+        self.base = match job.source {
+            Source::Base(revision, _) => Some(Base::new(index, revision, bytes)),
+            Source::Delta(_) => old_base.map(|base| base.with_delta(bytes)),
+            Source::Peer(_) => None,
         };
-        let bytes = writer.finish(&point.encode())?;
         let mut notes = store.notes();
-        (notes.checkpointed, notes.checkpoint_bytes) = (point.position.index, bytes);
+        notes.checkpointed = index;
+        notes.checkpoint_bytes = self.base.as_ref().map_or(bytes, Base::total_bytes);
         drop(notes);
-        self.work = point.work;
-        self.rest_until = now + took * REST_FACTOR;
-        store.checkpoints.remove_before(point.position.index)?;
-        Ok(progress)
+        self.work = job.point.work;
+        self.rest_until = now + took;
+
+        match job.source {
+            Source::Delta(_) => store.shelf.keep_delta(index)?,
+            Source::Base(..) | Source::Peer(_) => store.shelf.keep_base(index)?,
+        }
+        Ok(match job.source {
+            Source::Peer(_) => Progress::Fetched(job.point.position, job.point.membership),
+            Source::Base(..) | Source::Delta(_) => Progress::Written(took),
+        })
     }
 }

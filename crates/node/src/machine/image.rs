@@ -1,11 +1,8 @@
 //! The whole state at one log entry: what a checkpoint, a snapshot and a backup all hold.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
 use prost::Message;
 use tidewater_consensus::{Membership, Position};
-use tidewater_state::{CheckpointError, Chunk, State};
-use tidewater_storage::{Checkpoint, StorageError};
+use tidewater_state::State;
 use tidewater_wire::{ClusterId, LogIndex, Term};
 
 use crate::Fatal;
@@ -66,50 +63,6 @@ impl Point {
             membership: Membership::decode(&encoded.membership)
                 .map_err(|error| Fatal::unreadable(WHAT, error))?,
             work: encoded.work,
-        })
-    }
-}
-
-impl Image {
-    /// Reads and decodes the chunks on this thread and `threads - 1` others.
-    pub fn load(checkpoint: &Checkpoint, threads: usize) -> Result<Self, Fatal> {
-        let point = Point::decode(checkpoint.meta())?;
-        let explain = |error: CheckpointError| {
-            let file = format!("the checkpoint at log index {}", checkpoint.index());
-            match error {
-                CheckpointError::UnknownVersion(_) => Fatal::unreadable(file, error),
-                _ => StorageError::Damaged {
-                    file,
-                    reason: error.to_string(),
-                }
-                .into(),
-            }
-        };
-        let next = AtomicUsize::new(0);
-        let decode_some = || -> Result<Vec<(usize, Chunk)>, Fatal> {
-            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
-            numbers
-                .take_while(|&number| number < checkpoint.chunk_count())
-                .map(|number| {
-                    let bytes = checkpoint.read_chunk(number)?;
-                    Ok((number, Chunk::decode(&bytes).map_err(explain)?))
-                })
-                .collect()
-        };
-        let mut chunks = std::thread::scope(|scope| {
-            let helpers = 1..threads.min(checkpoint.chunk_count());
-            let helpers: Vec<_> = helpers.map(|_| scope.spawn(decode_some)).collect();
-            let mut chunks = decode_some()?;
-            for helper in helpers {
-                chunks.extend(helper.join().expect("decoding does not panic")?);
-            }
-            Ok::<_, Fatal>(chunks)
-        })?;
-        chunks.sort_unstable_by_key(|(number, _)| *number);
-        let state = State::from_chunks(chunks.into_iter().map(|(_, chunk)| chunk));
-        Ok(Self {
-            point,
-            state: state.map_err(explain)?,
         })
     }
 }

@@ -26,6 +26,7 @@ mod image;
 mod log;
 mod planted;
 mod recovery;
+mod shelf;
 mod store;
 
 pub use apply::{Applied, Applier, Outcome};

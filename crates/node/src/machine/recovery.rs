@@ -21,10 +21,14 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{HardState, Recovered};
 use tidewater_state::State;
-use tidewater_storage::{Checkpoints, Disk, History, Log, StorageError};
+use tidewater_storage::{Disk, History, Log, StorageError};
 use tidewater_wire::LogIndex;
 
-use super::{Identity, Image, Point, Store, Tuning, log, store::Notes};
+use super::{
+    Identity, Image, Point, Store, Tuning, log,
+    shelf::{Base, Shelf},
+    store::Notes,
+};
 use crate::{Fatal, StartError};
 
 pub(crate) const LOG_FOLDER: &str = "log";
@@ -61,7 +65,7 @@ pub fn recover(
     tuning: Tuning,
     choose: impl FnOnce() -> Result<Identity, StartError>,
 ) -> Result<Recovery, StartError> {
-    let checkpoints = Checkpoints::open(disks.data.folder(CHECKPOINT_FOLDER)?)?;
+    let shelf = Shelf::open(&disks.data)?;
     let history_folder = disks.data.folder(HISTORY_FOLDER)?;
     let saved = match Identity::load(&disks.data) {
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
@@ -73,7 +77,7 @@ pub fn recover(
     let mut identity = saved.clone().map_or_else(choose, Ok)?;
     if identity.diverged {
         tracing::warn!("dropping the diverged state and its history");
-        checkpoints.remove_before(LogIndex(u64::MAX))?;
+        shelf.clear()?;
         for name in history_folder.list()? {
             history_folder.remove(&name)?;
         }
@@ -81,8 +85,7 @@ pub fn recover(
         identity.diverged = false;
     }
 
-    let (Image { point, state }, checkpoint_bytes) =
-        load_state(&checkpoints, &mut identity, &tuning)?;
+    let (Image { point, state }, base) = load_state(&shelf, &mut identity, &tuning)?;
     let mut log = open_log(&disks, &identity, &tuning)?;
     let applied = point.position;
     // The log is written before the identity, so only a first start finds it blank.
@@ -121,7 +124,7 @@ pub fn recover(
         membership: identity.membership.clone(),
         hashes: [state.hash()].into(),
         checkpointed: applied.index,
-        checkpoint_bytes,
+        checkpoint_bytes: base.as_ref().map_or(0, Base::total_bytes),
         snapshot_served: None,
     };
     let store = Arc::new(Store {
@@ -134,7 +137,9 @@ pub fn recover(
         notes: Mutex::new(notes),
         history: Arc::new(history),
         log: log.reader(),
-        checkpoints,
+        shelf,
+        deletions: Mutex::default(),
+        loaded_base: Mutex::new(base),
         disks,
         short_of_space: false.into(),
     });
@@ -155,21 +160,14 @@ fn tolerate(identity: &Identity, loss: impl ToString) -> Result<(), Fatal> {
     Ok(())
 }
 
-/// The newest checkpoint and its size, or else the state before the first entry.
+/// The newest checkpoint, or else the state before the first entry.
 fn load_state(
-    checkpoints: &Checkpoints,
+    shelf: &Shelf,
     identity: &mut Identity,
     tuning: &Tuning,
-) -> Result<(Image, u64), StartError> {
-    let load = || match checkpoints.newest()? {
-        Some(found) => Ok(Some((
-            Image::load(&found, tuning.load_threads)?,
-            found.size(),
-        ))),
-        None => Ok(None),
-    };
-    match load() {
-        Ok(Some((image, bytes))) => {
+) -> Result<(Image, Option<Base>), StartError> {
+    match shelf.load(tuning.load_threads) {
+        Ok(Some((image, base))) => {
             if image.point.cluster != identity.cluster {
                 return Err(StartError::Config(format!(
                     "the data folder holds a checkpoint of cluster {}, and its identity file is \
@@ -180,12 +178,12 @@ fn load_state(
             if image.point.membership.version > identity.membership.version {
                 identity.membership = image.point.membership.clone();
             }
-            return Ok((image, bytes));
+            return Ok((image, Some(base)));
         }
         Ok(None) => {}
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
             tolerate(identity, damage)?;
-            checkpoints.remove_before(LogIndex(u64::MAX))?;
+            shelf.clear()?;
         }
         Err(error) => return Err(error.into()),
     }
@@ -199,7 +197,7 @@ fn load_state(
             point,
             state: State::new(identity.cluster.0),
         },
-        0,
+        None,
     ))
 }
 

@@ -11,12 +11,13 @@ use std::{
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tidewater_consensus::{Entry, Membership};
 use tidewater_state::State;
-use tidewater_storage::{
-    Checkpoints, History, HistoryOptions, LogOptions, LogReader, StorageError,
-};
+use tidewater_storage::{History, HistoryOptions, LogOptions, LogReader, StorageError};
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
-use super::{Disks, Identity, Image, Point, log};
+use super::{
+    Disks, Identity, Image, Point, log,
+    shelf::{Base, Deletion, Shelf},
+};
 
 /// Locks are taken in the order of the fields.
 pub struct Store {
@@ -26,12 +27,16 @@ pub struct Store {
     /// Held for the whole of an entry, so that whoever holds it sees the state between two.
     pub(super) point: Mutex<Point>,
     pub(super) state: RwLock<State>,
+    /// The keys deleted since the checkpointer last took them.
+    pub(super) deletions: Mutex<Vec<Deletion>>,
+    /// The base that was last loaded, until the checkpointer takes it.
+    pub(super) loaded_base: Mutex<Option<Base>>,
     /// As it is on disk. Held while it is being replaced there.
     pub(super) saved_identity: Mutex<Identity>,
     pub(super) notes: Mutex<Notes>,
     pub history: Arc<History>,
     pub log: LogReader,
-    pub(super) checkpoints: Checkpoints,
+    pub(super) shelf: Shelf,
     pub(super) disks: Disks,
     pub(super) short_of_space: AtomicBool,
 }
@@ -70,7 +75,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            checkpoint_work: 1_500_000_000,
+            checkpoint_work: 600_000_000,
             checkpoint_writes: None,
             log_bytes: 64 << 20,
             reserve_bytes: 32 << 20,
@@ -89,11 +94,17 @@ impl Store {
 
     /// The state as of the last whole entry. It shares its memory with the live one.
     pub fn capture(&self) -> Image {
+        self.capture_with(|| ()).0
+    }
+
+    /// Also calls `between_entries` before the next entry is applied.
+    pub(super) fn capture_with<T>(&self, between_entries: impl FnOnce() -> T) -> (Image, T) {
         let point = self.point.lock();
-        Image {
+        let image = Image {
             state: self.state().clone(),
             point: point.clone(),
-        }
+        };
+        (image, between_entries())
     }
 
     pub(crate) fn notes(&self) -> MutexGuard<'_, Notes> {

@@ -1,11 +1,13 @@
 //! One test for each row of the table in `machine/recovery.rs`.
 
+use tidewater_consensus::Position;
 use tidewater_node::{
     Fatal, StartError,
-    machine::{Image, Point},
+    machine::{self, Disks, Image, Tuning},
 };
-use tidewater_state::{Caller, Command, Terms};
+use tidewater_state::{Caller, Command, Op, Terms};
 use tidewater_storage::{Checkpoints, MemDisk, StorageError};
+use tidewater_wire::{LogIndex, pb};
 
 use crate::support::*;
 
@@ -39,6 +41,38 @@ async fn every_node_restarts_from_its_disk() {
     cluster.members.iter_mut().for_each(Member::start);
     cluster.assert_holds("key", KEYS).await;
     assert_eq!(put(cluster.node(0), "next").await, last.next());
+}
+
+#[tokio::test]
+async fn deletions_stay_deleted_through_deltas_and_restarts() {
+    let mut cluster = Cluster::start(1).await;
+    let bulk = (0..5000).map(|n| put_op(&format!("key{n}")));
+    cluster.node(0).write(proposal(bulk)).await.unwrap();
+    let mut deltas_loaded = 0;
+    for round in 0..6 {
+        let key = format!("key{}", round * 700);
+        let delete = pb::DeleteRangeRequest {
+            key: key.into(),
+            ..Default::default()
+        };
+        cluster.fill(&format!("key{round}-"), 5).await;
+        run(cluster.node(0), Op::DeleteRange(delete)).await.unwrap();
+        cluster.fill("key4999", 1).await;
+        let hash = cluster.node(0).state().hash();
+
+        let member = &mut cluster.members[0];
+        member.stop().await;
+        deltas_loaded += member
+            .disk
+            .files()
+            .iter()
+            .filter(|(path, _)| path.starts_with("deltas/"))
+            .count();
+        member.start();
+        cluster.converge().await;
+        assert_eq!(cluster.node(0).state().hash(), hash);
+    }
+    assert!(deltas_loaded >= 3);
 }
 
 #[tokio::test]
@@ -95,32 +129,43 @@ async fn a_damaged_identity_is_asked_for_again() {
 
 #[tokio::test]
 async fn a_diverged_member_stops_and_is_repaired() {
-    let mut cluster = with_last_stopped().await;
+    let mut cluster = Cluster::start(3).await;
     let member = &mut cluster.members[2];
-    let folder = member.disk.disk().folder("checkpoints").unwrap();
-    let checkpoints = Checkpoints::open(folder).unwrap();
-    let Image { point, mut state } =
-        Image::load(&checkpoints.newest().unwrap().unwrap(), 1).unwrap();
+    member.stop().await;
+    let disks = Disks::new(member.disk.disk()).unwrap();
+    let store = machine::recover(disks, Tuning::default(), || unreachable!())
+        .unwrap()
+        .store;
+    let Image {
+        mut point,
+        mut state,
+    } = store.capture();
+    // A checkpoint of the first entry, which changes nothing, with a lease that nobody granted.
+    point.position = Position {
+        index: LogIndex(1),
+        term: store.log.term(LogIndex(1)).unwrap(),
+    };
+    let op = Op::LeaseGrant(pb::LeaseGrantRequest { id: 1, ttl: 3600 });
     let stray = Command {
         caller: Caller::Server,
-        op: tidewater_state::Op::LeaseGrant(tidewater_wire::pb::LeaseGrantRequest {
-            id: 1,
-            ttl: 3600,
-        }),
+        op,
     };
     state
         .apply(stray, Terms::default(), false, &mut Vec::new())
         .unwrap();
+    let checkpoints = Checkpoints::open(member.disk.disk().folder("checkpoints").unwrap()).unwrap();
     let mut writer = checkpoints.create(point.position.index).unwrap();
     state
         .into_chunks()
         .for_each(|chunk| writer.push(&chunk).unwrap());
-    writer.finish(&Point::encode(&point)).unwrap();
+    writer.finish(&point.encode()).unwrap();
+    drop(store);
 
     member.start();
     assert!(matches!(*member.failure().await, Fatal::Diverged { .. }));
     assert!(!member.node().status().health.serving);
     member.stop().await;
+    cluster.fill("key", KEYS).await;
     assert_last_recovers(cluster).await;
 }
 

@@ -1,6 +1,7 @@
 //! The state machine through its public interface.
 
 mod access;
+mod deltas;
 mod encodings;
 mod leases;
 mod limits;

@@ -5,12 +5,15 @@
 //! | 1 | head, first and once | protobuf: revisions, clock, members, access rules, the state's hash |
 //! | 2 | leases | protobuf: id, TTL and deadline of each |
 //! | 3 | records, in key order | each one's length as a varint, then its encoding |
+//! | 4 | changes, only in a [`Delta`] | the same, with tombstones |
 //!
 //! Decoding a chunk does all the work per record, down to packing the tree's leaves, so loading
 //! scales with cores. Checksums are the file's business. The hash in the head catches what they
 //! cannot: a chunk left out or repeated, or memory that went bad before it was written.
 
-use std::sync::Arc;
+mod delta;
+
+use std::{ops::Range, sync::Arc};
 
 use prost::{
     Message,
@@ -18,6 +21,7 @@ use prost::{
 };
 use tidewater_wire::{LeaseId, Revision, authpb, pb};
 
+pub use self::delta::Delta;
 use crate::{
     MAX_TTL, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
@@ -33,6 +37,7 @@ const LEASES_PER_CHUNK: usize = 32 << 10;
 const HEAD: u8 = 1;
 const LEASES: u8 = 2;
 const RECORDS: u8 = 3;
+const CHANGES: u8 = 4;
 
 /// One decoded chunk, for [`State::from_chunks`].
 pub struct Chunk(Decoded);
@@ -40,7 +45,8 @@ pub struct Chunk(Decoded);
 enum Decoded {
     Head(Box<Head>),
     Leases(LeaseList),
-    Records(Run),
+    Records(Stretch),
+    Changes(Vec<Record>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,20 +106,50 @@ struct SavedLease {
     deadline_ms: u64,
 }
 
+/// A chunk of records, with a delta's changes to them.
+struct Stretch {
+    run: Run,
+    /// As they were in the chunk.
+    first: Record,
+    last: Record,
+    /// The delta's records from `first` to `last`.
+    covered: Range<usize>,
+}
+
 /// Adjacent records.
 struct Run {
     leaves: Vec<Child>,
     totals: Totals,
     leased: Vec<Record>,
-    first: Record,
-    last: Record,
+}
+
+impl Run {
+    fn new(records: Vec<Record>) -> Self {
+        let mut totals = Totals::default();
+        records.iter().for_each(|record| totals.add(record));
+        let leased = records.iter().filter(|record| record.lease().0 != 0);
+        Self {
+            leased: leased.cloned().collect(),
+            totals,
+            leaves: Tree::pack(records),
+        }
+    }
 }
 
 impl State {
     /// Encodes this snapshot lazily, about 1 MiB at a time.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
-        let head = tagged(HEAD, &self.head());
-        let Self { leases, keys, .. } = self;
+        let (preface, tree) = (self.preface_chunks(), self.keys.tree);
+        let mut position = 0;
+        preface.chain(std::iter::from_fn(move || {
+            let rest = tree.records(position..tree.len());
+            encode_records(RECORDS, rest.inspect(|_| position += 1))
+        }))
+    }
+
+    /// The head and the leases.
+    fn preface_chunks(&self) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+        let (head, leases) = (tagged(HEAD, &self.head()), self.leases.clone());
         let mut next_lease = Some(LeaseId(i64::MIN));
         let lease_chunks = std::iter::from_fn(move || {
             let mut rest = leases.starting_at(next_lease?);
@@ -131,20 +167,31 @@ impl State {
             next_lease = rest.next().map(|(id, _)| id);
             Some(tagged(LEASES, &list))
         });
-        let mut position = 0;
-        let record_chunks = std::iter::from_fn(move || encode_records(&keys.tree, &mut position));
-        [head].into_iter().chain(lease_chunks).chain(record_chunks)
+        [head].into_iter().chain(lease_chunks)
     }
 
     /// Puts a state back together from its chunks, in the order in which they were made.
     pub fn from_chunks(chunks: impl IntoIterator<Item = Chunk>) -> Result<Self, CheckpointError> {
-        let mut chunks = chunks.into_iter();
+        Self::from_base(chunks, Delta::default())
+    }
+
+    /// The same for a base, whose chunks were decoded with this delta.
+    pub fn from_base(
+        chunks: impl IntoIterator<Item = Chunk>,
+        mut delta: Delta,
+    ) -> Result<Self, CheckpointError> {
+        let preface = std::mem::take(&mut delta.preface);
+        let keeps_preface = preface.is_empty();
+        let base = chunks
+            .into_iter()
+            .filter(|chunk| keeps_preface || matches!(chunk.0, Decoded::Records(_)));
+        let mut chunks = preface.into_iter().chain(base);
         let Some(Chunk(Decoded::Head(head))) = chunks.next() else {
             return Err(Malformed("it does not start with a head"));
         };
         let hash = head.hash;
         let mut state = Self::from_head(*head);
-        let mut leaves = Vec::new();
+        let (mut runs, mut merged) = (Vec::new(), 0);
         let mut last: Option<Record> = None;
         for Chunk(chunk) in chunks {
             match chunk {
@@ -163,18 +210,27 @@ impl State {
                         state.leases.insert(LeaseId(id), ttl, deadline_ms);
                     }
                 }
-                Decoded::Records(run) => {
-                    if last.is_some_and(|last| last.key() >= run.first.key()) {
+                Decoded::Records(stretch) => {
+                    if last.is_some_and(|last| last.key() >= stretch.first.key()) {
                         return Err(Malformed("chunks are out of order"));
                     }
-                    if !run.leased.iter().all(|record| state.leases.attach(record)) {
-                        return Err(Malformed("a key names a lease that is missing"));
-                    }
-                    last = Some(run.last);
-                    state.keys.totals.merge(run.totals);
-                    leaves.extend(run.leaves);
+                    let between = delta.merge(merged..stretch.covered.start, Vec::new());
+                    runs.extend([Run::new(between), stretch.run]);
+                    (last, merged) = (Some(stretch.last), stretch.covered.end);
                 }
+                Decoded::Changes(_) => return Err(Malformed("it is only a delta")),
             }
+        }
+        runs.push(Run::new(
+            delta.merge(merged..delta.records.len(), Vec::new()),
+        ));
+        let mut leaves = Vec::new();
+        for run in runs {
+            if !run.leased.iter().all(|record| state.leases.attach(record)) {
+                return Err(Malformed("a key names a lease that is missing"));
+            }
+            state.keys.totals.merge(run.totals);
+            leaves.extend(run.leaves);
         }
         state.keys.tree = Tree::from_leaves(leaves);
         if state.hash() != hash {
@@ -224,6 +280,19 @@ impl State {
 
 impl Chunk {
     pub fn decode(chunk: &[u8]) -> Result<Self, CheckpointError> {
+        Self::decode_base(chunk, &Delta::default())
+    }
+
+    /// The state's revision, if this is the head.
+    pub fn revision(&self) -> Option<Revision> {
+        match &self.0 {
+            Decoded::Head(head) => Some(Revision(head.revision)),
+            _ => None,
+        }
+    }
+
+    /// Decodes a chunk of a base, for [`State::from_base`].
+    pub fn decode_base(chunk: &[u8], delta: &Delta) -> Result<Self, CheckpointError> {
         let decoded = match chunk {
             [HEAD, rest @ ..] => {
                 let head = Head::decode(rest).map_err(|_| Malformed("unreadable head"))?;
@@ -235,8 +304,11 @@ impl Chunk {
             [LEASES, rest @ ..] => Decoded::Leases(
                 LeaseList::decode(rest).map_err(|_| Malformed("unreadable leases"))?,
             ),
-            [RECORDS, rest @ ..] => {
-                Decoded::Records(decode_records(rest).ok_or(Malformed("unreadable records"))?)
+            [RECORDS, rest @ ..] => Decoded::Records(
+                decode_stretch(rest, delta).ok_or(Malformed("unreadable records"))?,
+            ),
+            [CHANGES, rest @ ..] => {
+                Decoded::Changes(decode_records(rest).ok_or(Malformed("unreadable changes"))?)
             }
             _ => return Err(Malformed("unknown kind of chunk")),
         };
@@ -250,17 +322,15 @@ fn tagged(kind: u8, message: &impl Message) -> Vec<u8> {
     chunk
 }
 
-/// Encodes the records from `position` on, and moves it past them. `None` at the end.
-fn encode_records(tree: &Tree, position: &mut usize) -> Option<Vec<u8>> {
-    if *position == tree.len() {
-        return None;
-    }
+/// Takes records until the chunk is full. `None` if there are none.
+fn encode_records<'a>(kind: u8, records: impl Iterator<Item = &'a Record>) -> Option<Vec<u8>> {
+    let mut records = records.peekable();
+    records.peek()?;
     let mut chunk = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 8);
-    chunk.push(RECORDS);
-    for record in tree.records(*position..tree.len()) {
+    chunk.push(kind);
+    for record in records {
         encode_varint(record.wire().len() as u64, &mut chunk);
         chunk.extend_from_slice(record.wire());
-        *position += 1;
         if chunk.len() >= CHUNK_BYTES {
             break;
         }
@@ -268,31 +338,27 @@ fn encode_records(tree: &Tree, position: &mut usize) -> Option<Vec<u8>> {
     Some(chunk)
 }
 
-fn decode_records(mut rest: &[u8]) -> Option<Run> {
+fn decode_records(mut rest: &[u8]) -> Option<Vec<Record>> {
     let mut records: Vec<Record> = Vec::new();
-    let mut leased = Vec::new();
-    let mut totals = Totals::default();
     while !rest.is_empty() {
         let len = usize::try_from(decode_varint(&mut rest).ok()?).ok()?;
-        let record = Record::from_wire(rest.split_off(..len)?).ok()?;
-        if record.is_tombstone()
-            || records
-                .last()
-                .is_some_and(|last| last.key() >= record.key())
-        {
-            return None;
-        }
-        totals.add(&record);
-        if record.lease().0 != 0 {
-            leased.push(record.clone());
-        }
-        records.push(record);
+        records.push(Record::from_wire(rest.split_off(..len)?).ok()?);
     }
-    Some(Run {
-        first: records.first()?.clone(),
-        last: records.last()?.clone(),
-        leaves: Tree::pack(records),
-        totals,
-        leased,
+    records
+        .is_sorted_by(|a, b| a.key() < b.key())
+        .then_some(records)
+}
+
+fn decode_stretch(encoded: &[u8], delta: &Delta) -> Option<Stretch> {
+    let records =
+        decode_records(encoded).filter(|records| !records.iter().any(Record::is_tombstone))?;
+    let (first, last) = (records.first()?.clone(), records.last()?.clone());
+    let covered = delta.covering(first.key(), last.key());
+    let run = Run::new(delta.merge(covered.clone(), records));
+    Some(Stretch {
+        run,
+        first,
+        last,
+        covered,
     })
 }

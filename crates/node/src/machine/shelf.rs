@@ -1,0 +1,217 @@
+//! The checkpoints on disk: a *base* with the whole state, and at most one *delta* on top of it.
+//!
+//! Writing 2 GB takes three core-seconds, and a minute's writes touch a fiftieth of it. So most
+//! checkpoints are deltas: every key put or deleted since the base. Deltas grow, and once they
+//! have cost as much in all as a new base would, a new base is written.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Buf;
+use tidewater_state::{CheckpointError, Chunk, Delta, Record, State};
+use tidewater_storage::{Checkpoint, CheckpointWriter, Checkpoints, Disk, StorageError};
+use tidewater_wire::{LogIndex, Revision};
+
+use super::{CHECKPOINT_FOLDER, Image, Point, image::Chunks};
+use crate::Fatal;
+
+const DELTA_FOLDER: &str = "deltas";
+const EVERY_INDEX: LogIndex = LogIndex(u64::MAX);
+/// A delta that has reached this fraction of its base is the last: start-up reads both.
+const MAX_DELTA_DIVISOR: u64 = 4;
+
+pub(super) struct Shelf {
+    bases: Checkpoints,
+    deltas: Checkpoints,
+}
+
+/// What it takes to write the next delta.
+pub(super) struct Base {
+    index: LogIndex,
+    revision: Revision,
+    bytes: u64,
+    /// A tombstone for each of its keys that has been deleted.
+    deleted: BTreeMap<Vec<u8>, Record>,
+    delta_bytes: u64,
+    /// Of all the deltas written on it.
+    spent_bytes: u64,
+}
+
+/// A key's tombstone, and the revision that had created the key.
+pub(super) type Deletion = (Record, Revision);
+
+impl Base {
+    pub fn new(index: LogIndex, revision: Revision, bytes: u64) -> Self {
+        Self {
+            index,
+            revision,
+            bytes,
+            deleted: BTreeMap::new(),
+            delta_bytes: 0,
+            spent_bytes: 0,
+        }
+    }
+
+    /// With its delta.
+    pub fn total_bytes(&self) -> u64 {
+        self.bytes + self.delta_bytes
+    }
+
+    pub fn note_deletions(&mut self, deletions: Vec<Deletion>) {
+        for (tombstone, created) in deletions {
+            if created <= self.revision {
+                self.deleted.insert(tombstone.key().to_vec(), tombstone);
+            }
+        }
+    }
+
+    pub fn with_delta(mut self, bytes: u64) -> Self {
+        self.delta_bytes = bytes;
+        self.spent_bytes += bytes;
+        self
+    }
+
+    pub fn is_worn_out(&self) -> bool {
+        self.spent_bytes >= self.bytes || self.delta_bytes > self.bytes / MAX_DELTA_DIVISOR
+    }
+
+    /// The chunks and the metadata of a delta.
+    pub fn delta(&self, image: Image) -> (Chunks, Vec<u8>) {
+        let deleted = self.deleted.values().cloned().collect();
+        let meta = [&self.index.0.to_le_bytes()[..], &image.point.encode()].concat();
+        (
+            Box::new(image.state.into_delta_chunks(self.revision, deleted)),
+            meta,
+        )
+    }
+}
+
+impl Shelf {
+    pub fn open(data: &Arc<dyn Disk>) -> Result<Self, StorageError> {
+        Ok(Self {
+            bases: Checkpoints::open(data.folder(CHECKPOINT_FOLDER)?)?,
+            deltas: Checkpoints::open(data.folder(DELTA_FOLDER)?)?,
+        })
+    }
+
+    pub fn create_base(&self, index: LogIndex) -> Result<CheckpointWriter, StorageError> {
+        self.bases.create(index)
+    }
+
+    pub fn create_delta(&self, index: LogIndex) -> Result<CheckpointWriter, StorageError> {
+        self.deltas.create(index)
+    }
+
+    /// Removes what a base at `index` has made needless.
+    pub fn keep_base(&self, index: LogIndex) -> Result<(), StorageError> {
+        self.deltas.remove_before(EVERY_INDEX)?;
+        self.bases.remove_before(index)
+    }
+
+    pub fn keep_delta(&self, index: LogIndex) -> Result<(), StorageError> {
+        self.deltas.remove_before(index)
+    }
+
+    pub fn clear(&self) -> Result<(), StorageError> {
+        self.keep_base(EVERY_INDEX)
+    }
+
+    /// The newest state on the shelf, decoded on this thread and `threads - 1` others.
+    pub fn load(&self, threads: usize) -> Result<Option<(Image, Base)>, Fatal> {
+        let (base, delta) = (self.bases.newest()?, self.deltas.newest()?);
+        // A crash can leave the last base's delta beside the next base.
+        let delta = delta.filter(|delta| {
+            base.as_ref()
+                .is_none_or(|base| delta.index() > base.index())
+        });
+        let Some(file) = base else {
+            return delta.map_or(Ok(None), |delta| {
+                Err(damaged(&delta, "its base is missing"))
+            });
+        };
+        let head = (file.chunk_count() > 0)
+            .then(|| file.read_chunk(0))
+            .transpose()?;
+        let head =
+            Chunk::decode(&head.unwrap_or_default()).map_err(|error| explain(&file, error))?;
+        let revision = head
+            .revision()
+            .ok_or_else(|| damaged(&file, "it has no head"))?;
+        let mut base = Base::new(file.index(), revision, file.size());
+
+        let (mut meta, mut changes) = (file.meta(), Delta::default());
+        if let Some(delta) = &delta {
+            meta = delta.meta();
+            if meta.try_get_u64_le() != Ok(file.index().0) {
+                return Err(damaged(delta, "its base is missing"));
+            }
+            let chunks = decode(delta, &changes, threads)?;
+            changes = Delta::from_chunks(chunks).map_err(|error| explain(delta, error))?;
+            base.note_deletions(
+                changes
+                    .tombstones()
+                    .map(|gone| (gone.clone(), revision))
+                    .collect(),
+            );
+            base = base.with_delta(delta.size());
+        }
+        let chunks = decode(&file, &changes, threads)?;
+        let state = State::from_base(chunks, changes).map_err(|error| explain(&file, error))?;
+        Ok(Some((
+            Image {
+                point: Point::decode(meta)?,
+                state,
+            },
+            base,
+        )))
+    }
+}
+
+fn decode(file: &Checkpoint, delta: &Delta, threads: usize) -> Result<Vec<Chunk>, Fatal> {
+    let next = AtomicUsize::new(0);
+    let decode_some = || -> Result<Vec<(usize, Chunk)>, Fatal> {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        numbers
+            .take_while(|&number| number < file.chunk_count())
+            .map(|number| {
+                let chunk = Chunk::decode_base(&file.read_chunk(number)?, delta);
+                Ok((number, chunk.map_err(|error| explain(file, error))?))
+            })
+            .collect()
+    };
+    let mut chunks = std::thread::scope(|scope| {
+        let helpers = 1..threads.min(file.chunk_count());
+        let helpers: Vec<_> = helpers.map(|_| scope.spawn(decode_some)).collect();
+        let mut chunks = decode_some()?;
+        for helper in helpers {
+            chunks.extend(helper.join().expect("decoding does not panic")?);
+        }
+        Ok::<_, Fatal>(chunks)
+    })?;
+    chunks.sort_unstable_by_key(|(number, _)| *number);
+    Ok(chunks.into_iter().map(|(_, chunk)| chunk).collect())
+}
+
+fn name(file: &Checkpoint) -> String {
+    format!("the checkpoint at log index {}", file.index())
+}
+
+fn damaged(file: &Checkpoint, reason: impl ToString) -> Fatal {
+    StorageError::Damaged {
+        file: name(file),
+        reason: reason.to_string(),
+    }
+    .into()
+}
+
+fn explain(file: &Checkpoint, error: CheckpointError) -> Fatal {
+    match error {
+        CheckpointError::UnknownVersion(_) => Fatal::unreadable(name(file), error),
+        _ => damaged(file, error),
+    }
+}
