@@ -1,7 +1,13 @@
 //! The KV service.
 
 use tidewater_state::{Op, Reply, is_read_only, is_serializable, validate_range, validate_txn};
-use tidewater_wire::{Code, Status, pb};
+use tidewater_wire::{
+    Code, Status,
+    pb::{
+        self,
+        range_request::{SortOrder, SortTarget},
+    },
+};
 
 use crate::{
     call::{Answer, Call, Outbound},
@@ -13,9 +19,13 @@ const STREAM_CHUNK_BYTES: usize = 1 << 20;
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
 
-const UNSTREAMABLE: Status = Status::constant(
+const UNSTREAMABLE_ORDER: Status = Status::constant(
     Code::Unimplemented,
-    "RangeStream does not support custom sort orders or revision filters",
+    "RangeStream does not support custom sort orders",
+);
+const UNSTREAMABLE_FILTER: Status = Status::constant(
+    Code::Unimplemented,
+    "RangeStream does not support revision filters",
 );
 
 pub(super) async fn range(call: &Call, request: pb::RangeRequest) -> Result<Answer, Status> {
@@ -27,16 +37,19 @@ pub(super) async fn range_stream(
     request: pb::RangeRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
-    let by_key = request.sort_target() == pb::range_request::SortTarget::Key
-        && request.sort_order() != pb::range_request::SortOrder::Descend;
+    tidewater_state::validate_range(&request)?;
+    match (request.sort_order(), request.sort_target()) {
+        (SortOrder::None, _) | (SortOrder::Ascend, SortTarget::Key) => {}
+        _ => return Err(UNSTREAMABLE_ORDER),
+    }
     let filters = [
         request.min_create_revision,
         request.max_create_revision,
         request.min_mod_revision,
         request.max_mod_revision,
     ];
-    if !by_key || filters != [0; 4] {
-        return Err(UNSTREAMABLE);
+    if filters != [0; 4] {
+        return Err(UNSTREAMABLE_FILTER);
     }
     let reply = read_range(call, &request).await?;
     let header = call.shard().header(reply.revision);
