@@ -133,7 +133,8 @@ impl Gate {
 
         // This many meet every majority. A change that adds to or takes from an even number of
         // voters allows majorities that one more is needed to meet.
-        let changing = voters.is_multiple_of(2) && count(&|answer| answer.changing) > 0;
+        let changing = voters.is_multiple_of(2)
+            && count(&|answer| answer.changing_to > membership.version) > 0;
         let witnesses = voters - membership.majority() + 1 + usize::from(changing);
         let intact =
             count(&|a| a.standing() != Standing::Lost) + if asker.lost { 0 } else { own_vote };

@@ -243,9 +243,9 @@ pub struct Answer {
     pub acknowledged: u64,
     #[prost(message, required, tag = "8")]
     pub membership: Membership,
-    /// The log holds a change of membership that may have committed.
-    #[prost(bool, tag = "9")]
-    pub changing: bool,
+    /// The version of the last membership in the log, if that is not known to be committed.
+    #[prost(uint64, tag = "9")]
+    pub changing_to: u64,
 }
 
 /// A replica asks for the committed entries after `after`, and acknowledges those before.

@@ -6,7 +6,7 @@ use tidewater_wire::planted::Bug;
 const SEEDS: u64 = 1000;
 
 #[track_caller]
-fn assert_caught(bug: Bug, complaint: &str) {
+fn assert_caught(bug: Bug, complaint: &'static str) {
     let search = move || {
         bug.plant_in_this_thread();
         (0..SEEDS).find(|seed| run_seed(*seed).is_err_and(|reason| reason.contains(complaint)))

@@ -26,6 +26,8 @@ pub struct Durability {
     unwritten_from: Option<LogIndex>,
     written: HardState,
     last_write: WriteId,
+    /// The write that ends recovery.
+    recovered_by: WriteId,
     unsynced: VecDeque<Unsynced>,
     /// Of entries unwritten or unsynced.
     bytes: usize,
@@ -53,6 +55,7 @@ impl Durability {
             unwritten_from: None,
             written: on_disk,
             last_write: WriteId(0),
+            recovered_by: WriteId(0),
             unsynced: VecDeque::new(),
             bytes: 0,
             unwritten_bytes: 0,
@@ -88,6 +91,17 @@ impl Durability {
 
     pub fn has_synced_term(&self, term: Term) -> bool {
         self.synced_term >= term
+    }
+
+    pub fn note_recovered(&mut self) {
+        self.recovered_by = self.last_write;
+    }
+
+    /// Until then a crash would make the node lost again, so nobody should count on it.
+    pub fn has_synced_recovery(&self) -> bool {
+        self.unsynced
+            .front()
+            .is_none_or(|write| write.id > self.recovered_by)
     }
 
     pub fn is_idle(&self) -> bool {

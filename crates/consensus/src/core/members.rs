@@ -38,8 +38,8 @@ impl Members {
         self.logged.clear();
     }
 
-    pub fn is_changing(&self) -> bool {
-        !self.logged.is_empty()
+    pub fn changing_to(&self) -> Option<u64> {
+        self.logged.back().map(|(_, membership)| membership.version)
     }
 }
 
@@ -54,7 +54,7 @@ impl Core {
 
     /// Until an entry of its own commits, a leader may be rivalled by a change that it never saw.
     pub(super) fn may_change_members(&self) -> bool {
-        !self.members.is_changing() && self.raft.commit_to_current_term()
+        self.members.logged.is_empty() && self.raft.commit_to_current_term()
     }
 
     pub(super) fn judge_change(&mut self, change: MemberChange) -> proto::Content {

@@ -283,10 +283,8 @@ impl Core {
             StateRole::Follower if self.raft.promotable() => Role::Follower,
             StateRole::Follower => Role::Learner,
         };
-        let (serving, recovering) = (
-            self.is_current() && !self.members.removed,
-            self.recovery.is_some(),
-        );
+        let serving = self.is_current() && !self.members.removed;
+        let recovering = self.recovery.is_some() || !self.durability.has_synced_recovery();
         Status {
             role,
             term: self.term(),

@@ -61,6 +61,8 @@ impl Core {
         if recovery.floor.is_some() && synced >= recovery.floor {
             tracing::info!("the log holds everything that this node can have acknowledged");
             self.durability.lost = false;
+            self.write();
+            self.durability.note_recovered();
         } else {
             self.recovery = Some(recovery);
         }
@@ -156,7 +158,7 @@ impl Core {
                 0
             },
             membership: (&self.members.current).into(),
-            changing: self.members.is_changing(),
+            changing_to: self.members.changing_to().unwrap_or(0),
         };
         // Only the term is a promise. Waiting for more would let one stalled disk block a start.
         if self.durability.has_synced_term(self.term()) {

@@ -108,3 +108,12 @@ fn a_member_removed_while_away_finds_out_and_disturbs_nobody() {
     });
     assert_eq!(cluster.status(2).term.0, 1);
 }
+
+#[test]
+fn a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed() {
+    let mut cluster = Cluster::new(1);
+    change(&mut cluster, 1, add(2, false)).unwrap();
+    cluster.start(1);
+    cluster.start(2);
+    cluster.within(3 * SECOND, Cluster::all_serve);
+}

@@ -150,3 +150,11 @@ fn a_floor_that_only_a_dead_node_reaches_is_given_up() {
     cluster.stop(1);
     cluster.within(8 * SECOND, Cluster::all_serve);
 }
+
+#[test]
+fn a_node_is_recovering_until_its_disk_says_that_it_is_not() {
+    let mut cluster = Cluster::new(3);
+    cluster.restart_with(3, Disk::empty());
+    cluster.within(SECOND, |cluster| !cluster.status(3).recovering);
+    assert!(!cluster.disks[&3].state.lost);
+}
