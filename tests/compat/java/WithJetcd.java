@@ -42,10 +42,9 @@ public class WithJetcd {
     var key = bytes(prefix + "key");
     kv.put(key, bytes("one")).get();
     for (boolean expected : new boolean[] {true, false}) {
-      var swap =
-          kv.txn()
-              .If(new Cmp(key, Cmp.Op.EQUAL, CmpTarget.value(bytes("one"))))
-              .Then(Op.put(key, bytes("two"), PutOption.DEFAULT));
+      var swap = kv.txn()
+                     .If(new Cmp(key, Cmp.Op.EQUAL, CmpTarget.value(bytes("one"))))
+                     .Then(Op.put(key, bytes("two"), PutOption.DEFAULT));
       assert swap.commit().get().isSucceeded() == expected;
     }
     assert kv.get(key).get().getKvs().get(0).getValue().equals(bytes("two"));
@@ -80,8 +79,9 @@ public class WithJetcd {
     var put = client.getKVClient().put(bytes("session"), bytes("alive"), leased(lease)).get();
     var signal = new CompletableFuture<ByteSequence>();
     var next = WatchOption.builder().withRevision(put.getHeader().getRevision() + 1).build();
-    client.getWatchClient().watch(bytes("signal"), next, response ->
-        response.getEvents().forEach(event -> signal.complete(event.getKeyValue().getValue())));
+    client.getWatchClient().watch(bytes("signal"), next,
+        response
+        -> response.getEvents().forEach(event -> signal.complete(event.getKeyValue().getValue())));
 
     System.out.println("kill the leader");
     System.in.read();
@@ -95,8 +95,10 @@ public class WithJetcd {
 
   static void catchUp(Client client) throws Exception {
     var history = WatchOption.builder().isPrefix(true).withRevision(2).build();
-    client.getWatchClient().watch(bytes("history/"), history, response ->
-        response.getEvents().forEach(event -> System.out.println(event.getKeyValue().getModRevision())));
+    client.getWatchClient().watch(bytes("history/"), history,
+        response
+        -> response.getEvents().forEach(
+            event -> System.out.println(event.getKeyValue().getModRevision())));
     System.in.read();
   }
 }

@@ -8,7 +8,8 @@ async function exercise(client, prefix) {
   const key = `${prefix}key`;
   await client.put(key).value('one');
   assert.equal(await client.get(key).string(), 'one');
-  const swap = () => client.if(key, 'Value', '==', 'one').then(client.put(key).value('two')).commit();
+  const swap = () =>
+    client.if(key, 'Value', '==', 'one').then(client.put(key).value('two')).commit();
   assert.ok((await swap()).succeeded);
   assert.ok(!(await swap()).succeeded);
   await client.stm().transact(async (txn) => txn.put(key).value(`${await txn.get(key).string()}!`));
@@ -19,7 +20,9 @@ async function exercise(client, prefix) {
   await lease.revoke();
   assert.equal(await client.get(key).string(), null);
 
-  await client.lock(`${prefix}lock`).do(() => assert.rejects(client.lock(`${prefix}lock`).acquire()));
+  await client
+    .lock(`${prefix}lock`)
+    .do(() => assert.rejects(client.lock(`${prefix}lock`).acquire()));
 
   const election = client.election(`${prefix}election`);
   const first = election.campaign('first');

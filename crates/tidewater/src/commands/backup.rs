@@ -75,6 +75,7 @@ impl BackupArgs {
             self.overwrite || !path.exists(),
             "it exists; add --overwrite to replace it"
         );
+        ensure!(!path.is_dir(), "it is a folder");
         let folder = std::path::absolute(path)?.with_file_name("");
         let mut file = tempfile::Builder::new()
             .suffix(".part")

@@ -123,7 +123,8 @@ static int faulty_sync(int fd, long call) {
     pthread_mutex_lock(&journal_lock);
     int was_spoiled = 0;
     for (int i = 0; i < spoiled_count; i++) was_spoiled |= spoiled[i] == file.st_ino;
-    if (fails && !was_spoiled && spoiled_count < MAX_SPOILED_FILES) spoiled[spoiled_count++] = file.st_ino;
+    if (fails && !was_spoiled && spoiled_count < MAX_SPOILED_FILES)
+        spoiled[spoiled_count++] = file.st_ino;
     if (!fails && !was_spoiled) append(entry, NULL);
     pthread_mutex_unlock(&journal_lock);
     if (fails && !was_spoiled) {
@@ -142,7 +143,9 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset) {
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off_t offset) {
     return pwrite(fd, bytes, length, offset);
 }
-ssize_t writev(int fd, const struct iovec *parts, int count) { return faulty_write(fd, parts, count, -1); }
+ssize_t writev(int fd, const struct iovec *parts, int count) {
+    return faulty_write(fd, parts, count, -1);
+}
 ssize_t pwritev(int fd, const struct iovec *parts, int count, off_t offset) {
     return faulty_write(fd, parts, count, offset);
 }
