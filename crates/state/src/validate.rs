@@ -12,7 +12,7 @@ use tidewater_wire::{
     },
 };
 
-use crate::{MAX_TTL, Op, range::key_range};
+use crate::{Op, range::key_range};
 
 /// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
 pub const MAX_TXN_DEPTH: usize = 32;
@@ -38,7 +38,6 @@ pub fn validate(op: &Op, limits: &Limits) -> Result<(), Status> {
         Op::Put(put) => validate_put(put)?,
         Op::DeleteRange(delete) => require_key(&delete.key)?,
         Op::Txn(txn) => return validate_txn(txn, limits),
-        Op::LeaseGrant(grant) if grant.ttl > MAX_TTL => return Err(errors::LEASE_TTL_TOO_LARGE),
         _ => {}
     }
     require(

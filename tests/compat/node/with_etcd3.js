@@ -59,6 +59,7 @@ async function acrossKill(client) {
 function catchUp(client) {
   const watcher = client.watch().prefix('history/').startRevision('2').watcher();
   watcher.on('put', (kv) => console.log(kv.mod_revision));
+  watcher.on('disconnected', (error) => console.error('cut off:', error.message));
   return once(process.stdin, 'data');
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	patience = 2 * time.Minute
+	patience = 90 * time.Second
 	poll     = 100 * time.Millisecond
 )
 
@@ -34,7 +34,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	nodes := cluster.StartT(t, cluster.Config{Size: 5})
-	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	return &rig{nodes, t, ctx}
 }

@@ -85,7 +85,7 @@ fn table() -> Vec<Row> {
         (HealthCheck, "", Anonymous, json!({}), None),
         (HealthWatch, "", Anonymous, json!({}), None),
         (Authenticate, "auth/authenticate", Anonymous, json!({"name": "root", "password": "guess"}), Some(errors::AUTH_FAILED)),
-        (AuthStatus, "auth/status", Stranger, json!({}), None),
+        (AuthStatus, "auth/status", Anonymous, json!({}), None),
         (UserGet, "auth/user/get", Owner, json!({"name": "owner"}), None),
         (RoleGet, "auth/role/get", Owner, json!({"role": "owner"}), None),
         (UserList, "auth/user/list", Root, json!({}), None),
