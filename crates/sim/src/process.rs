@@ -458,11 +458,7 @@ impl World {
 
     fn step_chores(&mut self, machine: usize) -> Result<(), Fatal> {
         let host = &self.machines[machine];
-        let (peers, now, wall) = (
-            self.dialler(machine),
-            host.monotonic(self.now),
-            host.wall(self.now),
-        );
+        let (peers, now) = (self.dialler(machine), host.monotonic(self.now));
         let (retention, sources) = (host.config.retention, self.resolve(&host.config.replica_of));
         let process = self.process(machine);
         let store = process.store.clone();
@@ -477,7 +473,7 @@ impl World {
         process.auditor.step(&store, &peers, now)?;
         if status.serving
             && status.role == Role::Leader
-            && let Some(revision) = compaction_due(&store, retention, wall)?
+            && let Some(revision) = compaction_due(&store, retention)?
         {
             self.compact(machine, revision);
         }

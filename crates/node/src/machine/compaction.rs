@@ -3,8 +3,6 @@
 //! Each limit is overshot by a tenth before it bites, so that compactions come now and then
 //! rather than with every write.
 
-use std::time::Duration;
-
 use tidewater_storage::StorageError;
 use tidewater_wire::Revision;
 
@@ -15,11 +13,10 @@ const OVERSHOOT_DIVISOR: u32 = 10;
 /// A disk that something else has filled is no reason to drop the history that watchers are on.
 const MIN_BUDGET_BYTES: u64 = 256 << 20;
 
-/// The revision that the leader should propose to compact to, if any. `now` is Unix time.
+/// The revision that the leader should propose to compact to, if any.
 pub fn compaction_due(
     store: &Store,
     retention: Retention,
-    now: Duration,
 ) -> Result<Option<Revision>, StorageError> {
     let (current, compacted) = {
         let state = store.state();
@@ -28,7 +25,7 @@ pub fn compaction_due(
     let history = &store.history;
 
     let by_age = retention.age.and_then(|age| {
-        let aged = |age| history.revision_at(now.saturating_sub(age));
+        let aged = |age| history.revision_aged(age);
         aged(age.saturating_add(age / OVERSHOOT_DIVISOR)).filter(|old| *old > compacted)?;
         aged(age)
     });

@@ -1,6 +1,6 @@
 //! The loops of the threads that nothing waits for. Each has its own, because each can block.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tidewater_state::{Caller, Command, Op, Proposal};
 use tidewater_storage::{LogKeeper, StorageError};
@@ -20,7 +20,7 @@ const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
     while shared.pause(HISTORY_INTERVAL) {
-        unless_full(shared.store.history.maintain(unix_time()))?;
+        unless_full(shared.store.history.maintain(shared.now()))?;
     }
     Ok(())
 }
@@ -100,7 +100,7 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
             ops.push(Op::PublishMember(own.clone()));
         }
         if current.serving && current.role == Role::Leader {
-            let due = compaction_due(store, config.retention, unix_time())?;
+            let due = compaction_due(store, config.retention)?;
             ops.extend(due.map(|revision| {
                 Op::Compact(pb::CompactionRequest {
                     revision: revision.0,
@@ -135,8 +135,4 @@ fn unless_full<T: Default>(result: Result<T, impl Into<Fatal>>) -> Result<T, Fat
         Err(Fatal::Storage(StorageError::Full(_))) => Ok(T::default()),
         result => result,
     }
-}
-
-fn unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -1,6 +1,6 @@
 //! The Maintenance service.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use tidewater_node::Role;
 use tidewater_state::{Op, State};
@@ -24,8 +24,7 @@ static BACKUPS: Semaphore = Semaphore::const_new(2);
 pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let (node, server) = (call.node(), call.server());
     let status = node.status();
-    let oldest_at = node.history().time_of(status.oldest_revision);
-    let oldest_age = oldest_at.and_then(|at| (SystemTime::UNIX_EPOCH + at).elapsed().ok());
+    let oldest_age = node.history().age_of(status.oldest_revision);
     let response = call.read(true, |state, caller| {
         state.auth().require_user(caller)?;
         // `etcdctl endpoint status` divides by the size.

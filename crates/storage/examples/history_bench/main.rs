@@ -11,9 +11,12 @@ mod traffic;
 
 use std::{
     path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use clap::{Parser, ValueEnum};
@@ -166,7 +169,8 @@ fn catch_up(history: &History, range: KeyRange, after: Revision) -> usize {
 }
 
 fn maintain(history: &History) {
-    history.maintain(UNIX_EPOCH.elapsed().unwrap()).unwrap();
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    history.maintain(ORIGIN.elapsed()).unwrap();
 }
 
 fn proc_field(file: &str, name: &str) -> u64 {

@@ -133,6 +133,7 @@ impl History {
     ) -> Result<Self> {
         let shelf = Shelf::new(disk, options.cache_bytes);
         let (upkeep, segments, condemned) = Upkeep::open(&shelf)?;
+        let timeline = Mutex::new(Timeline::resume(&segments));
         let chunk = Arc::new(Chunk::new(0, head, 0, options.chunk_changes));
         Ok(Self {
             head: head.0.into(),
@@ -146,7 +147,7 @@ impl History {
             retired: Mutex::default(),
             upkeep: Mutex::new(upkeep),
             condemned: Mutex::new(condemned),
-            timeline: Mutex::default(),
+            timeline,
             shelf,
             options,
         })

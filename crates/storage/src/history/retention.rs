@@ -1,32 +1,56 @@
 //! Answers the two questions behind automatic compaction: how old, and how large.
+//!
+//! Age is counted on history's own clock, which only monotonic time advances: a wall clock that
+//! stepped forward would make fresh history look old enough to drop. The clock resumes from the
+//! newest segment's name, so time that a node spends stopped does not count, and history is kept
+//! that much longer.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tidewater_wire::Revision;
 
-use super::History;
+use super::{History, segment::Segment};
 
 /// At one sample a second, the newest half hour or so is exact and older times ever coarser.
 const MAX_SAMPLES: usize = 4096;
 
-/// When the head was where, since this process started. Before that, the segments' names tell.
-#[derive(Default)]
+/// Where a new folder's clock starts, so that older history from peers has room before it.
+const ORIGIN: Duration = Duration::from_secs(1_000_000_000);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The clock, and when the head was where since this process started. For earlier times, the
+/// segments' names tell.
 pub(super) struct Timeline {
-    now: Option<Duration>,
+    now: Duration,
+    /// The caller's clock when it was last given.
+    reading: Option<Duration>,
     samples: VecDeque<(Duration, Revision)>,
 }
 
 impl Timeline {
-    /// A whole second by which everything appended so far was committed. Before the clock has
-    /// been read that is unknown, and the answer is a time that never counts as old.
-    pub fn next_second(&self) -> Duration {
-        Duration::from_secs(self.now.map_or(u32::MAX.into(), |now| now.as_secs() + 1))
+    pub fn resume(segments: &[Segment]) -> Self {
+        // Names are rounded up, and restarts must not add those fractions to anything's age.
+        let times = segments.iter().map(|s| s.sealed_at.saturating_sub(SECOND));
+        Self {
+            now: times.fold(ORIGIN, Duration::max),
+            reading: None,
+            samples: VecDeque::new(),
+        }
     }
 
-    pub fn record(&mut self, now: Duration, head: Revision) {
-        self.now = Some(now);
-        // If the clock stepped back, its earlier readings cannot be compared with later ones.
-        while self.samples.pop_back_if(|sample| sample.0 > now).is_some() {}
+    /// How long ago `time` was, at least.
+    pub fn age_of(&self, time: Duration) -> Duration {
+        self.now.saturating_sub(time)
+    }
+
+    /// A whole second no earlier than `age` ago.
+    pub fn date(&self, age: Duration) -> Duration {
+        Duration::from_secs(self.now.saturating_sub(age).as_secs()) + SECOND
+    }
+
+    pub fn record(&mut self, reading: Duration, head: Revision) {
+        self.now += reading.saturating_sub(self.reading.replace(reading).unwrap_or(reading));
+        let now = self.now;
         let is_news =
             |&(time, revision): &_| revision < head && Duration::as_secs(&time) < now.as_secs();
         if self.samples.back().is_none_or(is_news) {
@@ -45,9 +69,10 @@ impl Timeline {
 }
 
 impl History {
-    /// The newest revision known to have been committed by `time`, on the clock given to
-    /// [`maintain`](Self::maintain). Compacting there keeps everything that is younger.
-    pub fn revision_at(&self, time: Duration) -> Option<Revision> {
+    /// The newest revision known to be at least this old. Compacting there keeps everything that
+    /// is younger.
+    pub fn revision_aged(&self, age: Duration) -> Option<Revision> {
+        let time = self.timeline.lock().now.checked_sub(age)?;
         let known = self.samples().into_iter();
         let newest = known
             .filter(|sample| sample.0 <= time)
@@ -55,13 +80,11 @@ impl History {
         newest.max().map(|revision| revision.min(self.head()))
     }
 
-    /// The earliest time by which `revision` is known to have been committed.
-    pub fn time_of(&self, revision: Revision) -> Option<Duration> {
+    /// How old `revision` is known to be.
+    pub fn age_of(&self, revision: Revision) -> Option<Duration> {
         let known = self.samples().into_iter();
-        known
-            .filter(|sample| sample.1 >= revision)
-            .map(|sample| sample.0)
-            .min()
+        let (time, _) = known.filter(|sample| sample.1 >= revision).min()?;
+        Some(self.timeline.lock().age_of(time))
     }
 
     /// Times, each with a revision that had been committed by then.

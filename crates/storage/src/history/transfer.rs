@@ -52,7 +52,7 @@ impl Backfill {
     /// this and start another.
     pub fn receive(&mut self, history: &History, exported: &[u8]) -> Result<()> {
         let block = codec::open_block(FORMAT.check(SOURCE, exported)?, 0);
-        let (span, sealed_at, changes) = block
+        let (span, age, changes) = block
             .and_then(decode)
             .filter(|(span, ..)| span.after == self.received.through)
             .filter(|(span, _, changes)| span.through <= self.through && fits(*span, changes))
@@ -61,6 +61,7 @@ impl Backfill {
         self.changes.extend(changes);
         self.received.through = span.through;
         if self.wanted().is_none() || self.weight >= history.options.segment_bytes {
+            let sealed_at = history.timeline.lock().date(age);
             history.fill(self.received, Some(sealed_at), &self.changes)?;
             self.received.after = self.received.through;
             self.changes.clear();
@@ -98,14 +99,15 @@ impl History {
             return Err(HistoryError::Missing);
         }
         let view = self.view.load();
-        let sealed_at = match segment::segments_after(&view.segments, page.through.previous()) {
-            [segment, ..] => segment.sealed_at,
-            [] => self.timeline.lock().next_second(),
+        // Each node has its own clock, so an age travels rather than a time.
+        let age = match segment::segments_after(&view.segments, page.through.previous()) {
+            [segment, ..] => self.timeline.lock().age_of(segment.sealed_at),
+            [] => Duration::ZERO,
         };
         let mut out = FORMAT.preamble();
         out.varint(gap.after.0.cast_unsigned());
         out.varint(page.through.0.cast_unsigned());
-        out.varint(sealed_at.as_secs());
+        out.varint(age.as_secs());
         for Change { record, prev } in &page.changes {
             out.sized(record.wire());
             out.sized(prev.as_ref().map_or(&[], Record::wire));
@@ -146,7 +148,7 @@ fn decode(block: &[u8]) -> Option<(Gap, Duration, Vec<Change>)> {
         after: Revision(input.varint()?.cast_signed()),
         through: Revision(input.varint()?.cast_signed()),
     };
-    let sealed_at = Duration::from_secs(input.varint()?);
+    let age = Duration::from_secs(input.varint()?);
     let mut changes = Vec::new();
     while !input.is_empty() {
         let record = Record::from_wire(input.sized()?).ok()?;
@@ -156,7 +158,7 @@ fn decode(block: &[u8]) -> Option<(Gap, Duration, Vec<Change>)> {
         };
         changes.push(Change { record, prev });
     }
-    Some((span, sealed_at, changes))
+    Some((span, age, changes))
 }
 
 fn fits(span: Gap, changes: &[Change]) -> bool {

@@ -82,14 +82,13 @@ fn insert_in_order(segments: &mut Vec<Segment>, segment: Segment) {
     segments.insert(at, segment);
 }
 
-/// Also true if the clock has stepped back, so that no step can put work off for long.
 fn has_passed(interval: Duration, since: Duration, now: Duration) -> bool {
-    now.checked_sub(since).is_none_or(|age| age >= interval)
+    now.saturating_sub(since) >= interval
 }
 
 impl History {
     /// Does whatever background work is due. Call it every 20 ms or so, from a thread that does
-    /// nothing else slow. `now` is the time since the Unix epoch. An error loses nothing: the
+    /// nothing else slow. `now` is monotonic time, from any origin. An error loses nothing: the
     /// work is tried again a little later.
     pub fn maintain(&self, now: Duration) -> Result<()> {
         self.timeline.lock().record(now, self.head());
@@ -195,7 +194,7 @@ impl History {
         let segment = Segment {
             after: span.after,
             through: span.through,
-            sealed_at: sealed_at.unwrap_or_else(|| self.timeline.lock().next_second()),
+            sealed_at: sealed_at.unwrap_or_else(|| self.timeline.lock().date(Duration::ZERO)),
             serial: upkeep.next_serial,
             bytes: 0,
         };

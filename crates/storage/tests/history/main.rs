@@ -181,19 +181,27 @@ fn compaction_unlinks_after_a_grace_and_keeps_the_oldest_revision_whole() {
 }
 
 #[test]
-fn age_is_known_to_the_second_and_survives_a_restart() {
+fn age_survives_a_restart_and_a_backfill_whatever_the_clock_reads() {
     let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
     let history = open(&disk, OPTIONS, START);
     for now in 100..20_100 {
         history.append(model.write(1));
         history.maintain(seconds(now)).unwrap();
     }
-    let truth = |time: i64| Revision(time - 98);
-    assert_eq!(history.revision_at(seconds(99)), None);
-    assert_eq!(history.revision_at(seconds(20_000)), Some(truth(20_000)));
-    for history in [history, open(&disk, OPTIONS, model.head)] {
-        let found = history.revision_at(seconds(5000)).unwrap();
-        assert!(truth(4700) < found && found <= truth(5000));
+    let truth = |age: i64| Revision(model.head.0 - age);
+    assert_eq!(history.revision_aged(seconds(20_000)), None);
+    assert_eq!(history.revision_aged(seconds(99)), Some(truth(99)));
+    assert_eq!(history.age_of(truth(99)), Some(seconds(99)));
+
+    // Other processes' clocks read something else altogether.
+    let restarted = open(&disk, OPTIONS, model.head);
+    restarted.maintain(seconds(1 << 40)).unwrap();
+    let backfilled = open(&MemDisk::new(), OPTIONS, model.head);
+    backfilled.maintain(seconds(0)).unwrap();
+    fill_gaps(&backfilled, &history);
+    for history in [history, restarted, backfilled] {
+        let found = history.revision_aged(seconds(15_000)).unwrap();
+        assert!(truth(15_400) < found && found <= truth(15_000));
     }
 }
 

@@ -38,7 +38,7 @@ const SUFFIX: &str = ".history";
 pub(super) struct Segment {
     pub after: Revision,
     pub through: Revision,
-    /// Unix time by which `through` had been committed, in whole seconds.
+    /// When `through` had been committed by, in whole seconds of history's own clock.
     pub sealed_at: Duration,
     /// Of two segments that overlap, the one with the higher serial replaces the other.
     pub serial: u64,
