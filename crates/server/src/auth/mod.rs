@@ -118,3 +118,81 @@ impl Credentials {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_state::{AuthOp, Command, Op, State, Terms};
+    use tidewater_wire::pb;
+
+    use super::*;
+
+    const TTL: Duration = Duration::from_secs(300);
+
+    fn client_at(address: &str) -> Credentials {
+        let config = AuthConfig {
+            token_ttl: TTL,
+            bcrypt_cost: 4,
+            trusts_common_name: false,
+            exposed_url: "http://0.0.0.0:2379".parse().ok(),
+        };
+        Credentials::new(&config, address.parse().unwrap(), None)
+    }
+
+    fn secured() -> State {
+        let mut state = State::default();
+        for op in [
+            AuthOp::UserAdd(tidewater_state::Credentials {
+                name: "root".into(),
+                ..Default::default()
+            }),
+            AuthOp::UserGrantRole(pb::AuthUserGrantRoleRequest {
+                user: "root".into(),
+                role: "root".into(),
+            }),
+            AuthOp::Enable("secret".into()),
+        ] {
+            let command = Command {
+                caller: Caller::Server,
+                op: Op::auth(op),
+            };
+            state
+                .apply(command, Terms::default(), false, &mut Vec::new())
+                .unwrap();
+        }
+        state
+    }
+
+    #[test]
+    fn switching_authentication_off_does_not_open_an_exposed_port() {
+        let off = Auth::default();
+        assert_eq!(client_at("192.0.2.1:1").identify(None, &off), Err(EXPOSED));
+        assert_eq!(
+            client_at("192.0.2.1:1").identify(Some(&"any".into()), &off),
+            Err(EXPOSED)
+        );
+        assert_eq!(
+            client_at("[::ffff:127.0.0.1]:1").identify(None, &off),
+            Ok(Caller::Anonymous)
+        );
+    }
+
+    #[test]
+    fn a_token_outlives_its_ttl_only_where_it_stays_in_use() {
+        let (state, start) = (secured(), SystemTime::UNIX_EPOCH);
+        let claims = Claims {
+            user: "root".into(),
+            auth_revision: state.auth().revision(),
+            expires: start + TTL,
+        };
+        let token = claims.sign(b"secret").into();
+        let passes = |client: &Credentials, ttls| {
+            client
+                .check(&token, state.auth(), start + ttls * TTL)
+                .is_ok()
+        };
+        let busy = client_at("192.0.2.1:1");
+        assert!((1..10).all(|ttls| passes(&busy, ttls)));
+        assert!(!passes(&client_at("192.0.2.1:2"), 9));
+        assert!(!passes(&busy, 11));
+    }
+}

@@ -32,8 +32,10 @@ use super::pool::{Pool, Rank};
 const MAX_PASSWORD_LEN: usize = 72;
 /// Most entries in each table: a few MiB. A full table is emptied.
 const MAX_REMEMBERED: usize = 65_536;
-/// How long a failure counts against its host.
-const SUSPICION: Duration = Duration::from_mins(1);
+/// How long an attempt counts against its host and its connection.
+const COUNTING_PERIOD: Duration = Duration::from_mins(1);
+/// Limited, so that a client that shares an address with a guesser still goes before it.
+const MAX_HOST_PENALTY: u32 = 8;
 /// A refusal waits this long, or Go's client would spend its hundred attempts at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
@@ -57,8 +59,8 @@ struct Memory {
     right: HashMap<Bytes, Fingerprint>,
     wrong: HashSet<Fingerprint>,
     running: HashMap<Fingerprint, WeakShared<Check>>,
-    failed_hosts: HashSet<IpAddr>,
-    attempts: HashMap<SocketAddr, u32>,
+    by_host: HashMap<IpAddr, u32>,
+    by_connection: HashMap<SocketAddr, u32>,
     counting_since: Instant,
 }
 
@@ -73,8 +75,8 @@ impl Passwords {
             right: HashMap::new(),
             wrong: HashSet::new(),
             running: HashMap::new(),
-            failed_hosts: HashSet::new(),
-            attempts: HashMap::new(),
+            by_host: HashMap::new(),
+            by_connection: HashMap::new(),
             counting_since: Instant::now(),
         };
         Ok(Self {
@@ -138,9 +140,7 @@ impl Passwords {
         let job = move || {
             let right = str::from_utf8(&hash)
                 .is_ok_and(|hash| bcrypt::verify(password, hash).unwrap_or(false));
-            shared_memory
-                .lock()
-                .remember(hash, fingerprint, right, from.ip());
+            shared_memory.lock().remember(hash, fingerprint, right);
             right
         };
         let check = self.pool.submit(memory.rank(from), job).shared();
@@ -167,22 +167,25 @@ impl Passwords {
 }
 
 impl Memory {
-    /// Counts an attempt. Those who have not been guessing go first.
+    /// Counts an attempt that needs bcrypt. Those who have made few go first.
+    ///
+    /// Failures would be the better guide, but a burst fills the queue before its first one is known.
     fn rank(&mut self, from: SocketAddr) -> Rank {
-        if self.counting_since.elapsed() > SUSPICION || self.attempts.len() >= MAX_REMEMBERED {
+        if self.counting_since.elapsed() > COUNTING_PERIOD
+            || self.by_connection.len() >= MAX_REMEMBERED
+        {
             self.counting_since = Instant::now();
-            self.failed_hosts.clear();
-            self.attempts.clear();
+            self.by_host.clear();
+            self.by_connection.clear();
         }
-        let attempts = self.attempts.entry(from).or_default();
-        *attempts += 1;
-        Rank {
-            host_failed_lately: self.failed_hosts.contains(&from.ip()),
-            recent_attempts_on_connection: *attempts,
-        }
+        let by_host = self.by_host.entry(from.ip()).or_default();
+        let by_connection = self.by_connection.entry(from).or_default();
+        *by_host = MAX_HOST_PENALTY.min(*by_host + 1);
+        *by_connection += 1;
+        Rank(*by_host + *by_connection)
     }
 
-    fn remember(&mut self, hash: Bytes, fingerprint: Fingerprint, right: bool, host: IpAddr) {
+    fn remember(&mut self, hash: Bytes, fingerprint: Fingerprint, right: bool) {
         self.running.remove(&fingerprint);
         if right {
             if self.right.len() >= MAX_REMEMBERED {
@@ -194,7 +197,6 @@ impl Memory {
                 self.wrong.clear();
             }
             self.wrong.insert(fingerprint);
-            self.failed_hosts.insert(host);
         }
     }
 }
@@ -228,7 +230,20 @@ mod tests {
                 .iter()
                 .all(|outcome| *outcome == Ok(true))
         );
-        assert_eq!(passwords.memory.lock().attempts[&FROM], 1);
+        assert_eq!(passwords.memory.lock().by_connection[&FROM], 1);
+    }
+
+    #[test]
+    fn a_first_login_goes_ahead_of_a_flood_from_any_host() {
+        let passwords = Passwords::start().unwrap();
+        let mut memory = passwords.memory.lock();
+        let mut rank = |host, port| memory.rank(SocketAddr::from(([192, 0, 2, host], port)));
+        let few_connections: Vec<_> = (0..1000).map(|guess| rank(1, guess % 10)).collect();
+        let many_connections: Vec<_> = (0..1000).map(|guess| rank(2, guess)).collect();
+        let ahead_of =
+            |newcomer, flood: &[Rank]| flood.iter().filter(|&&guess| guess <= newcomer).count();
+        assert_eq!(ahead_of(rank(1, 9999), &few_connections), 10);
+        assert_eq!(ahead_of(rank(3, 1), &many_connections), 1);
     }
 
     #[tokio::test]

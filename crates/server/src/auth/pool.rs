@@ -13,10 +13,7 @@ const NICENESS: i32 = 10;
 
 /// A job's place in the queue: the lowest runs first, and the highest is dropped if it is full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank {
-    pub host_failed_lately: bool,
-    pub recent_attempts_on_connection: u32,
-}
+pub struct Rank(pub u32);
 
 pub struct Pool(Arc<Shared>);
 
@@ -110,10 +107,7 @@ mod tests {
     #[test]
     fn a_newcomer_overtakes_a_flood_that_fills_the_queue() {
         let pool = Pool::with_threads(0).unwrap();
-        let flooder = Rank {
-            host_failed_lately: true,
-            ..Rank::default()
-        };
+        let flooder = Rank(1);
         let mut flood: Vec<_> = (0..MAX_QUEUED)
             .map(|_| pool.submit(flooder, || ()))
             .collect();

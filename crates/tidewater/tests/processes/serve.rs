@@ -229,3 +229,59 @@ async fn every_node_gives_the_same_hash_for_a_revision() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_member_is_added_promoted_and_left_in_charge() {
+    let mut cluster = TestCluster::stopped(spec(2));
+    *cluster.extra_flags_mut() =
+        vec![format!("--initial-cluster=n1={}", cluster.peer_url(0)).into()];
+    cluster.restart(0).unwrap();
+    cluster.client_of(&[0]).put("key", "value").await.unwrap();
+    let founder = Caller::at(&cluster, 0).await;
+    let urls = json!([cluster.peer_url(1)]);
+    let added = founder
+        .ok(
+            Method::MemberAdd,
+            json!({"peerURLs": urls, "isLearner": true}),
+        )
+        .await;
+    let (old, new) = (&added["header"]["member_id"], &added["member"]["ID"]);
+    assert_eq!(
+        founder
+            .call(Method::MemberPromote, json!({"ID": new}))
+            .await,
+        Err(errors::LEARNER_NOT_READY)
+    );
+
+    *cluster.extra_flags_mut() = vec!["--initial-cluster-state=existing".into()];
+    cluster.restart(1).unwrap();
+    cluster.wait_for(1).await;
+    assert!(
+        get(cluster.client_address(1), "/readyz")
+            .await
+            .1
+            .contains("[-]non_learner")
+    );
+    eventually(async || {
+        founder
+            .call(Method::MemberPromote, json!({"ID": new}))
+            .await
+            .is_ok()
+    })
+    .await;
+    founder
+        .ok(Method::MemberUpdate, json!({"ID": new, "peerURLs": urls}))
+        .await;
+    founder
+        .ok(Method::MoveLeader, json!({"targetID": new}))
+        .await;
+
+    let successor = Caller::at(&cluster, 1).await;
+    let left = successor.ok(Method::MemberRemove, json!({"ID": old})).await;
+    assert_eq!(
+        left["members"],
+        json!([{"ID": new, "name": "n2", "peerURLs": urls, "clientURLs": [cluster.client_url(1)]}])
+    );
+    cluster.kill(0).unwrap();
+    cluster.client_of(&[1]).put("key", "alone").await.unwrap();
+}

@@ -46,7 +46,11 @@ async fn mutual_tls() -> (TestCluster, Authority) {
     ];
     *cluster.extra_flags_mut() = [
         file_flags(&cluster, &files),
-        vec!["--client-cert-auth".into(), "--bcrypt-cost=4".into()],
+        vec![
+            "--client-cert-auth".into(),
+            "--client-cert-allowed-cn=root,owner,unknown,intruder,newcomer".into(),
+            "--bcrypt-cost=4".into(),
+        ],
     ]
     .concat();
     cluster.restart(0).unwrap();
@@ -75,8 +79,10 @@ async fn a_certificates_common_name_is_its_user() {
     let (cluster, authority) = mutual_tls().await;
     authority.issue("owner", &[]);
     authority.issue("unknown", &[]);
+    authority.issue("unlisted", &[]);
     Authority::new(cluster.dir(), "other-ca").issue("intruder", &[]);
     assert!(connect(&cluster, "ca", None).await.is_none());
+    assert!(connect(&cluster, "ca", Some("unlisted")).await.is_none());
     assert!(connect(&cluster, "ca", Some("intruder")).await.is_none());
 
     let root = connect(&cluster, "ca", Some("root")).await.unwrap();
