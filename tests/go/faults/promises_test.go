@@ -5,6 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"tidewater/tests/internal/check"
+	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/disk"
+	"tidewater/tests/internal/history"
 	"tidewater/tests/internal/load"
 	"tidewater/tests/internal/nemesis"
 	"tidewater/tests/internal/trial"
@@ -34,4 +40,53 @@ func TestStormCostsNoElectionAndNoSession(t *testing.T) {
 		s.Load.Fleet(load.Fleet{Instances: sized(200, 2000), TTL: sessionTTL, Wave: wave})
 		time.Sleep(2*wave + wave/2)
 	})
+}
+
+// P8: far more writes than slow disks can take, from clients that never back off.
+func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
+	const valueBytes, writersPerConnection = 64 << 10, 50
+	s := start(t, trial.Config{Voters: 3})
+	s.must(s.SetDisk(disk.Slow(200*time.Millisecond), s.Voters...))
+	var connections []*load.Client
+	for i := range sized(60, 300) {
+		c, err := load.DialOnce(s.Load.Recorder, s.Voters[i%len(s.Voters)].ClientURL)
+		s.must(err)
+		defer c.Close()
+		connections = append(connections, c)
+	}
+	s.undisturbed(func() {
+		writers, end := len(connections)*writersPerConnection, time.Now().Add(sized(sessionTTL+2*time.Second, time.Minute))
+		memory := s.peak(s.Voters, (*cluster.Node).ResidentBytes, func() {
+			s.must(each(writers, writers, func(i int) error {
+				for time.Now().Before(end) {
+					connections[i%len(connections)].Put(s.ctx, s.Load.Key("flood/%d", i%100), valueBytes, 0)
+				}
+				return nil
+			}))
+		})
+		t.Logf("the fullest node held %d MiB", memory>>20)
+		require.Less(t, memory, int64(4<<30))
+	})
+}
+
+// Sessions that may use any node outlive the loss of a minority, and a planned restart of all.
+func TestSessionsSurviveFailoversAndRollingRestarts(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Flags: frequentCheckpoints})
+	s.Load.Registers(pause)
+	for range sized(50, 1000) {
+		c, err := load.Dial(s.Load.Recorder, s.Endpoints()...)
+		s.must(err)
+		s.t.Cleanup(c.Close)
+		s.session(c, sessionTTL)
+	}
+	s.deal(1, "rolling-restart")
+	leader, _ := s.roles()
+	for range 2 {
+		s.Note("kill the leader, %v", leader)
+		leader.Kill()
+		time.Sleep(sessionTTL + time.Second)
+		leader, _ = s.roles()
+	}
+	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 }

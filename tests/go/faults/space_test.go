@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -51,12 +52,15 @@ func TestKnown23WritesResumeUnaidedAfterQuota(t *testing.T) {
 // etcd 8496, 10776: reclaiming disk space needed a defragmentation that stopped the member.
 func TestKnown24DiskUseLevelsOffUnderChurn(t *testing.T) {
 	const valueBytes, liveKeys, compactions = 16 << 10, 100, 8
-	phaseBytes := sized(128<<20, 1<<30)
+	// Compacted history stays on disk for this long, so a shorter phase could not level off.
+	const reclaimDelay = 16 * time.Second
+	phaseBytes := sized(256<<20, 1<<30)
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true, Flags: frequentCheckpoints})
 	churn := func() {
 		for range compactions {
 			s.fill(s.Voters, phaseBytes/compactions/valueBytes, liveKeys, valueBytes)
 			s.compact(s.Voters[0])
+			time.Sleep(reclaimDelay / compactions)
 		}
 	}
 	s.undisturbed(func() {

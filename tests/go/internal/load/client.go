@@ -40,8 +40,18 @@ type Client struct {
 	node string
 }
 
-// Dial returns a recording client. It connects on first use.
+// Dial returns a recording client that repeats calls as the stock one does. It connects on first use.
 func Dial(recorder *history.Recorder, endpoints ...string) (*Client, error) {
+	const stockAttempts = 0
+	return dial(recorder, stockAttempts, endpoints)
+}
+
+// DialOnce returns a client that never repeats a call, so that every refusal shows in the record.
+func DialOnce(recorder *history.Recorder, endpoint string) (*Client, error) {
+	return dial(recorder, 1, []string{endpoint})
+}
+
+func dial(recorder *history.Recorder, attempts uint, endpoints []string) (*Client, error) {
 	c := &Client{recorder: recorder}
 	if len(endpoints) == 1 {
 		c.node = endpoints[0]
@@ -49,6 +59,7 @@ func Dial(recorder *history.Recorder, endpoints ...string) (*Client, error) {
 	var err error
 	c.Etcd, err = clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
+		MaxUnaryRetries:      attempts,
 		Logger:               zap.NewNop(),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: CallTimeout,

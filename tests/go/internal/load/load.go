@@ -37,17 +37,20 @@ type Load struct {
 	workers, watchers sync.WaitGroup
 
 	mu        sync.Mutex
-	clients   map[string]*Client
+	clients   map[string]*pair
 	endpoints []string
 	// following holds the watches that must be current when the run ends.
 	following map[*Follower]struct{}
 }
 
+// pair holds the clients of one node: the tests' repeats calls, the workloads' does not.
+type pair struct{ stock, once *Client }
+
 // Start begins the log, from the cluster's present revision.
 func Start(ctx context.Context, endpoints []string) (*Load, error) {
 	l := &Load{
 		Recorder:  history.NewRecorder(fmt.Sprintf("/fault-test/%06x/", rand.IntN(1<<24))),
-		clients:   map[string]*Client{},
+		clients:   map[string]*pair{},
 		following: map[*Follower]struct{}{},
 	}
 	l.life, l.stopAll = context.WithCancel(context.Background())
@@ -94,11 +97,12 @@ func (l *Load) SetEndpoints(endpoints []string) error {
 	defer l.mu.Unlock()
 	for _, endpoint := range endpoints {
 		if l.clients[endpoint] == nil {
-			client, err := Dial(l.Recorder, endpoint)
-			if err != nil {
+			stock, stockErr := Dial(l.Recorder, endpoint)
+			once, onceErr := DialOnce(l.Recorder, endpoint)
+			if err := errors.Join(stockErr, onceErr); err != nil {
 				return err
 			}
-			l.clients[endpoint] = client
+			l.clients[endpoint] = &pair{stock, once}
 		}
 	}
 	l.endpoints = slices.Clone(endpoints)
@@ -116,17 +120,18 @@ func (l *Load) Endpoints() []string {
 func (l *Load) On(endpoint string) *Client {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.clients[endpoint]
+	return l.clients[endpoint].stock
 }
 
 // slot returns the client of the node in a position, whichever node that is now.
 func (l *Load) slot(position int) *Client {
-	endpoints := l.Endpoints()
-	return l.On(endpoints[position%len(endpoints)])
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clients[l.endpoints[position%len(l.endpoints)]].once
 }
 
 // Any returns the client of a random node.
-func (l *Load) Any() *Client { return l.slot(rand.Int()) }
+func (l *Load) Any() *Client { return l.On(l.slot(rand.Int()).node) }
 
 // Head returns the last revision that the log has.
 func (l *Load) Head() int64 { return l.Log.Next() - 1 }
@@ -247,7 +252,8 @@ func (l *Load) Close() {
 	l.stopAll()
 	l.workers.Wait()
 	l.watchers.Wait()
-	for _, client := range l.clients {
-		client.Close()
+	for _, clients := range l.clients {
+		clients.stock.Close()
+		clients.once.Close()
 	}
 }
