@@ -25,6 +25,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 enum Command {
     /// Run one node
     Serve(tidewater_server::ServeArgs),
+    /// Rehearse a power blip, or another workload, and check every answer
+    Drill(Box<tidewater_drill::DrillArgs>),
     /// Run a whole cluster on this machine until Ctrl-C
     Dev(dev::DevArgs),
     /// Print a key's value, or the keys under a prefix
@@ -62,6 +64,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Serve(args) => tidewater_server::serve(args).map(|()| ExitCode::SUCCESS),
+        Command::Drill(args) => tidewater_drill::run(*args),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Get(args) => block_on(keys::get(args)),
         Command::Put(args) => block_on(keys::put(args)),

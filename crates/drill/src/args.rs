@@ -1,0 +1,346 @@
+//! The command line, and the defaults that follow from it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, value_parser};
+use serde::{Deserialize, Serialize};
+
+use crate::access::Access;
+use crate::fleet::{Campaign, FULL_SIZE, Shape};
+use crate::generator::Assignment;
+use crate::keys::KeyStyle;
+use crate::workload::Workload;
+
+/// Carries an [`Assignment`] to the generators that the coordinator starts. It may hold a password,
+/// which a command line would show to every user.
+pub const ASSIGNMENT_VARIABLE: &str = "TIDEWATER_DRILL_ASSIGNMENT";
+
+const INSTANCES_PER_SERVICE: u32 = 50;
+const FULL_DATA_KEYS: u32 = 2_000_000;
+const USUAL_RAMP: Duration = Duration::from_secs(30);
+
+/// Rehearse a power blip, or another workload, and check every answer
+#[derive(Args, Clone, Debug)]
+pub struct DrillArgs {
+    /// Workloads to run, one after another on the same cluster
+    #[arg(value_enum, default_value = "blip")]
+    pub(crate) workloads: Vec<Workload>,
+    /// Repeat an earlier run's fleet [default: a fresh seed for each workload]
+    #[arg(long)]
+    pub(crate) seed: Option<u64>,
+    /// Write the reports as JSON
+    #[arg(long, value_name = "FILE")]
+    pub(crate) json: Option<PathBuf>,
+    /// Write the reports as one self-contained page
+    #[arg(long, value_name = "FILE")]
+    pub(crate) html: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) fleet: FleetArgs,
+    #[command(flatten)]
+    pub(crate) timing: TimingArgs,
+    #[command(flatten)]
+    pub(crate) own: OwnClusterArgs,
+    #[command(flatten)]
+    pub(crate) given: GivenClusterArgs,
+    #[command(flatten)]
+    pub(crate) split: SplitArgs,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "The fleet")]
+pub(crate) struct FleetArgs {
+    /// Services, hosts, data and the put rate scale with it [default: what this machine can hold]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000_000))]
+    pub instances: Option<u32>,
+    /// [default: one for 50 instances]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    services: Option<u32>,
+    /// Zipf exponent of the services' sizes; 0 makes them equal
+    #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = exponent)]
+    service_skew: f64,
+    /// Zipf exponent of what is watched and written
+    #[arg(long, value_name = "S", default_value_t = 0.99, value_parser = exponent)]
+    skew: f64,
+    /// Session TTL in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 8, value_parser = value_parser!(u32).range(2..=3600))]
+    ttl: u32,
+    /// Size of each leased value
+    #[arg(long, value_name = "BYTES", default_value_t = 200, value_parser = value_size())]
+    value_size: u32,
+    /// Size of background and config values
+    #[arg(long, value_name = "BYTES", default_value_t = 256, value_parser = value_size())]
+    put_size: u32,
+    /// Background puts a second [default: 3,000 for 40,000 instances]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1_000_000))]
+    put_rate: Option<u32>,
+    /// [default: 50 an instance, up to 2,000,000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..100_000_000))]
+    data_keys: Option<u32>,
+    /// Size of each data value as loaded
+    #[arg(long, value_name = "BYTES", default_value_t = 1024, value_parser = value_size())]
+    data_size: u32,
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    config_keys: u32,
+    #[arg(long, value_enum, default_value = "plain")]
+    key_style: KeyStyle,
+    /// Lengthen every key by this much
+    #[arg(long, value_name = "BYTES", default_value_t = 0, value_parser = value_parser!(u32).range(..=4096))]
+    key_padding: u32,
+    #[arg(long, value_enum, default_value = "recipe")]
+    campaign: Campaign,
+    /// Open a stream for each watch, as jetcd does
+    #[arg(long)]
+    stream_per_watch: bool,
+    /// Start in this many waves of a second each, not evenly
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    waves: Option<u32>,
+    /// catch-up: revisions of history [default: 3 hours at the put rate]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(3..))]
+    pub history: Option<u32>,
+    /// raw, overload: connections that send the load
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = value_parser!(u32).range(1..=10_000))]
+    pub clients: u32,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Timing, in seconds")]
+pub(crate) struct TimingArgs {
+    /// The new fleet starts over this long [default: 30; burst: 1]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    ramp: Option<Duration>,
+    /// The first fleet starts over this long
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    warm_up: Duration,
+    /// Length of steady (120), renewal-storm (30), overload (60), a slow watcher's stall (60) or each raw test (5)
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    duration: Option<Duration>,
+    /// When the leader fails [default: 3/4 of a TTL after the blip, amid the expiries]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub fault_at: Option<Duration>,
+    /// blackout: how long the power stays off
+    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = seconds)]
+    outage: Duration,
+    /// A client leaves a node that takes longer to answer a health check
+    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = seconds)]
+    pub patience: Duration,
+    /// Stop waiting for a fleet this long after its last instance was due
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    pub give_up: Duration,
+    /// Hold the blip until this Unix time, to line it up with faults made from outside
+    #[arg(long, value_name = "UNIX_TIME")]
+    pub blip_at: Option<u32>,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "A cluster that the drill starts")]
+#[group(conflicts_with = "endpoints")]
+pub(crate) struct OwnClusterArgs {
+    /// A server that takes etcd's flags, with any flags of its own, split at spaces [default: tidewater serve]
+    #[arg(long, value_name = "COMMAND")]
+    pub server: Option<String>,
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u8).range(1..=9))]
+    pub nodes: u8,
+    /// Non-voting replicas; if there are any, the fleet connects only to them
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub replicas: u8,
+    /// 0 pins nothing [default: up to 3, leaving the generators half of the machine]
+    #[arg(long, value_name = "N")]
+    pub cores_per_node: Option<u16>,
+    /// Keep the nodes' data and logs here, and reuse them next time [default: a temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "A cluster that is already running")]
+pub(crate) struct GivenClusterArgs {
+    /// Client URLs. The drill makes no faults here: make them from outside
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    pub endpoints: Vec<String>,
+    /// Stay under this unused prefix [default: /tidewater-drill/<random>/]
+    #[arg(long, requires = "endpoints")]
+    pub prefix: Option<String>,
+    /// Leave the keys in place, for a later run with the same prefix
+    #[arg(long, requires = "prefix")]
+    pub keep_data: bool,
+    /// Let steady and catch-up compact, which discards history outside the prefix too
+    #[arg(long, requires = "endpoints")]
+    pub allow_compaction: bool,
+    /// Authorities that sign the nodes' certificates
+    #[arg(long, value_name = "FILE", requires = "endpoints")]
+    cacert: Option<PathBuf>,
+    /// Client certificate
+    #[arg(long, value_name = "FILE", requires_all = ["endpoints", "key"])]
+    cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, value_name = "FILE", requires = "cert")]
+    key: Option<PathBuf>,
+    /// Log in as this user
+    #[arg(long, value_name = "NAME", requires_all = ["endpoints", "password"])]
+    user: Option<String>,
+    #[arg(long, env = "TIDEWATER_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Generators")]
+pub(crate) struct SplitArgs {
+    /// Generator processes [default: one for 2,500 instances]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
+    pub generators: Option<u32>,
+    /// Start no generators, but wait at this address for them to join
+    #[arg(long, value_name = "ADDRESS", requires_all = ["generators", "endpoints", "instances"])]
+    pub listen: Option<SocketAddr>,
+    /// Be one generator of the coordinator at HOST:PORT. Repeat its workloads, fleet and timing
+    #[arg(long, value_name = "HOST:PORT", requires_all = ["part", "endpoints", "instances"], conflicts_with = "listen")]
+    join: Option<String>,
+    /// Which generator this is, from 1/N to N/N
+    #[arg(long, value_name = "I/N", requires = "join")]
+    part: Option<Part>,
+}
+
+/// One of several generators, counted from 0.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub index: u32,
+    pub of: u32,
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text
+            .split_once('/')
+            .map(|(number, of)| (number.parse::<u32>(), of.parse()));
+        match numbers {
+            Some((Ok(number), Ok(of))) if (1..=of).contains(&number) => Ok(Self {
+                index: number - 1,
+                of,
+            }),
+            _ => Err("expected I/N with I from 1 to N, such as 3/8"),
+        }
+    }
+}
+
+/// Values start with the time of their write, and must fit etcd's limit on a request.
+fn value_size() -> clap::builder::RangedI64ValueParser<u32> {
+    value_parser!(u32).range(8..=1 << 20)
+}
+
+fn number_up_to(limit: f64, text: &str) -> Result<f64, String> {
+    let number = text
+        .parse()
+        .ok()
+        .filter(|number| (0.0..=limit).contains(number));
+    number.ok_or_else(|| format!("expected a number from 0 to {limit}"))
+}
+
+fn exponent(text: &str) -> Result<f64, String> {
+    number_up_to(2.0, text)
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    number_up_to(86_400.0, text).map(Duration::from_secs_f64)
+}
+
+impl DrillArgs {
+    /// What to do as a generator. Empty for a coordinator.
+    pub(crate) fn assignments(&self) -> anyhow::Result<Vec<Assignment>> {
+        if let Ok(text) = std::env::var(ASSIGNMENT_VARIABLE) {
+            return Ok(vec![
+                serde_json::from_str(&text).context(ASSIGNMENT_VARIABLE)?,
+            ]);
+        }
+        let (Some(coordinator), Some(part)) = (&self.split.join, self.split.part) else {
+            return Ok(Vec::new());
+        };
+        let with_fleet = self
+            .workloads
+            .iter()
+            .filter(|&&workload| workload != Workload::Raw);
+        let assignments = with_fleet.map(|&workload| {
+            let shape = self.shape(workload, FULL_SIZE)?;
+            Ok(Assignment {
+                coordinator: coordinator.clone(),
+                part,
+                shape,
+                access: self.given.access(),
+            })
+        });
+        let assignments: Vec<_> = assignments.collect::<anyhow::Result<_>>()?;
+        ensure!(
+            !assignments.is_empty(),
+            "raw runs in the coordinator alone, and needs no generators"
+        );
+        Ok(assignments)
+    }
+
+    pub(crate) fn shape(
+        &self,
+        workload: Workload,
+        default_instances: u32,
+    ) -> anyhow::Result<Shape> {
+        let (fleet, timing) = (&self.fleet, &self.timing);
+        let tenfold = (workload == Workload::Tenfold).then_some(10 * FULL_SIZE);
+        let instances = fleet.instances.or(tenfold).unwrap_or(default_instances);
+        let services = fleet
+            .services
+            .unwrap_or(instances.div_ceil(INSTANCES_PER_SERVICE));
+        ensure!(
+            services <= instances,
+            "{services} services need at least as many instances, not {instances}"
+        );
+        let usual_ramp = if workload == Workload::Burst {
+            Duration::from_secs(1)
+        } else {
+            USUAL_RAMP
+        };
+        Ok(Shape {
+            workload,
+            instances,
+            services,
+            hosts: (instances * 3).div_ceil(10),
+            data_keys: fleet
+                .data_keys
+                .unwrap_or((instances * 50).min(FULL_DATA_KEYS)),
+            data_bytes: fleet.data_size,
+            config_keys: fleet.config_keys,
+            put_rate: fleet.put_rate.unwrap_or((instances * 3).div_ceil(40)),
+            put_bytes: fleet.put_size,
+            value_bytes: fleet.value_size,
+            skew: fleet.skew,
+            service_skew: fleet.service_skew,
+            key_style: fleet.key_style,
+            key_padding: fleet.key_padding,
+            campaign: fleet.campaign,
+            stream_per_watch: fleet.stream_per_watch,
+            waves: fleet.waves,
+            ttl: Duration::from_secs(fleet.ttl.into()),
+            warm_up: timing.warm_up,
+            ramp: timing.ramp.unwrap_or(usual_ramp),
+            duration: timing.duration.unwrap_or(workload.default_duration()),
+            outage: if workload == Workload::Blackout {
+                timing.outage
+            } else {
+                Duration::ZERO
+            },
+            patience: timing.patience,
+        })
+    }
+}
+
+impl GivenClusterArgs {
+    pub fn access(&self) -> Access {
+        Access {
+            endpoints: self.endpoints.clone(),
+            ca: self.cacert.clone(),
+            identity: self.cert.clone().zip(self.key.clone()),
+            login: self.user.clone().zip(self.password.clone()),
+        }
+    }
+}

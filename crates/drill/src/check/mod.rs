@@ -1,0 +1,370 @@
+//! Judges what clients saw against the record. Nothing here does I/O or reads a clock.
+
+mod record;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use serde::Serialize;
+
+use crate::clock::Moment;
+use crate::evidence::{Chain, InstanceEvidence, Session, View, Win, Write};
+use crate::keys::Topic;
+pub use record::Record;
+
+/// The outcome of one check.
+#[derive(Clone, Debug, Serialize)]
+pub struct Check {
+    pub name: &'static str,
+    /// What was counted, in the plural.
+    pub unit: &'static str,
+    pub examined: u64,
+    pub failed: u64,
+    pub examples: Vec<String>,
+}
+
+impl Check {
+    const MAX_EXAMPLES: usize = 3;
+
+    pub fn new(name: &'static str, unit: &'static str) -> Self {
+        Self {
+            name,
+            unit,
+            examined: 0,
+            failed: 0,
+            examples: Vec::new(),
+        }
+    }
+
+    /// Counts one item, and what was wrong with it, if anything.
+    pub fn judge(&mut self, problem: Option<String>) {
+        self.examined += 1;
+        self.failed += u64::from(problem.is_some());
+        if self.examples.len() < Self::MAX_EXAMPLES {
+            self.examples.extend(problem);
+        }
+    }
+
+    pub fn judging(mut self, problems: impl IntoIterator<Item = Option<String>>) -> Self {
+        problems.into_iter().for_each(|problem| self.judge(problem));
+        self
+    }
+
+    pub fn passed(&self) -> bool {
+        self.failed == 0
+    }
+}
+
+/// Everything known about a run with a fleet.
+pub struct Case<'a> {
+    pub record: &'a Record,
+    pub instances: &'a [InstanceEvidence],
+    /// The coordinator's own acknowledged puts.
+    pub writes: &'a [Write],
+    /// Watches that the coordinator held to the end.
+    pub views: &'a [View],
+    /// The revision that every live watch had to reach.
+    pub final_revision: i64,
+    pub services: u32,
+    /// How far two processes' clocks may differ.
+    pub clock_error: Duration,
+}
+
+impl Case<'_> {
+    pub fn checks(&self) -> Vec<Check> {
+        vec![
+            self.readiness(),
+            self.leaderships(),
+            self.live_sessions(),
+            self.early_expiry(),
+            self.dead_sessions(),
+            self.single_holders(),
+            self.lists(),
+            self.fresh_reads(),
+            self.watches(),
+            self.final_views(),
+            self.acknowledged_writes(),
+            self.record.coherence.clone(),
+        ]
+    }
+
+    fn sessions(&self) -> impl Iterator<Item = (&InstanceEvidence, &Session)> {
+        self.instances.iter().flat_map(|instance| {
+            instance
+                .sessions
+                .iter()
+                .map(move |session| (instance, session))
+        })
+    }
+
+    fn fleet_views(&self) -> impl Iterator<Item = &View> {
+        self.instances
+            .iter()
+            .flat_map(|instance| instance.views.iter().flatten().chain(&instance.ended_views))
+    }
+
+    /// When the session was first known to be over.
+    fn end_of(&self, session: &Session) -> Option<Moment> {
+        let expired = self
+            .record
+            .lease(session.lease)
+            .and_then(|lease| lease.expired);
+        expired
+            .map(|sighting| sighting.at)
+            .into_iter()
+            .chain(session.told_gone)
+            .min()
+    }
+
+    fn readiness(&self) -> Check {
+        let judge = |instance: &InstanceEvidence| {
+            instance
+                .ready_at()
+                .is_none()
+                .then(|| format!("{} never got ready", instance.name()))
+        };
+        Check::new("every instance got ready", "instances")
+            .judging(self.instances.iter().map(judge))
+    }
+
+    fn leaderships(&self) -> Check {
+        let mut led = vec![false; self.services as usize];
+        for (instance, session) in self.sessions() {
+            led[instance.service as usize] |=
+                !instance.killed && session.win.is_some() && session.told_gone.is_none();
+        }
+        let judge = |(service, led): (usize, bool)| {
+            (!led).then(|| format!("service {service} ended with no live leader"))
+        };
+        Check::new("every service has a live leader", "services")
+            .judging(led.into_iter().enumerate().map(judge))
+    }
+
+    fn live_sessions(&self) -> Check {
+        Check::new("no live session was lost", "sessions").judging(self.sessions().map(
+            |(instance, session)| {
+                let end = self
+                    .end_of(session)
+                    .filter(|&end| end <= instance.alive_until)?;
+                Some(format!(
+                    "{} lost lease {:x}, {:.1?} after it was due to start",
+                    instance.name(),
+                    session.lease,
+                    end - instance.due
+                ))
+            },
+        ))
+    }
+
+    fn early_expiry(&self) -> Check {
+        Check::new("no lease expired early", "sessions").judging(self.sessions().map(
+            |(instance, session)| {
+                let early = session.safe_until - self.end_of(session)?;
+                (early > self.clock_error).then(|| {
+                    format!(
+                        "lease {:x} of {} ended {early:.1?} early",
+                        session.lease,
+                        instance.name()
+                    )
+                })
+            },
+        ))
+    }
+
+    fn dead_sessions(&self) -> Check {
+        let dead = self.sessions().filter(|(instance, _)| instance.killed);
+        Check::new("dead sessions expired", "sessions").judging(dead.map(|(instance, session)| {
+            let lingers = self.record.lease(session.lease)?.expired.is_none();
+            lingers.then(|| format!("the keys of {} outlived the run", instance.name()))
+        }))
+    }
+
+    fn single_holders(&self) -> Check {
+        let safe_until: HashMap<_, _> = self
+            .sessions()
+            .map(|(_, session)| (session.lease, session.safe_until))
+            .collect();
+        let wins = self
+            .sessions()
+            .filter_map(|(instance, session)| Some((instance, session.lease, session.win?)));
+        Check::new("one leader at a time", "wins").judging(wins.map(|(instance, lease, win)| {
+            let problem = self.flaw_in_win(instance.service, lease, win, &safe_until)?;
+            Some(format!(
+                "{} won service {} with token {}, but {problem}",
+                instance.name(),
+                instance.service,
+                win.token
+            ))
+        }))
+    }
+
+    fn flaw_in_win(
+        &self,
+        service: u32,
+        lease: i64,
+        win: Win,
+        safe_until: &HashMap<i64, Moment>,
+    ) -> Option<String> {
+        let entered = self.record.lease(lease).and_then(|lease| lease.entered);
+        if entered.map(|sighting| sighting.revision) != Some(win.token) {
+            return Some("its key was not created at that revision".into());
+        }
+        let candidates = self.record.candidates.get(&service).into_iter().flatten();
+        let mut older = candidates.take_while(|&&candidate| candidate != lease);
+        let rival = older.find(|&&rival| {
+            let expired = self.record.lease(rival).and_then(|lease| lease.expired);
+            let gone_by_revision = expired
+                .is_some_and(|expired| win.revision.is_none_or(|told| expired.revision <= told));
+            let may_still_act = safe_until
+                .get(&rival)
+                .is_some_and(|&safe| win.at + self.clock_error < safe);
+            !gone_by_revision || may_still_act
+        });
+        rival.map(|rival| format!("the older candidate with lease {rival:x} still stood"))
+    }
+
+    fn lists(&self) -> Check {
+        Check::new("lists match the history", "lists").judging(self.fleet_views().map(|view| {
+            let wrong =
+                self.record.point(view.topic, view.listed_at).list_digest != view.list_digest;
+            wrong.then(|| {
+                format!(
+                    "the list of {:?} at revision {} is wrong",
+                    view.topic, view.listed_at
+                )
+            })
+        }))
+    }
+
+    fn fresh_reads(&self) -> Check {
+        Check::new("no read was stale", "instances").judging(self.instances.iter().map(
+            |instance| {
+                let stale = instance.stale_reads.first()?;
+                Some(format!(
+                    "{} read at revision {} after {} was acknowledged",
+                    instance.name(),
+                    stale.read_at,
+                    stale.acknowledged
+                ))
+            },
+        ))
+    }
+
+    fn watches(&self) -> Check {
+        Check::new("watches are in order, without gaps", "watches").judging(self.fleet_views().chain(self.views).map(|view| {
+            let &View { topic, listed_at, through, events, .. } = view;
+            let owed = self.record.point(topic, through).events.since(self.record.point(topic, listed_at).events);
+            (events != owed).then(|| {
+                let (got, owed) = (events.len, owed.len);
+                format!("a watch of {topic:?} after revision {listed_at} through {through} got {got} events that are not the {owed} owed")
+            })
+        }))
+    }
+
+    fn final_views(&self) -> Check {
+        let live = self.instances.iter().filter(|instance| !instance.killed);
+        let views = live
+            .flat_map(|instance| instance.views.iter().flatten())
+            .chain(self.views);
+        Check::new("final views are complete", "views")
+            .judging(views.map(|view| self.missing_tail(view.topic, view.through)))
+    }
+
+    fn missing_tail(&self, topic: Topic, through: i64) -> Option<String> {
+        let last = self.record.point(topic, self.final_revision).revision;
+        (through < last)
+            .then(|| format!("a view of {topic:?} stopped at revision {through}, short of {last}"))
+    }
+
+    fn acknowledged_writes(&self) -> Check {
+        let writes = self
+            .instances
+            .iter()
+            .flat_map(|instance| &instance.writes)
+            .chain(self.writes);
+        Check::new("acknowledged writes are in the history", "writes").judging(writes.map(
+            |write| {
+                (!self.record.writes.contains(write)).then(|| {
+                    format!(
+                        "the put acknowledged at revision {} is missing",
+                        write.revision
+                    )
+                })
+            },
+        ))
+    }
+}
+
+/// Compares one key, as a node finally holds it, with the record.
+pub fn stored_key(key: &[u8], recorded: Option<u32>, stored: Option<u32>) -> Option<String> {
+    let problem = match (recorded, stored) {
+        _ if recorded == stored => return None,
+        (Some(_), None) => "is missing",
+        (None, _) => "is still there after its deletion",
+        (Some(_), Some(_)) => "is not what was last written",
+    };
+    Some(format!("{} {problem}", key.escape_ascii()))
+}
+
+/// What a client saw of old history.
+pub struct Resumption {
+    pub from: i64,
+    /// The revision of its last event, or the one before `from`.
+    pub through: i64,
+    pub events: Chain,
+    /// The oldest retained revision, if it was told that its own was gone.
+    pub compacted: Option<i64>,
+    pub current: bool,
+}
+
+impl Resumption {
+    /// Judges it against the puts that it was `owed`, on a cluster compacted at `compacted_at`.
+    pub fn flaw(&self, owed: &[Write], compacted_at: i64) -> Option<String> {
+        let mut expected = Chain::default();
+        let due = owed
+            .iter()
+            .take_while(|write| self.current || write.revision <= self.through);
+        due.for_each(|write| expected.push(write.digest));
+        let problem = match self.compacted {
+            _ if self.events != expected => format!(
+                "got {} events that are not the {} owed",
+                self.events.len, expected.len
+            ),
+            None if !self.current => format!("stopped at revision {}", self.through),
+            Some(oldest) if oldest != compacted_at || self.through + 1 >= oldest => {
+                format!(
+                    "was told after {} that history starts at {oldest}, with {compacted_at} retained",
+                    self.through
+                )
+            }
+            _ => return None,
+        };
+        Some(format!("a watch from revision {} {problem}", self.from))
+    }
+}
+
+/// A new leader, and when it was first seen.
+#[derive(Clone, Copy, Debug)]
+pub struct Election {
+    pub term: u64,
+    pub at: Moment,
+}
+
+/// A fault excuses the first election within `excused`. Any other was caused by load alone.
+pub fn elections(seen: &[Election], mut excused: Option<Range<Moment>>, origin: Moment) -> Check {
+    Check::new("load caused no election", "elections").judging(seen.iter().map(|election| {
+        let unexcused = excused
+            .take_if(|window| window.contains(&election.at))
+            .is_none();
+        unexcused.then(|| {
+            format!(
+                "term {} began at {:+.1} s",
+                election.term,
+                election.at.seconds_after(origin)
+            )
+        })
+    }))
+}

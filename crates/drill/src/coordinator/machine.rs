@@ -1,0 +1,116 @@
+//! Shares this machine's cores between the nodes and the drill, and sizes the fleet to it.
+
+use anyhow::{Context, ensure};
+use rustix::process::{Resource, getrlimit};
+
+use crate::DrillArgs;
+use crate::fleet::{FULL_SIZE, Shape};
+
+/// The full fleet is meant for 32 cores, of which five nodes take three each.
+const INSTANCES_PER_CORE: u64 = FULL_SIZE as u64 / 32;
+const MAX_CORES_PER_NODE: usize = 3;
+/// Five nodes of 4 GiB and the generators, with as much again to spare, over 40,000 instances.
+const MEMORY_PER_INSTANCE: u64 = 1 << 20;
+const INSTANCES_PER_GENERATOR: u32 = 2_500;
+/// A silent blip keeps the dead fleet's sockets open, and two handles on each of the new fleet's.
+const FILES_PER_INSTANCE: u64 = 4;
+
+pub struct Machine {
+    /// The fleet that it can hold.
+    pub instances: u32,
+    /// Empty if nothing is pinned.
+    pub node_cores: Vec<Vec<usize>>,
+    pub drill_cores: Vec<usize>,
+    cores: usize,
+    free_bytes: u64,
+    open_files: u64,
+}
+
+impl Machine {
+    pub fn survey(args: &DrillArgs) -> anyhow::Result<Self> {
+        let allowed =
+            tidewater_cluster::allowed_cores().context("cannot list this machine's cores")?;
+        // Unlike the list, this counts a container's CPU quota.
+        let cores = std::thread::available_parallelism()?.get();
+        let free_bytes = free_memory().context("cannot read /proc/meminfo")?;
+        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let nodes = if args.given.endpoints.is_empty() {
+            usize::from(args.own.nodes) + usize::from(args.own.replicas)
+        } else {
+            0
+        };
+        let usual = (cores / 2)
+            .checked_div(nodes)
+            .unwrap_or(0)
+            .min(MAX_CORES_PER_NODE);
+        let per_node = args.own.cores_per_node.map_or(usual, usize::from);
+        ensure!(
+            per_node * nodes < allowed.len(),
+            "{nodes} nodes of {per_node} cores leave none of {} for the drill",
+            allowed.len()
+        );
+        let (for_nodes, for_drill) = allowed.split_at(per_node * nodes);
+        // A node holds a fifth of the fleet, and after a silent blip the dead fifth as well.
+        let limits = [
+            cores as u64 * INSTANCES_PER_CORE,
+            free_bytes / MEMORY_PER_INSTANCE,
+            open_files.saturating_mul(2),
+        ];
+        let instances = limits.into_iter().fold(FULL_SIZE.into(), u64::min) as u32;
+        Ok(Self {
+            instances: (instances / 50).max(1) * 50,
+            node_cores: for_nodes
+                .chunks(per_node.max(1))
+                .map(<[_]>::to_vec)
+                .collect(),
+            drill_cores: for_drill.to_vec(),
+            cores,
+            free_bytes,
+            open_files,
+        })
+    }
+
+    pub fn generators(&self, args: &DrillArgs, shape: &Shape) -> u32 {
+        let for_speed = shape
+            .instances
+            .div_ceil(INSTANCES_PER_GENERATOR)
+            .min(self.drill_cores.len() as u32);
+        let for_files =
+            (u64::from(shape.instances) * FILES_PER_INSTANCE).div_ceil(self.open_files) as u32;
+        args.split.generators.unwrap_or(for_speed.max(for_files))
+    }
+
+    pub fn describe(&self, args: &DrillArgs) -> String {
+        let mut text = format!(
+            "This machine has {} cores and {} GiB free.",
+            self.cores,
+            self.free_bytes >> 30
+        );
+        if let Some(cores) = self.node_cores.first() {
+            text += &format!(
+                " Each node gets {}, and the drill the other {}.",
+                cores.len(),
+                self.drill_cores.len()
+            );
+        }
+        if args.fleet.instances.is_none() {
+            text += &format!(
+                " That suits a fleet of {} of the full {FULL_SIZE}; --instances sets another.",
+                self.instances
+            );
+        }
+        text
+    }
+}
+
+fn free_memory() -> Option<u64> {
+    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let kibibytes: u64 = info
+        .split_once("MemAvailable:")?
+        .1
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()?;
+    Some(kibibytes << 10)
+}

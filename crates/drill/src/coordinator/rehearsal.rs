@@ -1,0 +1,316 @@
+//! The course of every workload that has a fleet: bring it up, let the workload happen to it,
+//! stop the writes, and collect what everyone saw.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tidewater_cluster::Usage;
+use tokio::net::TcpListener;
+
+use super::auditor::Auditor;
+use super::background::Background;
+use super::catch_up::History;
+use super::crew::Crew;
+use super::{Run, dataset, overload, wait_for};
+use crate::check::{self, Case};
+use crate::clock::Moment;
+use crate::evidence::{Evidence, Stage};
+use crate::fleet::{Campaign, Generation};
+use crate::meeting::Cue;
+use crate::report::{Findings, Meters, Observations, Report};
+use crate::workload::{Fault, Workload};
+
+/// Time for a cue to reach every generator before its moment.
+const CUE_LEAD: Duration = Duration::from_millis(500);
+/// Clocks are set once, and may then drift apart by some 20 µs a second.
+const CLOCK_DRIFT: Duration = Duration::from_millis(5);
+/// An election this soon after a fault is put down to the fault.
+const ELECTION_WINDOW: Duration = Duration::from_secs(15);
+/// A fault that is made from outside may come this much before its time.
+const OUTSIDE_FAULT_SLACK: Duration = Duration::from_secs(3);
+/// Three registrations and a candidacy.
+const KEYS_PER_INSTANCE: u64 = 4;
+const COMPACTIONS: u32 = 4;
+
+pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyhow::Result<Report> {
+    let (shape, clock) = (&run.fleet.shape, run.clock);
+    dataset::load(run).await?;
+    let history = if shape.workload == Workload::CatchUp {
+        Some(History::write(run).await?)
+    } else {
+        None
+    };
+    let mut auditor = Auditor::start(run, dataset::wait_for_empty_fleet(run).await?);
+    let config_writes = dataset::write_config(run).await?;
+    let mut crew = Crew::gather(run, listener, generators).await?;
+    if shape.workload == Workload::TwoDown {
+        run.site.leave_bare_majority(&run.pool)?;
+    }
+
+    run.status.announce(format!(
+        "starting {} instances over {:?}, seed {}",
+        shape.instances, shape.warm_up, run.fleet.seed
+    ));
+    let background = Background::start(run);
+    crew.cue(&Cue::Start(clock.now() + CUE_LEAD)).await?;
+    let came_up = wait_for_fleet(run, &crew, &auditor, Generation::First, shape.warm_up).await?;
+
+    let mut meters = Meters::default();
+    let (origin, findings) = if came_up {
+        let origin = choose_origin(run)?;
+        clock.sleep_until(origin - CUE_LEAD).await;
+        crew.cue(&Cue::Measure(origin)).await?;
+        if shape.workload == Workload::SlowWatchers {
+            auditor.add_stalled_watchers(run, origin + shape.duration);
+        }
+        let course = async {
+            tokio::try_join!(
+                play(run, &crew, &auditor, history, origin),
+                inflict(run, origin)
+            )
+        };
+        tokio::select! {
+            outcome = course => (origin, outcome?.0),
+            never = meter(run, origin, &mut meters) => match never {},
+        }
+    } else {
+        (
+            clock.now(),
+            Findings::note("The first fleet never came up, so the workload did not begin."),
+        )
+    };
+
+    run.status.announce("checking".into());
+    let (end, leader) = (clock.now(), run.pool.leader());
+    let mut puts = background.finish().await;
+    puts.writes.extend(config_writes);
+    auditor.catch_up(run).await?;
+    let (final_revision, last_revisions) = {
+        let record = auditor.record.lock();
+        (record.revision, record.last_revisions())
+    };
+    let views = auditor.stalled_views().await?;
+    crew.cue(&Cue::Settle(last_revisions)).await?;
+    let mut evidence = crew.evidence().await?;
+    auditor.catch_up(run).await?;
+    let store = auditor.compare_with_store(run).await?;
+    let elections = check::elections(&run.pool.elections(), election_window(run, origin), origin);
+    drop(crew);
+
+    let record = auditor.record.lock();
+    let clock_error = 2 * evidence
+        .iter()
+        .map(|part| part.clock_error)
+        .max()
+        .unwrap_or_default();
+    let mut instances: Vec<_> = evidence
+        .iter_mut()
+        .flat_map(|part| std::mem::take(&mut part.instances))
+        .collect();
+    if shape.campaign == Campaign::Call {
+        for instance in &mut instances {
+            let seen = instance
+                .sessions
+                .iter()
+                .find_map(|session| record.lease(session.lease)?.entered);
+            let entered = &mut instance.stages[Stage::Entered as usize];
+            *entered = entered.zip(seen).map(|(sent, seen)| sent.max(seen.at));
+        }
+    }
+    let case = Case {
+        record: &record,
+        instances: &instances,
+        writes: &puts.writes,
+        views: &views,
+        final_revision,
+        services: shape.services,
+        clock_error: clock_error + CLOCK_DRIFT,
+    };
+    let mut checks = case.checks();
+    checks.extend([store, elections]);
+    let (generator_cpu, mut measures) = Evidence::merge(evidence);
+    measures.failures.merge(run.pool.failures());
+    let fault_at = fault_time(run, origin);
+    let observations = Observations {
+        fleet: &run.fleet,
+        origin,
+        end,
+        fault_at,
+        instances,
+        measures,
+        generator_cpu,
+        clock_error,
+        puts,
+        meters,
+        leader,
+    };
+    Ok(observations.report(checks, findings))
+}
+
+/// Leaves the fleet one round of renewals in peace, or as long as `--blip-at` asks.
+fn choose_origin(run: &Run<'_>) -> anyhow::Result<Moment> {
+    let now = run.clock.now();
+    let Some(asked) = run.args.timing.blip_at else {
+        return Ok(now + (run.fleet.shape.ttl / 3).clamp(CUE_LEAD, 6 * CUE_LEAD));
+    };
+    let asked = Moment(0) + Duration::from_secs(asked.into());
+    ensure!(
+        asked >= now + CUE_LEAD,
+        "the fleet came up {:.1?} too late for --blip-at",
+        now + CUE_LEAD - asked
+    );
+    Ok(asked)
+}
+
+/// Waits until all are ready, every service is led, and the dead are gone. Says whether they were.
+async fn wait_for_fleet(
+    run: &Run<'_>,
+    crew: &Crew,
+    auditor: &Auditor,
+    generation: Generation,
+    ramp: Duration,
+) -> anyhow::Result<bool> {
+    let shape = &run.fleet.shape;
+    wait_for(ramp.max(shape.ttl) + run.args.timing.give_up, async || {
+        let progress = crew.progress(generation)?;
+        run.status.show(format!(
+            "{} of {} ready, {} of {} services led, {} sessions lost",
+            progress.ready,
+            shape.instances,
+            progress.leaders,
+            shape.services,
+            progress.sessions_lost
+        ));
+        let only_the_living =
+            auditor.record.lock().leased_keys == u64::from(shape.instances) * KEYS_PER_INSTANCE;
+        Ok(progress.ready == shape.instances
+            && progress.leaders == shape.services
+            && only_the_living)
+    })
+    .await
+}
+
+/// The part of the run that is measured.
+async fn play(
+    run: &Run<'_>,
+    crew: &Crew,
+    auditor: &Auditor,
+    history: Option<History>,
+    origin: Moment,
+) -> anyhow::Result<Findings> {
+    let (shape, clock) = (&run.fleet.shape, run.clock);
+    clock.sleep_until(origin).await;
+    run.status.announce(format!("{} begins", shape.workload));
+    if let Some(history) = history {
+        return history.resume_clients(run, auditor).await;
+    }
+    match shape.workload {
+        Workload::Overload => return overload::run(run).await,
+        Workload::Steady => return compact_regularly(run, auditor, origin).await,
+        Workload::RenewalStorm => clock.sleep_until(origin + shape.duration).await,
+        workload => {
+            wait_for_fleet(
+                run,
+                crew,
+                auditor,
+                Generation::Second,
+                shape.outage + shape.ramp,
+            )
+            .await?;
+            if workload == Workload::SlowWatchers {
+                run.status
+                    .announce("waiting for the slow watchers to resume".into());
+                clock.sleep_until(clock.now() + shape.duration).await;
+            }
+        }
+    }
+    Ok(Findings::default())
+}
+
+/// Each compaction keeps what has happened since the one before.
+async fn compact_regularly(
+    run: &Run<'_>,
+    auditor: &Auditor,
+    origin: Moment,
+) -> anyhow::Result<Findings> {
+    let period = run.fleet.shape.duration / (COMPACTIONS + 1);
+    for round in 1..=COMPACTIONS + 1 {
+        let revision = auditor.record.lock().revision;
+        run.clock.sleep_until(origin + period * round).await;
+        if run.site.may_compact && round <= COMPACTIONS {
+            run.pool.compact(revision).await?;
+            run.status
+                .show(format!("{round} of {COMPACTIONS} compactions"));
+        }
+    }
+    Ok(if run.site.may_compact {
+        Findings::default()
+    } else {
+        Findings::note("Nothing was compacted: see --allow-compaction.")
+    })
+}
+
+fn fault_time(run: &Run<'_>, origin: Moment) -> Option<Moment> {
+    let shape = &run.fleet.shape;
+    let usual = match shape.workload.fault()? {
+        Fault::KillAll => return Some(origin),
+        _ if shape.workload == Workload::RenewalStorm => shape.duration / 3,
+        // The dead fleet's leases expire from 2/3 of a TTL on, and nothing is busier than that.
+        _ => shape.ttl * 3 / 4,
+    };
+    Some(origin + run.args.timing.fault_at.unwrap_or(usual))
+}
+
+fn election_window(run: &Run<'_>, origin: Moment) -> Option<Range<Moment>> {
+    let (at, shape) = (fault_time(run, origin)?, &run.fleet.shape);
+    let slack = if run.site.is_own() {
+        Duration::ZERO
+    } else {
+        OUTSIDE_FAULT_SLACK
+    };
+    let restart = if shape.workload == Workload::Blackout {
+        shape.outage + run.args.timing.give_up
+    } else {
+        Duration::ZERO
+    };
+    Some(at - slack..at + restart + ELECTION_WINDOW)
+}
+
+async fn inflict(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
+    let Some((fault, at)) = run
+        .fleet
+        .shape
+        .workload
+        .fault()
+        .zip(fault_time(run, origin))
+    else {
+        return Ok(());
+    };
+    run.clock.sleep_until(at).await;
+    run.site.inflict(fault, &run.pool)?;
+    run.status.announce(match fault {
+        _ if !run.site.is_own() => "the fault is due now, from outside".into(),
+        Fault::KillLeader => "killed the leader".into(),
+        Fault::PauseLeader => "paused the leader".into(),
+        Fault::KillAll => "killed every node".into(),
+    });
+    if fault == Fault::KillAll {
+        run.clock.sleep_until(at + run.fleet.shape.outage).await;
+        run.site.mend()?;
+    }
+    Ok(())
+}
+
+/// Reads the CPU and memory of the nodes and of this process every second.
+async fn meter(run: &Run<'_>, mut due: Moment, meters: &mut Meters) -> Infallible {
+    loop {
+        run.clock.sleep_until(due).await;
+        meters.add(
+            run.site.usage(),
+            Usage::of(std::process::id()).unwrap_or_default(),
+        );
+        due = due + Duration::from_secs(1);
+    }
+}

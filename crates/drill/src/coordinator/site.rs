@@ -1,0 +1,348 @@
+//! The cluster under test: one that the drill starts and may break, or one that it was given.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::OsString;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tempfile::TempDir;
+use tidewater_cluster::{Cluster, Spec, Usage};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::machine::Machine;
+use super::pool::Pool;
+use super::{Status, dataset, security, wait_for};
+use crate::DrillArgs;
+use crate::access::{Access, Dialer};
+use crate::clock::Clock;
+use crate::workload::{Fault, Security, Workload};
+
+/// A node may have gigabytes to load.
+const OWN_START_LIMIT: Duration = Duration::from_secs(180);
+const GIVEN_START_LIMIT: Duration = Duration::from_secs(10);
+const LIFE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Site {
+    /// Starts every key. Empty on the drill's own cluster.
+    pub prefix: String,
+    pub may_compact: bool,
+    /// Set once the prefix is known to hold nothing but the drill's keys.
+    pub claimed: Cell<bool>,
+    keep_data: bool,
+    patience: Duration,
+    kind: Kind,
+}
+
+enum Kind {
+    Own {
+        spec: Box<Spec>,
+        running: RefCell<Option<Box<Running>>>,
+    },
+    Given(Access),
+}
+
+struct Running {
+    cluster: Cluster,
+    security: Security,
+    coordinator: Access,
+    fleet: Access,
+    paused: Vec<usize>,
+    _scratch: Option<TempDir>,
+}
+
+impl Site {
+    pub fn new(args: &DrillArgs, machine: &Machine) -> anyhow::Result<Self> {
+        let own = args.given.endpoints.is_empty();
+        let site = Self {
+            prefix: match &args.given.prefix {
+                _ if own => String::new(),
+                Some(prefix) => format!("{}/", prefix.strip_suffix('/').unwrap_or(prefix)),
+                None => format!("/tidewater-drill/{:08x}/", rand::random::<u32>()),
+            },
+            may_compact: own || args.given.allow_compaction,
+            claimed: Cell::new(false),
+            keep_data: own || args.given.keep_data,
+            patience: args.timing.patience,
+            kind: if own {
+                Kind::Own {
+                    spec: Box::new(own_spec(args, machine)?),
+                    running: RefCell::default(),
+                }
+            } else {
+                Kind::Given(args.given.access())
+            },
+        };
+        ensure!(
+            site.prefix != "/",
+            "--prefix must name a folder of the drill's own, such as /drill/"
+        );
+        for &workload in &args.workloads {
+            site.check_suits(workload, args)?;
+        }
+        Ok(site)
+    }
+
+    fn check_suits(&self, workload: Workload, args: &DrillArgs) -> anyhow::Result<()> {
+        ensure!(
+            self.may_compact || workload != Workload::CatchUp,
+            "catch-up compacts the whole cluster: pass --allow-compaction if that is acceptable"
+        );
+        match &self.kind {
+            Kind::Given(access) => match workload.security() {
+                Security::Plain => {}
+                Security::MutualTls => ensure!(
+                    access.identity.is_some(),
+                    "{workload} needs --cert and --key"
+                ),
+                Security::Password => ensure!(
+                    access.login.is_some(),
+                    "{workload} needs --user and --password"
+                ),
+            },
+            Kind::Own { .. } => {
+                let loses_a_voter = workload == Workload::TwoDown
+                    || workload
+                        .fault()
+                        .is_some_and(|fault| fault != Fault::KillAll);
+                ensure!(
+                    args.own.nodes >= 3 || !loses_a_voter,
+                    "{workload} needs at least 3 nodes"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_own(&self) -> bool {
+        matches!(self.kind, Kind::Own { .. })
+    }
+
+    fn with_running<T>(&self, act: impl FnOnce(&mut Running) -> T) -> Option<T> {
+        let Kind::Own { running, .. } = &self.kind else {
+            return None;
+        };
+        running.borrow_mut().as_deref_mut().map(act)
+    }
+
+    /// Acts on the drill's own cluster, and does nothing to a given one.
+    fn change(&self, act: impl FnOnce(&mut Running) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        self.with_running(act).unwrap_or(Ok(()))
+    }
+
+    /// Starts or mends the cluster, and returns connections to it once it serves.
+    pub async fn prepare(
+        &self,
+        workload: Workload,
+        clock: Clock,
+    ) -> anyhow::Result<(Arc<Pool>, JoinSet<()>)> {
+        if let Kind::Own { spec, running } = &self.kind {
+            running
+                .borrow_mut()
+                .take_if(|running| running.security != workload.security());
+            if running.borrow().is_none() {
+                running.replace(Some(Box::new(Running::start(spec, workload.security())?)));
+                if workload.security() == Security::Password {
+                    let (pool, _monitors) = self.connect(clock).await?;
+                    let (root, fleet) = security::require_passwords(&pool).await?;
+                    self.with_running(|running| {
+                        (running.coordinator.login, running.fleet.login) = (Some(root), Some(fleet))
+                    });
+                }
+            }
+        }
+        self.mend()?;
+        self.connect(clock).await
+    }
+
+    async fn connect(&self, clock: Clock) -> anyhow::Result<(Arc<Pool>, JoinSet<()>)> {
+        let access = self.access(|running| &running.coordinator);
+        let (pool, monitors) = Pool::start(Dialer::new(&access)?, clock, self.patience);
+        // Some of a given cluster's nodes may be down on purpose.
+        let (limit, needed) = if self.is_own() {
+            (OWN_START_LIMIT, access.endpoints.len())
+        } else {
+            (GIVEN_START_LIMIT, 1)
+        };
+        let serving = wait_for(limit, async || {
+            Ok(pool.serving(&self.prefix).await >= needed)
+        });
+        ensure!(
+            self.while_alive(serving).await?,
+            "the cluster at {} does not serve: {}",
+            access.endpoints.join(","),
+            pool.last_failure()
+        );
+        pool.forget_past();
+        Ok((pool, monitors))
+    }
+
+    fn access(&self, pick: impl FnOnce(&Running) -> &Access) -> Access {
+        match &self.kind {
+            Kind::Given(access) => access.clone(),
+            Kind::Own { .. } => self
+                .with_running(|running| pick(running).clone())
+                .expect("it was prepared"),
+        }
+    }
+
+    pub fn fleet_access(&self) -> Access {
+        self.access(|running| &running.fleet)
+    }
+
+    /// Runs `work`, but fails at once if a node crashes.
+    pub async fn while_alive<T>(
+        &self,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let mut work = Box::pin(work);
+        loop {
+            let outcome = tokio::time::timeout(LIFE_CHECK_INTERVAL, &mut work).await;
+            self.change(|running| Ok(running.cluster.check_alive()?))?;
+            if let Ok(outcome) = outcome {
+                return outcome;
+            }
+        }
+    }
+
+    pub fn inflict(&self, fault: Fault, pool: &Pool) -> anyhow::Result<()> {
+        self.change(
+            |Running {
+                 cluster, paused, ..
+             }| {
+                let leader = || pool.leader().context("there is no leader to fail");
+                match fault {
+                    Fault::KillAll => {
+                        cluster.kill_together(&cluster.nodes().collect::<Vec<_>>())?
+                    }
+                    Fault::KillLeader => {
+                        let replicas = cluster.nodes().skip(cluster.spec().voters).step_by(5);
+                        cluster.kill_together(&replicas.chain([leader()?]).collect::<Vec<_>>())?;
+                    }
+                    Fault::PauseLeader => {
+                        let leader = leader()?;
+                        paused.push(leader);
+                        cluster.pause(leader)?;
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Kills as many followers as can be spared.
+    pub fn leave_bare_majority(&self, pool: &Pool) -> anyhow::Result<()> {
+        self.change(|Running { cluster, .. }| {
+            let (leader, voters) = (
+                pool.leader().context("there is no leader")?,
+                cluster.spec().voters,
+            );
+            let spare: Vec<_> = (0..voters)
+                .filter(|&node| node != leader)
+                .take((voters - 1) / 2)
+                .collect();
+            Ok(cluster.kill_together(&spare)?)
+        })
+    }
+
+    /// Wakes and restarts whatever a fault took down.
+    pub fn mend(&self) -> anyhow::Result<()> {
+        self.change(
+            |Running {
+                 cluster, paused, ..
+             }| {
+                paused.drain(..).try_for_each(|node| cluster.resume(node))?;
+                let down: Vec<_> = cluster
+                    .nodes()
+                    .filter(|&node| cluster.pid(node).is_none())
+                    .collect();
+                Ok(down
+                    .into_iter()
+                    .try_for_each(|node| cluster.restart(node))?)
+            },
+        )
+    }
+
+    /// Each of the drill's own nodes, by name, with its process and what that has used.
+    pub fn usage(&self) -> Vec<(String, Option<(u32, Usage)>)> {
+        let usage = |Running { cluster, .. }: &mut Running| {
+            cluster
+                .nodes()
+                .map(|node| {
+                    (
+                        cluster.name(node),
+                        cluster.pid(node).zip(cluster.usage(node)),
+                    )
+                })
+                .collect()
+        };
+        self.with_running(usage).unwrap_or_default()
+    }
+
+    pub async fn clean_up(&self, clock: Clock, status: &Status) -> anyhow::Result<()> {
+        if self.keep_data || !self.claimed.get() {
+            return Ok(());
+        }
+        status.announce(format!("deleting {}", self.prefix));
+        // Writes that were on their way when the run was cut short should land first.
+        sleep(LIFE_CHECK_INTERVAL).await;
+        let (pool, _monitors) = self.connect(clock).await?;
+        dataset::delete_prefix(&pool, &self.prefix).await
+    }
+}
+
+fn own_spec(args: &DrillArgs, machine: &Machine) -> anyhow::Result<Spec> {
+    let command: Vec<OsString> = match &args.own.server {
+        Some(command) => command.split_whitespace().map(Into::into).collect(),
+        None => vec![std::env::current_exe()?.into(), "serve".into()],
+    };
+    Ok(Spec {
+        replicas: args.own.replicas.into(),
+        cores: machine.node_cores.clone(),
+        dir: args.own.data_dir.clone(),
+        ..Spec::new(command, args.own.nodes.into())
+    })
+}
+
+impl Running {
+    fn start(spec: &Spec, security: Security) -> anyhow::Result<Self> {
+        let mut spec = Spec {
+            client_tls: security == Security::MutualTls,
+            ..spec.clone()
+        };
+        // Passwords and certificates last one run, so a kept folder must not depend on them.
+        let scratch = match (&spec.dir, security) {
+            (_, Security::Plain) => None,
+            (Some(dir), _) => {
+                Some(std::fs::create_dir_all(dir).and_then(|()| TempDir::new_in(dir))?)
+            }
+            (None, _) => Some(TempDir::with_prefix("tidewater-")?),
+        };
+        spec.dir = scratch
+            .as_ref()
+            .map(|scratch| scratch.path().to_owned())
+            .or(spec.dir);
+        let mut cluster = Cluster::create(spec)?;
+        let mut coordinator = Access {
+            endpoints: cluster.endpoints(),
+            ..Access::default()
+        };
+        if security == Security::MutualTls {
+            security::require_certificates(&mut cluster, &mut coordinator)?;
+        }
+        cluster.nodes().try_for_each(|node| cluster.restart(node))?;
+        let mut fleet = coordinator.clone();
+        if cluster.spec().replicas > 0 {
+            fleet.endpoints.drain(..cluster.spec().voters);
+        }
+        Ok(Self {
+            cluster,
+            security,
+            coordinator,
+            fleet,
+            paused: Vec::new(),
+            _scratch: scratch,
+        })
+    }
+}

@@ -1,0 +1,121 @@
+//! Standing for election, in the client or through the server.
+
+use bytes::Bytes;
+use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
+use tidewater_wire::pb::range_request::{SortOrder, SortTarget};
+use tidewater_wire::pb::request_op::Request;
+use tidewater_wire::{Code, KeyRange, Method, Status, electionpb, pb};
+
+use super::instance::Instance;
+use super::watches::Streams;
+use crate::access::Link;
+use crate::evidence::{Stage, Win};
+use crate::fleet::Campaign;
+use crate::keys::Topic;
+use crate::requests::{self, revision_of};
+
+const NO_CANDIDATE: Status =
+    Status::constant(Code::DataLoss, "a candidate's key both exists and does not");
+
+impl Instance {
+    /// Returns once the instance leads. Repeating it keeps the instance's place in line.
+    pub async fn campaign(&self, link: &Link, streams: &Streams, lease: i64) -> Result<(), Status> {
+        if self.session().is_some_and(|session| session.win.is_some()) {
+            return Ok(());
+        }
+        let prefix = self
+            .world
+            .fleet
+            .keys
+            .start_of(Topic::Election(self.role.service));
+        let value = Bytes::from(format!("{:016x}", self.role.id));
+        let (token, revision) = match self.world.fleet.shape.campaign {
+            Campaign::Recipe => {
+                let key = [&prefix, format!("{lease:x}").as_bytes()].concat();
+                let token = self
+                    .enter(link, requests::put(key.into(), value, lease))
+                    .await?;
+                self.reach(Stage::Entered);
+                (
+                    token,
+                    Some(wait_for_turn(link, streams, prefix, token).await?),
+                )
+            }
+            Campaign::Call => {
+                // The call is silent until it wins. The coordinator moves this stage to when the
+                // auditor saw the candidate's key.
+                self.reach(Stage::Entered);
+                let request = electionpb::CampaignRequest {
+                    name: prefix.slice(..prefix.len() - 1),
+                    lease,
+                    value,
+                };
+                let reply: electionpb::CampaignResponse =
+                    link.call(Method::Campaign, &request).await?;
+                (reply.leader.unwrap_or_default().rev, None)
+            }
+        };
+        if let Some(mut session) = self.session() {
+            session.win = Some(Win {
+                at: self.world.clock.now(),
+                token,
+                revision,
+            });
+            self.count(|progress| progress.leaders += 1);
+        }
+        Ok(())
+    }
+
+    /// Puts the candidate's key unless it is there, and returns the revision that created it.
+    async fn enter(&self, link: &Link, put: pb::PutRequest) -> Result<i64, Status> {
+        let transaction = pb::TxnRequest {
+            compare: vec![requests::equals(
+                put.key.clone(),
+                CompareTarget::Create,
+                TargetUnion::CreateRevision(0),
+            )],
+            success: requests::operations([Request::RequestPut(put.clone())]),
+            failure: requests::operations([Request::RequestRange(requests::get(KeyRange::Key(
+                put.key.clone(),
+            )))]),
+        };
+        let reply: pb::TxnResponse = link.call(Method::Txn, &transaction).await?;
+        if reply.succeeded {
+            let revision = revision_of(reply.header);
+            self.acknowledge(&put, revision);
+            return Ok(revision);
+        }
+        let existing = requests::reads_of(reply).flat_map(|read| read.kvs).next();
+        Ok(existing.ok_or(NO_CANDIDATE)?.create_revision)
+    }
+}
+
+/// Waits for each older candidate in turn, youngest first. Returns the revision that had none.
+async fn wait_for_turn(
+    link: &Link,
+    streams: &Streams,
+    prefix: Bytes,
+    token: i64,
+) -> Result<i64, Status> {
+    let predecessor = pb::RangeRequest {
+        sort_target: SortTarget::Create.into(),
+        sort_order: SortOrder::Descend.into(),
+        limit: 1,
+        max_create_revision: token - 1,
+        ..requests::get(KeyRange::prefix(prefix))
+    };
+    loop {
+        let reply: pb::RangeResponse = link.call(Method::Range, &predecessor).await?;
+        let revision = revision_of(reply.header);
+        // A copy, since a slice would hold on to the connection's read buffer for the whole wait.
+        let Some(key) = reply
+            .kvs
+            .into_iter()
+            .next()
+            .map(|older| Bytes::copy_from_slice(&older.key))
+        else {
+            return Ok(revision);
+        };
+        streams.wait_for_deletion(key, revision).await?;
+    }
+}

@@ -1,0 +1,143 @@
+//! An instance's lease, renewed as etcd's Go client does it: at once, then every third of the TTL,
+//! and again every 500 ms while an answer is overdue.
+
+use std::cell::RefMut;
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use tidewater_wire::{Code, Method, Status, errors, frame, pb};
+use tokio::time::sleep;
+
+use super::instance::{Instance, OVERDUE};
+use crate::access::Link;
+use crate::clock::Moment;
+use crate::evidence::Session;
+use crate::requests::{self, STREAM_ENDED};
+use crate::workload::Workload;
+
+const STORM_INTERVAL: Duration = Duration::from_millis(500);
+const UNANSWERED: Status = Status::constant(
+    Code::Unavailable,
+    "a renewal went unanswered for a third of the TTL",
+);
+const UNASKED: Status =
+    Status::constant(Code::DataLoss, "a renewal was answered that was never sent");
+
+impl Instance {
+    /// The present session, unless it is known to be gone.
+    pub fn session(&self) -> Option<RefMut<'_, Session>> {
+        RefMut::filter_map(self.evidence.borrow_mut(), |evidence| {
+            evidence
+                .sessions
+                .last_mut()
+                .filter(|session| session.told_gone.is_none())
+        })
+        .ok()
+    }
+
+    pub async fn ensure_session(&self, link: &Link) -> Result<i64, Status> {
+        if let Some(session) = self.session() {
+            return Ok(session.lease);
+        }
+        let (sent, ttl) = (self.world.clock.now(), self.world.fleet.shape.ttl);
+        let grant: pb::LeaseGrantResponse =
+            link.call(Method::LeaseGrant, &requests::grant(ttl)).await?;
+        let session = Session {
+            lease: grant.id,
+            safe_until: sent + ttl,
+            told_gone: None,
+            win: None,
+        };
+        self.evidence.borrow_mut().sessions.push(session);
+        self.keys_put.set(0);
+        Ok(grant.id)
+    }
+
+    pub fn lose_session(&self) {
+        let Some(mut session) = self.session() else {
+            return;
+        };
+        session.told_gone = Some(self.world.clock.now());
+        self.count(|progress| {
+            progress.sessions_lost += 1;
+            progress.leaders -= u32::from(session.win.is_some());
+        });
+    }
+
+    /// Renews until the lease is gone, or the node has failed while there is time to try another.
+    pub async fn keep_alive(&self, link: &Link, lease: i64) -> Result<Infallible, Status> {
+        let (clock, shape) = (&self.world.clock, &self.world.fleet.shape);
+        let (mut requests, mut replies) = link.stream(Method::LeaseKeepAlive, true).await?;
+        let renewal = frame::encode(&pb::LeaseKeepAliveRequest { id: lease });
+        // When each unanswered renewal was due: at most a third of a TTL's worth.
+        let mut unanswered = VecDeque::new();
+        let mut probe = None;
+        let mut due = clock.now();
+        let mut timer = pin!(sleep(Duration::ZERO));
+        requests.send_raw(renewal.clone());
+        unanswered.push_back(due);
+        due = due + OVERDUE;
+        loop {
+            timer.as_mut().reset(clock.instant(due));
+            tokio::select! {
+                biased;
+                reply = replies.next::<pb::LeaseKeepAliveResponse>() => {
+                    if reply?.ok_or(STREAM_ENDED)?.ttl <= 0 {
+                        return Err(errors::LEASE_NOT_FOUND);
+                    }
+                    let sent = unanswered.pop_front().ok_or(UNASKED)?;
+                    self.renewed(sent);
+                    probe = None;
+                    if unanswered.is_empty() {
+                        due = self.next_renewal(sent);
+                    }
+                }
+                () = &mut timer => {
+                    if let Some(&oldest) = unanswered.front() {
+                        if due - oldest >= shape.ttl / 3 {
+                            return Err(UNANSWERED);
+                        }
+                        probe.get_or_insert_with(|| Box::pin(link.probe(shape.patience)));
+                    }
+                    requests.send_raw(renewal.clone());
+                    unanswered.push_back(due);
+                    due = due + OVERDUE;
+                }
+                outcome = async { probe.as_mut().expect("guarded").await }, if probe.is_some() => {
+                    outcome?;
+                    probe = None;
+                }
+            }
+        }
+    }
+
+    fn renewed(&self, sent: Moment) {
+        self.served.set(true);
+        self.world
+            .measures
+            .borrow_mut()
+            .renewal
+            .record(sent, self.world.clock.now());
+        if let Some(mut session) = self.session() {
+            session.safe_until = session.safe_until.max(sent + self.world.fleet.shape.ttl);
+        }
+    }
+
+    fn next_renewal(&self, last: Moment) -> Moment {
+        let shape = &self.world.fleet.shape;
+        let usual = last + shape.ttl / 3;
+        match self.world.origin.get() {
+            Some(&origin) if shape.workload == Workload::RenewalStorm => {
+                let beats = if last < origin {
+                    0
+                } else {
+                    (last - origin).div_duration_f64(STORM_INTERVAL) as u32 + 1
+                };
+                usual.min(origin + STORM_INTERVAL * beats)
+            }
+            _ => usual,
+        }
+    }
+}

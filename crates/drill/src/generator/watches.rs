@@ -1,0 +1,239 @@
+//! An instance's watches, run as etcd's Go client runs them: on one stream, with one creation
+//! outstanding, and resumed after the last event.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tidewater_client::transport::Sender;
+use tidewater_wire::{Code, KeyRange, Method, Status};
+use tokio::sync::{mpsc, oneshot};
+
+use super::instance::Instance;
+use crate::access::Link;
+use crate::evidence::{Stage, StaleRead, View};
+use crate::keys::{self, Topic};
+use crate::requests::{self, STREAM_ENDED};
+use crate::scan::{self, WatchReply};
+
+const UNASKED: Status = Status::constant(
+    Code::DataLoss,
+    "a watch was confirmed that was never asked for",
+);
+
+/// The watch streams of one connection: one for all, or one for each topic and one for the campaign.
+pub(super) struct Streams(Vec<mpsc::Sender<Order>>);
+
+struct Order {
+    purpose: Purpose,
+    /// Told when a view's watch is confirmed, or when a predecessor is deleted.
+    done: Option<oneshot::Sender<()>>,
+}
+
+enum Purpose {
+    View { slot: usize },
+    Predecessor { key: Bytes, from: i64 },
+}
+
+impl Streams {
+    /// The future reads the streams, and ends only with a failure.
+    pub fn new<'a>(
+        instance: &'a Instance,
+        link: &'a Link,
+    ) -> (Self, impl Future<Output = Result<Infallible, Status>> + 'a) {
+        let watches = instance.role.topics.len() + 1;
+        let streams = if instance.world.fleet.shape.stream_per_watch {
+            watches
+        } else {
+            1
+        };
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            (0..streams).map(|_| mpsc::channel(watches)).unzip();
+        let mut readers: FuturesUnordered<_> = receivers
+            .into_iter()
+            .map(|orders| instance.read(link, orders))
+            .collect();
+        (Self(senders), async move {
+            readers.next().await.expect("there is a stream")
+        })
+    }
+
+    /// Returns when `key` is deleted at revision `from` or later.
+    pub async fn wait_for_deletion(&self, key: Bytes, from: i64) -> Result<(), Status> {
+        self.order(self.0.len() - 1, Purpose::Predecessor { key, from })
+            .await
+    }
+
+    async fn order(&self, stream: usize, purpose: Purpose) -> Result<(), Status> {
+        let (done, outcome) = oneshot::channel();
+        self.0[stream % self.0.len()]
+            .send(Order {
+                purpose,
+                done: Some(done),
+            })
+            .await
+            .map_err(|_| STREAM_ENDED)?;
+        outcome.await.map_err(|_| STREAM_ENDED)
+    }
+}
+
+impl Instance {
+    /// Lists and watches every topic at once. A topic that was listed before is only resumed.
+    pub async fn open_watches(&self, link: &Link, streams: &Streams) -> Result<(), Status> {
+        let unlisted = &Cell::new(self.role.topics.len());
+        let open = |slot: usize| async move {
+            if self.evidence.borrow().views[slot].is_none() {
+                self.list(link, slot).await?;
+            }
+            unlisted.update(|count| count - 1);
+            if unlisted.get() == 0 {
+                self.reach(Stage::Listed);
+            }
+            streams.order(slot, Purpose::View { slot }).await
+        };
+        try_join_all((0..self.role.topics.len()).map(open)).await?;
+        self.reach(Stage::Watching);
+        Ok(())
+    }
+
+    async fn list(&self, link: &Link, slot: usize) -> Result<(), Status> {
+        let (topic, acknowledged) = (self.role.topics[slot], self.world.acknowledged.get());
+        let reply = link
+            .call_raw(
+                Method::Range,
+                &requests::get(self.world.fleet.keys.range(topic)),
+            )
+            .await?;
+        let mut digest = 0u32;
+        let read_at = scan::list(&reply, |entry| digest = digest.wrapping_add(entry.digest()))?;
+        self.world.measures.borrow_mut().list_bytes += reply.len() as u64;
+        let mut evidence = self.evidence.borrow_mut();
+        evidence.views[slot] = Some(View::listed(topic, read_at, digest));
+        if read_at < acknowledged {
+            evidence.stale_reads.push(StaleRead {
+                read_at,
+                acknowledged,
+            });
+        }
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        link: &Link,
+        mut orders: mpsc::Receiver<Order>,
+    ) -> Result<Infallible, Status> {
+        let first = orders.recv().await.ok_or(STREAM_ENDED)?;
+        let (requests, mut replies) = link.stream(Method::Watch, false).await?;
+        let mut stream = Stream {
+            instance: self,
+            requests,
+            creating: None,
+            open: Vec::new(),
+        };
+        stream.create(first);
+        loop {
+            tokio::select! {
+                biased;
+                reply = replies.next_raw() => {
+                    let reply = reply?.ok_or(STREAM_ENDED)?;
+                    if self.role.stalls {
+                        self.world.clock.sleep_until(self.stalled_until.get()).await;
+                    }
+                    stream.handle(&WatchReply::parse(&reply)?)?;
+                }
+                Some(order) = orders.recv(), if stream.creating.is_none() => stream.create(order),
+            }
+        }
+    }
+
+    fn absorb(&self, slot: usize, reply: &WatchReply<'_>) -> Result<(), Status> {
+        let now = self.world.clock.now();
+        let (mut evidence, mut measures) =
+            (self.evidence.borrow_mut(), self.world.measures.borrow_mut());
+        let view = evidence.views[slot]
+            .as_mut()
+            .expect("a view is listed before it is watched");
+        reply.for_each_event(|event| {
+            view.absorb(&event);
+            // A deletion carries no time, and a stalled reader's delay is its own doing.
+            if let Some(written) = keys::written_at(event.value).filter(|_| !self.role.stalls) {
+                measures.delivery.record(written, now);
+                if view.topic == Topic::Global {
+                    measures.saw_global_key(written, now);
+                }
+            }
+        })
+    }
+}
+
+struct Stream<'a> {
+    instance: &'a Instance,
+    requests: Sender,
+    creating: Option<Order>,
+    /// By the id that the server gave.
+    open: Vec<(i64, Order)>,
+}
+
+impl Stream<'_> {
+    fn create(&mut self, order: Order) {
+        self.requests.send(&match &order.purpose {
+            Purpose::View { slot } => {
+                let view = self.instance.evidence.borrow().views[*slot]
+                    .expect("a view is listed before it is watched");
+                requests::watch(
+                    self.instance.world.fleet.keys.range(view.topic),
+                    view.through + 1,
+                )
+            }
+            Purpose::Predecessor { key, from } => {
+                requests::watch(KeyRange::Key(key.clone()), *from)
+            }
+        });
+        self.creating = Some(order);
+    }
+
+    fn handle(&mut self, reply: &WatchReply<'_>) -> Result<(), Status> {
+        if reply.created {
+            let mut order = self.creating.take().ok_or(UNASKED)?;
+            if matches!(order.purpose, Purpose::View { .. }) && !reply.canceled {
+                order.finish();
+            }
+            self.open.push((reply.watch_id, order));
+        }
+        // Replies for other ids are the tail of a watch that we cancelled.
+        let Some(place) = self.open.iter().position(|(id, _)| *id == reply.watch_id) else {
+            return Ok(());
+        };
+        match self.open[place].1.purpose {
+            Purpose::View { slot } if reply.compact_revision > 0 => {
+                let mut evidence = self.instance.evidence.borrow_mut();
+                let ended = evidence.views[slot].take();
+                evidence.ended_views.extend(ended);
+                Err(reply.cancellation())
+            }
+            _ if reply.canceled => Err(reply.cancellation()),
+            Purpose::View { slot } => self.instance.absorb(slot, reply),
+            Purpose::Predecessor { .. } => {
+                let mut deleted = false;
+                reply.for_each_event(|event| deleted |= event.deleted)?;
+                if deleted {
+                    self.requests.send(&requests::cancel_watch(reply.watch_id));
+                    self.open.swap_remove(place).1.finish();
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Order {
+    fn finish(&mut self) {
+        if let Some(done) = self.done.take() {
+            // Nobody waits once the connection has failed.
+            let _ = done.send(());
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What a run found, as text, JSON or a page.
+
+mod html;
+mod meters;
+mod observations;
+mod text;
+
+use serde::Serialize;
+
+use crate::check::Check;
+use crate::clock::Moment;
+use crate::evidence::Failures;
+use crate::fleet::{Fleet, Shape};
+pub use html::Page;
+pub use meters::{Meters, NodeUsage};
+pub use observations::{Observations, PutLog};
+
+#[derive(Serialize)]
+pub struct Report {
+    /// Whether every check passed. A missed target does not fail a run.
+    pub passed: bool,
+    pub seed: u64,
+    pub fleet: Shape,
+    pub figures: Vec<Figure>,
+    pub checks: Vec<Check>,
+    pub notes: Vec<String>,
+    /// The errors after which a client tried again.
+    pub retried: Failures,
+    pub stages: Vec<StageTimes>,
+    pub nodes: Vec<NodeUsage>,
+    pub timeline: Vec<Second>,
+}
+
+impl Report {
+    pub fn new(fleet: &Fleet, findings: Findings) -> Self {
+        Self {
+            passed: findings.checks.iter().all(Check::passed),
+            seed: fleet.seed,
+            fleet: fleet.shape.clone(),
+            figures: findings.figures,
+            checks: findings.checks,
+            notes: findings.notes,
+            retried: findings.failures,
+            stages: Vec::new(),
+            nodes: Vec::new(),
+            timeline: Vec::new(),
+        }
+    }
+}
+
+/// What one workload adds to a report.
+#[derive(Default)]
+pub struct Findings {
+    pub figures: Vec<Figure>,
+    pub checks: Vec<Check>,
+    pub notes: Vec<String>,
+    pub failures: Failures,
+    /// From when the time to normal latency is counted.
+    pub overload_ended: Option<Moment>,
+}
+
+impl Findings {
+    pub fn note(note: &str) -> Self {
+        Self {
+            notes: vec![note.into()],
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Figure {
+    pub name: String,
+    /// None if it never happened.
+    pub value: Option<f64>,
+    pub unit: Unit,
+    pub headline: bool,
+    pub target: Option<Target>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unit {
+    Milliseconds,
+    Seconds,
+    PerSecond,
+    Percent,
+    Mebibytes,
+    Cores,
+    Count,
+}
+
+impl Figure {
+    pub fn new(name: impl Into<String>, value: impl Into<Option<f64>>, unit: Unit) -> Self {
+        Self {
+            name: name.into(),
+            value: value.into(),
+            unit,
+            headline: false,
+            target: None,
+        }
+    }
+
+    pub fn headline(self) -> Self {
+        Self {
+            headline: true,
+            ..self
+        }
+    }
+
+    pub fn at_most(self, limit: f64) -> Self {
+        Self {
+            target: Some(Target::AtMost(limit)),
+            ..self.headline()
+        }
+    }
+
+    pub fn at_least(self, limit: f64) -> Self {
+        Self {
+            target: Some(Target::AtLeast(limit)),
+            ..self.headline()
+        }
+    }
+}
+
+/// How long one step of starting took.
+#[derive(Serialize)]
+pub struct StageTimes {
+    pub name: &'static str,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+}
+
+/// One second of the run. Counts are as of its end; latencies are of the work due within it.
+#[derive(Serialize)]
+pub struct Second {
+    pub second: usize,
+    pub due: usize,
+    pub ready: usize,
+    pub leaderships: usize,
+    pub events: u64,
+    pub ready_p99_ms: Option<f64>,
+    pub put_p99_ms: Option<f64>,
+    pub delivery_p99_ms: Option<f64>,
+    pub renewal_p99_ms: Option<f64>,
+    pub generator_lag_p99_ms: Option<f64>,
+    pub node_cores: Vec<f64>,
+    pub drill_cores: f64,
+}

@@ -1,0 +1,549 @@
+//! Turns what a fleet's run measured into figures, and holds them against the targets.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::meters::mean;
+use super::{Figure, Findings, Meters, Report, Second, StageTimes, Unit};
+use crate::check::Check;
+use crate::clock::Moment;
+use crate::evidence::{InstanceEvidence, Measures, Stage, Write};
+use crate::fleet::{Fleet, Generation};
+use crate::latency::{Latencies, Series};
+use crate::workload::Workload;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Background put p99 at or below this counts as normal after an overload.
+const NORMAL_PUT_MS: f64 = 25.0;
+/// A generator this busy, or this late, may have delayed what it measured.
+const SATURATED_CORE: f64 = 0.9;
+const NOTABLE_LAG_MS: f64 = 10.0;
+
+const READY_P99: &str = "ready p99";
+const ALL_READY: &str = "all ready";
+const LEADERSHIP_LAG: &str = "leadership lag";
+const PUT_P99: &str = "put p99";
+const DELIVERY_P99: &str = "event delivery p99";
+const GLOBAL_KEY: &str = "global key, last watcher";
+const RENEWAL_P99: &str = "renewal p99";
+const WRITES_RESUME: &str = "writes resumed";
+const SERVING: &str = "serving after the restart";
+const RECOVERY: &str = "normal latency after the overload";
+const RESIDENT: &str = "peak resident, largest node";
+const GROWTH: &str = "resident growth, largest";
+
+/// The upper limits that the full-sized workload is meant to keep on five nodes of three cores.
+fn targets(workload: Workload) -> Vec<(&'static str, f64)> {
+    let blip = [
+        (PUT_P99, 25.0),
+        (DELIVERY_P99, 250.0),
+        (GLOBAL_KEY, 300.0),
+        (LEADERSHIP_LAG, 0.5),
+        (READY_P99, 50.0),
+    ];
+    let doubled = blip.map(|(name, limit)| (name, 2.0 * limit));
+    match workload {
+        Workload::Blip => blip.into(),
+        Workload::BlipSilent => doubled.into(),
+        Workload::SlowWatchers => [(GROWTH, 512.0)].into_iter().chain(doubled).collect(),
+        Workload::BlipSecure | Workload::BlipPassword => vec![(READY_P99, 100.0)],
+        Workload::Burst => vec![(ALL_READY, 5.0)],
+        Workload::Failover | Workload::FailoverPause => {
+            vec![(WRITES_RESUME, 1.5), (LEADERSHIP_LAG, 3.0)]
+        }
+        Workload::TwoDown => vec![(ALL_READY, 32.0)],
+        Workload::Blackout => vec![(SERVING, 5.0), (ALL_READY, 31.0)],
+        Workload::Tenfold => vec![(LEADERSHIP_LAG, 1.0), (READY_P99, 250.0)],
+        Workload::Steady => vec![(PUT_P99, 10.0), (GLOBAL_KEY, 100.0), (RESIDENT, 4096.0)],
+        Workload::RenewalStorm => vec![(RENEWAL_P99, 250.0)],
+        Workload::CatchUp => vec![(PUT_P99, 25.0), (RESIDENT, 4096.0)],
+        Workload::Overload => vec![(RECOVERY, 2.0)],
+        Workload::Raw => Vec::new(),
+    }
+}
+
+/// The background puts.
+#[derive(Default)]
+pub struct PutLog {
+    pub writes: Vec<Write>,
+    /// From due to acknowledged.
+    pub times: Vec<Range<Moment>>,
+    /// From due to sent.
+    pub lag: Latencies,
+    pub failed: u64,
+}
+
+impl PutLog {
+    /// The longest time without an acknowledgement among those that end after `from`.
+    fn longest_silence(&self, from: Moment, end: Moment) -> Option<Range<Moment>> {
+        let mut acknowledged: Vec<_> = self.times.iter().map(|time| time.end).collect();
+        acknowledged.sort_unstable();
+        acknowledged.push(end);
+        let silences = acknowledged
+            .windows(2)
+            .filter(|pair| pair[1] > from)
+            .map(|pair| pair[0]..pair[1]);
+        silences.max_by_key(|silence| silence.end - silence.start)
+    }
+
+    /// How long after `from` the first second began in which the puts due had a normal p99.
+    fn recovery(&self, from: Moment, end: Moment) -> Option<Duration> {
+        let later: Vec<_> = self
+            .times
+            .iter()
+            .filter(|time| time.start >= from)
+            .collect();
+        let mut starts = (0..)
+            .map(|tenth| from + SECOND / 10 * tenth)
+            .take_while(|&start| start + SECOND <= end);
+        let normal = starts.find(|&start| {
+            let due = later
+                .iter()
+                .filter(|time| (start..start + SECOND).contains(&time.start));
+            due.map(|time| time.end - time.start)
+                .collect::<Latencies>()
+                .p99_ms()
+                .is_some_and(|p99| p99 <= NORMAL_PUT_MS)
+        });
+        Some(normal? - from)
+    }
+}
+
+pub struct Observations<'a> {
+    pub fleet: &'a Fleet,
+    /// The blip, or the start of measuring.
+    pub origin: Moment,
+    pub end: Moment,
+    pub fault_at: Option<Moment>,
+    pub instances: Vec<InstanceEvidence>,
+    pub measures: Measures,
+    /// Each generator's cores, by the second.
+    pub generator_cpu: Vec<Vec<f64>>,
+    pub clock_error: Duration,
+    pub puts: PutLog,
+    pub meters: Meters,
+    pub leader: Option<usize>,
+}
+
+impl Observations<'_> {
+    pub fn report(self, mut checks: Vec<Check>, mut findings: Findings) -> Report {
+        let mut puts = Series::starting_at(self.origin);
+        self.puts
+            .times
+            .iter()
+            .for_each(|time| puts.record(time.start, time.end));
+        let nodes = self.meters.nodes.iter().enumerate();
+        let nodes: Vec<_> = nodes
+            .map(|(node, meter)| meter.summary(self.leader == Some(node)))
+            .collect();
+        let timeline = self.timeline(&puts);
+
+        let mut figures = self.drill_figures(&timeline, &mut findings.notes);
+        if !nodes.is_empty() {
+            let largest =
+                |of: fn(&super::NodeUsage) -> f64| nodes.iter().map(of).fold(0.0, f64::max);
+            figures.extend([
+                Figure::new(
+                    "CPU, all nodes",
+                    nodes.iter().map(|node| node.mean_cores).sum::<f64>(),
+                    Unit::Cores,
+                ),
+                Figure::new(
+                    RESIDENT,
+                    largest(|node| node.peak_resident_mib),
+                    Unit::Mebibytes,
+                ),
+                Figure::new(
+                    GROWTH,
+                    largest(|node| node.resident_growth_mib),
+                    Unit::Mebibytes,
+                ),
+            ]);
+        }
+        figures.extend(self.service_figures(&puts));
+        if let Some(ended) = findings.overload_ended {
+            figures.push(Figure::new(
+                RECOVERY,
+                self.puts
+                    .recovery(ended, self.end)
+                    .map(|took| took.as_secs_f64()),
+                Unit::Seconds,
+            ));
+        }
+        if self.fleet.shape.workload.has_blip() {
+            figures.extend(self.blip_figures());
+        }
+        let targets = targets(self.fleet.shape.workload);
+        let aim = |figure: Figure| match targets.iter().find(|(name, _)| *name == figure.name) {
+            Some(&(_, limit)) => figure.at_most(limit),
+            None => figure,
+        };
+        findings.figures.splice(..0, figures.into_iter().map(aim));
+
+        let mut answered = Check::new("background puts were acknowledged", "puts");
+        (answered.examined, answered.failed) = (
+            self.puts.times.len() as u64 + self.puts.failed,
+            self.puts.failed,
+        );
+        checks.push(answered);
+        findings.checks.splice(..0, checks);
+        let stages = self.stages();
+        findings.failures.merge(self.measures.failures);
+        Report {
+            stages,
+            nodes,
+            timeline,
+            ..Report::new(self.fleet, findings)
+        }
+    }
+
+    /// The fleet that is running at the end.
+    fn measured(&self) -> impl Iterator<Item = &InstanceEvidence> {
+        let generation = if self.fleet.shape.workload.has_blip() {
+            Generation::Second
+        } else {
+            Generation::First
+        };
+        self.instances.iter().filter(move |instance| {
+            instance.generation == generation && instance.stages[Stage::Started as usize].is_some()
+        })
+    }
+
+    /// An instance that never got ready counts as late by the rest of the run.
+    fn ready_at(&self, instance: &InstanceEvidence) -> Moment {
+        instance.ready_at().unwrap_or(instance.alive_until)
+    }
+
+    /// When each service first had a leader from the measured fleet.
+    fn first_wins(&self) -> Vec<Option<Moment>> {
+        let mut first = vec![None; self.fleet.shape.services as usize];
+        for instance in self.measured() {
+            let first = &mut first[instance.service as usize];
+            *first = instance
+                .sessions
+                .iter()
+                .filter_map(|session| Some(session.win?.at))
+                .chain(*first)
+                .min();
+        }
+        first
+    }
+
+    /// For each service, when its dead candidates' TTLs had run out and a live one was due.
+    fn legal_moments(&self) -> Vec<Moment> {
+        let mut legal = vec![None; self.fleet.shape.services as usize];
+        for instance in self.measured() {
+            let legal = &mut legal[instance.service as usize];
+            *legal = Some(legal.unwrap_or(instance.due).min(instance.due));
+        }
+        for instance in self.instances.iter().filter(|instance| instance.killed) {
+            let legal = &mut legal[instance.service as usize];
+            *legal = instance
+                .sessions
+                .last()
+                .map(|session| session.safe_until)
+                .max(*legal);
+        }
+        legal
+            .into_iter()
+            .map(|legal| legal.unwrap_or(self.origin))
+            .collect()
+    }
+
+    fn blip_figures(&self) -> Vec<Figure> {
+        let restart = self.origin + self.fleet.shape.outage;
+        let ready: Latencies = self
+            .measured()
+            .map(|instance| self.ready_at(instance) - instance.due)
+            .collect();
+        let all_ready = self
+            .measured()
+            .map(InstanceEvidence::ready_at)
+            .collect::<Option<Vec<_>>>()
+            .and_then(|all| all.into_iter().max());
+        let (legal, wins) = (
+            self.legal_moments(),
+            self.first_wins().into_iter().collect::<Option<Vec<_>>>(),
+        );
+        let all_legal = legal.iter().copied().fold(self.origin, Moment::max);
+        let all_led = wins.iter().flatten().max();
+        let worst = wins
+            .iter()
+            .flatten()
+            .zip(&legal)
+            .map(|(&won, &legal)| won - legal)
+            .max();
+        vec![
+            Figure::new("ready p50", ready.quantile_ms(0.5), Unit::Milliseconds),
+            Figure::new("ready max", ready.quantile_ms(1.0), Unit::Milliseconds),
+            Figure::new(
+                "all leaderships legal at",
+                all_legal.seconds_after(self.origin),
+                Unit::Seconds,
+            ),
+            Figure::new(
+                "leadership lag, worst service",
+                worst.map(|lag| lag.as_secs_f64()),
+                Unit::Seconds,
+            ),
+            Figure::new(
+                ALL_READY,
+                all_ready.map(|at| at.seconds_after(restart)),
+                Unit::Seconds,
+            )
+            .headline(),
+            Figure::new(
+                LEADERSHIP_LAG,
+                all_led.map(|at| at.seconds_after(all_legal)),
+                Unit::Seconds,
+            )
+            .headline(),
+            Figure::new(READY_P99, ready.p99_ms(), Unit::Milliseconds).headline(),
+        ]
+    }
+
+    fn service_figures(&self, puts: &Series) -> Vec<Figure> {
+        let (shape, measures) = (&self.fleet.shape, &self.measures);
+        let (puts, delivery) = (puts.total(), measures.delivery.total());
+        let global = measures
+            .global_key
+            .range(self.origin..)
+            .map(|(&written, &seen)| seen - written)
+            .max();
+        let silence = self
+            .puts
+            .longest_silence(self.fault_at.unwrap_or(self.origin), self.end);
+        // Renewals that were sent from just before a leader failed until a new one served.
+        let election =
+            silence
+                .clone()
+                .filter(|_| self.fault_at.is_some())
+                .map_or(0..0, |silence| {
+                    (silence.start - SECOND / 4 - self.origin).as_secs() as usize
+                        ..(silence.end - self.origin).as_secs() as usize + 1
+                });
+        let mut figures = vec![
+            Figure::new("put events delivered", delivery.count() as f64, Unit::Count),
+            Figure::new(
+                "lists",
+                measures.list_bytes as f64 / f64::from(1 << 20),
+                Unit::Mebibytes,
+            ),
+            Figure::new(
+                RENEWAL_P99,
+                measures.renewal.total_outside(election).p99_ms(),
+                Unit::Milliseconds,
+            ),
+            Figure::new("put p50", puts.quantile_ms(0.5), Unit::Milliseconds),
+            Figure::new(PUT_P99, puts.p99_ms(), Unit::Milliseconds),
+            Figure::new(DELIVERY_P99, delivery.p99_ms(), Unit::Milliseconds),
+            Figure::new(
+                GLOBAL_KEY,
+                global.map(|took| took.as_secs_f64() * 1e3),
+                Unit::Milliseconds,
+            ),
+        ];
+        figures.push(match (shape.workload, self.fault_at) {
+            (Workload::Blackout, _) => Figure::new(
+                SERVING,
+                silence.map(|silence| silence.end.seconds_after(self.origin + shape.outage)),
+                Unit::Seconds,
+            ),
+            (_, fault_at) => {
+                let name = if fault_at.is_some() {
+                    WRITES_RESUME
+                } else {
+                    "longest pause in writes"
+                };
+                Figure::new(
+                    name,
+                    silence.map(|silence| (silence.end - silence.start).as_secs_f64()),
+                    Unit::Seconds,
+                )
+            }
+        });
+        figures
+    }
+
+    fn drill_figures(&self, timeline: &[Second], notes: &mut Vec<String>) -> Vec<Figure> {
+        let busiest = self
+            .generator_cpu
+            .iter()
+            .flatten()
+            .copied()
+            .fold(0.0, f64::max);
+        let lag = self
+            .measures
+            .lag
+            .total()
+            .p99_ms()
+            .unwrap_or(0.0)
+            .max(self.puts.lag.p99_ms().unwrap_or(0.0));
+        if busiest >= SATURATED_CORE || lag >= NOTABLE_LAG_MS {
+            notes.push(format!(
+                "The generator may have been the bottleneck: its busiest second used {:.0}% of a core, and its timers were {lag:.0} ms late at p99. Such delay is counted against the cluster.",
+                100.0 * busiest
+            ));
+        }
+        let cores: Vec<_> = timeline
+            .iter()
+            .take(self.meters.coordinator.cores.len())
+            .map(|second| second.drill_cores)
+            .collect();
+        vec![
+            Figure::new("CPU, the drill", mean(&cores), Unit::Cores),
+            Figure::new("busiest generator", 100.0 * busiest, Unit::Percent),
+            Figure::new("generator lag p99", lag, Unit::Milliseconds),
+            Figure::new(
+                "clock error, at most",
+                self.clock_error.as_secs_f64() * 1e3,
+                Unit::Milliseconds,
+            ),
+        ]
+    }
+
+    fn stages(&self) -> Vec<StageTimes> {
+        let stage = |(stage, name): (usize, &'static str)| {
+            let took = |instance: &InstanceEvidence| {
+                let began = stage
+                    .checked_sub(1)
+                    .map_or(Some(instance.due), |previous| instance.stages[previous]);
+                Some(instance.stages[stage]? - began?)
+            };
+            let times: Latencies = self.measured().filter_map(took).collect();
+            StageTimes {
+                name,
+                p50_ms: times.quantile_ms(0.5),
+                p99_ms: times.p99_ms(),
+                max_ms: times.quantile_ms(1.0),
+            }
+        };
+        Stage::NAMES.into_iter().enumerate().map(stage).collect()
+    }
+
+    fn timeline(&self, puts: &Series) -> Vec<Second> {
+        let mut ready = Series::starting_at(self.origin);
+        self.measured()
+            .for_each(|instance| ready.record(instance.due, self.ready_at(instance)));
+        let wins = self.first_wins();
+        let second = |second: usize| {
+            let end = self.origin + SECOND * (second as u32 + 1);
+            let p99 = |series: &Series| series.second(second)?.p99_ms();
+            let cores = |cores: &Vec<f64>| cores.get(second).copied().unwrap_or(0.0);
+            Second {
+                second,
+                due: self
+                    .measured()
+                    .filter(|instance| instance.due < end)
+                    .count(),
+                ready: self
+                    .measured()
+                    .filter_map(InstanceEvidence::ready_at)
+                    .filter(|&at| at < end)
+                    .count(),
+                leaderships: wins.iter().flatten().filter(|&&at| at < end).count(),
+                events: self
+                    .measures
+                    .delivery
+                    .second(second)
+                    .map_or(0, Latencies::count),
+                ready_p99_ms: p99(&ready),
+                put_p99_ms: p99(puts),
+                delivery_p99_ms: p99(&self.measures.delivery),
+                renewal_p99_ms: p99(&self.measures.renewal),
+                generator_lag_p99_ms: p99(&self.measures.lag),
+                node_cores: self
+                    .meters
+                    .nodes
+                    .iter()
+                    .map(|node| cores(&node.cores))
+                    .collect(),
+                drill_cores: self
+                    .generator_cpu
+                    .iter()
+                    .chain([&self.meters.coordinator.cores])
+                    .map(cores)
+                    .sum(),
+            }
+        };
+        (0..=(self.end - self.origin).as_secs() as usize)
+            .map(second)
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::evidence::{Session, Win};
+
+    fn at_ms(ms: u64) -> Moment {
+        Moment(ms * 1000)
+    }
+
+    fn instance(
+        generation: Generation,
+        service: u32,
+        due_ms: u64,
+        safe_ms: u64,
+        won_ms: u64,
+    ) -> InstanceEvidence {
+        let mut instance = InstanceEvidence::new(generation, 0, service, at_ms(due_ms));
+        instance.killed = generation == Generation::First;
+        instance.stages.fill(Some(at_ms(due_ms + 10)));
+        let win = Some(Win {
+            at: at_ms(won_ms),
+            token: 1,
+            revision: None,
+        });
+        instance.sessions.push(Session {
+            lease: 1,
+            safe_until: at_ms(safe_ms),
+            told_gone: None,
+            win,
+        });
+        instance
+    }
+
+    #[test]
+    fn lag_counts_from_the_later_of_the_last_ttl_and_the_first_live_candidate() {
+        let puts = PutLog {
+            times: [1000, 6000, 7250, 8000]
+                .map(|ms| at_ms(ms - 5)..at_ms(ms))
+                .into(),
+            ..PutLog::default()
+        };
+        let observations = Observations {
+            fleet: &crate::fleet::tests::fleet("failover --instances 2 --services 2"),
+            origin: at_ms(0),
+            end: at_ms(8500),
+            fault_at: Some(at_ms(6001)),
+            instances: vec![
+                instance(Generation::First, 0, 0, 6000, 0),
+                instance(Generation::First, 1, 0, 7000, 0),
+                instance(Generation::Second, 0, 1000, 0, 7500),
+                instance(Generation::Second, 1, 8000, 0, 8250),
+            ],
+            measures: Measures::default(),
+            generator_cpu: vec![vec![0.95]],
+            clock_error: Duration::ZERO,
+            puts,
+            meters: Meters::default(),
+            leader: None,
+        };
+        let report = observations.report(Vec::new(), Findings::default());
+        let value = |name| {
+            report
+                .figures
+                .iter()
+                .find(|figure| figure.name == name)
+                .unwrap()
+                .value
+        };
+        assert_eq!(value(LEADERSHIP_LAG), Some(0.25));
+        assert_eq!(value("leadership lag, worst service"), Some(1.5));
+        assert_eq!(value(ALL_READY), Some(8.01));
+        assert_eq!(value(WRITES_RESUME), Some(1.25));
+        assert!(report.notes[0].contains("bottleneck"));
+    }
+}

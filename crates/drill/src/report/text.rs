@@ -1,0 +1,148 @@
+//! The report for a terminal: details first, so that the verdict is what stays on the screen.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Figure, Report, Target, Unit};
+use crate::check::Check;
+use crate::workload::Workload;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f)?;
+        if !self.stages.is_empty() {
+            writeln!(
+                f,
+                "  {:<12}{:>9}{:>9}{:>9}",
+                "start, ms", "p50", "p99", "max"
+            )?;
+        }
+        for stage in &self.stages {
+            let [p50, p99, max] =
+                [stage.p50_ms, stage.p99_ms, stage.max_ms].map(|ms| ms.map_or("-".into(), number));
+            writeln!(f, "  {:<12}{p50:>9}{p99:>9}{max:>9}", stage.name)?;
+        }
+        for node in &self.nodes {
+            let (name, mean, peak, resident) = (
+                &node.name,
+                node.mean_cores,
+                node.peak_cores,
+                node.peak_resident_mib,
+            );
+            let role = if node.leader { ", leader" } else { "" };
+            writeln!(
+                f,
+                "  {name}: {mean:.2} cores, {peak:.2} at the peak, {resident:.0} MiB{role}"
+            )?;
+        }
+        for figure in self.figures.iter().filter(|figure| !figure.headline) {
+            writeln!(f, "  {figure}")?;
+        }
+        for (error, count) in &self.retried.0 {
+            writeln!(f, "  retried {count} times: {}", error.escape_debug())?;
+        }
+        for note in &self.notes {
+            writeln!(f, "  {note}")?;
+        }
+        writeln!(f, "\n{}", self.verdict())?;
+        for check in self.checks.iter().filter(|check| !check.passed()) {
+            writeln!(f, "  FAILED {}: {}", check.name, check.tally())?;
+            check
+                .examples
+                .iter()
+                .try_for_each(|example| writeln!(f, "    {example}"))?;
+        }
+        self.figures
+            .iter()
+            .filter(|figure| figure.headline)
+            .try_for_each(|figure| writeln!(f, "  {figure}"))
+    }
+}
+
+impl Report {
+    pub(super) fn verdict(&self) -> String {
+        let (workload, checks, seed) = (self.fleet.workload, self.checks.len(), self.seed);
+        let size = if workload == Workload::Raw {
+            String::new()
+        } else {
+            format!(" of {} instances", self.fleet.instances)
+        };
+        match self.checks.iter().filter(|check| !check.passed()).count() {
+            0 => format!("PASSED {workload}{size}, seed {seed}: all {checks} checks"),
+            failed => format!("FAILED {workload}{size}, seed {seed}: {failed} of {checks} checks"),
+        }
+    }
+}
+
+impl Check {
+    pub(super) fn tally(&self) -> String {
+        format!("{} of {} {} wrong", self.failed, self.examined, self.unit)
+    }
+}
+
+impl Display for Figure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let line = format!(
+            "{:<36}{:>14}   {}",
+            self.name,
+            self.shown(),
+            self.judgement()
+        );
+        f.write_str(line.trim_end())
+    }
+}
+
+impl Figure {
+    pub(super) fn shown(&self) -> String {
+        self.value
+            .map_or("none".into(), |value| self.unit.show(value))
+    }
+
+    pub(super) fn judgement(&self) -> String {
+        let (sign, limit, met) = match self.target {
+            None => return String::new(),
+            Some(Target::AtMost(limit)) => {
+                ('≤', limit, self.value.is_some_and(|value| value <= limit))
+            }
+            Some(Target::AtLeast(limit)) => {
+                ('≥', limit, self.value.is_some_and(|value| value >= limit))
+            }
+        };
+        format!(
+            "target {sign} {limit}{}: {}",
+            self.unit.suffix(),
+            if met { "met" } else { "MISSED" }
+        )
+    }
+}
+
+impl Unit {
+    fn show(self, value: f64) -> String {
+        let whole = matches!(self, Self::Count | Self::PerSecond | Self::Mebibytes);
+        (if whole {
+            format!("{value:.0}")
+        } else {
+            number(value)
+        }) + self.suffix()
+    }
+
+    fn suffix(self) -> &'static str {
+        match self {
+            Self::Milliseconds => " ms",
+            Self::Seconds => " s",
+            Self::PerSecond => "/s",
+            Self::Percent => "%",
+            Self::Mebibytes => " MiB",
+            Self::Cores => " cores",
+            Self::Count => "",
+        }
+    }
+}
+
+/// About three significant digits.
+pub(super) fn number(value: f64) -> String {
+    let decimals = [10.0, 100.0]
+        .into_iter()
+        .filter(|&bound| value.abs() < bound)
+        .count();
+    format!("{value:.decimals$}")
+}

@@ -1,0 +1,106 @@
+//! The workloads, and what sets each apart.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Workload {
+    /// Every connection drops, and a fleet with new ids starts over 30 s
+    Blip,
+    /// A blip in which the dead hosts send no reset and answer nothing
+    BlipSilent,
+    /// A blip with mutual TLS
+    BlipSecure,
+    /// A blip with a password login for every connection and stream
+    BlipPassword,
+    /// A blip in which all start within 1 s
+    Burst,
+    /// A blip with the leader, and a fifth of any replicas, killed at its peak
+    Failover,
+    /// A blip with the leader paused at its peak
+    FailoverPause,
+    /// A blip on a bare majority of the voters
+    TwoDown,
+    /// A blip in which the nodes go down with the fleet
+    Blackout,
+    /// A blip in which a tenth of the fleet and 50 watchers of all data stop reading for a minute
+    SlowWatchers,
+    /// A blip of 400,000 instances
+    Tenfold,
+    /// The fleet runs, through compactions
+    Steady,
+    /// All renew in the same instant every 500 ms, and the leader is killed
+    RenewalStorm,
+    /// Under a running fleet, clients resume watches from hours back while history is compacted
+    CatchUp,
+    /// Under a running fleet, three times the puts that the cluster can serve
+    Overload,
+    /// Puts, gets, transactions and lock hand-overs with 1 and 1,000 clients
+    Raw,
+}
+
+/// What happens to the cluster during a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    KillLeader,
+    PauseLeader,
+    KillAll,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Security {
+    Plain,
+    MutualTls,
+    Password,
+}
+
+impl Workload {
+    /// Whether the fleet dies and a new one starts.
+    pub fn has_blip(self) -> bool {
+        !matches!(
+            self,
+            Self::Steady | Self::RenewalStorm | Self::CatchUp | Self::Overload | Self::Raw
+        )
+    }
+
+    pub fn fault(self) -> Option<Fault> {
+        match self {
+            Self::Failover | Self::RenewalStorm => Some(Fault::KillLeader),
+            Self::FailoverPause => Some(Fault::PauseLeader),
+            Self::Blackout => Some(Fault::KillAll),
+            _ => None,
+        }
+    }
+
+    pub fn security(self) -> Security {
+        match self {
+            Self::BlipSecure => Security::MutualTls,
+            Self::BlipPassword => Security::Password,
+            _ => Security::Plain,
+        }
+    }
+
+    /// How long the workload's defining condition lasts.
+    pub fn default_duration(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Steady => 120,
+            Self::RenewalStorm => 30,
+            Self::Raw => 5,
+            _ => 60,
+        })
+    }
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(
+            self.to_possible_value()
+                .expect("no variant is skipped")
+                .get_name(),
+        )
+    }
+}
