@@ -17,7 +17,13 @@ use std::{
 use bytes::Bytes;
 use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use tidewater_state::{CheckpointError, Chunk, State};
+use tidewater_storage::StorageError;
 use tidewater_wire::ClusterId;
+
+use crate::{
+    NodeConfig, StartError,
+    machine::{CHECKPOINT_FOLDER, Image, salvage},
+};
 
 /// How every backup starts.
 pub const BACKUP_MAGIC: &[u8; 16] = b"Tidewater backup";
@@ -65,6 +71,21 @@ struct Reader<R> {
 }
 
 impl Backup {
+    /// All that a stopped node's folders hold; see [`salvage`].
+    pub fn of_stopped_node(config: &NodeConfig) -> Result<Self, StartError> {
+        // Opening them would create them.
+        let mut needed = config
+            .wal_dir
+            .iter()
+            .cloned()
+            .chain([config.data_dir.join(CHECKPOINT_FOLDER)]);
+        if let Some(missing) = needed.find(|folder| !folder.is_dir()) {
+            return Err(StorageError::NotFound(missing.display().to_string()).into());
+        }
+        let Image { point, state } = salvage(config.open_disks()?)?;
+        Ok(Self::new(state, point.cluster, SystemTime::now()))
+    }
+
     pub fn new(state: State, cluster: ClusterId, taken_at: SystemTime) -> Self {
         let seconds = taken_at
             .duration_since(UNIX_EPOCH)

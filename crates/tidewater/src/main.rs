@@ -47,7 +47,7 @@ enum Command {
     Discover(service::DiscoverArgs),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
     Status(status::StatusArgs),
-    /// Save a backup of a running cluster, or verify one
+    /// Save a backup, or verify one
     Backup(backup::BackupArgs),
     /// Make a member's data folder from a backup
     Restore(found::RestoreArgs),

@@ -26,6 +26,7 @@ mod image;
 mod log;
 mod planted;
 mod recovery;
+mod salvage;
 mod shelf;
 mod store;
 
@@ -41,4 +42,5 @@ pub use log::{Trimmer, stage};
 pub use planted::planted_renewal;
 pub(crate) use recovery::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
 pub use recovery::{Disks, Recovery, recover};
+pub use salvage::salvage;
 pub use store::{Store, Tuning};

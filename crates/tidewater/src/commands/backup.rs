@@ -2,15 +2,17 @@
 
 use std::{
     fs::File,
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use tempfile::NamedTempFile;
 use tidewater_client::wire::{Method, pb};
 use tidewater_migrate::{Contents, Verified};
+use tidewater_node::{Backup, NodeConfig};
 use tokio::time::timeout;
 
 use crate::{
@@ -35,6 +37,12 @@ pub struct BackupArgs {
     /// Replace FILE if it exists
     #[arg(long)]
     overwrite: bool,
+    /// Read a stopped node's data folder instead, when the cluster has lost its majority
+    #[arg(long, value_name = "DIR")]
+    from_data_dir: Option<PathBuf>,
+    /// That node's log folder, if it has a separate one
+    #[arg(long, value_name = "DIR", requires = "from_data_dir")]
+    wal_dir: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -71,46 +79,79 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
 
 impl BackupArgs {
     async fn save(&self, path: &Path) -> anyhow::Result<u64> {
+        ensure!(!path.is_dir(), "it is a folder");
         ensure!(
             self.overwrite || !path.exists(),
             "it exists; add --overwrite to replace it"
         );
-        ensure!(!path.is_dir(), "it is a folder");
         let folder = std::path::absolute(path)?.with_file_name("");
-        let mut file = tempfile::Builder::new()
-            .suffix(".part")
-            .tempfile_in(&folder)?;
+        let mut part = Part {
+            file: tempfile::Builder::new()
+                .suffix(".part")
+                .tempfile_in(&folder)?,
+            bytes: 0,
+            bar: ProgressBar::unbounded("saving"),
+        };
+        match &self.from_data_dir {
+            Some(data_dir) => self.salvage(data_dir, &mut part)?,
+            None => self.download(&mut part).await?,
+        }
+        let Part { file, bytes, bar } = part;
+        drop(bar);
+        file.as_file().sync_all()?;
+        let written = file.path().to_owned();
+        progress::run(move |progress| tidewater_migrate::check_download(&written, progress))
+            .await?;
+        let placed = if self.overwrite {
+            file.persist(path)
+        } else {
+            file.persist_noclobber(path)
+        };
+        placed.map_err(|failure| failure.error)?;
+        File::open(folder)?.sync_all()?;
+        Ok(bytes)
+    }
+
+    async fn download(&self, part: &mut Part) -> anyhow::Result<()> {
         let client = self.connect.client()?;
         let mut replies = client
             .replies(Method::Snapshot, &pb::SnapshotRequest {})
             .await?;
-        let bar = ProgressBar::unbounded("receiving");
-        let mut bytes = 0;
         loop {
             let next = timeout(self.connect.timeout(), replies.next()).await;
-            let Some(pb::SnapshotResponse { blob, .. }) =
-                next.context("the node stopped sending")??
-            else {
-                break;
-            };
-            file.write_all(&blob)?;
-            bytes += blob.len() as u64;
-            if bytes % SYNC_BYTES < blob.len() as u64 {
-                file.as_file().sync_data()?;
+            match next.context("the node stopped sending")?? {
+                Some(pb::SnapshotResponse { blob, .. }) => part.append(&blob)?,
+                None => return Ok(()),
             }
-            bar.set(bytes);
         }
-        drop(bar);
-        file.as_file().sync_all()?;
-        let part = file.path().to_owned();
-        progress::run(move |progress| tidewater_migrate::check_download(&part, progress)).await?;
-        if self.overwrite {
-            file.persist(path)?;
-        } else {
-            file.persist_noclobber(path)?;
+    }
+
+    fn salvage(&self, data_dir: &Path, part: &mut Part) -> anyhow::Result<()> {
+        let mut backup = Backup::of_stopped_node(&NodeConfig {
+            data_dir: data_dir.to_owned(),
+            wal_dir: self.wal_dir.clone(),
+            ..NodeConfig::default()
+        })?;
+        Ok(backup.try_for_each(|piece| part.append(&piece))?)
+    }
+}
+
+/// A backup on its way to disk. Dropping it deletes it.
+struct Part {
+    file: NamedTempFile,
+    bytes: u64,
+    bar: ProgressBar,
+}
+
+impl Part {
+    fn append(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.file.write_all(piece)?;
+        self.bytes += piece.len() as u64;
+        if self.bytes % SYNC_BYTES < piece.len() as u64 {
+            self.file.as_file().sync_data()?;
         }
-        File::open(folder)?.sync_all()?;
-        Ok(bytes)
+        self.bar.set(self.bytes);
+        Ok(())
     }
 }
 

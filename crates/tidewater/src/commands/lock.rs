@@ -28,6 +28,7 @@ const KILL_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct LockArgs {
+    /// Contenders put their keys under NAME/
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: String,
     /// Give up if the lock is not free in this time; 0 tries once

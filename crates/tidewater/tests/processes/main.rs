@@ -8,6 +8,7 @@ mod certificates;
 mod commands;
 mod formats;
 mod gateway;
+mod late_requests;
 mod library;
 mod membership;
 mod migration;

@@ -246,3 +246,40 @@ async fn a_backup_needs_root_and_carries_users_and_leases() {
     );
     assert_eq!(granted_ttl(&root, session.id().0).await, 120);
 }
+
+#[tokio::test]
+async fn a_lone_survivor_seeds_a_new_cluster() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    cluster.extra_flags_mut().push("--snapshot-count=20".into());
+    cluster.start_all().await;
+    let client = cluster.client_of(&[0]);
+    for n in 0..70 {
+        client.put(format!("k/{n}"), "v").await.unwrap();
+    }
+    client.delete(prefix("k/1")).await.unwrap();
+    let before = client.list(prefix("")).await.unwrap();
+    let (path, folder) = (cluster.dir().join("backup"), cluster.data_dir(0));
+    let file = path.to_str().unwrap();
+    let salvage =
+        |folder: &Path| tidewater(["backup", file, "--from-data-dir", folder.to_str().unwrap()]);
+    assert!(fail(&mut salvage(&folder), 1).contains("in use"));
+    assert!(fail(&mut salvage(cluster.dir()), 1).contains("does not exist"));
+
+    // The writes were acknowledged, so some member of any majority has them all.
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    let revision_of = |node| {
+        let _ = fs::remove_file(file);
+        succeed(&mut salvage(&cluster.data_dir(node)));
+        json_lines(&cluster.run(&["backup", "verify", file, "--json"]))[0]["revision"].as_i64()
+    };
+    let best = (0..2).max_by_key(|&node| revision_of(node)).unwrap();
+    assert_eq!(revision_of(best), Some(before.revision.0));
+
+    let mut restored = TestCluster::stopped(spec(1));
+    found(&restored, &["restore", file]);
+    restored.start_all().await;
+    assert_eq!(
+        restored.client().list(prefix("")).await.unwrap().entries,
+        before.entries
+    );
+}

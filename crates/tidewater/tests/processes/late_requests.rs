@@ -1,0 +1,88 @@
+//! A request that reaches its node long after the client gave up on it.
+
+use std::net::SocketAddr;
+
+use tidewater_client::{EventType, WatchOptions};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+    sync::oneshot,
+};
+
+use crate::support::*;
+
+/// Passes traffic on until the first connection sends `marker`. Then it cuts that client off, and
+/// returns the connection to the node with the bytes that it has yet to be sent.
+async fn intercept(
+    listener: &TcpListener,
+    node: SocketAddr,
+    marker: &[u8],
+) -> (TcpStream, Vec<u8>) {
+    let (mut client, _) = listener.accept().await.unwrap();
+    let mut server = TcpStream::connect(node).await.unwrap();
+    let ((mut from_client, mut to_client), (mut from_server, mut to_server)) =
+        (client.split(), server.split());
+    let forward = async {
+        loop {
+            let mut bytes = Vec::with_capacity(1 << 16);
+            assert!(from_client.read_buf(&mut bytes).await.unwrap() > 0);
+            if bytes.windows(marker.len()).any(|window| window == marker) {
+                return bytes;
+            }
+            to_server.write_all(&bytes).await.unwrap();
+        }
+    };
+    let held = tokio::select! {
+        held = forward => held,
+        _ = copy(&mut from_server, &mut to_client) => panic!("the node hung up"),
+    };
+    (server, held)
+}
+
+#[tokio::test]
+async fn a_late_claim_does_not_block_the_lock_after_its_owner_has_left() {
+    let cluster = TestCluster::start(1).await;
+    let node = cluster.client_address(0);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = client_at([listener.local_addr().unwrap().to_string()]);
+    let (intercepted, held) = oneshot::channel();
+    tokio::spawn(async move {
+        intercepted
+            .send(intercept(&listener, node, b"the-lock/").await)
+            .unwrap();
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(node).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+
+    let session = client.session(LONG_TTL).await.unwrap();
+    soon(session.lock("the-lock"))
+        .await
+        .unwrap()
+        .release()
+        .await
+        .unwrap();
+    let options = WatchOptions::default();
+    let mut watch = cluster
+        .client()
+        .watch(prefix("the-lock/"), options)
+        .await
+        .unwrap();
+    let (mut server, late_claim) = held.await.unwrap();
+    server.write_all(&late_claim).await.unwrap();
+
+    let mut seen = Vec::new();
+    while seen.len() < 2 {
+        seen.extend(
+            soon(watch.next())
+                .await
+                .unwrap()
+                .events
+                .iter()
+                .map(|event| event.r#type()),
+        );
+    }
+    assert_eq!(seen, [EventType::Put, EventType::Delete]);
+    assert!(session.try_lock("the-lock").await.unwrap().is_some());
+}
