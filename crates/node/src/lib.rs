@@ -21,3 +21,12 @@ pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
 pub use status::{Health, NodeStatus, Role};
+
+/// The parsers of what peers send, for the fuzzer.
+#[doc(hidden)]
+pub mod decoders {
+    pub use crate::peer::{
+        PeerUrl,
+        frame::{of_message, read_message},
+    };
+}

@@ -23,5 +23,18 @@ mod web;
 pub use config::ServeArgs;
 pub use run::serve;
 
+/// The parsers of outside input, for the fuzzer.
+#[doc(hidden)]
+pub mod decoders {
+    pub use crate::{
+        auth::token::Claims,
+        config::file::parse as parse_config_file,
+        web::{
+            json::{method_at, request_from_json, response_to_json},
+            objects::Objects,
+        },
+    };
+}
+
 /// The etcd release whose API is served. Clients parse each part as a number, so it has no suffix.
 const API_VERSION: &str = "3.7.0";

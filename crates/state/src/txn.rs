@@ -83,7 +83,7 @@ impl State {
         txn: &'a pb::TxnRequest,
     ) -> Result<Plan<'a>, Status> {
         if self.auth.enabled() {
-            self.auth.require_user(caller)?;
+            self.auth.require_valid_token(caller)?;
             self.authorize_txn(caller, txn)?;
         }
         self.choose(txn)

@@ -13,6 +13,10 @@ pub(crate) const CHECKSUM_BYTES: usize = 8;
 pub(crate) const PREAMBLE_BYTES: usize = 16 + CHECKSUM_BYTES;
 
 pub(crate) fn checksum(bytes: &[u8], seed: u64) -> u64 {
+    // A fuzzer cannot guess a checksum, and would never reach the parsers behind one.
+    if cfg!(fuzzing) {
+        return 0;
+    }
     xxh3_64_with_seed(bytes, seed)
 }
 

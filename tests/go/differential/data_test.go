@@ -218,6 +218,10 @@ func (p *pair) compact() {
 // rangeStream compares the chunks merged, since each server cuts them its own way.
 func (p *pair) rangeStream() {
 	request := p.read()
+	// Here etcd would sort each chunk by itself.
+	if request.SortOrder == pb.RangeRequest_NONE {
+		request.SortTarget = pb.RangeRequest_KEY
+	}
 	ask := func(s *side) answer {
 		ctx, cancel := p.context(s, patience)
 		defer cancel()

@@ -5,7 +5,7 @@
 //! connection of its own ([`Caller`]), so that a 2 GB transfer never touches that thread.
 
 mod call;
-mod frame;
+pub(crate) mod frame;
 mod handshake;
 mod link;
 mod mesh;

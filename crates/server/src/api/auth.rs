@@ -21,7 +21,12 @@ const BAD_HASH: Status = Status::constant(
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     let change = match call.method {
         Method::Authenticate => return authenticate(call, Message::decode(request)?).await,
-        Method::AuthStatus => return look_up(call, |auth, _| Ok(auth.status())).await,
+        Method::AuthStatus => {
+            return look_up(call, |auth, caller| {
+                auth.require_valid_token(caller).map(|()| auth.status())
+            })
+            .await;
+        }
         Method::UserList => return look_up(call, Auth::user_list).await,
         Method::RoleList => return look_up(call, Auth::role_list).await,
         Method::UserGet => {

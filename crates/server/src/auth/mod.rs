@@ -5,7 +5,7 @@
 
 mod passwords;
 mod pool;
-mod token;
+pub(crate) mod token;
 
 use std::{
     cell::RefCell,

@@ -15,7 +15,7 @@ pub fn read(path: &Path) -> Result<Vec<Setting>, ConfigError> {
     parse(&text, path).map_err(fail)
 }
 
-fn parse(text: &str, path: &Path) -> Result<Vec<Setting>, String> {
+pub fn parse(text: &str, path: &Path) -> Result<Vec<Setting>, String> {
     let documents = YamlLoader::load_from_str(text.trim_start_matches('\u{feff}'))
         .map_err(|error| format!("not valid YAML: {error}"))?;
     let documents: Vec<_> = documents

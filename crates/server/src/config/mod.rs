@@ -4,7 +4,7 @@
 //! is used, ignored with a notice, or, if ignoring it could make the node less safe, refused.
 
 mod args;
-mod file;
+pub(crate) mod file;
 mod flags;
 mod node;
 mod security;

@@ -2,9 +2,9 @@
 
 mod browser;
 mod gateway;
-mod json;
+pub(crate) mod json;
 pub(crate) mod monitoring_port;
-mod objects;
+pub(crate) mod objects;
 mod probes;
 
 use std::{

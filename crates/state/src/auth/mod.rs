@@ -117,6 +117,14 @@ impl Auth {
         self.may(caller, Access::Write, range)
     }
 
+    /// Passes everyone but the holder of a token that is no longer valid.
+    pub fn require_valid_token(&self, caller: &Caller) -> Result<(), Status> {
+        match caller {
+            Caller::Token { .. } => self.require_user(caller),
+            _ => Ok(()),
+        }
+    }
+
     /// Passes any caller who has logged in.
     pub fn require_user(&self, caller: &Caller) -> Result<(), Status> {
         self.restricted(caller).map(drop)

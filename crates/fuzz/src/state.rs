@@ -1,0 +1,247 @@
+//! Records, proposals and the chunks of a checkpoint.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_state::{
+    AuthOp, Caller, Change, Chunk, Command, Credentials, Delta, Op, Past, Proposal, Record, State,
+};
+use tidewater_wire::{
+    KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
+    pb::{self, request_op::Request},
+};
+
+use crate::Target;
+
+pub const RECORD: Target = Target {
+    name: "record",
+    samples: || {
+        sample_state()
+            .1
+            .iter()
+            .map(|change| change.record.wire().to_vec())
+            .collect()
+    },
+    run: |input| {
+        let Ok(record) = Record::from_wire(input) else {
+            return false;
+        };
+        let kv = mvccpb::KeyValue::decode(input).expect("a record is protobuf");
+        assert_eq!((record.key(), record.value()), (&kv.key[..], &kv.value[..]));
+        assert_eq!(kv.encode_to_vec(), input);
+        true
+    },
+};
+
+/// Applies the commands without the front end's checks, so the state must stand up alone.
+pub const PROPOSAL: Target = Target {
+    name: "proposal",
+    samples: || vec![sample_proposal().encode().to_vec()],
+    run: |input| {
+        let Ok(proposal) = Proposal::decode(input) else {
+            return false;
+        };
+        assert_eq!(Proposal::decode(proposal.encode()).as_ref(), Ok(&proposal));
+        let (mut state, mut changes) = apply(proposal);
+        let mut copy =
+            load(&state.clone().into_chunks().collect::<Vec<_>>(), &[]).expect("it loads");
+        for state in [&mut state, &mut copy] {
+            state.advance_clock(Duration::MAX);
+            while state.expire_next(&mut changes) {}
+        }
+        assert_eq!(state.hash(), copy.hash());
+        true
+    },
+};
+
+/// The chunks of a base and of a delta.
+#[derive(Message)]
+struct Saved {
+    #[prost(bytes = "vec", repeated, tag = "1")]
+    base: Vec<Vec<u8>>,
+    #[prost(bytes = "vec", repeated, tag = "2")]
+    delta: Vec<Vec<u8>>,
+}
+
+pub const CHUNKS: Target = Target {
+    name: "chunks",
+    samples: || {
+        let (mut state, mut changes) = sample_state();
+        let (base, revision): (Vec<_>, _) =
+            (state.clone().into_chunks().collect(), state.revision());
+        changes.clear();
+        state.advance_clock(Duration::from_secs(60));
+        state.expire_next(&mut changes);
+        let deleted = changes.into_iter().map(|change| change.record).collect();
+        [
+            Vec::new(),
+            state.into_delta_chunks(revision, deleted).collect(),
+        ]
+        .map(|delta| {
+            Saved {
+                base: base.clone(),
+                delta,
+            }
+            .encode_to_vec()
+        })
+        .into()
+    },
+    run: |input| Saved::decode(input).is_ok_and(|saved| load(&saved.base, &saved.delta).is_some()),
+};
+
+fn load(base: &[Vec<u8>], delta: &[Vec<u8>]) -> Option<State> {
+    let decode = |chunks: &[Vec<u8>], delta: &Delta| {
+        let decoded = chunks
+            .iter()
+            .map(|chunk| Chunk::decode_base(chunk, delta).ok());
+        decoded.collect::<Option<Vec<_>>>()
+    };
+    let delta = match delta {
+        [] => Delta::default(),
+        chunks => Delta::from_chunks(decode(chunks, &Delta::default())?).ok()?,
+    };
+    State::from_base(decode(base, &delta)?, delta).ok()
+}
+
+struct Forgotten;
+
+impl Past for Forgotten {
+    fn undo(
+        &self,
+        _: &KeyRange,
+        _: Revision,
+        _: Revision,
+    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
+        Err(errors::COMPACTED)
+    }
+}
+
+fn apply(proposal: Proposal) -> (State, Vec<Change>) {
+    let (mut state, mut changes, terms) = (State::default(), Vec::new(), proposal.terms());
+    for command in proposal.commands {
+        tidewater_state::validate(&command.op, &Default::default()).ok();
+        let is_txn = matches!(command.op, Op::Txn(_));
+        let before = state.hash();
+        match state
+            .apply(command, terms, true, &mut changes)
+            .map(|reply| reply.finish(&Forgotten))
+        {
+            Ok(Ok(body)) if is_txn => assert_eq!(body.len(), body.into_bytes().len()),
+            Ok(_) => {}
+            Err(_) => assert_eq!(state.hash(), before, "a refusal changed the state"),
+        }
+    }
+    for id in proposal.renewals {
+        state.renew(id, terms.slack);
+    }
+    (state, changes)
+}
+
+/// A state with something of everything, and the changes that made it.
+pub fn sample_state() -> (State, Vec<Change>) {
+    apply(sample_proposal())
+}
+
+fn sample_proposal() -> Proposal {
+    let put = |key: &'static str, lease| pb::PutRequest {
+        key: key.into(),
+        value: "value".into(),
+        lease,
+        prev_kv: true,
+        ..Default::default()
+    };
+    let delete = pb::DeleteRangeRequest {
+        key: "c".into(),
+        range_end: "d".into(),
+        prev_kv: true,
+    };
+    let range = pb::RangeRequest {
+        key: "a".into(),
+        range_end: "z".into(),
+        limit: 1,
+        sort_target: 2,
+        ..Default::default()
+    };
+    let branch = |requests: Vec<Request>| pb::TxnRequest {
+        compare: vec![pb::Compare {
+            key: "absent".into(),
+            ..Default::default()
+        }],
+        success: requests
+            .into_iter()
+            .map(|request| pb::RequestOp {
+                request: Some(request),
+            })
+            .collect(),
+        failure: Vec::new(),
+    };
+    let nested = branch(vec![
+        Request::RequestRange(range),
+        Request::RequestDeleteRange(delete),
+    ]);
+    let root = || "root".to_owned();
+    let ops = [
+        Op::LeaseGrant(pb::LeaseGrantRequest { id: 1, ttl: 5 }),
+        Op::LeaseGrant(pb::LeaseGrantRequest { id: 2, ttl: 5 }),
+        Op::Put(put("a", 0)),
+        Op::Put(put("b", 1)),
+        Op::Put(put("c", 2)),
+        Op::Txn(branch(vec![
+            Request::RequestPut(put("a", 1)),
+            Request::RequestTxn(nested),
+        ])),
+        Op::Put(put("d", 0)),
+        Op::Compact(pb::CompactionRequest {
+            revision: 2,
+            physical: true,
+        }),
+        Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 2 }),
+        Op::PublishMember(pb::Member {
+            id: 1,
+            name: "one".into(),
+            ..Default::default()
+        }),
+        Op::auth(AuthOp::UserAdd(Credentials {
+            name: root(),
+            password_hash: "hash".into(),
+            no_password: false,
+        })),
+        Op::auth(AuthOp::RoleAdd(pb::AuthRoleAddRequest { name: root() })),
+        Op::auth(AuthOp::RoleGrantPermission(
+            pb::AuthRoleGrantPermissionRequest {
+                name: root(),
+                perm: Some(authpb::Permission {
+                    perm_type: 2,
+                    key: "a".into(),
+                    range_end: "b".into(),
+                }),
+            },
+        )),
+        Op::auth(AuthOp::UserGrantRole(pb::AuthUserGrantRoleRequest {
+            user: root(),
+            role: root(),
+        })),
+        Op::auth(AuthOp::Enable("secret".into())),
+        Op::Alarm(pb::AlarmRequest {
+            action: 1,
+            member_id: 1,
+            alarm: 1,
+        }),
+    ];
+    let caller = Caller::Token {
+        user: root().into(),
+        auth_revision: 9,
+    };
+    Proposal {
+        renewals: vec![LeaseId(1)],
+        slack: Duration::from_millis(150),
+        quota_bytes: 10_000,
+        commands: ops
+            .map(|op| Command {
+                caller: caller.clone(),
+                op,
+            })
+            .into(),
+    }
+}
