@@ -40,14 +40,18 @@ impl Auditor {
 
 fn compare(store: &Store, peers: &dyn Peers, index: LogIndex, ours: u64) -> Result<(), Fatal> {
     let majority = store.membership().majority();
+    let mut agreeing = usize::from(store.membership().is_voter(store.id));
     let mut dissent = Vec::new();
     for peer in store.other_voters() {
+        // One that agrees is not enough: it may have been repaired from this node's snapshot.
+        if agreeing >= majority {
+            break;
+        }
         match peers
             .open(peer)
             .and_then(|mut call| calls::hash_at(&mut *call, index))
         {
-            // Two nodes do not go wrong in the same way, so one that agrees settles it.
-            Ok(theirs) if theirs == ours => return Ok(()),
+            Ok(theirs) if theirs == ours => agreeing += 1,
             Ok(theirs) => {
                 tracing::warn!(%peer, %index, "a peer's state differs from this node's");
                 dissent.push(theirs);

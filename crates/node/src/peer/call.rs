@@ -38,9 +38,7 @@ impl Caller {
     }
 
     pub fn open_url(&self, url: &PeerUrl, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
+        let runtime = super::new_runtime()?;
         let connection = runtime.block_on(self.credentials.dial(url, peer, Lane::Calls))?;
         Ok(Box::new(Blocking::new(connection.stream, ANSWER_TIMEOUT)?))
     }

@@ -47,6 +47,9 @@ struct Hello {
     to: u64,
     #[prost(enumeration = "Lane", tag = "5")]
     lane: i32,
+    /// Where the caller can be called back.
+    #[prost(string, tag = "6")]
+    url: String,
 }
 
 #[derive(Clone, prost::Message)]
@@ -62,6 +65,7 @@ struct Welcome {
 pub struct Credentials {
     pub cluster: ClusterId,
     pub id: NodeId,
+    pub url: String,
     pub tls: Option<PeerTls>,
 }
 
@@ -129,6 +133,7 @@ impl Credentials {
                 from: self.id.0,
                 to: to.unwrap_or_default().0,
                 lane: lane.into(),
+                url: self.url.clone(),
             };
             stream.send(&hello).await?;
             let welcome: Welcome = stream.receive().await?;
@@ -147,12 +152,7 @@ impl Credentials {
     pub async fn accept(&self, socket: TcpStream, secure: bool) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
         timeout(GREETING_TIMEOUT, async {
-            let mut stream = if secure {
-                self.accept_tls(socket).await?
-            } else {
-                Stream::Plain(socket)
-            };
-            let hello: Hello = stream.receive().await?;
+            let (mut stream, hello) = self.hear(socket, secure).await?;
             let verdict = self.judge(&hello);
             let welcome = Welcome {
                 id: self.id.0,
@@ -166,6 +166,22 @@ impl Credentials {
             })
         })
         .await?
+    }
+
+    /// The URL of a caller who expects a member to be listening here. It gets no answer.
+    pub(super) async fn overhear(&self, socket: TcpStream, secure: bool) -> Option<PeerUrl> {
+        let (_, hello) = self.hear(socket, secure).await.ok()?;
+        hello.url.parse().ok().filter(|_| hello.to != 0)
+    }
+
+    async fn hear(&self, socket: TcpStream, secure: bool) -> io::Result<(Stream, Hello)> {
+        let mut stream = if secure {
+            self.accept_tls(socket).await?
+        } else {
+            Stream::Plain(socket)
+        };
+        let hello = stream.receive().await?;
+        Ok((stream, hello))
     }
 
     async fn accept_tls(&self, socket: TcpStream) -> io::Result<Stream> {

@@ -34,7 +34,7 @@ use crate::metrics::Metrics;
 const MAX_EVENTS: usize = 256;
 const MAX_GREETINGS: usize = 128;
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
-const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
+pub(super) const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 /// A misconfigured peer calls several times a second, and one line says it all.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];

@@ -58,6 +58,13 @@ impl fmt::Display for PeerUrl {
     }
 }
 
+/// A runtime that runs only on the thread that blocks on it.
+pub fn new_runtime() -> io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+}
+
 /// A bound peer port.
 pub struct Listener {
     socket: TcpListener,
@@ -75,6 +82,22 @@ impl Listener {
             socket,
             secure: url.secure,
         })
+    }
+
+    /// Listens for as long as it takes a running member to dial again, and returns its URL.
+    pub fn await_member(self, credentials: &Credentials) -> io::Result<Option<PeerUrl>> {
+        let listening = async {
+            let listener = tokio::net::TcpListener::from_std(self.socket)?;
+            loop {
+                let (socket, _) = listener.accept().await?;
+                if let Some(url) = credentials.overhear(socket, self.secure).await {
+                    return Ok(url);
+                }
+            }
+        };
+        let heard = new_runtime()?
+            .block_on(async { tokio::time::timeout(mesh::SLOWEST_REDIAL * 2, listening).await });
+        heard.ok().transpose()
     }
 }
 

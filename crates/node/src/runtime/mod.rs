@@ -24,6 +24,7 @@
 mod apply;
 mod background;
 mod consensus;
+mod discovery;
 mod log;
 mod start;
 mod waiters;
@@ -112,7 +113,7 @@ impl Shared {
         }
         let (answer, answered) = oneshot::channel();
         if proposal.is_empty() {
-            let revision = self.store.state().revision();
+            let revision = *self.revision.borrow();
             reply(
                 answer,
                 Ok(Applied {

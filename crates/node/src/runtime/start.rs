@@ -4,32 +4,27 @@ use std::{
     io,
     sync::{Arc, mpsc},
     thread::JoinHandle,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
 use tidewater_consensus::{self as consensus, Core, Limits};
 use tidewater_storage::LogKeeper;
-use tokio::{
-    runtime::Runtime,
-    sync::{Semaphore, watch},
-};
+use tokio::sync::{Semaphore, watch};
 
 use super::{
     MAX_QUEUED_WEIGHT, Shared, apply, background,
     consensus::{Driver, Queues},
+    discovery::{discover, listen, parse_urls},
     log,
     waiters::Waiters,
 };
 use crate::{
     Fatal, NodeConfig, StartError,
-    machine::{self, Applier, Checkpointer, Disks, Identity, Recovery, Session, Tuning},
-    peer::{self, Caller, Connection, Credentials, Listener, Mesh, PeerUrl},
+    machine::{self, Applier, Checkpointer, Disks, Recovery, Session, Tuning},
+    peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
-/// How long a node that must join keeps asking before it gives up.
-const JOIN_PATIENCE: Duration = Duration::from_secs(20);
-const JOIN_RETRY: Duration = Duration::from_millis(250);
 /// Peers' calls answered at once. Each has a thread, and may hold a snapshot.
 const MAX_CALLS: usize = 16;
 /// History must keep up with apply, so it yields less than the rest of the background.
@@ -68,16 +63,25 @@ pub fn start(
     let locks = vec![disks.data.lock()?, disks.log.lock()?];
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
-    let stranger = Caller::new(Credentials {
+    let stranger = Credentials {
+        url: config
+            .advertise_peer_urls
+            .first()
+            .cloned()
+            .unwrap_or_default(),
         tls: config.peer_tls.clone(),
         ..Credentials::default()
-    });
-    let listen_urls = parse_urls(&config.listen_peer_urls)?;
+    };
     let Recovery {
         store,
         log,
         recovered,
-    } = machine::recover(disks, tuning, || discover(&config, &stranger))?;
+    } = machine::recover(disks, tuning, || {
+        // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
+        let discovered =
+            std::thread::scope(|scope| scope.spawn(|| discover(&config, stranger.clone())).join());
+        discovered.expect("discovery does not panic")
+    })?;
     let replica = store.identity().replica;
     if replica == sources.is_empty() {
         let (is, fix) = if replica {
@@ -94,15 +98,9 @@ pub fn start(
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
         id: store.id,
-        tls: config.peer_tls.clone(),
+        ..stranger
     });
-    let bind = |url: &PeerUrl| {
-        Listener::bind(url, &caller.credentials).map_err(|error| StartError::Listen {
-            url: url.to_string(),
-            error,
-        })
-    };
-    let listeners = listen_urls.iter().map(bind).collect::<Result<_, _>>()?;
+    let listeners = listen(&config, &caller.credentials)?;
     tracing::info!(id = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %log.last().index, "recovered the data folder");
 
     let core_config = consensus::Config {
@@ -199,9 +197,7 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     const NICE: i32 = BACKGROUND_NICENESS;
     let checkpointer = Checkpointer::new(shared.store.clone());
     let [snapshots, history, hashes] = [(); 3].map(|()| caller.clone());
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .build()?;
+    let runtime = new_runtime()?;
     spawn(
         shared,
         "history",
@@ -247,12 +243,6 @@ fn spawn(
         })
 }
 
-fn new_runtime() -> io::Result<Runtime> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()
-}
-
 /// Gives each caller a thread. One too many is hung up on, and tries another peer.
 fn call_answerer(shared: &Arc<Shared>) -> impl Fn(Connection) + Send + Sync + use<> {
     let (shared, slots) = (shared.clone(), Arc::new(Semaphore::new(MAX_CALLS)));
@@ -272,49 +262,4 @@ fn call_answerer(shared: &Arc<Shared>) -> impl Fn(Connection) + Send + Sync + us
             tracing::warn!(%error, "cannot answer a peer's call");
         }
     }
-}
-
-/// Asks the configured peers, all at once, who this empty node is.
-fn discover(config: &NodeConfig, caller: &Caller) -> Result<Identity, StartError> {
-    let urls = parse_urls(&config.contact_urls())?;
-    let started = Instant::now();
-    loop {
-        let answers: Vec<io::Result<Identity>> = std::thread::scope(|scope| {
-            let ask =
-                |url| scope.spawn(move || machine::describe(&mut *caller.open_url(url, None)?));
-            let asking: Vec<_> = urls.iter().map(ask).collect();
-            asking
-                .into_iter()
-                .map(|thread| thread.join().expect("asking does not panic"))
-                .collect()
-        });
-        let reason = answers
-            .iter()
-            .find_map(|answer| answer.as_ref().err())
-            .map(ToString::to_string);
-        match Identity::choose(
-            config,
-            answers.into_iter().flatten().collect(),
-            rand::random(),
-        ) {
-            Err(StartError::NoCluster {
-                urls,
-                reason: general,
-            }) => {
-                let reason = reason.unwrap_or(general);
-                if urls.is_empty() || started.elapsed() > JOIN_PATIENCE {
-                    return Err(StartError::NoCluster { urls, reason });
-                }
-                std::thread::sleep(JOIN_RETRY);
-            }
-            chosen => return chosen,
-        }
-    }
-}
-
-fn parse_urls(urls: &[String]) -> Result<Vec<PeerUrl>, StartError> {
-    let parsed = urls.iter().map(|url| url.parse::<PeerUrl>());
-    parsed
-        .collect::<Result<_, _>>()
-        .map_err(|error| StartError::Config(error.to_string()))
 }

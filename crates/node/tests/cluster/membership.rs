@@ -69,6 +69,28 @@ async fn a_cluster_grows_from_one_node_and_outlives_it() {
 }
 
 #[tokio::test]
+async fn the_wiped_first_node_of_a_grown_cluster_founds_no_second_one() {
+    let mut cluster = Cluster::start(1).await;
+    for name in ["second", "third"] {
+        let mut member = joiner(&cluster, name);
+        cluster
+            .node(0)
+            .add_member(member.urls(), false)
+            .await
+            .unwrap();
+        member.start();
+        cluster.members.push(member);
+        cluster.converge().await;
+    }
+    cluster.fill("key", 150).await;
+    cluster.members[0].stop().await;
+    cluster.members[0].disk = MemDisk::new();
+    cluster.members[0].start();
+    assert_eq!(cluster.node(0).cluster_id(), cluster.node(1).cluster_id());
+    cluster.assert_holds("key", 150).await;
+}
+
+#[tokio::test]
 async fn bad_changes_are_refused() {
     let cluster = Cluster::start(3).await;
     let node = cluster.node(0);
