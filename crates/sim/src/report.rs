@@ -56,7 +56,11 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Report {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
                     let result = run_seed(seed);
-                    report.lock().add(seed, result);
+                    if result.is_err() {
+// A long run may be cut short before it reports.
+eprintln!("seed {seed} failed");
+}
+report.lock().add(seed, result);
                 }
             });
         }
