@@ -18,6 +18,8 @@ pub struct Watcher {
     range: KeyRange,
     /// It has had every change to the range up to here.
     through: Revision,
+    /// The compaction point when its stream opened, where events have no `prev_kv`.
+    oldest: Revision,
     stream: Option<Stream>,
 }
 
@@ -39,6 +41,7 @@ impl Watcher {
         Self {
             range: dice.pick(&ranges),
             through: Revision(1),
+            oldest: Revision(0),
             stream: None,
         }
     }
@@ -76,7 +79,11 @@ impl Watcher {
             .changes_after(&self.range, after)
             .take_while(|change| change.record.mod_revision() <= self.through);
         let owed = owed.map(|change| {
-            [Some(&change.record), change.prev.as_ref()].map(|r| r.map(Record::wire).map(Vec::from))
+            let prev = change
+                .prev
+                .as_ref()
+                .filter(|_| change.record.mod_revision() > self.oldest);
+            [Some(&change.record), prev].map(|r| r.map(Record::wire).map(Vec::from))
         });
         let sent = response.events.iter().map(|event| {
             [&event.kv, &event.prev_kv].map(|kv| kv.as_ref().map(Message::encode_to_vec))
@@ -153,15 +160,15 @@ impl World {
         };
         let process = self.process(machine);
         let id = process.hub.open(());
-        process.hub.create(
-            id,
-            &WatchSpec::from(&request),
-            process.store.state().compact_revision(),
-            out,
-        );
+        let oldest = process.store.state().compact_revision();
+        process
+            .hub
+            .create(id, &WatchSpec::from(&request), oldest, out);
+        let process = process.core.origin();
+        self.watchers[index].oldest = oldest;
         Some(Stream {
             machine,
-            process: process.core.origin(),
+            process,
             id,
             fetch: None,
         })

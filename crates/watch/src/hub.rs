@@ -160,7 +160,10 @@ impl<T> Hub<T> {
             stream,
             group: self.groups.join(&spec.range, self.head),
             position: Position::Queued,
-            options: spec.options,
+            options: Options {
+                compacted: oldest,
+                ..spec.options
+            },
             idle: true,
             fetched: false,
         });

@@ -177,7 +177,8 @@ impl Output {
 }
 
 fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
-    change.prev.as_ref().filter(|_| options.prev_kv)
+    let wanted = options.prev_kv && change.record.mod_revision() > options.compacted;
+    change.prev.as_ref().filter(|_| wanted)
 }
 
 /// The encoded size of one `Event`.

@@ -20,6 +20,9 @@ pub(crate) struct Options {
     pub puts: bool,
     pub deletes: bool,
     pub prev_kv: bool,
+    /// The compaction point at the watch's creation. What was replaced there counts as gone,
+    /// though history still has it: Kubernetes expects a watch from that point to lack it.
+    pub compacted: Revision,
     pub fragment: bool,
     pub progress_notify: bool,
 }
@@ -57,6 +60,7 @@ impl From<&pb::WatchCreateRequest> for WatchSpec {
                 puts: allows(FilterType::Noput),
                 deletes: allows(FilterType::Nodelete),
                 prev_kv: request.prev_kv,
+                compacted: Revision(0),
                 fragment: request.fragment,
                 progress_notify: request.progress_notify,
             },

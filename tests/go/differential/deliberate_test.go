@@ -51,20 +51,17 @@ func TestDeliberateDifferences(t *testing.T) {
 		require.NoError(t, run(p.ours, op))
 	})
 
-	t.Run("a watch from the past is created at its start and keeps prev_kv there", func(t *testing.T) {
+	t.Run("a watch from the past is created just before its start", func(t *testing.T) {
 		w := newWatches(p)
 		defer w.close()
-		var created, first []*pb.WatchResponse
+		var created []*pb.WatchResponse
 		for _, stream := range w.streams {
-			request := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5, PrevKv: true}
+			request := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5}
 			require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
 			created = append(created, w.await(stream, patience, (*pb.WatchResponse).GetCreated))
-			first = append(first, w.await(stream, patience, func(r *pb.WatchResponse) bool { return len(r.Events) > 0 }))
 		}
 		require.EqualValues(t, 6, created[0].Header.Revision)
 		require.EqualValues(t, 4, created[1].Header.Revision)
-		require.Nil(t, first[0].Events[0].PrevKv)
-		require.EqualValues(t, 4, first[1].Events[0].PrevKv.GetModRevision())
 	})
 
 	t.Run("transactions nest at most 32 deep", func(t *testing.T) {

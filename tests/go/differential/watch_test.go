@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -87,10 +86,6 @@ func (w *watches) await(s *watchStream, timeout time.Duration, wanted func(*pb.W
 func (w *watches) file(s *watchStream, response *pb.WatchResponse) {
 	id := response.WatchId
 	for _, event := range response.Events {
-		// See deliberate_test.go.
-		if event.Kv.ModRevision == w.p.compacted {
-			event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
-		}
 		s.received[id] = append(s.received[id], event.String())
 	}
 	if response.Canceled {

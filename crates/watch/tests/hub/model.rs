@@ -31,6 +31,8 @@ struct Client {
 
 struct Watched {
     request: pb::WatchCreateRequest,
+    /// The compaction point at its creation, where events have no `prev_kv`.
+    oldest: Revision,
     got: Vec<mvccpb::Event>,
 }
 
@@ -152,6 +154,7 @@ impl Client {
                 answers[0].watch_id,
                 Watched {
                     request,
+                    oldest: rig.history.oldest(),
                     got: Vec::new(),
                 },
             );
@@ -208,7 +211,11 @@ impl Watched {
             .map(|change| mvccpb::Event {
                 r#type: change.record.is_tombstone().into(),
                 kv: Some(decode(&change.record)),
-                prev_kv: change.prev.as_ref().filter(|_| request.prev_kv).map(decode),
+                prev_kv: change
+                    .prev
+                    .as_ref()
+                    .filter(|_| request.prev_kv && change.record.mod_revision() > self.oldest)
+                    .map(decode),
             })
             .collect()
     }
