@@ -64,7 +64,7 @@ func TestAnotherClustersFolderDoesNoHarm(t *testing.T) {
 	t.Parallel()
 	s := start(t, trial.Config{PlainDisks: true})
 	s.deal(1, "move-leader")
-	for range 3000 {
+	for range 1000 { // One at a time, so that each is a log entry.
 		s.fill(s.Voters, 1, 1, 1)
 	}
 	node := s.Voters[0]

@@ -54,7 +54,7 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 		defer c.Close()
 		connections = append(connections, c)
 	}
-	s.undisturbed(func() {
+	from, until := s.weather(func() {
 		writers, end := len(connections)*writersPerConnection, time.Now().Add(sized(sessionTTL+2*time.Second, time.Minute))
 		memory := s.peak(s.Voters, (*cluster.Node).ResidentBytes, func() {
 			s.must(each(writers, writers, func(i int) error {
@@ -67,6 +67,9 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 		t.Logf("the fullest node held %d MiB", memory>>20)
 		require.Less(t, memory, int64(4<<30))
 	})
+	// Replies may come after their callers gave up, so only the log shows that commits went on.
+	require.Less(t, check.LongestSilence(s.Load.Log.Watch(), from, until), 3*time.Second)
+	s.must(s.AwaitCommit(s.Voters...))
 }
 
 // Sessions that may use any node outlive the loss of a minority, and a planned restart of all.

@@ -195,6 +195,7 @@ func TestStormCheckers(t *testing.T) {
 	st := newStory()
 	require.Empty(t, SessionsSurvive(st.record()))
 	require.Equal(t, 20*s, LongestStall(st.record().Ops, 0, 40*s))
+	require.Equal(t, 8*s, LongestSilence(st.record().Log, 0, 40*s))
 	st.ops["x"] = &h.Op{Kind: h.Lose, Lease: 1}
 	require.NotEmpty(t, SessionsSurvive(st.record()))
 }

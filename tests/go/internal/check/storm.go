@@ -19,16 +19,33 @@ func SessionsSurvive(record *history.Record) []Violation {
 
 // LongestStall returns the longest stretch between two times in which no write was acknowledged.
 func LongestStall(ops []history.Op, from, until history.Time) history.Time {
-	marks := []history.Time{from, until}
+	var marks []history.Time
 	for _, op := range ops {
-		if op.Wrote() && op.Return > from && op.Return < until {
+		if op.Wrote() {
 			marks = append(marks, op.Return)
 		}
 	}
-	slices.Sort(marks)
-	var longest history.Time
-	for i := 1; i < len(marks); i++ {
-		longest = max(longest, marks[i]-marks[i-1])
+	return longestGap(marks, from, until)
+}
+
+// LongestSilence returns the longest stretch between two times in which a watch got no event.
+func LongestSilence(watch *history.Watch, from, until history.Time) history.Time {
+	var marks []history.Time
+	for _, reply := range watch.Replies {
+		if len(reply.Events) > 0 {
+			marks = append(marks, reply.At)
+		}
 	}
-	return longest
+	return longestGap(marks, from, until)
+}
+
+func longestGap(marks []history.Time, from, until history.Time) history.Time {
+	var longest history.Time
+	slices.Sort(marks)
+	for _, mark := range marks {
+		if mark > from && mark < until {
+			longest, from = max(longest, mark-from), mark
+		}
+	}
+	return max(longest, until-from)
 }

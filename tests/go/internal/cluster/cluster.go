@@ -23,6 +23,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,6 +39,8 @@ const (
 	clientPort    = 12379
 	peerPort      = 12380
 	peerProxyPort = 12381
+
+	subnetAttempts = 5
 
 	startTimeout = 60 * time.Second
 	probeTimeout = time.Second
@@ -88,6 +91,16 @@ func New(config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
 	}
+	for attempt := 1; ; attempt++ {
+		c, err := layOut(config)
+		if !errors.Is(err, syscall.EADDRINUSE) || attempt == subnetAttempts {
+			return c, err
+		}
+	}
+}
+
+// layOut tries one random subnet, which another cluster may hold.
+func layOut(config Config) (*Cluster, error) {
 	c := &Cluster{
 		config: config,
 		subnet: fmt.Sprintf("127.%d.%d", 128+rand.IntN(127), rand.IntN(256)),

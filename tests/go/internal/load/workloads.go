@@ -8,6 +8,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater/tests/internal/history"
 )
@@ -155,10 +156,16 @@ func (l *Load) Watches() {
 		l.Go(func(ctx context.Context) {
 			for dawdle(ctx, 10*retryPause) {
 				// A lost request only means one notice fewer to check.
-				_ = l.slot(position).Etcd.RequestProgress(ctx)
+				_ = l.slot(position).Etcd.RequestProgress(steadyStream(ctx))
 			}
 		})
 	}
+}
+
+// steadyStream selects a stream for the lasting watches alone. etcd's client can panic if a
+// progress notice arrives on a stream where a watch is being cancelled.
+func steadyStream(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "stream", "steady")
 }
 
 // stay follows on the node in a position, and moves only if another node takes that position.
@@ -170,7 +177,7 @@ func (l *Load) stay(ctx context.Context, follower *Follower, position int) {
 			Until(stint, func() bool { return l.slot(position) != client })
 			cancel()
 		}()
-		follower.Follow(stint, client)
+		follower.Follow(steadyStream(stint), client)
 		cancel()
 	}
 }
@@ -183,13 +190,30 @@ func (l *Load) wander(ctx context.Context) {
 	follower := NewFollower(watch)
 	for hop := 0; hop < 3 && follower.Compacted() == 0; hop++ {
 		stint, cancel := context.WithTimeout(ctx, rand.N(time.Second))
-		if chance(2) { // This also gives the watch another stream, where nobody asks for progress.
-			stint = clientv3.WithRequireLeader(stint)
+		switch rand.IntN(3) {
+		case 0:
+			follower.Stream(stint, l.Any())
+		case 1:
+			follower.Stream(clientv3.WithRequireLeader(stint), l.Any())
+		default:
+			l.pester(stint, follower)
 		}
-		follower.Stream(stint, l.Any())
 		cancel()
 	}
 	l.AddWatch(follower.Watch())
+}
+
+// pester follows on a random node and asks for progress all the while, until either fails.
+func (l *Load) pester(ctx context.Context, follower *Follower) {
+	stream, err := l.OpenRaw(ctx, l.Any().node, follower)
+	if err != nil {
+		return
+	}
+	go func() {
+		for stream.RequestProgress() == nil && dawdle(ctx, retryPause) {
+		}
+	}()
+	_ = stream.Drain() // The next hop resumes, whatever ended this one.
 }
 
 // Compactions compacts every few seconds, but never past the log.

@@ -128,7 +128,12 @@ func forgetfulVoter(t *trial.Trial, prepare func(*cluster.Node) (forget func() e
 
 // oldDiskVotes keeps the witnesses within the forgetful node's reach, since an old disk can be
 // told from a plain restart only by asking them.
-func oldDiskVotes(t *trial.Trial) error { return forgetfulVoter(t, t.Image, false) }
+func oldDiskVotes(t *trial.Trial) error {
+	if len(t.Voters) < 5 { // With three voters, no witness outlives the leader.
+		return strike(rollBack)(t)
+	}
+	return forgetfulVoter(t, t.Image, false)
+}
 
 // emptyDiskVotes may kill the witnesses too: a node with no data knows that it must wait.
 func emptyDiskVotes(t *trial.Trial) error {
