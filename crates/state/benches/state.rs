@@ -38,7 +38,8 @@ fn main() {
     let mut state = State::default();
     data(&mut state, keys, random);
     sessions(&mut state, random);
-    checkpoint(state);
+    checkpoint(&state);
+    sweeps(&mut state);
 }
 
 fn data(state: &mut State, keys: usize, random: &mut SmallRng) {
@@ -160,7 +161,33 @@ fn sessions(state: &mut State, random: &mut SmallRng) {
     });
 }
 
-fn checkpoint(state: State) {
+/// Single requests that touch every key, and so hold apply up.
+fn sweeps(state: &mut State) {
+    let (key, range_end) = KeyRange::prefix("/data/".into()).into_wire();
+    let mut compare = pb::Compare {
+        key: key.clone(),
+        range_end: range_end.clone(),
+        ..Default::default()
+    };
+    compare.set_result(pb::compare::CompareResult::Greater);
+    let txn = pb::TxnRequest {
+        compare: vec![compare],
+        ..Default::default()
+    };
+    time("compare every key", 1, |_| {
+        apply(state, Op::Txn(txn.clone()))
+    });
+    let delete = pb::DeleteRangeRequest {
+        key,
+        range_end,
+        prev_kv: false,
+    };
+    time("delete every key", 1, |_| {
+        apply(state, Op::DeleteRange(delete.clone()))
+    });
+}
+
+fn checkpoint(state: &State) {
     let mut chunks = Vec::new();
     time("encode a checkpoint", 1, |_| {
         chunks.extend(state.clone().into_chunks())

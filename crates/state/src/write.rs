@@ -68,8 +68,10 @@ impl<'a> Writer<'a> {
         match key_range(&delete.key, &delete.range_end) {
             KeyRange::Key(key) => self.remove(&key),
             range => {
-                let doomed: Vec<Record> = self.state.records(&range).cloned().collect();
-                doomed.iter().for_each(|record| self.remove(record.key()));
+                let tree = &mut self.state.keys.tree;
+                let removed = tree.remove_span(tree.span(&range));
+                self.changes.reserve(removed.len());
+                removed.into_iter().for_each(|prev| self.bury(prev));
             }
         }
         let mut body = Body::default();
@@ -116,13 +118,19 @@ impl<'a> Writer<'a> {
     }
 
     pub fn remove(&mut self, key: &[u8]) {
-        if let Some(prev) = self.state.keys.remove(key) {
-            self.state.leases.detach(&prev);
-            self.record(Change {
-                record: Record::tombstone(key, self.revision),
-                prev: Some(prev),
-            });
+        if let Some(prev) = self.state.keys.tree.remove(key) {
+            self.bury(prev);
         }
+    }
+
+    /// Accounts for a record that has left the tree.
+    fn bury(&mut self, prev: Record) {
+        self.state.keys.totals.subtract(&prev);
+        self.state.leases.detach(&prev);
+        self.record(Change {
+            record: Record::tombstone(prev.key(), self.revision),
+            prev: Some(prev),
+        });
     }
 
     fn record(&mut self, change: Change) {

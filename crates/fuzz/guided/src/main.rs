@@ -12,4 +12,6 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     target.expect("FUZZ_TARGET names a target")
 });
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = (TARGET.run)(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (TARGET.run)(input);
+});

@@ -140,12 +140,29 @@ impl Tree {
 
     pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
         let removed = self.remove_below(key);
+        self.lower_root();
+        removed
+    }
+
+    /// Takes the records in `span` out, in key order, without comparing a key.
+    pub fn remove_span(&mut self, span: Span) -> Vec<Record> {
+        let mut removed = Vec::with_capacity(span.len());
+        if !span.is_empty() {
+            self.remove_span_below(span, &mut removed);
+            self.lower_root();
+        }
+        removed
+    }
+
+    fn lower_root(&mut self) {
+        if self.len() == 0 && matches!(*self.root, Node::Branch(_)) {
+            *self = Self::default();
+        }
         while let Node::Branch(children) = &*self.root
             && let [only] = &children[..]
         {
             *self = only.tree.clone();
         }
-        removed
     }
 
     /// Sums up the records in `span` that were created within `window`.
@@ -257,7 +274,7 @@ impl Tree {
             Node::Branch(children) => {
                 let at = route(children, key);
                 let removed = children[at].tree.remove_below(key)?;
-                if children[at].tree.root.width() < SPARSE && children.len() > 1 {
+                if children[at].is_sparse() && children.len() > 1 {
                     merge(children, at.saturating_sub(1));
                 }
                 removed
@@ -269,6 +286,29 @@ impl Tree {
             self.summary.count -= 1;
         }
         Some(removed)
+    }
+
+    fn remove_span_below(&mut self, span: Span, removed: &mut Vec<Record>) {
+        let node = Arc::make_mut(&mut self.root);
+        match node {
+            Node::Leaf(entries) => removed.extend(entries.drain(span).map(|entry| entry.record)),
+            Node::Branch(children) => {
+                let mut next = 0;
+                children.retain_mut(|Child { tree, .. }| {
+                    let part = part_of(&span, &mut next, tree);
+                    if !part.is_empty() {
+                        tree.remove_span_below(part, removed);
+                    }
+                    tree.len() > 0
+                });
+                while children.len() > 1
+                    && let Some(at) = children.iter().position(Child::is_sparse)
+                {
+                    merge(children, at.saturating_sub(1));
+                }
+            }
+        }
+        self.summary = node.summary();
     }
 
     fn split_if_full(&mut self) -> Option<Child> {
@@ -308,16 +348,16 @@ fn overlapping(children: &[Child], span: Span) -> impl Iterator<Item = (&Tree, S
     children
         .iter()
         .map_while(move |Child { tree, .. }| {
-            let first = next;
-            next += tree.len();
-            (first < span.end).then(|| {
-                (
-                    tree,
-                    span.start.saturating_sub(first)..span.end.min(next) - first,
-                )
-            })
+            (next < span.end).then(|| (tree, part_of(&span, &mut next, tree)))
         })
         .filter(|(_, part)| !part.is_empty())
+}
+
+/// The part of `span` within `child`, which starts at position `next`. Moves `next` past it.
+fn part_of(span: &Span, next: &mut usize, child: &Tree) -> Span {
+    let first = *next;
+    *next += child.len();
+    span.start.saturating_sub(first)..span.end.min(*next).saturating_sub(first)
 }
 
 /// Joins the children at `left` and `left + 1`, and halves the result if it is too wide.
@@ -330,7 +370,11 @@ fn merge(children: &mut Vec<Child>, left: usize) {
         Arc::unwrap_or_clone(right.tree.root),
     ) {
         (Node::Leaf(entries), Node::Leaf(more)) => entries.extend(more),
-        (Node::Branch(children), Node::Branch(more)) => children.extend(more),
+        (Node::Branch(children), Node::Branch(mut more)) => {
+            // This child stops being a first one, so its floor starts to count.
+            more[0].floor = right.floor;
+            children.extend(more);
+        }
         _ => unreachable!("every leaf is at the same depth"),
     }
     if let Some(half) = joined.split_if_full() {
@@ -392,6 +436,12 @@ impl From<Node> for Child {
             floor,
             tree: node.into(),
         }
+    }
+}
+
+impl Child {
+    fn is_sparse(&self) -> bool {
+        self.tree.root.width() < SPARSE
     }
 }
 

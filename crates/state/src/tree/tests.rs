@@ -96,6 +96,13 @@ proptest! {
                 }
             }
             check_shape(&tree);
+            if other % 2 == 0 {
+                let range = KeyRange::new(key(other).into(), key(other + count / 2).into());
+                let gone = model.extract_if(.., |key, _| range.contains(key));
+                let gone: Vec<_> = gone.map(|(_, record)| record).collect();
+                prop_assert_eq!(tree.remove_span(tree.span(&range)), gone);
+                check_shape(&tree);
+            }
             let through = Revision(revision - i64::from(other) % revision);
             check_queries(&tree, &model, (first, other), through);
             check_queries(&tree, &model, (0, KEYS - 1), through);
@@ -104,6 +111,16 @@ proptest! {
             prop_assert!(tree.iter().eq(model.values()));
         }
     }
+}
+
+#[test]
+fn a_tree_that_loses_everything_at_once_takes_keys_again() {
+    let mut tree = Tree::from_leaves(Tree::pack(
+        (0..KEYS).map(|number| record(number, 1)).collect(),
+    ));
+    assert_eq!(tree.remove_span(0..tree.len()).len(), KEYS.into());
+    tree.insert(record(7, 2));
+    assert_eq!((check_shape(&tree), tree.len()), (1, 1));
 }
 
 #[test]
