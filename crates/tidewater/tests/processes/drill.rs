@@ -1,0 +1,91 @@
+//! The drill end to end, on fleets too small to load anything.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+
+use crate::support::{Background, TestCluster, eventually, fail, prefix, succeed, tidewater};
+
+const SMALL: &str = "--instances 20 --services 2 --config-keys 30 --warm-up 0.2 --ramp 0.5 \
+                     --ttl 6 --duration 1 --patience 10 --clients 4";
+
+fn drill(options: &str) -> Command {
+    let mut command = tidewater(["drill"]);
+    command.args(SMALL.split_whitespace()).args(options.split_whitespace());
+    command
+}
+
+fn passes(options: &str) -> usize {
+    succeed(&mut drill(options)).matches("\nPASSED ").count()
+}
+
+#[test]
+fn a_blip_passes_every_check_and_writes_its_reports() {
+    let dir = tempfile::tempdir().unwrap();
+    let (json, html) = (dir.path().join("r.json"), dir.path().join("r.html"));
+    let mut command = drill("blip --nodes 1 --generators 2");
+    succeed(command.arg("--json").arg(&json).arg("--html").arg(&html));
+
+    let reports: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
+    let checks = reports[0]["checks"].as_array().unwrap();
+    let examined = |name| checks.iter().find(|check| check["name"] == name).unwrap()["examined"].clone();
+    // Two fleets of 20, each instance watching the global key, 2 services and 11 config keys.
+    assert_eq!(examined("watches are in order, without gaps"), 2 * 20 * 14);
+    assert_eq!(examined("dead sessions expired"), 20);
+    assert_eq!(examined("one leader at a time"), 2 * 2);
+    let last_second = reports[0]["timeline"].as_array().unwrap().last().unwrap();
+    assert_eq!(last_second["ready"], 20);
+    assert_eq!(last_second["leaderships"], 2);
+    assert!(fs::read_to_string(html).unwrap().contains("<polyline"));
+}
+
+#[test]
+fn an_unusual_fleet_survives_a_silent_blip() {
+    let shape = "--campaign call --stream-per-watch --key-style deep --service-skew 1 --waves 2";
+    assert_eq!(passes(&format!("blip-silent --nodes 1 {shape}")), 1);
+}
+
+#[test]
+fn a_fleet_runs_through_compaction_and_catch_up() {
+    assert_eq!(passes("catch-up steady --nodes 1 --history 3000"), 2);
+}
+
+#[test]
+fn certificates_are_issued_for_a_secure_blip() {
+    assert_eq!(passes("blip-secure --nodes 1 --key-style uuid"), 1);
+}
+
+#[tokio::test]
+async fn a_split_drill_leaves_a_given_cluster_as_it_found_it() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    client.put("/services/mine", "precious").await.unwrap();
+    // A node that is never started lends its free address.
+    let spare = TestCluster::stopped(crate::support::spec(1));
+    let (meeting, endpoints) = (spare.client_address(0), cluster.client_url(0));
+    let role = |role: String| drill(&format!("steady --endpoints {endpoints} {role}"));
+
+    let generators = [1, 2].map(|part| Background::start(role(format!("--join {meeting} --part {part}/2"))));
+    let report = succeed(&mut role(format!("--listen {meeting} --generators 2")));
+    assert!(report.contains("PASSED steady of 20 instances"), "{report}");
+    assert_eq!(generators.map(Background::finish), [Some(0); 2]);
+    assert_eq!(cluster.run(&["get", "--prefix", "/", "--keys-only"]).trim(), "/services/mine");
+
+    let complaint = fail(&mut role("--prefix /services".into()), 1);
+    assert!(complaint.contains("not the drill's"), "{complaint}");
+    assert!(client.get("/services/mine").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_store_that_loses_keys_fails_the_drill() {
+    let cluster = TestCluster::start(1).await;
+    let mut command = drill(&format!("blip --prefix /d --endpoints {}", cluster.client_url(0)));
+    let run = tokio::task::spawn_blocking(move || command.output().unwrap());
+    eventually(async || !cluster.run(&["get", "--prefix", "/d/fleet/services/", "--keys-only"]).is_empty()).await;
+    cluster.client().delete(prefix("/d/fleet/config/0")).await.unwrap();
+
+    let output = run.await.unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{report}");
+    assert!(report.contains("deleted a key that had no lease"), "{report}");
+}
