@@ -115,7 +115,7 @@ pub(crate) struct TimingArgs {
     /// The first fleet starts over this long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     warm_up: Duration,
-    /// Length of steady (120), renewal-storm (30), overload (60), a slow watcher's stall (60) or each raw test (5)
+    /// Length of steady (120), renewal-storm (30), catch-up (10), overload (60), a slow watcher's stall (60) or each raw test (5)
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     duration: Option<Duration>,
     /// When the leader fails [default: 3/4 of a TTL after the blip, amid the expiries]

@@ -89,6 +89,7 @@ impl Workload {
         Duration::from_secs(match self {
             Self::Steady => 120,
             Self::RenewalStorm => 30,
+            Self::CatchUp => 10,
             Self::Raw => 5,
             _ => 60,
         })

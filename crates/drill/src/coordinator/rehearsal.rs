@@ -204,7 +204,9 @@ async fn play(
     clock.sleep_until(origin).await;
     run.status.announce(format!("{} begins", shape.workload));
     if let Some(history) = history {
-        return history.resume_clients(run, auditor).await;
+        let findings = history.resume_clients(run, auditor).await;
+        clock.sleep_until(origin + shape.duration).await;
+        return findings;
     }
     match shape.workload {
         Workload::Overload => return overload::run(run).await,

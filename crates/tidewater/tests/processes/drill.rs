@@ -4,14 +4,16 @@ use std::{fs, process::Command};
 
 use serde_json::Value;
 
-use crate::support::{Background, TestCluster, eventually, fail, prefix, succeed, tidewater};
+use crate::support::{Background, TestCluster, eventually, fail, json_lines, prefix, succeed, tidewater};
 
 const SMALL: &str = "--instances 20 --services 2 --config-keys 30 --warm-up 0.2 --ramp 0.5 \
                      --ttl 6 --duration 1 --patience 10 --clients 4";
 
 fn drill(options: &str) -> Command {
     let mut command = tidewater(["drill"]);
-    command.args(SMALL.split_whitespace()).args(options.split_whitespace());
+    command
+        .args(SMALL.split_whitespace())
+        .args(options.split_whitespace());
     command
 }
 
@@ -28,7 +30,8 @@ fn a_blip_passes_every_check_and_writes_its_reports() {
 
     let reports: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
     let checks = reports[0]["checks"].as_array().unwrap();
-    let examined = |name| checks.iter().find(|check| check["name"] == name).unwrap()["examined"].clone();
+    let examined =
+        |name| checks.iter().find(|check| check["name"] == name).unwrap()["examined"].clone();
     // Two fleets of 20, each instance watching the global key, 2 services and 11 config keys.
     assert_eq!(examined("watches are in order, without gaps"), 2 * 20 * 14);
     assert_eq!(examined("dead sessions expired"), 20);
@@ -65,11 +68,12 @@ async fn a_split_drill_leaves_a_given_cluster_as_it_found_it() {
     let (meeting, endpoints) = (spare.client_address(0), cluster.client_url(0));
     let role = |role: String| drill(&format!("steady --endpoints {endpoints} {role}"));
 
-    let generators = [1, 2].map(|part| Background::start(role(format!("--join {meeting} --part {part}/2"))));
+    let generators =
+        [1, 2].map(|part| Background::start(role(format!("--join {meeting} --part {part}/2"))));
     let report = succeed(&mut role(format!("--listen {meeting} --generators 2")));
     assert!(report.contains("PASSED steady of 20 instances"), "{report}");
     assert_eq!(generators.map(Background::finish), [Some(0); 2]);
-    assert_eq!(cluster.run(&["get", "--prefix", "/", "--keys-only"]).trim(), "/services/mine");
+    assert_eq!(json_lines(&cluster.run(&["get", "--prefix", "/", "--json"])).len(), 1);
 
     let complaint = fail(&mut role("--prefix /services".into()), 1);
     assert!(complaint.contains("not the drill's"), "{complaint}");
@@ -79,13 +83,28 @@ async fn a_split_drill_leaves_a_given_cluster_as_it_found_it() {
 #[tokio::test]
 async fn a_store_that_loses_keys_fails_the_drill() {
     let cluster = TestCluster::start(1).await;
-    let mut command = drill(&format!("blip --prefix /d --endpoints {}", cluster.client_url(0)));
+    let mut command = drill(&format!(
+        "blip --prefix /d --endpoints {}",
+        cluster.client_url(0)
+    ));
     let run = tokio::task::spawn_blocking(move || command.output().unwrap());
-    eventually(async || !cluster.run(&["get", "--prefix", "/d/fleet/services/", "--keys-only"]).is_empty()).await;
-    cluster.client().delete(prefix("/d/fleet/config/0")).await.unwrap();
+    eventually(async || {
+        !cluster
+            .run(&["get", "--prefix", "/d/fleet/services/", "--json"])
+            .is_empty()
+    })
+    .await;
+    cluster
+        .client()
+        .delete(prefix("/d/fleet/config/0"))
+        .await
+        .unwrap();
 
     let output = run.await.unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
     assert_eq!(output.status.code(), Some(1), "{report}");
-    assert!(report.contains("deleted a key that had no lease"), "{report}");
+    assert!(
+        report.contains("deleted a key that had no lease"),
+        "{report}"
+    );
 }

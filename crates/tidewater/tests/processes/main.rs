@@ -6,6 +6,7 @@ mod access;
 mod calls;
 mod certificates;
 mod commands;
+mod drill;
 mod formats;
 mod gateway;
 mod late_requests;
