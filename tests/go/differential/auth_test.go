@@ -3,9 +3,14 @@ package differential
 import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
 )
 
-const root = "root"
+const (
+	root           = "root"
+	noPasswordUser = "auth: authentication failed, password was given for no password user"
+)
 
 var (
 	users = []string{root, "ann", "bob"}
@@ -62,6 +67,10 @@ func (p *pair) login(user string) {
 			s.tokens[user] = got.response.(*pb.AuthenticateResponse).Token
 		}
 		answers = append(answers, got)
+	}
+	// See deliberate_test.go.
+	if status.Convert(answers[0].err).Message() == noPasswordUser {
+		answers[0].err = rpctypes.ErrGRPCAuthFailed
 	}
 	p.agree("Auth/Authenticate", request, answers[0], answers[1])
 }

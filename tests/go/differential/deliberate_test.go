@@ -85,3 +85,13 @@ func TestDeliberateDifferences(t *testing.T) {
 		}
 	})
 }
+
+func TestAFailedLoginDoesNotRevealAUserWithoutPassword(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, 0)
+	p.addUser("robot", true)
+	p.addUsers()
+	login := &pb.AuthenticateRequest{Name: "robot", Password: "guess"}
+	require.ErrorContains(t, p.ask(p.etcd, "Auth/Authenticate", login, &pb.AuthenticateResponse{}).err, noPasswordUser)
+	require.ErrorIs(t, p.ask(p.ours, "Auth/Authenticate", login, &pb.AuthenticateResponse{}).err, rpctypes.ErrGRPCAuthFailed)
+}
