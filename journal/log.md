@@ -52,3 +52,9 @@ while other builds loaded the machine, so they compare options and no more.
 Zero-filling matters less for the median than for the tail: a growing file's sync needs a journal
 commit, and so waits for every other writer on the file system. Small steps make a checkpoint three
 times slower and take it out of the latency tail, which is the right way round.
+
+## Start-up
+
+Opening reads every segment, because damage has to be known before the node votes. It first read
+each into a fresh 16 MiB buffer, and opening 400 MiB took 0.70 s. With one buffer reused it took
+0.16 s (single runs, warm cache, a busy machine): the cost had been page faults, not checksums.

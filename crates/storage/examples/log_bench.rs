@@ -17,6 +17,9 @@ use hdrhistogram::Histogram;
 use tidewater_storage::{Checkpoints, Entry, Log, LogOptions, RealDisk};
 use tidewater_wire::{LogIndex, Term};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const ENTRY_BYTES: usize = 1000;
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -39,7 +42,7 @@ fn main() {
     log.keeper().maintain().unwrap();
     measure("a zero-filled file", log, idle);
 
-    let chunks = || std::iter::repeat_n(&[7; CHUNK_BYTES][..], args.checkpoint_mib);
+    let chunks = || std::iter::repeat_n(&[7; CHUNK_BYTES], args.checkpoint_mib);
     let checkpoints = Checkpoints::open(disk.folder("checkpoints").unwrap()).unwrap();
     measure("writing a checkpoint", log, || {
         let mut writer = checkpoints.create(LogIndex(1)).unwrap();
@@ -49,6 +52,14 @@ fn main() {
     measure("removing it", log, || {
         checkpoints.remove_before(LogIndex(2)).unwrap();
     });
+
+    let mut long = open("long");
+    for chunk in chunks() {
+        append(&mut long, chunk);
+    }
+    let started = Instant::now();
+    open("long");
+    println!("opening a log of that size took {:.1?}", started.elapsed());
 
     let plain = args.folder.join("plain");
     measure("writing as much, synced once", log, || {
@@ -62,6 +73,15 @@ fn main() {
     });
 }
 
+fn append(log: &mut Log, data: &'static [u8]) {
+    log.append(Entry {
+        index: log.last().index.next(),
+        term: Term(1),
+        data: data.into(),
+    });
+    log.sync().unwrap();
+}
+
 /// Syncs one entry a millisecond for as long as `beside` runs.
 fn measure(name: &str, log: &mut Log, beside: impl FnOnce() + Send) {
     let mut latency = Histogram::<u64>::new(3).unwrap();
@@ -70,12 +90,7 @@ fn measure(name: &str, log: &mut Log, beside: impl FnOnce() + Send) {
         let beside = scope.spawn(beside);
         while !beside.is_finished() {
             let before = Instant::now();
-            log.append(Entry {
-                index: log.last().index.next(),
-                term: Term(1),
-                data: vec![1; ENTRY_BYTES].into(),
-            });
-            log.sync().unwrap();
+            append(log, &[1; ENTRY_BYTES]);
             latency.record(before.elapsed().as_micros() as u64).unwrap();
             thread::sleep(Duration::from_millis(1).saturating_sub(before.elapsed()));
         }

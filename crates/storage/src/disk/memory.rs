@@ -326,11 +326,13 @@ impl DiskFile for MemFile {
         Ok(self.volume.lock().inode(self.id).visible.len() as u64)
     }
 
-    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+    fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         let mut volume = self.volume.lock();
         let rest = volume.inode(self.id).visible.get(offset as usize..);
-        let bytes = rest.and_then(|rest| rest.get(..len)).map(<[u8]>::to_vec);
-        bytes.ok_or_else(|| StorageError::from_io(&self.path, io::ErrorKind::UnexpectedEof.into()))
+        let found = rest.and_then(|rest| rest.get(..len));
+        found
+            .map(|found| found.clone_into(bytes))
+            .ok_or_else(|| StorageError::from_io(&self.path, io::ErrorKind::UnexpectedEof.into()))
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -41,10 +41,16 @@ pub trait DiskFile: Send + Sync {
     /// For messages.
     fn path(&self) -> &str;
     fn size(&self) -> Result<u64>;
-    /// Exactly `len` bytes. A file that ends sooner is damaged.
-    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>>;
+    /// Replaces `bytes` with exactly `len` from the file. A file that ends sooner is damaged.
+    fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()>;
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()>;
     fn truncate(&self, size: u64) -> Result<()>;
     /// Makes the contents and the size durable.
     fn sync(&self) -> Result<()>;
+
+    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.read_into(offset, len, &mut bytes)?;
+        Ok(bytes)
+    }
 }

@@ -122,10 +122,9 @@ impl DiskFile for RealFile {
         Ok(at(&self.path, self.file.metadata())?.len())
     }
 
-    fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        at(&self.path, self.file.read_exact_at(&mut bytes, offset))?;
-        Ok(bytes)
+    fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
+        bytes.resize(len, 0);
+        at(&self.path, self.file.read_exact_at(bytes, offset))
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -68,14 +68,18 @@ impl Survey {
     pub fn take(disk: &Arc<dyn Disk>) -> Result<Self> {
         let mut survey = Self::default();
         let names = files::tidy_and_list(&**disk)?;
+        // One buffer for all: faulting in a fresh one costs more than reading into it.
+        let mut buffer = Vec::new();
         for number in names.iter().filter_map(|name| SegmentId::number_in(name)) {
             let file = disk.open(&SegmentId::name(number))?;
-            let bytes = Bytes::from(file.read(0, file.size()? as usize)?);
+            file.read_into(0, file.size()? as usize, &mut buffer)?;
+            let bytes = Bytes::from(buffer);
             match SegmentId::decode(file.path(), number, &bytes) {
                 Ok(segment) => survey.read_segment(file.path(), segment, &bytes),
                 Err(damage @ StorageError::Damaged { .. }) => survey.report(damage),
                 Err(error) => return Err(error),
             }
+            buffer = bytes.into();
         }
 
         let mark = Mark::open(&**disk)?;
