@@ -190,6 +190,8 @@ pub enum Role {
     Replica,
     /// No longer a member. The node should stop.
     Removed,
+    /// A majority of the voters is of another lineage. The node should stop.
+    Foreign,
 }
 
 /// Too many of this node's batches are waiting. The batch was not taken.

@@ -15,8 +15,11 @@ const MAX_MEMBERS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
-    /// Zero as founded, and one more with each change.
+    /// Zero as configured, and one more with each change. The first change sets the lineage.
     pub version: u64,
+    /// A random number that the first leader draws; zero until then. Flags cannot reproduce it,
+    /// so it tells this cluster from an earlier one with the same flags, and so the same ids.
+    pub lineage: u64,
     pub members: BTreeMap<NodeId, Member>,
 }
 
@@ -89,6 +92,11 @@ impl Membership {
         self.voters().count() / 2 + 1
     }
 
+    /// Whether a node of that lineage certainly has another cluster's data.
+    pub fn is_foreign(&self, lineage: u64) -> bool {
+        lineage != 0 && self.lineage != 0 && lineage != self.lineage
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         proto::Membership::from(self).encode_to_vec()
     }
@@ -104,7 +112,7 @@ impl Membership {
     ) -> Result<Self, Refusal> {
         let mut next = Self {
             version: self.version + 1,
-            members: self.members.clone(),
+            ..self.clone()
         };
         match change {
             MemberChange::Add { id, member } => {

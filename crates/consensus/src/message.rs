@@ -11,7 +11,11 @@ use crate::proto::{self, Body, Content, EntryBody, Envelope};
 const VERSION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Message(pub(crate) Body);
+pub struct Message {
+    /// Of the sender's membership.
+    pub(crate) lineage: u64,
+    pub(crate) body: Body,
+}
 
 /// Each lane has its own connection, so that a heartbeat never waits behind entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +36,7 @@ pub enum DecodeError {
 
 impl Message {
     pub fn lane(&self) -> Lane {
-        match &self.0 {
+        match &self.body {
             Body::Raft(raft) if raft.kind == MessageType::MsgAppend as i32 => Lane::Bulk,
             // A commit that overtook its entry would be ignored.
             Body::Commit(_) | Body::Forward(_) | Body::Feed(_) => Lane::Bulk,
@@ -41,13 +45,14 @@ impl Message {
     }
 
     pub fn encoded_len(&self) -> usize {
-        size_of_val(&VERSION) + self.0.encoded_len()
+        size_of_val(&VERSION) + size_of_val(&self.lineage) + self.body.encoded_len()
     }
 
     /// Appends [`encoded_len`](Self::encoded_len) bytes. Framing is the caller's.
     pub fn encode(&self, out: &mut impl BufMut) {
         out.put_u8(VERSION);
-        self.0.encode(out);
+        out.put_u64_le(self.lineage);
+        self.body.encode(out);
     }
 
     /// Entries and batches in the message share `bytes` rather than copy them.
@@ -57,6 +62,9 @@ impl Message {
             Ok(version) => return Err(DecodeError::Version(version)),
             Err(_) => return Err(DecodeError::Invalid("empty message")),
         }
+        let lineage = bytes
+            .try_get_u64_le()
+            .map_err(|_| DecodeError::Invalid("lineage"))?;
         let body = Envelope::decode(bytes)?
             .body
             .ok_or(DecodeError::Invalid("kind of message"))?;
@@ -76,7 +84,7 @@ impl Message {
             }
             _ => {}
         }
-        Ok(Self(body))
+        Ok(Self { lineage, body })
     }
 }
 

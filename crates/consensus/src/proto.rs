@@ -69,6 +69,8 @@ pub struct Membership {
     pub version: u64,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Member>,
+    #[prost(fixed64, tag = "3")]
+    pub lineage: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -319,6 +321,7 @@ impl From<&crate::Membership> for Membership {
         });
         Self {
             version: membership.version,
+            lineage: membership.lineage,
             members: members.collect(),
         }
     }
@@ -335,6 +338,7 @@ impl From<Membership> for crate::Membership {
         );
         Self {
             version: membership.version,
+            lineage: membership.lineage,
             members: members.collect(),
         }
     }

@@ -51,6 +51,11 @@ pub enum Fatal {
     Diverged { index: LogIndex },
     #[error("member {0} has been removed from the cluster; its data folder can be deleted")]
     Removed(NodeId),
+    #[error(
+        "the data folder is from another cluster that was started with the same flags: \
+         most members have different data. Move the folder away, and this node will fetch theirs"
+    )]
+    Foreign,
 }
 
 impl Fatal {

@@ -9,11 +9,14 @@ use crate::machine::{MAX_MACHINES, Machine, Task, url};
 use crate::process::Input;
 use crate::world::World;
 
+/// The first leader changes the membership once, to set the lineage.
+const FOUNDING_CHANGES: u64 = 1;
+
 #[derive(Default)]
 pub struct Operator {
     /// The membership that the machines have been set up for.
     version: u64,
-    /// The version that each change asked for would make, at least. One may commit much later.
+    /// Changes asked for. Any of them may commit much later.
     requested: u64,
     removal_requested: bool,
     additions: usize,
@@ -22,7 +25,7 @@ pub struct Operator {
 impl Operator {
     /// Whether the voters may be about to change.
     pub fn is_changing(&self) -> bool {
-        self.requested > self.version
+        self.requested + FOUNDING_CHANGES > self.version
     }
 }
 
@@ -132,13 +135,15 @@ impl World {
         {
             machine.retired = !urls.contains(&machine.config.advertise_peer_urls);
         }
-        // A replica that is still empty can ask only the peers in its flags.
-        for machine in self
-            .machines
-            .iter_mut()
-            .filter(|machine| machine.is_replica() && machine.loss.is_some())
-        {
-            machine.config.replica_of = urls.concat();
+        // An empty replica can ask only the peers in its flags.
+        if self.machines.iter().any(|machine| machine.retired) {
+            for machine in self
+                .machines
+                .iter_mut()
+                .filter(|machine| machine.is_replica())
+            {
+                machine.config.replica_of.extend(urls[0].clone());
+            }
         }
         if urls.contains(&vec![url(self.machines.len())]) {
             let initial_cluster = urls.into_iter().map(|urls| (urls.concat(), urls)).collect();

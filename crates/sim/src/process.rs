@@ -261,6 +261,7 @@ impl World {
                 tracing::info!(?status);
                 match status.role {
                     Role::Leader => self.oracle.note_leader(status.term, id),
+                    Role::Foreign => panic!("a node took its own cluster for another"),
                     Role::Removed => return Err(Fatal::Removed(id)),
                     _ => {}
                 }

@@ -57,10 +57,10 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Report {
                 while let Some(seed) = next_seed() {
                     let result = run_seed(seed);
                     if result.is_err() {
-// A long run may be cut short before it reports.
-eprintln!("seed {seed} failed");
-}
-report.lock().add(seed, result);
+                        // A long run may be cut short before it reports.
+                        eprintln!("seed {seed} failed");
+                    }
+                    report.lock().add(seed, result);
                 }
             });
         }

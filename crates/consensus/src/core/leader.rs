@@ -240,6 +240,7 @@ impl Core {
     fn append_entries(&mut self) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
+        let needs_lineage = self.members.current.lineage == 0 && self.may_change_members();
         let stall_limit = self.config.election_timeout / 2;
         let leading = self.lead();
         leading.uncommitted.release(committed);
@@ -247,7 +248,9 @@ impl Core {
             leading.progress = (committed, now);
         }
         let stalled = now >= leading.progress.1 + stall_limit;
-        let start_at = if leading.intake.front().is_some() {
+        let start_at = if needs_lineage {
+            now
+        } else if leading.intake.front().is_some() {
             leading.pacer.next_round(unfinished)
         } else if self.delivery.has_leases && !stalled {
             self.lead().stamper.stamped_at() + TICK
@@ -310,6 +313,10 @@ impl Core {
 
     fn next_entry(&mut self) -> EntryBody {
         let (mut body, mut bytes) = (EntryBody::default(), 0);
+        if let Some(batch) = self.draw_lineage() {
+            body.batches.push(batch);
+            return body;
+        }
         let may_change = self.may_change_members();
         while bytes < self.config.limits.message
             && let Some(next) = self.lead().intake.front()
@@ -402,7 +409,10 @@ impl Core {
 
     pub(super) fn handle_response(&mut self, response: Message) {
         let from = NodeId(response.from);
-        if self.raft.prs().get(from.0).is_none() {
+        // raft-rs would believe it, and then name entries that do not exist.
+        let beyond_the_log =
+            response.term == self.raft.term && response.index > self.last_index().0;
+        if self.raft.prs().get(from.0).is_none() || beyond_the_log {
             return;
         }
         if self.leading.is_none() || response.term != self.raft.term {

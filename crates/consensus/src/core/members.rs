@@ -3,20 +3,23 @@
 //! Changes take effect when committed, one at a time. A log that holds two of them therefore
 //! proves that the first is committed, which keeps a candidate from standing two changes behind.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use rand::RngExt;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
 use crate::proto::{self, Body};
-use crate::{Committed, Content, Entry, Event, MemberChange, Membership, Output};
+use crate::{Committed, Content, Entry, Event, MemberChange, Membership, Message, Output};
 
 #[derive(Default)]
 pub struct Members {
     pub current: Membership,
     pub removed: bool,
+    /// The voters whose last message was of another lineage.
+    foreign: BTreeSet<NodeId>,
     /// Changes in the log that are not known to be committed.
     logged: VecDeque<(LogIndex, Membership)>,
 }
@@ -32,6 +35,10 @@ impl Members {
                 self.logged.push_back((entry.index, membership));
             }
         }
+    }
+
+    pub fn is_outnumbered(&self) -> bool {
+        self.foreign.len() >= self.current.majority()
     }
 
     pub fn forget_logged(&mut self) {
@@ -50,6 +57,35 @@ impl Core {
             .voters()
             .filter(|id| *id != self.config.id)
             .collect()
+    }
+
+    /// Raft would take another cluster's log for this one's wherever the terms happen to agree.
+    pub(super) fn admits(&mut self, from: NodeId, message: &Message) -> bool {
+        if !self.members.current.is_foreign(message.lineage) {
+            self.members.foreign.remove(&from);
+            return true;
+        }
+        if self.members.current.is_voter(from) && self.members.foreign.insert(from) {
+            tracing::warn!(peer = %from, "ignoring a peer that has the data of another cluster with the same flags");
+        }
+        // Any reply lets the sender count how many differ from it.
+        if matches!(message.body, Body::Survey(_) | Body::Pull(_)) {
+            self.send(from, Body::Load(proto::Load::default()));
+        }
+        false
+    }
+
+    /// The first change of a cluster's life, if that is yet to be made.
+    pub(super) fn draw_lineage(&mut self) -> Option<proto::Batch> {
+        (self.members.current.lineage == 0 && self.may_change_members()).then(|| {
+            let mut membership = proto::Membership::from(&self.members.current);
+            membership.version += 1;
+            membership.lineage = self.rng.random_range(1..=u64::MAX);
+            proto::Batch {
+                content: Some(proto::Content::Membership(membership)),
+                ..Default::default()
+            }
+        })
     }
 
     /// Until an entry of its own commits, a leader may be rivalled by a change that it never saw.

@@ -178,7 +178,10 @@ impl Core {
         if from == self.config.id || self.members.removed {
             return;
         }
-        match message.0 {
+        if !self.admits(from, &message) {
+            return;
+        }
+        match message.body {
             Body::Raft(message) => self.handle_raft(from, message),
             Body::Commit(position) => self.handle_commit(from, position.into()),
             Body::Forward(forward) => self.handle_forward(forward),
@@ -264,10 +267,11 @@ impl Core {
     }
 
     fn send(&mut self, to: NodeId, body: Body) {
-        self.out.push(Output::Send {
-            to,
-            message: Message(body),
-        });
+        let message = Message {
+            lineage: self.members.current.lineage,
+            body,
+        };
+        self.out.push(Output::Send { to, message });
     }
 
     fn count(&mut self, event: Event) {
@@ -276,6 +280,7 @@ impl Core {
 
     fn current_status(&self) -> Status {
         let role = match self.raft.state {
+            _ if self.members.is_outnumbered() => Role::Foreign,
             _ if self.config.replica => Role::Replica,
             _ if self.members.removed => Role::Removed,
             StateRole::Leader => Role::Leader,

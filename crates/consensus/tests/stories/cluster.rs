@@ -56,7 +56,8 @@ pub struct Cluster {
     pub delayed: BTreeSet<(u64, u64)>,
     pub repeat_messages: bool,
     pub in_flight: Vec<(u64, u64, Bytes)>,
-    starts: u64,
+    /// Counts starts, and so seeds each core.
+    pub starts: u64,
 }
 
 pub fn member(id: u64, learner: bool) -> Member {
@@ -75,8 +76,8 @@ impl Cluster {
             now: Duration::ZERO,
             limits: Limits::default(),
             membership: Membership {
-                version: 0,
                 members,
+                ..Membership::default()
             },
             nodes: BTreeMap::new(),
             disks: BTreeMap::new(),
@@ -99,7 +100,9 @@ impl Cluster {
             ..Self::stopped(voters)
         };
         (1..=voters).for_each(|id| cluster.start(id));
-        cluster.within(SECOND, Self::all_serve);
+        cluster.within(SECOND, |cluster| {
+            cluster.all_serve() && (1..=voters).all(|id| cluster.contents(id).count() == 1)
+        });
         assert_eq!(cluster.leader(), Some(1));
         cluster
     }
@@ -134,7 +137,7 @@ impl Cluster {
                 .filter(|entry| entry.index > disk.state.commit)
                 .cloned()
                 .collect(),
-            may_found: self.membership.version == 0,
+            may_found: self.membership.version <= 1,
         };
         let config = Config {
             id: NodeId(id),

@@ -15,7 +15,7 @@ fn another_version_is_refused_by_name() {
 #[test]
 fn deeply_nested_unknown_fields_are_refused() {
     let start_group = (15 << 3) | 3;
-    assert!(Message::decode([vec![1], vec![start_group; 100_000]].concat().into()).is_err());
+    assert!(Message::decode([vec![1; 9], vec![start_group; 100_000]].concat().into()).is_err());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-use tidewater_consensus::{Event, Grounds};
+use tidewater_consensus::{Event, Grounds, Role};
 
 use crate::cluster::*;
 
@@ -157,4 +157,30 @@ fn a_node_is_recovering_until_its_disk_says_that_it_is_not() {
     cluster.restart_with(3, Disk::empty());
     cluster.within(SECOND, |cluster| !cluster.status(3).recovering);
     assert!(!cluster.disks[&3].state.lost);
+}
+
+#[test]
+fn a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out() {
+    let mut earlier = Cluster::new(3);
+    (0..50).for_each(|n| _ = earlier.write(1, &format!("earlier {n}")));
+    let mut cluster = Cluster {
+        starts: 1000,
+        ..Cluster::stopped(3)
+    };
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.write(1, "a");
+
+    let ours = std::mem::replace(&mut cluster.membership, earlier.membership);
+    cluster.restart_with(3, earlier.disks[&3].clone());
+    cluster.membership = ours;
+    cluster.run(5 * SECOND);
+    assert_eq!(
+        (cluster.status(3).role, cluster.status(3).serving),
+        (Role::Foreign, false)
+    );
+    cluster.write(1, "b");
+    assert_eq!(
+        (cluster.payloads(1), cluster.status(1).term.0),
+        (vec!["a".into(), "b".into()], 1)
+    );
 }

@@ -50,6 +50,7 @@ impl Backfiller {
         let question = Question::History(Span {
             after: after.0,
             through: through.0,
+            lineage: store.membership().lineage,
         });
         let call = self.call.take().map_or_else(|| peers.open(peer), Ok);
         let answer = call.and_then(|mut call| Ok((ask(&mut *call, question)?, call)));

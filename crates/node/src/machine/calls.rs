@@ -53,6 +53,9 @@ pub(super) struct Span {
     pub after: i64,
     #[prost(int64, tag = "2")]
     pub through: i64,
+    /// The caller's, since equal revisions mean nothing between clusters.
+    #[prost(fixed64, tag = "3")]
+    pub lineage: u64,
 }
 
 #[derive(Clone, prost::Message)]
@@ -134,7 +137,14 @@ impl Session {
                 *served = Some(served.map_or(*index, |older| older.min(*index)));
                 Ok(chunk.into())
             }
-            Question::History(Span { after, through }) => {
+            Question::History(Span {
+                after,
+                through,
+                lineage,
+            }) => {
+                if store.membership().lineage != lineage {
+                    return Err("it may have another cluster's data".into());
+                }
                 let gap = Gap {
                     after: Revision(after),
                     through: Revision(through),

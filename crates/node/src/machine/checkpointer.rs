@@ -180,6 +180,9 @@ impl Checkpointer {
         let mut call = peers.open(from)?;
         let point = ask(&mut *call, Question::Snapshot(at_least.0))?;
         let point = Point::decode(&point).map_err(io::Error::other)?;
+        if self.store.membership().is_foreign(point.membership.lineage) {
+            return Err(io::Error::other("the peer has another cluster's data").into());
+        }
         tracing::info!(peer = %from, index = %point.position.index, "fetching a snapshot");
         Ok(Job {
             writer: self.store.shelf.create_base(point.position.index)?,

@@ -276,6 +276,10 @@ impl Driver {
             consensus::Role::Leader => Role::Leader,
             consensus::Role::Learner => Role::Learner,
             consensus::Role::Replica => Role::Replica,
+            consensus::Role::Foreign => {
+                self.shared.fail(Fatal::Foreign);
+                Role::Follower
+            }
             consensus::Role::Removed => {
                 self.removed_at.get_or_insert(now);
                 Role::Follower
