@@ -17,7 +17,7 @@ use tokio::{sync::oneshot, task::spawn_local};
 
 use crate::{
     call::{Answer, Call},
-    front::{shard::Shard, subscription::Subscription},
+    front::{connection::Connection, subscription::Subscription},
 };
 
 /// As in etcd, a candidate that brings no lease is given one of this many seconds.
@@ -89,7 +89,7 @@ pub(super) async fn acquire(
     let line = Line { prefix, key };
     spawn_local(
         line.clone()
-            .attend(Rc::clone(call.shard()), command, joined, outcome),
+            .attend(Rc::clone(&call.connection), command, joined, outcome),
     );
     let (token, mut confirmed) = place.await.unwrap_or(Err(errors::TIMED_OUT))?;
     loop {
@@ -153,14 +153,15 @@ impl Line {
     /// `joined` gets the token, and whether the put is recent enough to show the node current.
     async fn attend(
         self,
-        shard: Rc<Shard>,
+        connection: Rc<Connection>,
         put: Command,
         joined: oneshot::Sender<Result<(Revision, bool), Status>>,
         granted: oneshot::Receiver<()>,
     ) {
+        let shard = &connection.shard;
         let (caller, bytes) = (put.caller.clone(), put.op.encoded_len());
         let joining = async {
-            let reply = shard.write(put, bytes).await?;
+            let reply = connection.write(put, bytes).await?;
             let modified = reply.value.revision;
             let body = reply.value.finish(&**shard.node().history())?;
             let earlier = body.decode::<pb::PutResponse>()?.prev_kv;
@@ -184,7 +185,7 @@ impl Line {
         let withdrawal = Request::RequestDeleteRange(deletion(self.key.clone()));
         let op = guarded(self.key, unchanged, withdrawal);
         let bytes = op.encoded_len();
-        if let Err(error) = shard.write(Command { caller, op }, bytes).await {
+        if let Err(error) = connection.write(Command { caller, op }, bytes).await {
             tracing::debug!(%error, "a candidate's key stays until its lease ends");
         }
     }

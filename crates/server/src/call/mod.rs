@@ -121,7 +121,7 @@ impl Call {
         tidewater_state::validate(&op, &self.server().settings.limits)?;
         let caller = self.caller(&self.node().state())?;
         let bytes = op.encoded_len();
-        self.shard().write(Command { caller, op }, bytes).await
+        self.connection.write(Command { caller, op }, bytes).await
     }
 
     /// Does what work a reply has left, on a worker if that may take long.

@@ -27,6 +27,7 @@ use tokio::{io::AsyncReadExt, net::TcpStream, sync::Semaphore};
 use super::{
     admission::{Intake, LARGE_REPLIES_PER_CONNECTION},
     grpc,
+    lane::Flow,
     listener::Arrival,
     shard::{Service, Shard},
     socket::{Io, Socket},
@@ -51,6 +52,7 @@ pub(crate) struct Connection {
     pub credentials: Credentials,
     pub is_tls: bool,
     pub intake: Intake,
+    pub(super) writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub(super) large_replies: Semaphore,
@@ -142,6 +144,7 @@ impl Connection {
             credentials,
             is_tls,
             intake: Intake::new(Rc::clone(&shard.usage)),
+            writes: Flow::default(),
             backlogs: Backlogs::default(),
             heavy_reads: Semaphore::new(HEAVY_READS),
             large_replies: Semaphore::new(LARGE_REPLIES_PER_CONNECTION),

@@ -17,7 +17,8 @@ use tidewater_wire::{LeaseId, Status};
 use tokio::task::spawn_local;
 
 use super::{
-    lane::{Lane, LaneLimits},
+    connection::Connection,
+    lane::{Flow, Lane, LaneLimits},
     shard::Shard,
 };
 
@@ -25,6 +26,7 @@ const WRITES: LaneLimits = LaneLimits {
     rounds_out: 4,
     spacing: Duration::ZERO,
     round_items: 1024,
+    // For the whole node. Past the lane a write waits first come, first served, so little may be there.
     round_bytes: 1 << 20,
     queued_bytes: 64 << 20,
     // Longer than an election, which clients should feel only as a delay.
@@ -72,18 +74,20 @@ pub(crate) struct Window {
     slack: Duration,
 }
 
-impl Default for Rounds {
-    fn default() -> Self {
+impl Rounds {
+    pub(super) fn new(shards: usize) -> Self {
+        let round_bytes = WRITES.round_bytes / shards;
         Self {
-            writes: Lane::new(WRITES),
+            writes: Lane::new(LaneLimits {
+                round_bytes,
+                ..WRITES
+            }),
             renewals: Lane::new(RENEWALS),
             reads: Lane::new(READS),
             slowest: Cell::new(None),
         }
     }
-}
 
-impl Rounds {
     pub(super) fn start(shard: &Rc<Shard>) {
         let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(shard));
         spawn_local(async move {
@@ -129,23 +133,30 @@ impl Rounds {
     }
 }
 
-impl Shard {
+impl Connection {
     /// Commits and applies a command of about `bytes`.
     pub async fn write(&self, command: Command, bytes: usize) -> Result<Fresh<Reply>, Status> {
-        self.rounds.writes.submit(command, bytes).await
+        self.shard
+            .rounds
+            .writes
+            .submit(&self.writes, command, bytes)
+            .await
     }
+}
 
+// Each round takes all the renewals or reads that wait, so these need no fairness.
+impl Shard {
     /// Renews a lease. The value is its TTL, or zero if it is gone.
     pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
         self.rounds
             .renewals
-            .submit(lease, size_of::<LeaseId>())
+            .submit(&Flow::default(), lease, size_of::<LeaseId>())
             .await
     }
 
     /// Returns once this node's state holds everything that was committed before the call.
     pub async fn confirm(&self) -> Result<(), Status> {
-        self.rounds.reads.submit((), 0).await
+        self.rounds.reads.submit(&Flow::default(), (), 0).await
     }
 }
 

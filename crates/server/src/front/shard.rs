@@ -85,7 +85,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
 impl Shard {
     fn new(server: Arc<Server>, index: usize) -> Self {
         Self {
-            rounds: Rounds::default(),
+            rounds: Rounds::new(server.load.shards.len()),
             large_replies: Semaphore::new(admission::LARGE_REPLIES_PER_SHARD),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             streams_due: Notify::new(),
