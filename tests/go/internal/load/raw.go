@@ -37,7 +37,10 @@ func (l *Load) OpenRaw(ctx context.Context, endpoint string, followers ...*Follo
 		return nil, err
 	}
 	for i, f := range followers {
-		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: []byte(f.watch.Key), RangeEnd: []byte(f.watch.End), StartRevision: f.Next()}
+		create := &pb.WatchCreateRequest{
+			WatchId: int64(i + 1), Key: []byte(f.watch.Key), RangeEnd: []byte(f.watch.End),
+			StartRevision: f.Next(), PrevKv: f.watch.PrevKV,
+		}
 		if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}); err != nil {
 			return nil, err
 		}

@@ -39,6 +39,7 @@ var Catalogue = []Fault{
 	{"flaky-links", flakyLinks},
 	{"clock-steps", clockSteps},
 	{"crash-loop", crashLoop},
+	{"mayhem", mayhem},
 	{"kill-all", killAll},
 	{"blackout", blackout},
 	{"fsync-fails", fsyncFails},
@@ -48,6 +49,7 @@ var Catalogue = []Fault{
 	{"rolling-restart", rollingRestart},
 	{"move-leader", moveLeader},
 	{"replace-member", replaceMember},
+	{"forget-membership", forgetMembership},
 }
 
 // Select returns the named faults.

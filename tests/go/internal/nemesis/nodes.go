@@ -168,6 +168,27 @@ func crashLoop(t *trial.Trial) error {
 	return nil
 }
 
+// mayhem piles faults that lose no data on any number of nodes, and lets none recover in peace.
+func mayhem(t *trial.Trial) error {
+	revive := func(t *trial.Trial, node *cluster.Node) error {
+		t.Note("revive %v", node)
+		t.SetLinks([]*cluster.Node{node}, t.Members(), cluster.Link{})
+		t.SetLinks(t.Members(), []*cluster.Node{node}, cluster.Link{})
+		node.Resume()
+		return errors.Join(node.Crashed(), t.SetDisk(disk.State{}, node), node.Start())
+	}
+	blows := []blow{kill, pause, isolate, cutPower, stallDisk, fillDisk, revive, revive, revive, revive, revive, revive}
+	members := t.Members()
+	for range 25 {
+		node := members[t.Random.IntN(len(members))]
+		if err := errors.Join(node.Crashed(), blows[t.Random.IntN(len(blows))](t, node)); err != nil {
+			return err
+		}
+		linger(t, 0, 600*time.Millisecond)
+	}
+	return nil
+}
+
 // clockSteps sets each wall clock up to a day forward or back. Mending steps them again.
 func clockSteps(t *trial.Trial) error {
 	const day = 24 * 60 * 60

@@ -153,3 +153,20 @@ func replaceMember(t *trial.Trial) error {
 	}
 	return steps(add, joining.Start, crash, promote, crash, remove, retire)
 }
+
+// forgetMembership takes a node back to before a change of members, or wipes it, so that all it
+// has to go by is a disk or flags that name a member who has left.
+func forgetMembership(t *trial.Trial) error {
+	node := t.Voters[t.Random.IntN(len(t.Voters))]
+	forget, err := t.Image(node)
+	if err != nil {
+		return err
+	}
+	if err := steps(func() error { return replaceMember(t) }, t.Mend); err != nil || !slices.Contains(t.Voters, node) {
+		return err
+	}
+	if err := forget(); err != nil || coin(t) {
+		return err
+	}
+	return t.Wipe(node)
+}
