@@ -287,6 +287,9 @@ impl World {
             self.oracle.seen(),
         );
         machine.process = Some(process);
+        if machine.old_disk.is_none() && self.dice.one_in(2) {
+            self.copy_disk(index);
+        }
         for task in [
             Task::Consensus,
             Task::Checkpoint,

@@ -5,7 +5,6 @@
 //! assume: never on a majority at once, and a rolled-back node is not left with a bare majority
 //! for long enough to run out of patience.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_consensus::Role;
@@ -32,6 +31,8 @@ enum Fault {
     /// Some links fail and others do not, so that there are no clear sides.
     Partial,
     StallLinks,
+    /// Most of what one machine sends is held up.
+    Mute,
     Chaos,
     FalseReset,
     StallDisk,
@@ -50,7 +51,7 @@ enum Fault {
     RollBackAWitness,
 }
 
-const FAULTS: [Fault; 25] = {
+const FAULTS: [Fault; 26] = {
     use Fault::*;
     [
         Kill,
@@ -63,6 +64,7 @@ const FAULTS: [Fault; 25] = {
         OneWay,
         Partial,
         StallLinks,
+        Mute,
         Chaos,
         FalseReset,
         StallDisk,
@@ -81,30 +83,49 @@ const FAULTS: [Fault; 25] = {
     ]
 };
 
-/// The later parts of a fault that takes several.
-enum Sequel {
-    /// Rolls this machine back, and cuts it off from that leader.
-    Betray(usize, usize),
+/// What may strike a machine in the middle of an election or a change of membership.
+const AIMED_FAULTS: [Fault; 7] = {
+    use Fault::*;
+    [
+        PowerLoss,
+        Pause,
+        Isolate,
+        Partial,
+        Mute,
+        RollBack,
+        ChangeMembership,
+    ]
+};
+
+/// The nemesis's entries in the calendar.
+pub enum Move {
+    Random,
+    Aimed(usize),
+    /// Rolls the witness back, and cuts it off from the leader.
+    Betray {
+        witness: usize,
+        leader: usize,
+    },
+    /// Eases the faults before a rolled-back node runs out of patience.
     Relieve,
-    /// No new fault until every rolled-back node has caught up.
-    Wait,
 }
 
 pub struct Nemesis {
     faults: Vec<Fault>,
     longest_gap: Duration,
+    /// Whether it lies in wait for delicate moments.
+    aims: bool,
     retired: bool,
-    /// The next parts, each with the wait before it.
-    script: VecDeque<(Duration, Sequel)>,
-    /// When the faults must ease, before a rolled-back node runs out of patience.
-    relief_at: Option<Duration>,
+    /// It strikes no more until every rolled-back node has caught up.
+    relieving: bool,
 }
 
 impl Nemesis {
     pub fn new(dice: &mut Dice) -> Self {
         let mut faults = FAULTS.to_vec();
         dice.shuffle(&mut faults);
-        faults.truncate(if dice.one_in(50) {
+        let harmless = dice.one_in(50);
+        faults.truncate(if harmless {
             0
         } else {
             dice.size(2..=FAULTS.len() as u64) as usize
@@ -113,9 +134,9 @@ impl Nemesis {
         Self {
             faults,
             longest_gap,
+            aims: !harmless && dice.one_in(3),
             retired: false,
-            script: VecDeque::new(),
-            relief_at: None,
+            relieving: false,
         }
     }
 
@@ -129,55 +150,62 @@ impl Nemesis {
 }
 
 impl World {
-    pub fn run_nemesis(&mut self) {
+    /// Says that the machine is at a moment when a fault would be most awkward.
+    pub fn tempt_nemesis(&mut self, machine: usize) {
+        if self.nemesis.aims && self.dice.one_in(3) {
+            let delay = self.dice.time(MS / 100..=20 * MS);
+            self.schedule(self.now + delay, Event::Nemesis(Move::Aimed(machine)));
+        }
+    }
+
+    pub fn run_nemesis(&mut self, next: Move) {
         if self.nemesis.retired || self.nemesis.is_harmless() {
             return;
         }
-        let mut gap = self
-            .dice
-            .time(self.nemesis.longest_gap / 64..=self.nemesis.longest_gap);
-        if let Some((_, sequel)) = self.nemesis.script.pop_front() {
-            self.follow_up(sequel);
-        } else {
-            let fault = self.dice.pick(&self.nemesis.faults);
-            self.strike(fault);
+        if let Move::Random = next {
+            let gap = self
+                .dice
+                .time(self.nemesis.longest_gap / 64..=self.nemesis.longest_gap);
+            self.schedule(self.now + gap, Event::Nemesis(Move::Random));
         }
-        if let Some(at) = self.nemesis.relief_at.take_if(|at| self.now + gap >= *at) {
-            self.nemesis.script = [(at.saturating_sub(self.now), Sequel::Relieve)].into();
-        }
-        if let Some((wait, _)) = self.nemesis.script.front() {
-            gap = *wait;
-        }
-        self.schedule(self.now + gap, Event::Fault);
-    }
-
-    fn follow_up(&mut self, sequel: Sequel) {
-        match sequel {
-            Sequel::Betray(witness, leader) => {
-                let until = self.now + 4 * SECOND;
-                let others: Vec<_> = (0..self.machines.len())
-                    .filter(|other| *other != leader)
-                    .collect();
+        let loss_is_hidden = self
+            .members()
+            .any(|(_, machine)| machine.loss == Some(Loss::Hidden));
+        self.nemesis.relieving &= loss_is_hidden;
+        match next {
+            _ if self.nemesis.relieving => {}
+            Move::Random => {
+                let fault = self.dice.pick(&self.nemesis.faults);
+                let anyone = self.dice.below(self.machines.len());
+                let victim = self
+                    .leader()
+                    .filter(|_| self.dice.one_in(3))
+                    .unwrap_or(anyone);
+                self.strike(fault, victim);
+            }
+            Move::Aimed(victim) => {
+                self.count("run: a fault aimed at an election or a change");
+                let fault = self.dice.pick(&AIMED_FAULTS);
+                self.strike(fault, victim);
+            }
+            Move::Betray { witness, leader } => {
+                let everyone: Vec<_> = (0..self.machines.len()).collect();
                 let others = if self.dice.one_in(2) {
-                    others
+                    everyone
                 } else {
                     vec![witness]
                 };
-                self.network.0.lock().separate(&[leader], &others, until);
+                self.network
+                    .0
+                    .lock()
+                    .separate(&[leader], &others, self.now + 4 * SECOND);
                 self.lose_data(witness, Fault::RollBack);
             }
-            Sequel::Relieve => {
+            Move::Relieve if loss_is_hidden => {
+                self.nemesis.relieving = true;
                 self.heal_all_but_a_few(6 * SECOND);
-                self.follow_up(Sequel::Wait);
             }
-            Sequel::Wait
-                if self
-                    .members()
-                    .any(|(_, machine)| machine.loss == Some(Loss::Hidden)) =>
-            {
-                self.nemesis.script.push_back((200 * MS, Sequel::Wait));
-            }
-            Sequel::Wait => {}
+            Move::Relieve => {}
         }
     }
 
@@ -213,13 +241,10 @@ impl World {
         (voters.saturating_sub(1) / 2).saturating_sub(lost)
     }
 
-    fn strike(&mut self, fault: Fault) {
+    fn strike(&mut self, fault: Fault, victim: usize) {
         let mut all: Vec<_> = (0..self.machines.len()).collect();
         self.dice.shuffle(&mut all);
-        let victim = self
-            .leader()
-            .filter(|_| self.dice.one_in(3))
-            .unwrap_or(all[0]);
+
         let (left, right) = all.split_at(self.dice.below(all.len()));
         let time = if self.dice.one_in(3) {
             self.dice.time(SECOND..=10 * SECOND)
@@ -265,6 +290,11 @@ impl World {
                 }
             }
             Fault::Partial | Fault::StallLinks => self.spoil_some_links(fault, time),
+            Fault::Mute => {
+                for &to in all.iter().skip(self.dice.below(3)) {
+                    network.0.lock().links[victim][to].stalled_until = until;
+                }
+            }
             Fault::Chaos => network.0.lock().chaos = (until, self.dice.size(2..=32) as usize),
             Fault::FalseReset => {
                 if let Some(id) = machine.id {
@@ -326,7 +356,7 @@ impl World {
         }
     }
 
-    fn copy_disk(&mut self, index: usize) {
+    pub fn copy_disk(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         // A disk from when the node was the only voter names no peer that could contradict it.
         if machine.config.initial_cluster.len() > 2 || machine.is_replica() {
@@ -359,9 +389,11 @@ impl World {
             rest.iter()
                 .for_each(|other| wires.links[leader][*other].stalled_until = until);
         }
-        self.nemesis
-            .script
-            .push_back((time.min(500 * MS), Sequel::Betray(witness, leader)));
+        drop(wires);
+        self.schedule(
+            self.now + time.min(500 * MS),
+            Event::Nemesis(Move::Betray { witness, leader }),
+        );
     }
 
     fn lose_data(&mut self, index: usize, fault: Fault) {
@@ -404,7 +436,7 @@ impl World {
                 machine.disk.power_loss(self.dice.number());
                 machine.loss = Some(Loss::Hidden);
                 let soon = self.now + self.settings.heartbeat * ELECTION_HEARTBEATS * 3 / 2;
-                self.nemesis.relief_at.get_or_insert(soon);
+                self.schedule(soon, Event::Nemesis(Move::Relieve));
             }
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{
-    Committed, Config, Core, Entry, Fate, MemberChange, Membership, Message, Output, Position,
-    Role, Seq, Ticket, Write, WriteId,
+    Committed, Config, Content, Core, Entry, Fate, MemberChange, Membership, Message, Output,
+    Position, Role, Seq, Ticket, Write, WriteId,
 };
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
@@ -16,7 +16,7 @@ use tidewater_node::machine::{
 };
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
-use tidewater_wire::{LogIndex, NodeId, Revision};
+use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 
 use crate::clients::{Read, Request};
 use crate::dice::{MS, SECOND};
@@ -57,6 +57,7 @@ pub struct Process {
     pub hub: Hub<()>,
     /// The highest revision that any client had seen when the process started.
     pub seen_at_start: Revision,
+    voted_in: Term,
     inputs: VecDeque<Input>,
     log: Log,
     log_jobs: Vec<LogJob>,
@@ -101,6 +102,7 @@ impl Process {
         Self {
             hub: Hub::new(store.history.head()),
             seen_at_start: seen,
+            voted_in: Term(0),
             inputs: VecDeque::new(),
             log,
             log_jobs: Vec::new(),
@@ -120,6 +122,13 @@ impl Process {
             store,
         }
     }
+}
+
+fn changes_membership(entry: &Entry) -> bool {
+    let batches = Committed::decode(entry).expect("a core encoded it").batches;
+    batches
+        .iter()
+        .any(|batch| matches!(&batch.content, Content::Membership(new) if new.version > 1))
 }
 
 impl World {
@@ -221,7 +230,15 @@ impl World {
         let id = process.store.id;
         match output {
             Output::Send { to, message } => self.send(machine, id, to, &message),
-            Output::Write(write) => self.queue_for_log(machine, LogJob::Write(write)),
+            Output::Write(write) => {
+                let votes = write.state.vote.is_some()
+                    && std::mem::replace(&mut process.voted_in, write.state.term)
+                        != write.state.term;
+                if votes || write.entries.iter().any(changes_membership) {
+                    self.tempt_nemesis(machine);
+                }
+                self.queue_for_log(machine, LogJob::Write(write));
+            }
             Output::Apply(entries) => {
                 for entry in entries {
                     self.oracle.note_committed(&entry, self.now);
@@ -260,7 +277,10 @@ impl World {
             Output::Status(status) => {
                 tracing::info!(?status);
                 match status.role {
-                    Role::Leader => self.oracle.note_leader(status.term, id),
+                    Role::Leader => {
+                        self.oracle.note_leader(status.term, id);
+                        self.tempt_nemesis(machine);
+                    }
                     Role::Foreign => panic!("a node took its own cluster for another"),
                     Role::Removed => return Err(Fatal::Removed(id)),
                     _ => {}

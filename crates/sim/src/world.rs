@@ -15,7 +15,7 @@ use tidewater_wire::NodeId;
 use crate::clients::Clients;
 use crate::dice::{Dice, MS, SECOND};
 use crate::machine::{Machine, Task};
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Move, Nemesis};
 use crate::network::Network;
 use crate::operator::Operator;
 use crate::oracle::Oracle;
@@ -39,7 +39,7 @@ pub enum Event {
     Client,
     Renew(usize),
     Watch(usize),
-    Fault,
+    Nemesis(Move),
 }
 
 /// What is the same on every machine of a run.
@@ -99,7 +99,7 @@ impl World {
         world.start_clients();
         (0..WATCHERS).for_each(|watcher| world.schedule(Duration::ZERO, Event::Watch(watcher)));
         let first_fault = world.dice.time(50 * MS..=3 * SECOND);
-        world.schedule(first_fault, Event::Fault);
+        world.schedule(first_fault, Event::Nemesis(Move::Random));
         world
     }
 
@@ -180,7 +180,7 @@ impl World {
                 Event::Client => self.run_client(),
                 Event::Renew(session) => self.run_session(session),
                 Event::Watch(watcher) => self.run_watcher(watcher),
-                Event::Fault => self.run_nemesis(),
+                Event::Nemesis(next) => self.run_nemesis(next),
             }
         }
         self.set_time(end);

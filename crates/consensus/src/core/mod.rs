@@ -135,6 +135,7 @@ impl Core {
         {
             core.members.note_logged(&entry);
         }
+        core.adopt_committed_changes();
         if follows_a_gap {
             // The reset drops entries that were acknowledged, so the admission must land first.
             core.durability.lost = true;

@@ -110,3 +110,15 @@ fn leadership_moves_to_the_voter_asked_for() {
     assert!(cluster.write(2, "a") < 50 * MS);
     assert_eq!(cluster.leader(), Some(4));
 }
+
+#[test]
+fn a_vote_counts_only_once_it_is_synced() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(1);
+    cluster.within(2 * SECOND, |cluster| cluster.status(2).term.0 == 2);
+    cluster.node(3).disk_stalled = true;
+    cluster.run(100 * MS);
+    assert_eq!(cluster.leader(), None);
+    cluster.node(3).disk_stalled = false;
+    cluster.within(10 * MS, |cluster| cluster.leader() == Some(2));
+}

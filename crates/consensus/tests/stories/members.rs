@@ -117,3 +117,35 @@ fn a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed() {
     cluster.start(2);
     cluster.within(3 * SECOND, Cluster::all_serve);
 }
+
+#[test]
+fn a_lone_voter_sends_its_learner_nothing_in_a_term_that_it_could_forget() {
+    let mut cluster = Cluster::new(1);
+    change(&mut cluster, 1, add(2, true)).unwrap();
+    cluster.start(2);
+    cluster.within(SECOND, Cluster::all_serve);
+    cluster.start(1);
+    cluster.within(SECOND, |cluster| cluster.leader().is_some());
+    cluster.node(1).disk_stalled = true;
+    let before = cluster.core(2).last_index();
+    cluster.run(500 * MS);
+    assert_eq!(cluster.core(2).last_index(), before);
+}
+
+#[test]
+fn a_log_with_two_changes_proves_the_first_committed() {
+    let mut cluster = Cluster::new(3);
+    let (founders, commit) = (cluster.membership.clone(), cluster.core(3).committed());
+    change(&mut cluster, 1, add(4, true)).unwrap();
+    change(&mut cluster, 1, add(5, true)).unwrap();
+    cluster.run(5 * MS);
+    let mut disk = cluster.disks[&3].clone();
+    disk.state.commit = commit;
+    (1..=2).for_each(|id| cluster.stop(id));
+    cluster.in_flight.clear();
+    cluster.membership = founders;
+    cluster.restart_with(3, disk);
+    cluster.run(MS);
+    assert!(cluster.membership.members.contains_key(&NodeId(4)));
+    assert!(!cluster.membership.members.contains_key(&NodeId(5)));
+}

@@ -1,4 +1,5 @@
 use tidewater_consensus::{Event, Grounds, Role};
+use tidewater_wire::NodeId;
 
 use crate::cluster::*;
 
@@ -182,5 +183,67 @@ fn a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out() {
     assert_eq!(
         (cluster.payloads(1), cluster.status(1).term.0),
         (vec!["a".into(), "b".into()], 1)
+    );
+}
+
+#[test]
+fn two_old_disks_do_not_vouch_for_each_other() {
+    let mut cluster = Cluster::new(5);
+    let second = cluster.disks[&2].clone();
+    let third = write_on_a_bare_majority(&mut cluster);
+    cluster.cut.clear();
+    cluster.separate(&[1], &[2, 3, 4, 5]);
+    cluster.restart_with(2, second);
+    cluster.restart_with(3, third);
+    cluster.run(2500 * MS);
+    assert_eq!(cluster.leader(), None);
+    cluster.cut.clear();
+    cluster.within(3 * SECOND, |cluster| cluster.payloads(2) == ["a"]);
+}
+
+#[test]
+fn answers_to_an_earlier_start_do_not_count() {
+    let mut cluster = Cluster::new(5);
+    cluster.start(3);
+    cluster.run(2 * MS);
+    let answers = cluster.in_flight.clone();
+    cluster.within(SECOND, Cluster::all_serve);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster.cut.clear();
+    cluster.cut.extend([1, 2, 4, 5].map(|peer| (3, peer)));
+    cluster.restart_with(3, old);
+    cluster.in_flight = answers;
+    cluster.run(SECOND);
+    assert!(!cluster.saw(3, Event::Passed(Grounds::Everyone)));
+    assert!(cluster.status(3).recovering);
+}
+
+/// Node 2 stands in term 2, unheard by all but node 3, which votes for it and then forgets.
+fn forget_a_vote(cluster: &mut Cluster) {
+    let old = cluster.disks[&3].clone();
+    cluster.separate(&[1], &[2, 3, 4]);
+    cluster.within(2 * SECOND, |cluster| cluster.status(2).term.0 == 2);
+    cluster.separate(&[2], &[5]);
+    cluster.delayed.insert((2, 4));
+    cluster.within(10 * MS, |cluster| cluster.disks[&3].state.term.0 == 2);
+    cluster.run(2 * MS);
+    cluster.cut.clear();
+    cluster.separate(&[2], &[1, 3, 5]);
+    cluster.restart_with(3, old);
+}
+
+#[test]
+fn a_forgotten_vote_for_an_unheard_candidate_is_not_cast_again() {
+    let mut cluster = Cluster::new(5);
+    forget_a_vote(&mut cluster);
+    cluster.within(SECOND, |cluster| {
+        cluster.saw(3, Event::Passed(Grounds::Leader))
+    });
+    cluster.run(MS);
+    let state = cluster.disks[&3].state;
+    assert_eq!(
+        (state.term.0, state.vote),
+        (2, Some(NodeId(3))),
+        "it abstains in term 2"
     );
 }
