@@ -2,6 +2,8 @@ package faults
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +72,14 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 	// Replies may come after their callers gave up, so only the log shows that commits went on.
 	require.Less(t, check.LongestSilence(s.Load.Log.Watch(), from, until), 3*time.Second)
 	s.must(s.AwaitCommit(s.Voters...))
+	bystanders := slices.DeleteFunc(slices.Clone(s.Load.Ops()), func(op history.Op) bool {
+		return !op.Writes() || strings.HasPrefix(op.Key, s.Load.Key("flood/"))
+	})
+	t.Logf("other connections sent %d writes; put p99 %v", len(bystanders), putLatency(bystanders, from, until, 0.99))
+	require.Less(t, check.LongestStall(bystanders, from, until), load.CallTimeout)
+	for _, op := range bystanders {
+		require.Equal(t, history.OK, op.Outcome, "the flood held up another connection: %v", op)
+	}
 }
 
 // Sessions that may use any node outlive the loss of a minority, and a planned restart of all.
