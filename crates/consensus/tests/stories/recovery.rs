@@ -222,6 +222,7 @@ fn answers_to_an_earlier_start_do_not_count() {
 fn forget_a_vote(cluster: &mut Cluster) {
     let old = cluster.disks[&3].clone();
     cluster.separate(&[1], &[2, 3, 4]);
+    (2..=4).for_each(|id| cluster.core(id).handle_unreachable(NodeId(1)));
     cluster.within(2 * SECOND, |cluster| cluster.status(2).term.0 == 2);
     cluster.separate(&[2], &[5]);
     cluster.delayed.insert((2, 4));
