@@ -1,0 +1,73 @@
+# The drill: checking 800,000 watches for less than it costs to serve them
+
+## The problem
+
+A full blip is 80,000 instance starts, 1.6 million lists and watches, and tens of millions of events.
+The drill has to check every one, cost much less than the five nodes, and never flatter them. It also
+has to run unchanged against etcd, and from hundreds of machines.
+
+## Checking without keeping events
+
+| Option | Cost at 40,000 instances | Verdict |
+|---|---|---|
+| Keep every event, compare afterwards | About 20 million events at 16 bytes or more, sent to one place | Not built: too much to move at ten times the fleet |
+| Keep each watch's view as a map, compare the final ones | A map operation for each event; blind to a dropped put that a later one overwrites | Not built: costs more and checks less |
+| Give every generator the reference history | 200 generators each watching everything is load that the workload does not have | Not built |
+| One digest for each watch, one record in the coordinator | Two hashes and a multiplication for each event; about 20 bytes for each watch | Chosen |
+
+A watch's digest is a polynomial in its events' hashes, so it changes when an event is dropped,
+repeated, altered or moved. The digest of any stretch follows from those of two prefixes, so the
+record keeps one prefix for each event of a topic and checks a watch with two binary searches,
+wherever it began and ended. A list's digest is a sum, which the record keeps up as keys come and
+go. Digests have 32 bits: one spoiled watch in four billion would pass.
+
+The record comes from the cluster under test, so a store that lied to everyone alike could agree
+with itself. Three things anchor it: every acknowledged put must be in it, only leased keys may be
+deleted and never early, and every key in it is read back at the end.
+
+The price is diagnosis. A failed watch is reported with its topic, its revisions and how many events
+it got and was owed, but not with the event that was wrong.
+
+## Choices that decide what the figures mean
+
+- **Latency counts from when work was due.** A late generator can only hurt the cluster's figures,
+  and the report shows the lateness as a stage of its own.
+- **The three puts are sequential, and so are the 20 watch creations**, as in the Go client. Ready is
+  therefore 27 round trips, five of them through the log. Sending them together would have been
+  kinder, and no stock client does.
+- **Background puts are paced by threads.** The runtime's timers round up to a millisecond, which is
+  a tenth of the `steady` target.
+- **Leadership lag is given twice.** Counted from the moment when all services are legal, one small
+  service whose first instance is due late would hide the lag of all the others. So the report also
+  gives the worst service, from its own moment.
+- **The leader fails at 6 s**, not at the end of the ramp. The dead leases expire from 5.3 s to 8 s,
+  and a failure after that could not delay any leadership.
+- **The Election call says nothing until it wins**, so "entered" is when the auditor sees the key.
+  That overstates it by one delivery.
+- **Slow watchers come from the later half of the ramp.** An early one may be next in line to lead,
+  and would then measure its own stall as the store's lag.
+
+## Noticing a frozen node
+
+The Go client's shortest keepalive is 10 s, longer than the TTL of 8 s, so with its settings a paused
+node costs every session on it, whatever the store does. Pings at a useful rate get a client
+disconnected by etcd. The drill sends a gRPC health check when an answer is 500 ms late, and moves if
+that gets no reply of any kind within a second. A node that is merely busy answers, and keeps its
+clients. This is the one deliberate departure from the Go client.
+
+## A silent death without privileges
+
+Leaving a socket open and unread is not silence: the kernel still acknowledges data, so the server's
+`TCP_USER_TIMEOUT` never fires. Firewall rules need root. A socket filter that discards every packet
+needs neither. During a run, `ss` showed the nodes' sockets to dead instances in retransmission
+back-off, as they would be towards a host without power.
+
+## Wrong guesses
+
+- I expected hashing and parsing to be the generator's cost, and wrote a scanner that does not
+  allocate before measuring anything. In the profile no function of the drill's own reaches 2%. The
+  kernel takes 42%, and most of the rest is the chain of wake-ups from socket to `h2` to instance.
+  The generator's cost follows the number of writes that the server makes, not the number of events.
+  Decoding with prost was never timed, so the scanner's gain is unmeasured.
+- The first run hung before it started: the progress bar's `suspend` holds a lock that its `elapsed`
+  takes too.
