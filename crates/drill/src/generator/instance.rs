@@ -4,12 +4,13 @@
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use socket2::{SockFilter, SockRef, Socket};
 use tidewater_wire::{Method, Status, errors, pb};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::World;
@@ -40,6 +41,7 @@ pub(super) struct Instance {
     pub served: Cell<bool>,
     /// While this is in the future, the instance reads no watch.
     pub stalled_until: Cell<Moment>,
+    link: RefCell<Weak<Link>>,
     /// In a silent blip, a second handle that keeps the socket open after the instance is dead.
     socket: RefCell<Option<Socket>>,
 }
@@ -60,6 +62,7 @@ impl Instance {
             keys_put: Cell::new(0),
             served: Cell::new(false),
             stalled_until: Cell::default(),
+            link: RefCell::default(),
             socket: RefCell::new(None),
         }
     }
@@ -70,7 +73,7 @@ impl Instance {
         self.world.clock.sleep_until(due).await;
     }
 
-    pub async fn run(&self) {
+    pub async fn run(self: Rc<Self>) {
         self.reach(Stage::Started);
         let (part, endpoints) = (self.world.part, self.world.dialer.endpoints.len());
         let mut endpoint = (self.role.number / part.of + part.index) as usize;
@@ -93,7 +96,7 @@ impl Instance {
         }
     }
 
-    async fn work_at(&self, endpoint: usize) -> Result<Infallible, Status> {
+    async fn work_at(self: &Rc<Self>, endpoint: usize) -> Result<Infallible, Status> {
         let dialer = if self.role.stalls {
             &self.world.narrow_dialer
         } else {
@@ -119,7 +122,12 @@ impl Instance {
         };
         self.reach(Stage::Granted);
 
-        let (streams, reading) = Streams::new(self, &link);
+        // Tasks of their own, so that each of the millions of events wakes only its reader.
+        let (link, mut tasks) = (Rc::new(link), JoinSet::new());
+        self.link.replace(Rc::downgrade(&link));
+        let streams = Streams::new(self, &link, &mut tasks);
+        let (instance, renewing) = (self.clone(), link.clone());
+        tasks.spawn_local(async move { instance.keep_alive(&renewing, lease).await });
         let start_up = async {
             Box::pin(self.register(&link, lease)).await?;
             Box::pin(self.open_watches(&link, &streams)).await?;
@@ -128,8 +136,7 @@ impl Instance {
         };
         tokio::select! {
             biased;
-            failure = reading => failure,
-            failure = self.keep_alive(&link, lease) => failure,
+            Some(ended) = tasks.join_next() => ended.expect("nothing else aborts them"),
             failure = start_up => failure,
         }
     }
@@ -190,9 +197,11 @@ impl Instance {
         update(&mut self.world.progress.borrow_mut()[self.role.generation as usize]);
     }
 
-    /// Call after aborting its task, which resets the connection unless the blip is silent. Then
+    /// Call after aborting its task. The connection is reset unless the blip is silent. Then
     /// the socket stays open and deaf: the kernel neither acknowledges nor refuses a packet.
     pub fn lose_power(&self) -> io::Result<()> {
+        // Its tasks take a moment to go, and must not get a last renewal out meanwhile.
+        self.link.take().upgrade().inspect(|link| link.cut());
         let mut evidence = self.evidence.borrow_mut();
         evidence.killed = true;
         evidence.alive_until = self.world.clock.now();

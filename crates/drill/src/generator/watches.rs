@@ -3,13 +3,14 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use tidewater_client::transport::Sender;
 use tidewater_wire::{Code, KeyRange, Method, Status};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 
 use super::instance::Instance;
 use crate::access::Link;
@@ -38,26 +39,25 @@ enum Purpose {
 }
 
 impl Streams {
-    /// The future reads the streams, and ends only with a failure.
-    pub fn new<'a>(
-        instance: &'a Instance,
-        link: &'a Link,
-    ) -> (Self, impl Future<Output = Result<Infallible, Status>> + 'a) {
+    /// Each stream is read by a task among `tasks`, which ends only with a failure.
+    pub fn new(
+        instance: &Rc<Instance>,
+        link: &Rc<Link>,
+        tasks: &mut JoinSet<Result<Infallible, Status>>,
+    ) -> Self {
         let watches = instance.role.topics.len() + 1;
         let streams = if instance.world.fleet.shape.stream_per_watch {
             watches
         } else {
             1
         };
-        let (senders, receivers): (Vec<_>, Vec<_>) =
-            (0..streams).map(|_| mpsc::channel(watches)).unzip();
-        let mut readers: FuturesUnordered<_> = receivers
-            .into_iter()
-            .map(|orders| instance.read(link, orders))
-            .collect();
-        (Self(senders), async move {
-            readers.next().await.expect("there is a stream")
-        })
+        let open = |_| {
+            let (instance, link, (sender, orders)) =
+                (instance.clone(), link.clone(), mpsc::channel(watches));
+            tasks.spawn_local(async move { instance.read(&link, orders).await });
+            sender
+        };
+        Self((0..streams).map(open).collect())
     }
 
     /// Returns when `key` is deleted at revision `from` or later.

@@ -3,7 +3,11 @@
 mod html;
 mod meters;
 mod observations;
+mod put_log;
+mod targets;
 mod text;
+
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -13,7 +17,10 @@ use crate::evidence::Failures;
 use crate::fleet::{Fleet, Shape};
 pub use html::Page;
 pub use meters::{Meters, NodeUsage};
-pub use observations::{Observations, PutLog};
+pub use observations::Observations;
+pub use put_log::PutLog;
+
+const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 pub struct Report {

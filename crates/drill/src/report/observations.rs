@@ -1,113 +1,23 @@
 //! Turns what a fleet's run measured into figures, and holds them against the targets.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::meters::mean;
-use super::{Figure, Findings, Meters, Report, Second, StageTimes, Unit};
+use super::targets::{
+    ALL_READY, DELIVERY_P99, GLOBAL_KEY, GROWTH, LEADERSHIP_LAG, PUT_P99, READY_P99, RECOVERY,
+    RENEWAL_P99, RESIDENT, SERVING, WRITES_RESUME, targets,
+};
+use super::{Figure, Findings, Meters, PutLog, Report, SECOND, Second, StageTimes, Unit};
 use crate::check::Check;
 use crate::clock::Moment;
-use crate::evidence::{InstanceEvidence, Measures, Stage, Write};
+use crate::evidence::{InstanceEvidence, Measures, Stage};
 use crate::fleet::{Fleet, Generation};
 use crate::latency::{Latencies, Series};
 use crate::workload::Workload;
 
-const SECOND: Duration = Duration::from_secs(1);
-/// Background put p99 at or below this counts as normal after an overload.
-const NORMAL_PUT_MS: f64 = 25.0;
 /// A generator this busy, or this late, may have delayed what it measured.
 const SATURATED_CORE: f64 = 0.9;
 const NOTABLE_LAG_MS: f64 = 10.0;
-
-const READY_P99: &str = "ready p99";
-const ALL_READY: &str = "all ready";
-const LEADERSHIP_LAG: &str = "leadership lag";
-const PUT_P99: &str = "put p99";
-const DELIVERY_P99: &str = "event delivery p99";
-const GLOBAL_KEY: &str = "global key, last watcher";
-const RENEWAL_P99: &str = "renewal p99";
-const WRITES_RESUME: &str = "writes resumed";
-const SERVING: &str = "serving after the restart";
-const RECOVERY: &str = "normal latency after the overload";
-const RESIDENT: &str = "peak resident, largest node";
-const GROWTH: &str = "resident growth, largest";
-
-/// The upper limits that the full-sized workload is meant to keep on five nodes of three cores.
-fn targets(workload: Workload) -> Vec<(&'static str, f64)> {
-    let blip = [
-        (PUT_P99, 25.0),
-        (DELIVERY_P99, 250.0),
-        (GLOBAL_KEY, 300.0),
-        (LEADERSHIP_LAG, 0.5),
-        (READY_P99, 50.0),
-    ];
-    let doubled = blip.map(|(name, limit)| (name, 2.0 * limit));
-    match workload {
-        Workload::Blip => blip.into(),
-        Workload::BlipSilent => doubled.into(),
-        Workload::SlowWatchers => [(GROWTH, 512.0)].into_iter().chain(doubled).collect(),
-        Workload::BlipSecure | Workload::BlipPassword => vec![(READY_P99, 100.0)],
-        Workload::Burst => vec![(ALL_READY, 5.0)],
-        Workload::Failover | Workload::FailoverPause => {
-            vec![(WRITES_RESUME, 1.5), (LEADERSHIP_LAG, 3.0)]
-        }
-        Workload::TwoDown => vec![(ALL_READY, 32.0)],
-        Workload::Blackout => vec![(SERVING, 5.0), (ALL_READY, 31.0)],
-        Workload::Tenfold => vec![(LEADERSHIP_LAG, 1.0), (READY_P99, 250.0)],
-        Workload::Steady => vec![(PUT_P99, 10.0), (GLOBAL_KEY, 100.0), (RESIDENT, 4096.0)],
-        Workload::RenewalStorm => vec![(RENEWAL_P99, 250.0)],
-        Workload::CatchUp => vec![(PUT_P99, 25.0), (RESIDENT, 4096.0)],
-        Workload::Overload => vec![(RECOVERY, 2.0)],
-        Workload::Raw => Vec::new(),
-    }
-}
-
-/// The background puts.
-#[derive(Default)]
-pub struct PutLog {
-    pub writes: Vec<Write>,
-    /// From due to acknowledged.
-    pub times: Vec<Range<Moment>>,
-    /// From due to sent.
-    pub lag: Latencies,
-    pub failed: u64,
-}
-
-impl PutLog {
-    /// The longest time without an acknowledgement among those that end after `from`.
-    fn longest_silence(&self, from: Moment, end: Moment) -> Option<Range<Moment>> {
-        let mut acknowledged: Vec<_> = self.times.iter().map(|time| time.end).collect();
-        acknowledged.sort_unstable();
-        acknowledged.push(end);
-        let silences = acknowledged
-            .windows(2)
-            .filter(|pair| pair[1] > from)
-            .map(|pair| pair[0]..pair[1]);
-        silences.max_by_key(|silence| silence.end - silence.start)
-    }
-
-    /// How long after `from` the first second began in which the puts due had a normal p99.
-    fn recovery(&self, from: Moment, end: Moment) -> Option<Duration> {
-        let later: Vec<_> = self
-            .times
-            .iter()
-            .filter(|time| time.start >= from)
-            .collect();
-        let mut starts = (0..)
-            .map(|tenth| from + SECOND / 10 * tenth)
-            .take_while(|&start| start + SECOND <= end);
-        let normal = starts.find(|&start| {
-            let due = later
-                .iter()
-                .filter(|time| (start..start + SECOND).contains(&time.start));
-            due.map(|time| time.end - time.start)
-                .collect::<Latencies>()
-                .p99_ms()
-                .is_some_and(|p99| p99 <= NORMAL_PUT_MS)
-        });
-        Some(normal? - from)
-    }
-}
 
 pub struct Observations<'a> {
     pub fleet: &'a Fleet,
