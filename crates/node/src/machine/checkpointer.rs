@@ -205,7 +205,14 @@ impl Checkpointer {
             base.note_deletions(deletions);
         }
         let (point, index) = (image.point.clone(), image.point.position.index);
-        let (source, meta, writer) = match self.base.as_ref().filter(|base| !base.is_worn_out()) {
+        // Without room for a new base, deltas still let the log be trimmed.
+        let room = store
+            .disks
+            .data
+            .available_bytes()?
+            .saturating_sub(store.tuning.reserve_bytes);
+        let usable = |base: &&Base| !base.is_worn_out() || room < base.total_bytes();
+        let (source, meta, writer) = match self.base.as_ref().filter(usable) {
             Some(base) => {
                 let (chunks, meta) = base.delta(image);
                 (

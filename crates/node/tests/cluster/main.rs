@@ -4,3 +4,4 @@ mod membership;
 mod recovery;
 mod serving;
 mod support;
+mod tls;

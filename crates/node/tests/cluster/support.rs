@@ -181,7 +181,10 @@ impl Cluster {
         let started = Instant::now();
         while self.running().any(|node| node.status().trimmed <= before) {
             assert!(started.elapsed() < PATIENCE, "the logs are never trimmed");
-            put(writer, "filler").await;
+            // Only its bulk matters.
+            let _ = writer
+                .write(proposal((0..5).map(|_| put_op("filler"))))
+                .await;
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     }

@@ -1,0 +1,95 @@
+//! Peers over mutual TLS.
+
+use std::sync::Arc;
+
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig, pki_types::PrivateKeyDer,
+    server::WebPkiClientVerifier,
+};
+use tidewater_node::{NodeConfig, PeerTls};
+use tidewater_storage::MemDisk;
+
+use crate::support::*;
+
+/// One certificate for every node of this process, which is its own authority.
+fn shared_certificate() -> PeerTls {
+    let url = fresh_url();
+    let host = url.split(['/', ':']).nth(3).unwrap();
+    let made = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    let chain = vec![made.cert.der().clone()];
+    let key = PrivateKeyDer::try_from(made.signing_key.serialize_der()).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(chain[0].clone()).unwrap();
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone());
+    let server =
+        ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+    let server = server
+        .unwrap()
+        .with_client_cert_verifier(verifier.build().unwrap());
+    let client =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let client = client.unwrap().with_root_certificates(roots);
+    PeerTls {
+        server: Arc::new(
+            server
+                .with_single_cert(chain.clone(), key.clone_key())
+                .unwrap(),
+        ),
+        client: Arc::new(client.with_client_auth_cert(chain, key).unwrap()),
+        admits: Arc::new(|_, _| true),
+    }
+}
+
+fn secure(config: &mut NodeConfig, tls: &PeerTls) {
+    let founders = config.initial_cluster.iter_mut().flat_map(|(_, urls)| urls);
+    let own = config
+        .listen_peer_urls
+        .iter_mut()
+        .chain(&mut config.advertise_peer_urls);
+    founders
+        .chain(own)
+        .for_each(|url| *url = url.replace("http:", "https:"));
+    config.peer_tls = Some(tls.clone());
+}
+
+#[tokio::test]
+async fn entries_snapshots_and_history_travel_over_tls() {
+    let tls = shared_certificate();
+    let mut cluster = Cluster::start_with(3, |config| secure(config, &tls)).await;
+    cluster.members[2].stop().await;
+    cluster.members[2].disk = MemDisk::new();
+    cluster.fill("key", 300).await;
+    cluster.members[2].start();
+    cluster.assert_holds("key", 300).await;
+}
+
+#[tokio::test]
+async fn a_certificate_that_is_not_a_peers_gets_no_data() {
+    let tls = shared_certificate();
+    let admits_nobody = PeerTls {
+        admits: Arc::new(|_, _| false),
+        ..tls.clone()
+    };
+    let mut cluster = Cluster::start_with(1, |config| secure(config, &tls)).await;
+    put(cluster.node(0), "secret").await;
+    let mut replica = Member::new("replica");
+    replica.config.replica_of = cluster.members[0].urls();
+    secure(&mut replica.config, &tls);
+    replica.start();
+    eventually("the replica has the key", || {
+        replica.node().state().get(b"secret").is_some()
+    })
+    .await;
+
+    cluster.members[0].stop().await;
+    cluster.members[0].config.peer_tls = Some(admits_nobody);
+    cluster.members[0].start();
+    put(cluster.node(0), "later").await;
+    eventually("the replica gives up", || {
+        !replica.node().status().health.serving
+    })
+    .await;
+    assert!(replica.node().state().get(b"later").is_none());
+}
