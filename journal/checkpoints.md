@@ -1,0 +1,57 @@
+# Checkpoints: a base and a delta
+
+## The problem
+
+The five nodes may lose power with the fleet, and must serve 5 s after they start. Loading 2 GB takes
+about 2 s of that, so replay has about a second: 200,000 puts, or a minute of the steady fleet.
+
+I first wrote the whole state each time, and expected a checkpoint to be cheap background work. A
+profile of one node said otherwise: about 3 core-seconds for 2 GB, nearly all of it in the kernel,
+copying into the page cache. At one every 97 s (1.5 s of reckoned replay), five nodes would write
+110 MB/s between them to record 4 MB/s of changes, and each would spend a whole core for seconds in
+the middle of every blip. Checkpointing less often made replay longer. No period suited both.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reuse the chunks that did not change | Writes are spread over the whole key space, so every 1 MiB chunk changes within seconds. Not built. |
+| Replay history instead of the log | The same number of puts, one at a time. Not built. |
+| A chain of small deltas | Applied one after another at start-up, on one core, with no saving for hot keys. Not built. |
+| One cumulative delta, merged while the base is decoded | Two files at most. Loading stays parallel. Built. |
+
+Finding the changed keys needs no bookkeeping, since each record has its revision. Deleted keys do:
+apply lists tombstones, and the checkpointer keeps those of keys that the base holds. The state's
+hash, in the delta's head, checks the result of the merge at every load.
+
+Deltas grow, so a new base is written when their sizes add up to the base's, or one reaches a quarter
+of it.
+
+## Numbers
+
+One node pinned to 3 cores of a busy shared machine, single runs, from the `measure` example: load
+2,000,000 keys of 1 KiB, overwrite 1,000,000 at random as fast as possible, and restart at once with
+a warm page cache. This is the worst case for replay, 25 to 30 times the fleet's write rate.
+
+| | Whole state each time (`3056433`) | Base and delta |
+|---|---|---|
+| Overwrites a second | 101,000 | 77,000 |
+| Their p99, and the worst | 194 ms, 370 ms | 30 ms, 46 ms |
+| Loaded after | 2.9 s | 1.6 s |
+| Serving after | 11.3 s | 5.6 s |
+
+Other changes fell between the two runs (the period went from 1.5 to 0.6 s of work, the rest after a
+checkpoint from twice its length to once, and opening the log got faster), and the machine's load
+differed, so only the direction is sure. Throughput fell: with uniform random keys at this rate a
+delta saves little, and there are more of them.
+
+## What is still wrong
+
+While a base is being written there are no deltas. Under a sustained flood, a power cut at the end of
+one leaves several seconds of replay. Throttling writes to the disk's checkpoint rate would bound
+that. I chose throughput, since the fleet's rate is nowhere near it.
+
+## Staggering
+
+Different periods for each node would drift into step now and then. Instead every node counts the
+same replay work for the same log, and each checkpoints at its own offset within one shared period.
