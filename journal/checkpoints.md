@@ -6,7 +6,7 @@ The five nodes may lose power with the fleet, and must serve 5 s after they star
 about 2 s of that, so replay has about a second: 200,000 puts, or a minute of the steady fleet.
 
 I first wrote the whole state each time, and expected a checkpoint to be cheap background work. A
-profile of one node said otherwise: about 3 core-seconds for 2 GB, nearly all of it in the kernel,
+profile of one node said otherwise: by my estimate 3 to 4 core-seconds for 2 GB, nearly all of it in the kernel,
 copying into the page cache. At one every 97 s (1.5 s of reckoned replay), five nodes would write
 110 MB/s between them to record 4 MB/s of changes, and each would spend a whole core for seconds in
 the middle of every blip. Checkpointing less often made replay longer. No period suited both.

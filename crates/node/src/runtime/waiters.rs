@@ -179,3 +179,58 @@ fn expire_reads<K>(reads: &mut VecDeque<(K, Read)>, now: Instant) {
 pub fn reply<T>(answer: Answer<T>, result: Result<T, Status>) {
     let _ = answer.send(result);
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    type Answered<T> = oneshot::Receiver<Result<T, Status>>;
+
+    /// A write that fills the window by itself.
+    fn heavy_write() -> (Write, Answered<Applied>) {
+        let (answer, answered) = oneshot::channel();
+        let write = Write {
+            payload: Bytes::new(),
+            commands: WINDOW_WEIGHT / COMMAND_WEIGHT,
+            arrived: Instant::now(),
+            answer,
+            _room: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+        };
+        (write, answered)
+    }
+
+    #[test]
+    fn only_a_write_that_was_never_proposed_is_refused() {
+        let mut waiters = Waiters::default();
+        let ((first, mut proposed), (second, mut queued)) = (heavy_write(), heavy_write());
+        for write in [first, second] {
+            waiters.add_write(write, |_| unreachable!("only renewals skip the backlog"));
+        }
+        waiters.admit(|_| Some(Seq(1)));
+        assert!(waiters.has_backlog());
+
+        waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT);
+        assert_eq!(proposed.try_recv().unwrap().err(), Some(errors::TIMED_OUT));
+        assert_eq!(
+            queued.try_recv().unwrap().err(),
+            Some(errors::refused(RETRY_AFTER))
+        );
+        assert_eq!((waiters.pending_writes(), waiters.proposed_weight), (0, 0));
+    }
+
+    #[test]
+    fn a_read_waits_for_its_own_confirmation_and_for_apply() {
+        let mut waiters = Waiters::default();
+        for ticket in [1, 2] {
+            waiters.add_read(Ticket(ticket), oneshot::channel().0);
+        }
+        assert_eq!(waiters.confirm(Ticket(1), LogIndex(10)).len(), 0);
+        assert_eq!(waiters.set_applied(LogIndex(9)).len(), 0);
+        assert_eq!(waiters.set_applied(LogIndex(11)).len(), 1);
+        assert_eq!(waiters.confirm(Ticket(2), LogIndex(11)).len(), 1);
+    }
+}
