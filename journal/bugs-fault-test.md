@@ -1,0 +1,14 @@
+# Bugs found by the black-box fault test
+
+| Found by | What went wrong | Regression test |
+|---|---|---|
+| `clock-steps`, first run | History's age came from the wall clock. A leader whose clock jumped hours ahead compacted away, on every node, revisions written seconds before, and watches got "compacted". Age now counts monotonic time only. | The `clock-steps` round of `TestPromisesHoldUnderEveryFault` |
+| A folder left from an earlier cluster with the same flags | The cluster id came from the flags, so the stranger was accepted. It had the later term and longer log, declared itself caught up, and served linearizable reads from the other cluster's data (revision 3000 where the cluster was at 160). Wiped afterwards, it aborted inside raft-rs. It is now recognised, and stops with a message. | `TestAnotherClustersFolderDoesNoHarm` |
+| 3,000 writers of 64 KiB on disks with a 200 ms fsync | Small writes on other connections queued behind the flood and timed out at 4 s. The write queue is now fair between connections. | `TestOverloadBringsOnlyDelayAndRefusals` |
+
+## Mistakes of the test itself
+
+- The disk-growth test ran its phases in 2 s each, but compacted history stays for 15 s. Each phase now outlasts that, and writes twice as much.
+- When the overload test first failed, I took the late replies for permitted delay and judged commits by the log alone. That was too lenient: the delay was hitting innocent connections. The test now demands both.
+- etcd's Go client 3.7.5 panics ("send on closed channel") if a requested progress notice arrives on a stream where a watch is being cancelled. The load now keeps the two on separate streams.
+- Raw streams did not ask for `prev_kv` although their record said so. The checker reported it at once.

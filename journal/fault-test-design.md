@@ -1,0 +1,43 @@
+# How the black-box fault test judges a run
+
+## The problem
+
+Nine promises cover keys, watches, locks and leases, and the test may use only the public API. Faults leave hundreds of writes with unknown outcomes in each run.
+
+## One log instead of one big model
+
+A porcupine model of the whole store would have to carry revisions, ranges and leases, and each unknown write stays open for ever and doubles its search. I did not build that. Instead one watch on every key records what each revision did, and compaction is never allowed past it. Every value is unique, so the log settles every unknown write, and the other checks become comparisons that take about a second for 250,000 calls.
+
+The log comes from the system under test, so it is checked too: no gaps, every acknowledged write once, nothing refused or unsent, and equal to a final read of every node. porcupine still runs per key on values alone, as a second opinion that ignores revisions.
+
+## Proxies instead of network namespaces
+
+Namespaces need privileges, and dropping packets one way kills TCP both ways, so they cannot make a true one-way partition. A proxy can, but must know who dialled without parsing a private protocol. It asks the kernel for the socket's inode and finds the process that holds it.
+
+## Power cuts without privileges
+
+SIGKILL keeps the page cache, so it cannot test fsync. A FUSE file system would see everything but needs the right to mount. A preloaded library sees libc's writes and fsyncs, journals them, and lets the test undo or tear what was unsynced. It also stalls, fills and fails the disk. It does nothing to etcd, which bypasses libc, and it does not undo renames. Slowing fsync by 80 ms before the cut puts writes in the window.
+
+## Does it bite?
+
+Against etcd 3.7.5, while Tidewater did not yet run, it found faults that etcd is known for:
+
+| Test | What etcd did |
+|---|---|
+| `old-disk-votes` | Lost some 350 acknowledged revisions, and used them again |
+| `pause` | Expired leases about 0.2 s before their TTL had passed, just after paused nodes woke |
+| Known fault 7, and the fleet | Told lapsed candidates that they had won |
+| Known fault 2 | Kept an abandoned 15 s lease through 6 elections |
+| Known fault 3 | Did not expire 10,000 leases within 10 s of their TTL |
+| Known fault 23 | Still refused writes a minute after the data was deleted |
+
+Against Tidewater's planted bugs, with seed 1 and 40 s for each:
+
+| Planted bug | Faults dealt | Reported as |
+|---|---|---|
+| `ack-before-fsync` | `blackout` | P1, P2, P4 and others |
+| `unconfirmed-read` | `depose,isolate` | P4, P6 |
+| `deposed-renewal` | `depose,isolate` | P7 |
+| `early-expiry` | `kill,pause,move-leader` | P7 |
+| `dropped-event` | `kill` | P2, P5 and others |
+| `rolled-back-vote` | `old-disk-votes` | P1, P2, P4, P9 and others, in the first round |
