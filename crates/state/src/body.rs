@@ -45,6 +45,15 @@ impl Body {
         self.len == 0
     }
 
+    /// The memory that it holds, apart from the records that it shares with the store.
+    pub fn held_bytes(&self) -> usize {
+        let pieces = self.pieces.iter().map(|piece| match piece {
+            Piece::Bytes(bytes) => bytes.len(),
+            Piece::Records(_, records) => size_of_val(records.as_slice()),
+        });
+        self.tail.len() + pieces.sum::<usize>()
+    }
+
     /// Moves the next `max` bytes to `out`, or all that remain if they are fewer.
     pub fn write_next(&mut self, out: &mut BytesMut, max: usize) {
         let mut room = max.min(self.len);

@@ -71,9 +71,9 @@ impl Leases {
         self.starting_at(LeaseId(i64::MIN))
     }
 
-    /// The keys attached to a lease, or none if it does not exist.
-    pub fn keys(&self, id: LeaseId) -> impl Iterator<Item = &Record> {
-        self.get(id).into_iter().flat_map(|lease| lease.keys.iter())
+    /// The keys attached to a lease that exists.
+    pub fn keys(&self, id: LeaseId) -> Option<&Tree> {
+        self.get(id).map(|lease| &lease.keys)
     }
 
     /// Moves id picking to a stretch of 2^32 ids that `seed` chooses.

@@ -24,6 +24,9 @@ use crate::{
 /// `RangeResponse.kvs`.
 const KVS: u32 = 2;
 
+/// What a visit to history is reckoned at, in keys.
+const HISTORY_COST: usize = 4096;
+
 /// What one request may still spend while it holds the state.
 pub(crate) struct Budget {
     /// Keys to look at.
@@ -90,6 +93,20 @@ pub(crate) fn read(
         revision: current,
         content: Content::Range(Box::new(deferred)),
     }
+}
+
+/// The most keys that `request` looks at, once `added` more have joined `keys`.
+pub(crate) fn cost(keys: &Tree, added: usize, request: &pb::RangeRequest) -> usize {
+    let history = if request.revision > 0 {
+        HISTORY_COST
+    } else {
+        0
+    };
+    if request.range_end.is_empty() || request.count_only {
+        return history;
+    }
+    let query = Query::from(request);
+    history + query.narrow(0..keys.span(&query.range).len() + added).len()
 }
 
 impl DeferredRange {

@@ -13,7 +13,7 @@ use crate::{
     keys::Keys,
     lease::Leases,
     range::{self, Budget, key_range},
-    tree::Summary,
+    tree::{Summary, Tree},
 };
 
 /// What a lease counts against the quota.
@@ -195,7 +195,7 @@ impl State {
             return Ok(());
         }
         self.auth
-            .may_each(caller, Access::Write, self.leases.keys(id))
+            .may_each(caller, Access::Write, self.leases.keys(id).into_iter())
     }
 
     pub fn time_to_live(
@@ -204,15 +204,18 @@ impl State {
         request: &pb::LeaseTimeToLiveRequest,
     ) -> Result<Reply, Status> {
         let id = LeaseId(request.id);
-        let listed = || self.leases.keys(id).take_while(|_| request.keys);
-        self.auth.may_each(caller, Access::Read, listed())?;
+        let listed = self.leases.keys(id).filter(|_| request.keys);
+        self.auth
+            .may_each(caller, Access::Read, listed.into_iter())?;
         let lease = self.leases.get(id);
         let response = pb::LeaseTimeToLiveResponse {
             header: None,
             id: id.0,
             ttl: lease.map_or(-1, |lease| lease.remaining(self.leases.clock_ms)),
             granted_ttl: lease.map_or(0, |lease| lease.ttl),
-            keys: listed()
+            keys: listed
+                .into_iter()
+                .flat_map(Tree::iter)
                 .map(|record| Bytes::copy_from_slice(record.key()))
                 .collect(),
         };
@@ -221,7 +224,7 @@ impl State {
 
     /// In id order. As in etcd, this takes read access to every leased key.
     pub fn list_leases(&self, caller: &Caller) -> Result<Reply, Status> {
-        let leased = self.leases.iter().flat_map(|(_, lease)| lease.keys.iter());
+        let leased = self.leases.iter().map(|(_, lease)| &lease.keys);
         self.auth.may_each(caller, Access::Read, leased)?;
         let response = pb::LeaseLeasesResponse {
             header: None,

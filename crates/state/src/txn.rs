@@ -22,6 +22,29 @@ use crate::{
     validate::{both_branches, requests, require},
 };
 
+/// A transaction may cover the whole store twice, and this many keys more. Nesting would otherwise
+/// let one request scan it 100,000 times, on every node, and again at each replay of the log.
+const SPARE_REACH: usize = 1 << 20;
+
+const TOO_WIDE: Status = Status::constant(
+    Code::InvalidArgument,
+    "tidewater: the transaction's ranges cover too many keys between them; split it up",
+);
+
+/// How many more keys a transaction's comparisons and reads may cover.
+struct Reach {
+    left: usize,
+    /// The puts planned so far, which later reads may find too.
+    puts: usize,
+}
+
+impl Reach {
+    fn spend(&mut self, keys: usize) -> Result<(), Status> {
+        self.left = self.left.checked_sub(keys).ok_or(TOO_WIDE)?;
+        Ok(())
+    }
+}
+
 /// The branch that a transaction takes.
 pub(crate) struct Plan<'a> {
     pub succeeded: bool,
@@ -86,10 +109,19 @@ impl State {
             self.auth.require_valid_token(caller)?;
             self.authorize_txn(caller, txn)?;
         }
-        self.choose(txn)
+        let left = 2 * self.key_count() + SPARE_REACH;
+        self.choose(txn, &mut Reach { left, puts: 0 })
     }
 
-    fn choose<'a>(&self, txn: &'a pb::TxnRequest) -> Result<Plan<'a>, Status> {
+    fn choose<'a>(&self, txn: &'a pb::TxnRequest, reach: &mut Reach) -> Result<Plan<'a>, Status> {
+        for compare in txn
+            .compare
+            .iter()
+            .filter(|compare| !compare.range_end.is_empty())
+        {
+            let range = key_range(&compare.key, &compare.range_end);
+            reach.spend(self.keys.tree.span(&range).len())?;
+        }
         let succeeded = txn.compare.iter().all(|compare| self.holds(compare));
         let branch = if succeeded {
             &txn.success
@@ -97,12 +129,17 @@ impl State {
             &txn.failure
         };
         let steps = requests(branch).map(|request| match request {
-            Request::RequestRange(range) => self
-                .check_readable(range.revision)
-                .map(|()| Step::Range(range)),
-            Request::RequestPut(put) => self.check_put(put).map(|()| Step::Put(put)),
+            Request::RequestRange(range) => {
+                self.check_readable(range.revision)?;
+                reach.spend(range::cost(&self.keys.tree, reach.puts, range))?;
+                Ok(Step::Range(range))
+            }
+            Request::RequestPut(put) => {
+                reach.puts += 1;
+                self.check_put(put).map(|()| Step::Put(put))
+            }
             Request::RequestDeleteRange(delete) => Ok(Step::Delete(delete)),
-            Request::RequestTxn(nested) => self.choose(nested).map(Step::Txn),
+            Request::RequestTxn(nested) => self.choose(nested, reach).map(Step::Txn),
         });
         Ok(Plan {
             succeeded,

@@ -75,6 +75,16 @@ pub fn is_serializable(txn: &pb::TxnRequest) -> bool {
     txn.success.iter().chain(&txn.failure).any(asks) && all_ranges(txn, |range| range.serializable)
 }
 
+/// Whether deciding the transaction may mean looking at many keys.
+pub fn compares_ranges(txn: &pb::TxnRequest) -> bool {
+    txn.compare
+        .iter()
+        .any(|compare| !compare.range_end.is_empty())
+        || both_branches(txn).any(
+            |request| matches!(request, Request::RequestTxn(nested) if compares_ranges(nested)),
+        )
+}
+
 fn all_ranges(txn: &pb::TxnRequest, test: fn(&pb::RangeRequest) -> bool) -> bool {
     both_branches(txn).all(|request| match request {
         Request::RequestRange(range) => test(range),

@@ -6,7 +6,7 @@ use tidewater_wire::{
     authpb::{Permission, permission::Type},
 };
 
-use crate::range::key_range;
+use crate::{range::key_range, tree::Tree};
 
 /// Half-open intervals in order, none touching another.
 #[derive(Clone)]
@@ -46,10 +46,6 @@ impl Coverage {
         Self(intervals)
     }
 
-    pub fn contains(&self, key: &[u8]) -> bool {
-        self.reach_from(key).is_some()
-    }
-
     /// The end of the interval that holds `key`.
     fn reach_from(&self, key: &[u8]) -> Option<&End> {
         let started = self.0.partition_point(|(start, _)| &start[..] <= key);
@@ -73,4 +69,25 @@ pub(super) fn covers<'a>(
             Some(_) => return true,
         }
     }
+}
+
+/// Whether the roles together cover every one of `keys`. It skips a whole interval at a time: each
+/// put to a lease asks this, so a look at every key would make filling a lease quadratic.
+pub(super) fn covers_each<'a>(
+    roles: impl Iterator<Item = &'a Coverage> + Clone,
+    keys: &Tree,
+) -> bool {
+    let mut unchecked = 0..keys.len();
+    while let Some(first) = keys.records(unchecked).next() {
+        match roles
+            .clone()
+            .filter_map(|role| role.reach_from(first.key()))
+            .max()
+        {
+            None => return false,
+            Some(End::Never) => break,
+            Some(End::Before(end)) => unchecked = keys.span(&KeyRange::From(end.clone())),
+        }
+    }
+    true
 }

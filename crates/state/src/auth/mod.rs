@@ -18,7 +18,7 @@ use tidewater_wire::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::coverage::Coverage;
-use crate::{Caller, Record, validate::require};
+use crate::{Caller, tree::Tree, validate::require};
 
 /// The user who must exist while authentication is on, and the role that may do anything.
 const ROOT: &str = "root";
@@ -202,20 +202,17 @@ impl Auth {
         require(covered, errors::PERMISSION_DENIED)
     }
 
-    /// Checks every one of `records`. They are not looked at if the caller is unrestricted.
+    /// Checks every key of `trees`. They are not looked at if the caller is unrestricted.
     pub(crate) fn may_each<'a>(
         &self,
         caller: &Caller,
         access: Access,
-        mut records: impl Iterator<Item = &'a Record>,
+        mut trees: impl Iterator<Item = &'a Tree>,
     ) -> Result<(), Status> {
         let Some(user) = self.restricted(caller)? else {
             return Ok(());
         };
-        let covered = records.all(|record| {
-            self.coverages(user, access)
-                .any(|coverage| coverage.contains(record.key()))
-        });
+        let covered = trees.all(|keys| coverage::covers_each(self.coverages(user, access), keys));
         require(covered, errors::PERMISSION_DENIED)
     }
 
@@ -287,7 +284,7 @@ impl Auth {
             } => self
                 .users
                 .get(&**user)
-                .filter(|user| user.password_revision <= *auth_revision)
+                .filter(|user| !user.no_password && user.password_revision <= *auth_revision)
                 .ok_or(errors::INVALID_AUTH_TOKEN)?,
         };
         Ok((!user.holds(ROOT)).then_some(user))

@@ -219,3 +219,37 @@ fn a_token_dies_with_its_password_even_if_the_name_returns() {
 fn secrets_stay_out_of_debug_output() {
     assert!(!format!("{:?}", Op::auth(AuthOp::UserAdd(credentials("ann")))).contains("hush"));
 }
+
+#[test]
+fn one_forbidden_key_among_many_closes_a_lease() {
+    let (mut store, ann) = secured();
+    for number in 0..300 {
+        let key = format!("{}{number}", ["a", "b", "w"][number % 3]);
+        store.apply_as(&ann, Op::Put(put(&key, "", 2))).unwrap();
+    }
+    for forbidden in ["A", "c", "vz"] {
+        store.apply(Op::Put(put(forbidden, "", 2))).unwrap();
+        assert_eq!(
+            store.state.may_renew(&ann, LeaseId(2)),
+            Err(errors::PERMISSION_DENIED)
+        );
+        store.apply(Op::DeleteRange(delete(forbidden, ""))).unwrap();
+        assert_eq!(store.state.may_renew(&ann, LeaseId(2)), Ok(()));
+    }
+}
+
+#[test]
+fn no_token_stands_for_a_user_without_a_password() {
+    let (mut store, _) = secured();
+    let user = Credentials {
+        no_password: true,
+        ..credentials("cert")
+    };
+    store.apply(Op::auth(AuthOp::UserAdd(user))).unwrap();
+    let auth = store.state.auth();
+    let forged = Caller::Token {
+        user: "cert".into(),
+        auth_revision: auth.revision(),
+    };
+    assert_eq!(auth.require_user(&forged), Err(errors::INVALID_AUTH_TOKEN));
+}

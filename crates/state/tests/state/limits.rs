@@ -167,3 +167,40 @@ fn a_long_list_keeps_its_revision_and_streams_in_whole_records() {
     assert_eq!((kvs.len(), last.count), (KEYS, KEYS as i64));
     assert!(kvs.is_sorted_by(|a, b| a.key < b.key));
 }
+
+#[test]
+fn one_transaction_cannot_scan_the_store_over_and_over() {
+    let mut store = Store::default();
+    for number in 0..2000 {
+        store
+            .apply(Op::Put(put(&format!("k{number}"), "", 0)))
+            .unwrap();
+    }
+    let compare = pb::Compare {
+        result: pb::compare::CompareResult::Greater.into(),
+        key: "k".into(),
+        range_end: "l".into(),
+        ..Default::default()
+    };
+    let comparing = pb::TxnRequest {
+        compare: vec![compare; 64],
+        ..txn([writes("new")], [])
+    };
+    let reading = |request| txn(vec![Request::RequestRange(request); 64], []);
+    let nested = |inner| Op::Txn(txn(vec![Request::RequestTxn(inner); 64], []));
+    let mut comparing_only = comparing.clone();
+    comparing_only.success.clear();
+
+    for inner in [comparing_only, reading(range("k", "l"))] {
+        let op = nested(inner);
+        validate(&op, &Limits::default()).unwrap();
+        let refusal = store.apply(op).unwrap_err();
+        assert!(refusal.message.contains("too many keys"), "{refusal}");
+    }
+    let page = pb::RangeRequest {
+        limit: 10,
+        ..range("k", "l")
+    };
+    store.apply(nested(reading(page))).unwrap();
+    assert!(store.apply(Op::Txn(comparing)).unwrap().succeeded());
+}
