@@ -25,6 +25,11 @@ use crate::{
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the watch");
 
+const TOO_LARGE: Status = Status::constant(
+    Code::ResourceExhausted,
+    "the events of one revision exceed 2 GiB",
+);
+
 /// Every change to a range, once and in order.
 pub struct Watch {
     client: Client,
@@ -168,6 +173,10 @@ async fn next_reply(replies: &mut Receiver) -> std::result::Result<pb::WatchResp
     let reply: pb::WatchResponse = replies.next().await?.ok_or(ENDED)?;
     if reply.compact_revision > 0 {
         return Err(errors::compacted(Revision(reply.compact_revision)));
+    }
+    // Unasked, a node sends these only for a revision that no one message can hold.
+    if reply.fragment {
+        return Err(TOO_LARGE);
     }
     if !reply.canceled {
         return Ok(reply);

@@ -93,6 +93,8 @@ impl Groups {
                 Place::Key(key) => self.keys.remove(key),
                 Place::Span(span) => self.spans.remove(&span),
             };
+            // The group may linger, and nobody would be charged for a long range.
+            group.range = KeyRange::Key(Bytes::new());
             self.free_if_unused(id);
         }
     }

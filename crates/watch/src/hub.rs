@@ -20,6 +20,9 @@ use crate::{
     spec::Options,
 };
 
+/// A watch weighs one more for each this many bytes of its range, of which it may keep two copies.
+const RANGE_BYTES_PER_WEIGHT: usize = 256;
+
 const EMPTY_RANGE: &str = "mvcc: watcher range is empty";
 const DUPLICATE_ID: &str = "mvcc: duplicate watch ID provided on the WatchStream";
 
@@ -51,6 +54,8 @@ struct Stream<T> {
     fetching: bool,
     /// Ended watches that `owed` or `behind` still name.
     ended: usize,
+    /// What its running watches weigh beyond one each.
+    extra_weight: usize,
     due: Option<Lane>,
     progress_requested: bool,
 }
@@ -111,6 +116,7 @@ impl<T> Hub<T> {
             behind: VecDeque::new(),
             fetching: false,
             ended: 0,
+            extra_weight: 0,
             due: None,
             progress_requested: false,
         }))
@@ -134,6 +140,23 @@ impl<T> Hub<T> {
     pub fn watch_count(&self, stream: StreamId) -> usize {
         let stream = &self.streams[stream.0];
         stream.by_id.len() + stream.ended
+    }
+
+    /// The stream's memory, in ordinary watches. One on very long keys counts as several.
+    pub fn weight(&self, stream: StreamId) -> usize {
+        self.watch_count(stream) + self.streams[stream.0].extra_weight
+    }
+
+    /// How many watches have yet to be sent everything up to `revision`.
+    pub fn lagging(&self, revision: Revision) -> usize {
+        let queued = self
+            .streams
+            .iter()
+            .flat_map(|(_, stream)| stream.owed.iter().chain(&stream.behind));
+        queued
+            .map(|&slot| &self.watches[slot])
+            .filter(|watch| watch.position == Position::Queued && watch.sent < revision)
+            .count()
     }
 
     /// Answers a request for a watch. `oldest` is the oldest start that compaction has left.
@@ -169,6 +192,7 @@ impl<T> Hub<T> {
         });
         let stream = &mut self.streams[stream.0];
         stream.by_id.insert(id, slot);
+        stream.extra_weight += extra_weight(&spec.range);
         stream.owed.push_back(slot);
     }
 
@@ -194,6 +218,7 @@ impl<T> Hub<T> {
     fn end(&mut self, slot: usize) {
         let watch = &mut self.watches[slot];
         let group = watch.group;
+        self.streams[watch.stream.0].extra_weight -= extra_weight(&self.groups[group].range);
         if let Position::Waiting(index) = watch.position {
             self.watches.remove(slot);
             let waiting = &mut self.groups[group].waiting;
@@ -207,6 +232,14 @@ impl<T> Hub<T> {
         }
         self.groups.leave(group);
     }
+}
+
+fn extra_weight(range: &KeyRange) -> usize {
+    let bytes = match range {
+        KeyRange::Key(key) | KeyRange::From(key) => key.len(),
+        KeyRange::Between(start, end) => start.len() + end.len(),
+    };
+    bytes / RANGE_BYTES_PER_WEIGHT
 }
 
 impl<T> Stream<T> {

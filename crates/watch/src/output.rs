@@ -1,6 +1,9 @@
 //! Writes `WatchResponse` messages, each with its gRPC prefix.
 //!
-//! Records are stored in wire form, so an event is a few tag bytes around a copy.
+//! Records are stored in wire form, so an event is a few tag bytes around a copy. A revision of any
+//! size goes in one message, so the events of a long one are encoded only as the client takes them.
+
+use std::{collections::VecDeque, mem, vec};
 
 use bytes::{BufMut, BytesMut};
 use prost::{
@@ -21,13 +24,29 @@ const TYPE: u32 = 1;
 const KV: u32 = 2;
 const PREV_KV: u32 = 3;
 
-/// Messages for one stream, to be sent in one piece.
+/// Longer messages are encoded as they are taken, about `CHUNK_BYTES` at a time.
+const EAGER_BYTES: usize = 512 << 10;
+const CHUNK_BYTES: usize = 128 << 10;
+/// No client takes a message of 2 GiB, and gRPC cannot express one of 4 GiB. A revision as large
+/// as this goes in fragments whether they were asked for or not.
+const MAX_MESSAGE_BYTES: usize = (2 << 30) - (1 << 20);
+
+/// Messages for one stream.
 #[derive(Debug)]
 pub struct Output {
+    /// What comes before `bytes`. Usually nothing.
+    pieces: VecDeque<Piece>,
+    piece_bytes: usize,
     bytes: BytesMut,
     header: pb::ResponseHeader,
     fragment_bytes: usize,
     events: u64,
+}
+
+#[derive(Debug)]
+enum Piece {
+    Encoded(BytesMut),
+    Events(vec::IntoIter<Change>, Options),
 }
 
 impl Output {
@@ -35,6 +54,8 @@ impl Output {
     /// gets messages of about `fragment_bytes` at most.
     pub fn new(header: pb::ResponseHeader, fragment_bytes: usize) -> Self {
         Self {
+            pieces: VecDeque::new(),
+            piece_bytes: 0,
             bytes: BytesMut::new(),
             header,
             fragment_bytes,
@@ -43,11 +64,11 @@ impl Output {
     }
 
     pub fn len(&self) -> usize {
-        self.bytes.len()
+        self.piece_bytes + self.bytes.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.len() == 0
     }
 
     /// How many events have been written.
@@ -55,8 +76,35 @@ impl Output {
         self.events
     }
 
-    pub fn into_bytes(self) -> BytesMut {
-        self.bytes
+    /// Takes the next bytes to send, which need not end where a message does.
+    pub fn take_chunk(&mut self) -> BytesMut {
+        let chunk = match self.pieces.pop_front() {
+            None => return mem::take(&mut self.bytes),
+            Some(Piece::Encoded(bytes)) => bytes,
+            Some(Piece::Events(mut changes, options)) => {
+                let mut chunk = BytesMut::new();
+                while chunk.len() < CHUNK_BYTES
+                    && let Some(change) = changes.next()
+                {
+                    encode_event(&change, options, &mut chunk);
+                }
+                if changes.len() > 0 {
+                    self.pieces.push_front(Piece::Events(changes, options));
+                }
+                chunk
+            }
+        };
+        self.piece_bytes -= chunk.len();
+        chunk
+    }
+
+    /// Everything at once.
+    pub fn into_bytes(mut self) -> BytesMut {
+        let mut all = self.take_chunk();
+        while !self.is_empty() {
+            all.unsplit(self.take_chunk());
+        }
+        all
     }
 
     pub(crate) fn created(&mut self, id: i64, revision: Revision) {
@@ -105,7 +153,7 @@ impl Output {
         let limit = if options.fragment {
             self.fragment_bytes
         } else {
-            usize::MAX
+            MAX_MESSAGE_BYTES
         };
         let mut rest = changes.filter(move |change| options.wants(change));
         let Some(last) = rest.clone().last() else {
@@ -125,8 +173,16 @@ impl Output {
                 bytes += len;
             }
             self.begin(&response, bytes);
-            for change in rest.by_ref().take(count) {
-                self.event(change, options);
+            self.events += count as u64;
+            let events = rest.by_ref().take(count);
+            if bytes <= EAGER_BYTES {
+                events.for_each(|change| encode_event(change, options, &mut self.bytes));
+            } else {
+                self.piece_bytes += self.bytes.len() + bytes;
+                self.pieces.extend([
+                    Piece::Encoded(mem::take(&mut self.bytes)),
+                    Piece::Events(Vec::from_iter(events.cloned()).into_iter(), options),
+                ]);
             }
             if !response.fragment {
                 return true;
@@ -148,32 +204,36 @@ impl Output {
     /// Starts a message that `event_bytes` of events will complete.
     fn begin(&mut self, response: &pb::WatchResponse, event_bytes: usize) {
         let len = response.encoded_len() + event_bytes;
-        self.bytes.reserve(frame::PREFIX_LEN + len);
+        let eager_len = if event_bytes <= EAGER_BYTES {
+            len
+        } else {
+            len - event_bytes
+        };
+        self.bytes.reserve(frame::PREFIX_LEN + eager_len);
         self.bytes.put_slice(&frame::prefix(len));
         response.encode_raw(&mut self.bytes);
     }
+}
 
-    fn event(&mut self, change: &Change, options: Options) {
-        self.open_field(EVENTS, event_len(change, options));
-        if change.record.is_tombstone() {
-            encoding::int32::encode(TYPE, &(EventType::Delete as i32), &mut self.bytes);
-        }
-        self.record(KV, &change.record);
-        if let Some(prev) = wanted_prev(change, options) {
-            self.record(PREV_KV, prev);
-        }
-        self.events += 1;
+fn encode_event(change: &Change, options: Options, out: &mut BytesMut) {
+    open_field(EVENTS, event_len(change, options), out);
+    if change.record.is_tombstone() {
+        encoding::int32::encode(TYPE, &(EventType::Delete as i32), out);
     }
+    encode_record(KV, &change.record, out);
+    if let Some(prev) = wanted_prev(change, options) {
+        encode_record(PREV_KV, prev, out);
+    }
+}
 
-    fn record(&mut self, field: u32, record: &Record) {
-        self.open_field(field, record.wire().len());
-        self.bytes.extend_from_slice(record.wire());
-    }
+fn encode_record(field: u32, record: &Record, out: &mut BytesMut) {
+    open_field(field, record.wire().len(), out);
+    out.extend_from_slice(record.wire());
+}
 
-    fn open_field(&mut self, field: u32, len: usize) {
-        encode_key(field, WireType::LengthDelimited, &mut self.bytes);
-        encode_varint(len as u64, &mut self.bytes);
-    }
+fn open_field(field: u32, len: usize, out: &mut BytesMut) {
+    encode_key(field, WireType::LengthDelimited, out);
+    encode_varint(len as u64, out);
 }
 
 fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
@@ -191,4 +251,31 @@ pub(crate) fn event_len(change: &Change, options: Options) -> usize {
 /// The size of a field of `len` bytes whose tag takes one byte.
 fn field_len(len: usize) -> usize {
     1 + encoded_len_varint(len as u64) + len
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_wire::LeaseId;
+
+    use super::*;
+    use crate::WatchSpec;
+
+    #[test]
+    fn a_revision_too_large_for_grpc_goes_in_fragments_and_is_encoded_as_it_is_taken() {
+        let (revision, value) = (Revision(2), vec![b'v'; 1 << 20]);
+        let record = Record::new(b"key", &value, revision, revision, 1, LeaseId(0));
+        let changes = vec![Change { record, prev: None }; 5000];
+        let spec = WatchSpec::from(&pb::WatchCreateRequest::default());
+        let mut out = Output::new(pb::ResponseHeader::default(), 0);
+        assert!(out.events(0, spec.options, changes.iter()));
+        assert!(out.len() > changes.len() * value.len());
+
+        let head = out.take_chunk();
+        assert!(
+            pb::WatchResponse::decode(&head[frame::PREFIX_LEN..])
+                .unwrap()
+                .fragment
+        );
+        assert!(out.take_chunk().len() < 2 * value.len());
+    }
 }

@@ -8,6 +8,10 @@ use crate::groups::GroupId;
 
 /// Changes matched in one call, so that a burst of them cannot keep the thread from its requests.
 const FEED_SLICE: usize = 1024;
+/// Matches made in one call. Thousands of overlapping ranges, or one vast revision, could
+/// otherwise hold the thread for seconds.
+const MAX_MATCHES: usize = 100_000;
+
 /// A group with at most this many watches is [`Lane::Direct`].
 const DIRECT_GROUP_MEMBERS: usize = 2;
 
@@ -34,17 +38,18 @@ impl<T> Hub<T> {
         }
         let mut changes = Vec::new();
         let Some(through) = history.feed(self.head, FEED_SLICE, &mut changes) else {
-            // The feed has moved on, or a snapshot has replaced it. Every cursor reads the stretch
-            // that was missed from history, or learns that it is gone.
-            for group in self.groups.restart_at(newest) {
-                self.mark(group, self.head);
-            }
-            self.head = newest;
+            // The feed has moved on, or a snapshot has replaced it.
+            self.skip_to(newest);
             return false;
         };
-        let mut matched = Vec::new();
+        let (mut matched, mut matches) = (Vec::new(), 0);
         for change in &changes {
             self.groups.matching(change.record.key(), &mut matched);
+            matches += matched.len();
+            if matches > MAX_MATCHES {
+                self.skip_to(newest.max(through));
+                return false;
+            }
             for group in matched.drain(..) {
                 self.mark(group, change.record.mod_revision().previous());
                 self.groups.keep(group, change);
@@ -52,6 +57,15 @@ impl<T> Hub<T> {
         }
         self.head = through;
         through < newest
+    }
+
+    /// Moves the head without matching. Every cursor reads the stretch that was missed from
+    /// history, in its own stream's turn, or learns that it is gone.
+    fn skip_to(&mut self, head: Revision) {
+        for group in self.groups.restart_at(head) {
+            self.mark(group, self.head);
+        }
+        self.head = head;
     }
 
     /// An upper bound on the streams that are due in `lane`.

@@ -156,3 +156,27 @@ fn a_change_that_many_watch_waits_for_a_sweep() {
     assert_eq!(rig.hub.take_due(Lane::Direct), Some(&3));
     assert_eq!(rig.hub.due_count(Lane::FanOut), 3);
 }
+
+#[test]
+fn a_change_that_matches_too_many_ranges_reaches_them_from_history() {
+    let mut rig = Rig::new();
+    let stream = rig.hub.open(0);
+    for number in 0..200 {
+        rig.create(stream, &watch("k", &format!("l{number}"), 0));
+    }
+    rig.drain(stream);
+    let written: Vec<i64> = (0..600).map(|_| rig.write([("k1", 1)]).0).collect();
+    rig.follow();
+    assert_eq!(rig.hub.lagging(rig.hub.head()), 200);
+
+    let sent = rig.drain(stream);
+    for id in 0..200 {
+        let own: Vec<_> = sent
+            .iter()
+            .filter(|response| response.watch_id == id)
+            .cloned()
+            .collect();
+        assert_eq!(revisions(&own), written);
+    }
+    assert_eq!(rig.hub.lagging(rig.hub.head()), 0);
+}
