@@ -71,7 +71,8 @@ async fn as_leader(
     leader: electionpb::LeaderKey,
     request: Request,
 ) -> Result<Reply, Status> {
-    let op = queue::guarded(leader.key, TargetUnion::CreateRevision(leader.rev), request);
+    let leads = queue::has(leader.key, TargetUnion::CreateRevision(leader.rev));
+    let op = queue::guarded(vec![leads], request);
     Ok(call.write(op).await?.value)
 }
 

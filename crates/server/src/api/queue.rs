@@ -17,7 +17,7 @@ use tokio::{sync::oneshot, task::spawn_local};
 
 use crate::{
     call::{Answer, Call},
-    front::{connection::Connection, subscription::Subscription},
+    front::{connection::Connection, shard::Shard, subscription::Subscription},
 };
 
 /// As in etcd, a candidate that brings no lease is given one of this many seconds.
@@ -172,22 +172,35 @@ impl Line {
             Ok(place) => place,
             Err(status) => return drop(joined.send(Err(status))),
         };
-        // An earlier call may have been told that this key won, and must keep what it holds.
-        let held = token != modified
-            && matches!(self.position(&shard.node().state(), token), Ok((_, None)));
         drop(joined.send(Ok((token, fresh))));
-        if granted.await.is_ok() || held {
+        if granted.await.is_ok() {
             return;
         }
-        // A repeat of the call, perhaps on another node, puts the key again. The comparison then
-        // fails, and that call keeps its place.
-        let unchanged = TargetUnion::ModRevision(modified.0);
-        let withdrawal = Request::RequestDeleteRange(deletion(self.key.clone()));
-        let op = guarded(self.key, unchanged, withdrawal);
-        let bytes = op.encoded_len();
-        if let Err(error) = connection.write(Command { caller, op }, bytes).await {
-            tracing::debug!(%error, "a candidate's key stays until its lease ends");
+        while let Some(op) = self.withdrawal(shard, token, modified) {
+            let (caller, bytes) = (caller.clone(), op.encoded_len());
+            if let Err(error) = connection.write(Command { caller, op }, bytes).await {
+                return tracing::debug!(%error, "a candidate's key stays until its lease ends");
+            }
         }
+    }
+
+    /// What deletes the key that a call put at `modified`, unless it is gone or must stay.
+    fn withdrawal(&self, shard: &Shard, token: Revision, modified: Revision) -> Option<Op> {
+        let state = shard.node().state();
+        // A repeat of the call, perhaps on another node, puts the key again and keeps its place.
+        state
+            .get(&self.key)
+            .filter(|own| own.mod_revision() == modified)?;
+        let mut conditions = vec![has(self.key.clone(), TargetUnion::ModRevision(modified.0))];
+        if token != modified {
+            // This call is the repeat. Once nobody is ahead, the earlier one may have been told
+            // that it won, on a node that is further on, and must keep what it holds.
+            let ahead = state.newest_before(&self.prefix, token)?;
+            let still_there = TargetUnion::CreateRevision(ahead.create_revision().0);
+            conditions.push(has(Bytes::copy_from_slice(ahead.key()), still_there));
+        }
+        let delete = Request::RequestDeleteRange(deletion(self.key.clone()));
+        Some(guarded(conditions, delete))
     }
 }
 
@@ -241,19 +254,24 @@ pub(super) fn deletion(key: Bytes) -> pb::DeleteRangeRequest {
     }
 }
 
-/// A transaction that makes `request` only if one of the revisions of `key` is as `expected`.
-pub(super) fn guarded(key: Bytes, expected: TargetUnion, request: Request) -> Op {
+/// The condition that one of the revisions of `key` is as `expected`.
+pub(super) fn has(key: Bytes, expected: TargetUnion) -> pb::Compare {
     let target = match expected {
         TargetUnion::CreateRevision(_) => pb::compare::CompareTarget::Create,
         _ => pb::compare::CompareTarget::Mod,
     };
+    pb::Compare {
+        target: target.into(),
+        key,
+        target_union: Some(expected),
+        ..Default::default()
+    }
+}
+
+/// A transaction that makes `request` only if all `conditions` hold.
+pub(super) fn guarded(conditions: Vec<pb::Compare>, request: Request) -> Op {
     Op::Txn(pb::TxnRequest {
-        compare: vec![pb::Compare {
-            target: target.into(),
-            key,
-            target_union: Some(expected),
-            ..Default::default()
-        }],
+        compare: conditions,
         success: vec![pb::RequestOp {
             request: Some(request),
         }],

@@ -139,3 +139,28 @@ async fn an_observer_sees_each_value_and_a_former_leader_cannot_proclaim() {
             .is(&errors::ELECTION_NOT_LEADER)
     );
 }
+
+#[tokio::test]
+async fn a_cancelled_repeat_does_not_take_the_lock_from_the_call_that_won() {
+    let cluster = TestCluster::start(3).await;
+    let client = cluster.client_of(&[0]);
+    let [holder, repeater] = sessions(&client).await;
+    granted(lock(&cluster, 0, holder.id()).await).await;
+    let original = lock(&cluster, 0, repeater.id()).await;
+    line_reaches(&client, 2).await;
+    let repeat = lock(&cluster, 1, repeater.id()).await;
+    let there = cluster.client_of(&[1]);
+    eventually(async || there.contenders(NAME).await.unwrap()[1].version == 2).await;
+
+    // The repeat's node learns of the cancellation before it learns of the release.
+    cluster.pause(1).unwrap();
+    drop(repeat);
+    holder.close().await.unwrap();
+    let won = granted(original).await;
+    cluster.resume(1).unwrap();
+    cluster.wait_for(1).await;
+    for _ in 0..10 {
+        there.put("later", "").await.unwrap();
+    }
+    assert!(client.get(won.key).await.unwrap().is_some());
+}
