@@ -13,7 +13,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
-    config::{Config, ConfigError, ServeArgs},
+    config::{Config, ConfigError, ServeArgs, Url},
     front::{Front, Listener},
     logging, metrics,
     server::Server,
@@ -31,7 +31,9 @@ pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
         if founds_alone(&config.node) {
             return Err(ConfigError::OpenClientPort(url.clone()).into());
         }
-        info!("{url} will be served only if authentication is on; see --allow-unauthenticated");
+        warn!(
+            "{url} has only passwords to protect it: this node will stop on reaching its cluster unless authentication is on there; see --allow-unauthenticated"
+        );
     }
     raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -111,10 +113,16 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
     Ok(())
 }
 
-/// A new cluster of one has nobody to learn access rules from.
+/// A new cluster of one has nobody to learn access rules from. Any other empty node may be a wiped
+/// member of a cluster that has them, which only its peers can say. That includes one whose flags
+/// name only itself, if peers can reach it.
 fn founds_alone(node: &NodeConfig) -> bool {
     let has_data = fs::read_dir(&node.data_dir).is_ok_and(|mut entries| entries.next().is_some());
-    !has_data && node.initial_cluster.len() <= 1 && node.replica_of.is_empty()
+    let is_loopback = |url: &String| url.parse::<Url>().is_ok_and(|url| url.is_loopback());
+    !has_data
+        && node.initial_cluster.len() <= 1
+        && node.replica_of.is_empty()
+        && node.listen_peer_urls.iter().all(is_loopback)
 }
 
 /// The usual soft limit of 1,024 would not hold a tenth of a node's clients.

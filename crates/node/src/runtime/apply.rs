@@ -88,8 +88,8 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
 struct Announcer<'a> {
     shared: &'a Shared,
     outcomes: Vec<Outcome>,
-    /// Of the keys and of the access rules, as last announced.
-    revisions: (Revision, u64),
+    /// Of the keys and of the access rules, and whether those are in force, as last announced.
+    revisions: (Revision, u64, bool),
 }
 
 impl Announcer<'_> {
@@ -99,7 +99,11 @@ impl Announcer<'_> {
         let applied = shared.store.applied();
         let state = shared.store.state();
         let (revisions, needs_ticks) = (
-            (state.revision(), state.auth().revision()),
+            (
+                state.revision(),
+                state.auth().revision(),
+                state.auth().enabled(),
+            ),
             state.needs_ticks(),
         );
         drop(state);

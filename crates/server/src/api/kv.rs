@@ -1,6 +1,9 @@
 //! The KV service.
 
-use tidewater_state::{Op, Reply, is_read_only, is_serializable, validate_range, validate_txn};
+use tidewater_state::{
+    Caller, Op, Reply, State, compares_ranges, is_read_only, is_serializable, validate_range,
+    validate_txn,
+};
 use tidewater_wire::{
     Code, Status,
     pb::{
@@ -54,7 +57,7 @@ pub(super) async fn range_stream(
     let reply = read_range(call, &request).await?;
     let header = call.shard().header(reply.revision);
     let mut body = call.body(reply).await?;
-    let _large = admission::reply_permit(&call.connection, body.len())?;
+    let _memory = admission::reply_permit(&call.connection, body.len(), body.held_bytes())?;
     while let Some(chunk) = body.split_records(STREAM_CHUNK_BYTES) {
         outbound
             .send(Answer::without_header(chunk).nested_in(RANGE_RESPONSE))
@@ -90,10 +93,13 @@ pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, 
     }
     validate_txn(&request, &call.server().settings.limits)?;
     let serializable = is_serializable(&request);
-    let reply = call.read(serializable, |state, caller| {
-        state.read_txn(caller, &request)
-    });
-    call.answer(reply.await?).await
+    let slow = compares_ranges(&request);
+    let read = move |state: &State, caller: &Caller| state.read_txn(caller, &request);
+    let reply = match slow {
+        true => Box::pin(call.read_slowly(serializable, read)).await,
+        false => call.read(serializable, read).await,
+    };
+    call.answer(reply?).await
 }
 
 pub(super) async fn compact(call: &Call, request: pb::CompactionRequest) -> Result<Answer, Status> {

@@ -6,7 +6,7 @@
 use bytes::{BufMut, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
-use tidewater_state::{Caller, Op};
+use tidewater_state::{Caller, Op, State};
 use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 
 use crate::{
@@ -47,12 +47,16 @@ pub(super) async fn time_to_live(
     call: &Call,
     request: pb::LeaseTimeToLiveRequest,
 ) -> Result<Answer, Status> {
-    let reply = call.read(false, |state, caller| state.time_to_live(caller, &request));
-    call.answer(reply.await?).await
+    let read = move |state: &State, caller: &Caller| state.time_to_live(caller, &request);
+    let reply = match request.keys {
+        true => Box::pin(call.read_slowly(false, read)).await,
+        false => call.read(false, read).await,
+    };
+    call.answer(reply?).await
 }
 
 pub(super) async fn list(call: &Call, _: pb::LeaseLeasesRequest) -> Result<Answer, Status> {
-    let reply = call.read(false, |state, caller| state.list_leases(caller));
+    let reply = Box::pin(call.read_slowly(false, State::list_leases));
     call.answer(reply.await?).await
 }
 

@@ -64,7 +64,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
                 leases: state.lease_count() as u64,
                 connections: server.seats.taken() as u64,
                 watches: server.load.sum(|shard| &shard.watches),
-                lagging_watches: server.workers.backlog() as u64,
+                lagging_watches: server.load.sum(|shard| &shard.lagging_watches),
                 keys: state.key_count() as u64,
                 oldest_revision: status.oldest_revision.0,
                 oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,

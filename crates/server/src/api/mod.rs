@@ -107,12 +107,18 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
     let admitted = call.connection.intake.admit(request.len());
     let answer = answer(call, request).await?;
     drop(admitted);
-    // Only a read can be refused once it has been carried out.
-    let _large = match call.method {
-        Method::Range => admission::reply_permit(&call.connection, answer.len())?,
-        _ => None,
+    let sending = async {
+        let _memory = match call.method {
+            Method::Range | Method::Txn | Method::LeaseLeases | Method::LeaseTimeToLive => {
+                admission::reply_permit(&call.connection, answer.len(), answer.held_bytes())?
+            }
+            _ => None,
+        };
+        outbound.send(answer).await
     };
-    outbound.send(answer).await
+    sending
+        .await
+        .map_err(|status| call.never_denying_a_write(status))
 }
 
 async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {

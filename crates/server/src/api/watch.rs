@@ -65,7 +65,12 @@ pub(super) async fn watch(
             stream.start_progress_timer();
         }
         call.shard().load().events_sent.add(out.event_count());
-        outbound.send_framed(out.into_bytes());
+        outbound.send_framed(out.take_chunk());
+        while !out.is_empty() {
+            tokio::task::yield_now().await;
+            outbound.room().await;
+            outbound.send_framed(out.take_chunk());
+        }
         if handled == REQUESTS_PER_TURN {
             tokio::task::yield_now().await;
         }

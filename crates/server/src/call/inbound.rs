@@ -15,6 +15,8 @@ use crate::front::connection::Connection;
 
 /// Unfinished and waiting requests that one connection may have in memory, in largest messages.
 const BUFFERED_MESSAGES: usize = 32;
+/// Past this much on the shard, a connection may have only one largest message.
+const BUSY_SHARD_BYTES: usize = 128 << 20;
 
 const CUT_SHORT: Status = Status::constant(Code::InvalidArgument, "the request was cut short");
 const MISSING: Status = Status::constant(Code::InvalidArgument, "the request has no message");
@@ -83,18 +85,28 @@ impl GrpcBody {
             let released = self.stream.flow_control().release_capacity(data.len());
             released.map_err(|_| RESET)?;
             self.set_buffered(self.buffered + data.len());
-            let largest = self.connection.shard.server.settings.max_message_bytes();
-            if self.connection.buffered_bytes.get() > BUFFERED_MESSAGES * largest {
+            if self.is_over_budget() {
                 return Poll::Ready(Err(errors::REFUSED));
             }
             self.deframer.push(data);
         }
     }
 
+    fn is_over_budget(&self) -> bool {
+        let shard = &self.connection.shard;
+        let messages = match shard.buffered_bytes.get() {
+            ..BUSY_SHARD_BYTES => BUFFERED_MESSAGES,
+            _ => 1,
+        };
+        self.connection.buffered_bytes.get() > messages * shard.server.settings.max_message_bytes()
+    }
+
     fn set_buffered(&mut self, bytes: usize) {
         let before = std::mem::replace(&mut self.buffered, bytes);
-        let total = &self.connection.buffered_bytes;
-        total.update(|total| total - before + bytes);
+        let connection = &self.connection;
+        for total in [&connection.buffered_bytes, &connection.shard.buffered_bytes] {
+            total.update(|total| total - before + bytes);
+        }
     }
 }
 

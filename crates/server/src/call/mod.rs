@@ -4,12 +4,16 @@ mod backlog;
 mod inbound;
 mod outbound;
 
-use std::{cell::OnceCell, rc::Rc, sync::Arc};
+use std::{
+    cell::{Cell, OnceCell},
+    rc::Rc,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use tidewater_node::Node;
 use tidewater_state::{Body, Caller, Command, Op, Reply, State};
-use tidewater_wire::{Method, Revision, Status, pb};
+use tidewater_wire::{Method, Revision, Status, errors, pb};
 
 pub(crate) use backlog::{Backlogs, Chunk};
 pub(crate) use inbound::Inbound;
@@ -29,6 +33,7 @@ pub(crate) struct Call {
     pub require_leader: bool,
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
+    has_proposed: Cell<bool>,
 }
 
 impl Call {
@@ -45,6 +50,7 @@ impl Call {
             token,
             require_leader,
             caller: OnceCell::new(),
+            has_proposed: Cell::new(false),
         }
     }
 
@@ -116,11 +122,42 @@ impl Call {
         read(&state, &self.caller(&state)?)
     }
 
+    /// As [`Call::read`], on a worker and a snapshot, so that neither the shard nor apply waits.
+    pub async fn read_slowly<T: Send + 'static>(
+        &self,
+        serializable: bool,
+        read: impl FnOnce(&State, &Caller) -> Result<T, Status> + Send + 'static,
+    ) -> Result<T, Status> {
+        let snapshot = self.read(serializable, |state, caller| {
+            Ok((state.clone(), caller.clone()))
+        });
+        let (state, caller) = snapshot.await?;
+        self.on_worker(move || read(&state, &caller)).await
+    }
+
+    async fn on_worker<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, Status> + Send + 'static,
+    ) -> Result<T, Status> {
+        let _turn = self.connection.heavy_reads.acquire().await;
+        self.server().workers.run(Length::Short, job).await?
+    }
+
+    /// The status for a reply that cannot be sent. A refusal would claim that nothing was applied.
+    pub fn never_denying_a_write(&self, status: Status) -> Status {
+        if self.has_proposed.get() {
+            errors::TIMED_OUT
+        } else {
+            status
+        }
+    }
+
     /// Checks, commits and applies `op` on the caller's behalf.
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
         tidewater_state::validate(&op, &self.server().settings.limits)?;
         let caller = self.caller(&self.node().state())?;
         let bytes = op.encoded_len();
+        self.has_proposed.set(true);
         self.connection.write(Command { caller, op }, bytes).await
     }
 
@@ -131,12 +168,7 @@ impl Call {
             return reply.finish(&**history);
         }
         let history = Arc::clone(history);
-        Box::pin(async {
-            let _turn = self.connection.heavy_reads.acquire().await;
-            let finish = move || reply.finish(&*history);
-            self.server().workers.run(Length::Short, finish).await?
-        })
-        .await
+        Box::pin(self.on_worker(move || reply.finish(&*history))).await
     }
 
     /// The reply under this node's header.

@@ -59,6 +59,10 @@ impl Answer {
     pub fn len(&self) -> usize {
         self.head.len() + self.body.len()
     }
+
+    pub fn held_bytes(&self) -> usize {
+        self.head.len() + self.body.held_bytes()
+    }
 }
 
 impl<M: Message> From<M> for Answer {

@@ -8,7 +8,7 @@
 //! | [`open_door`] | Instances that are part-way up | New connections wait their turn |
 //! | [`Intake`] | Other connections, and memory | The connection is not read until some of its calls finish |
 //! | A lane's queue | Latency, and memory | The request is refused before it is proposed: see [`refuse`] |
-//! | [`reply_permit`] | Memory | A very large read is refused |
+//! | [`reply_permit`] | Memory | A read is refused while too many replies wait for their clients |
 
 use std::{
     cell::{Cell, RefCell},
@@ -45,9 +45,14 @@ const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
 const BUSY_SHARD: Usage = Usage::new(4096, 32 << 20);
 const BUSY_SHARE: Usage = Usage::new(32, 64 << 10);
 
+/// Memory that replies may hold while they wait for their clients.
+pub(super) const CONNECTION_REPLY_BYTES: usize = 64 << 20;
+pub(super) const SHARD_REPLY_BYTES: usize = 256 << 20;
+/// A reply that holds less is not counted. [`Intake`] bounds their number.
+const SMALL_REPLY_BYTES: usize = 16 << 10;
+/// A reply this long may also keep many replaced values alive, so it counts as half of what its
+/// connection may hold.
 const LARGE_REPLY_BYTES: usize = 64 << 20;
-pub(super) const LARGE_REPLIES_PER_CONNECTION: usize = 2;
-pub(super) const LARGE_REPLIES_PER_SHARD: usize = 8;
 
 /// Go's client retries a refusal at once, and gives up after 100 tries.
 const REFUSAL_HOLD_MS: std::ops::Range<u64> = 50..150;
@@ -113,17 +118,26 @@ pub(crate) async fn refuse(shard: &Shard) -> Status {
     errors::refused(Duration::from_millis(rand::random_range(RETRY_HINT_MS)))
 }
 
-/// Leave to send a reply of `bytes`, to be held until it is sent. A large one pins a view of the
-/// store for as long as its client takes to read it.
+/// Leave to send a reply of `len` bytes that holds `held` of memory, to be kept until it is sent.
 pub(crate) fn reply_permit(
     connection: &Connection,
-    bytes: usize,
+    len: usize,
+    held: usize,
 ) -> Result<Option<[SemaphorePermit<'_>; 2]>, Status> {
-    if bytes < LARGE_REPLY_BYTES {
+    let least = if len < LARGE_REPLY_BYTES {
+        0
+    } else {
+        CONNECTION_REPLY_BYTES / 2
+    };
+    let charge = held.clamp(least, CONNECTION_REPLY_BYTES);
+    if charge < SMALL_REPLY_BYTES {
         return Ok(None);
     }
-    let own = connection.large_replies.try_acquire();
-    let shared = connection.shard.large_replies.try_acquire();
+    let own = connection.reply_memory.try_acquire_many(charge as u32);
+    let shared = connection
+        .shard
+        .reply_memory
+        .try_acquire_many(charge as u32);
     match (own, shared) {
         (Ok(own), Ok(shared)) => Ok(Some([own, shared])),
         _ => Err(errors::REFUSED),

@@ -25,7 +25,7 @@ use bytes::BytesMut;
 use tokio::{io::AsyncReadExt, net::TcpStream, sync::Semaphore};
 
 use super::{
-    admission::{Intake, LARGE_REPLIES_PER_CONNECTION},
+    admission::{CONNECTION_REPLY_BYTES, Intake},
     grpc,
     lane::Flow,
     listener::Arrival,
@@ -55,7 +55,7 @@ pub(crate) struct Connection {
     pub(super) writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
-    pub(super) large_replies: Semaphore,
+    pub(super) reply_memory: Semaphore,
     pub open_calls: Cell<usize>,
     /// Bytes of requests that have arrived and are not yet being worked on.
     pub buffered_bytes: Cell<usize>,
@@ -147,7 +147,7 @@ impl Connection {
             writes: Flow::default(),
             backlogs: Backlogs::default(),
             heavy_reads: Semaphore::new(HEAVY_READS),
-            large_replies: Semaphore::new(LARGE_REPLIES_PER_CONNECTION),
+            reply_memory: Semaphore::new(CONNECTION_REPLY_BYTES),
             open_calls: Cell::new(0),
             buffered_bytes: Cell::new(0),
             watches: Cell::new(0),

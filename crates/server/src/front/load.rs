@@ -45,6 +45,8 @@ pub(crate) struct Load {
 pub(crate) struct ShardLoad {
     pub calls: Calls,
     pub watches: Figure,
+    /// Watches that are owed an event from at least a second ago.
+    pub lagging_watches: Figure,
     pub waiting_connections: Figure,
     pub calls_in_progress: Figure,
     /// How long the last pass over all streams that were owed events took to finish, waiting included.

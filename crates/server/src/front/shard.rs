@@ -5,6 +5,7 @@ use std::{
     io,
     rc::Rc,
     sync::Arc,
+    time::Duration,
 };
 
 use slab::Slab;
@@ -35,11 +36,14 @@ const DOOR_CAPACITY: usize = 65_536;
 const SHED_PER_CHECK: usize = 256;
 /// Connections checked between two passes over the shard's other work.
 const CHECK_SLICE: usize = 64;
+const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Shard {
     pub server: Arc<Server>,
     pub rounds: Rounds,
-    pub(super) large_replies: Semaphore,
+    /// The sum of its connections' `buffered_bytes`.
+    pub buffered_bytes: Cell<usize>,
+    pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Rc<Notify>>>,
     /// Wakes the task that tells streams when to send.
     pub(super) streams_due: Notify,
@@ -74,6 +78,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             fan_out::start(&shard);
             spawn_local(admission::open_door(Rc::clone(&shard), door));
             spawn_local(Rc::clone(&shard).beat());
+            spawn_local(Rc::clone(&shard).count_lagging_watches());
             spawn_local(Rc::clone(&shard).check_connections());
             shard.follow_health().await;
             std::future::pending::<()>().await;
@@ -86,7 +91,8 @@ impl Shard {
     fn new(server: Arc<Server>, index: usize) -> Self {
         Self {
             rounds: Rounds::new(server.load.shards.len()),
-            large_replies: Semaphore::new(admission::LARGE_REPLIES_PER_SHARD),
+            buffered_bytes: Cell::new(0),
+            reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             streams_due: Notify::new(),
             connections: RefCell::default(),
@@ -154,6 +160,15 @@ impl Shard {
             load.watches.set(self.hub.borrow().total_watches() as u64);
             load.calls_in_progress.set(self.usage.get().calls as u64);
             tokio::time::sleep(BEAT).await;
+        }
+    }
+
+    async fn count_lagging_watches(self: Rc<Self>) {
+        loop {
+            let head = self.hub.borrow().head();
+            tokio::time::sleep(LAGGING_AFTER).await;
+            let lagging = self.hub.borrow().lagging(head);
+            self.load().lagging_watches.set(lagging as u64);
         }
     }
 

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use super::{connection::Connection, shard::Shard, workers::Length};
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
+/// One on very long keys counts as several.
 const MAX_WATCHES: usize = 131_072;
 /// How long a cursor waits for history that this node is still getting from its peers, before its
 /// client is sent to another node.
@@ -112,7 +113,7 @@ impl Subscription {
     }
 
     pub fn watch_count(&self) -> usize {
-        self.counted
+        self.shard().hub.borrow().watch_count(self.id)
     }
 
     pub fn request_progress(&mut self) {
@@ -182,7 +183,7 @@ impl Subscription {
     }
 
     fn recount(&mut self) {
-        let count = self.shard().hub.borrow().watch_count(self.id);
+        let count = self.shard().hub.borrow().weight(self.id);
         let before = std::mem::replace(&mut self.counted, count);
         self.connection
             .watches

@@ -40,7 +40,7 @@ const CUT_SHORT: Status =
     Status::constant(Code::InvalidArgument, "bad JSON request: it was cut short");
 const TOO_LONG: Status = Status::constant(
     Code::ResourceExhausted,
-    "tidewater: the reply exceeds the JSON gateway's 128 MiB limit; read it in pages or over gRPC",
+    "tidewater: the request was carried out, but its reply exceeds the JSON gateway's 128 MiB limit; read in pages or over gRPC",
 );
 
 pub(super) async fn respond(

@@ -4,7 +4,9 @@ use std::{fs, process::Command};
 
 use serde_json::Value;
 
-use crate::support::{Background, TestCluster, eventually, fail, json_lines, prefix, succeed, tidewater};
+use crate::support::{
+    Background, TestCluster, eventually, fail, json_lines, prefix, succeed, tidewater,
+};
 
 const SMALL: &str = "--instances 20 --services 2 --config-keys 30 --warm-up 0.2 --ramp 0.5 \
                      --ttl 6 --duration 1 --patience 10 --clients 4";
@@ -73,7 +75,10 @@ async fn a_split_drill_leaves_a_given_cluster_as_it_found_it() {
     let report = succeed(&mut role(format!("--listen {meeting} --generators 2")));
     assert!(report.contains("PASSED steady of 20 instances"), "{report}");
     assert_eq!(generators.map(Background::finish), [Some(0); 2]);
-    assert_eq!(json_lines(&cluster.run(&["get", "--prefix", "/", "--json"])).len(), 1);
+    assert_eq!(
+        json_lines(&cluster.run(&["get", "--prefix", "/", "--json"])).len(),
+        1
+    );
 
     let complaint = fail(&mut role("--prefix /services".into()), 1);
     assert!(complaint.contains("not the drill's"), "{complaint}");

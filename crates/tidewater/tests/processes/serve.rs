@@ -11,6 +11,7 @@ use tidewater_client::wire::{Code, Method, errors};
 
 use crate::{
     calls::{Caller, under},
+    shortcuts::enable_auth,
     support::{Background, PATIENCE, TestCluster, eventually, fail, spec, status, tidewater},
     web_client::get,
 };
@@ -60,11 +61,7 @@ async fn passwords_alone_let_a_node_listen_beyond_loopback() {
     let mut cluster = TestCluster::start(1).await;
     let anonymous = Caller::at(&cluster, 0).await;
     anonymous.secure(&[]).await;
-    let urls = format!(
-        "--listen-client-urls={},http://0.0.0.0:0",
-        cluster.client_url(0)
-    );
-    cluster.extra_flags_mut().push(urls.into());
+    restart_exposed(&mut cluster, 0);
     cluster.start_all().await;
     Caller::at(&cluster, 0)
         .await
@@ -76,6 +73,35 @@ async fn passwords_alone_let_a_node_listen_beyond_loopback() {
     cluster.restart(0).unwrap();
     eventually(async || cluster.check_alive().is_err()).await;
     assert!(cluster.log_tail(0).contains("run `etcdctl auth enable`"));
+}
+
+/// Restarts a node with a second client URL, beyond loopback.
+fn restart_exposed(cluster: &mut TestCluster, node: usize) {
+    let urls = format!(
+        "--listen-client-urls={},http://0.0.0.0:0",
+        cluster.client_url(node)
+    );
+    *cluster.extra_flags_mut() = vec![urls.into()];
+    cluster.restart(node).unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_member_beyond_loopback_warns_at_once_and_serves_only_if_its_cluster_has_passwords()
+ {
+    let mut cluster = TestCluster::stopped(spec(3));
+    restart_exposed(&mut cluster, 0);
+    eventually(async || cluster.log_tail(0).contains("has only passwords")).await;
+    cluster.extra_flags_mut().clear();
+    cluster.restart(1).unwrap();
+    cluster.restart(2).unwrap();
+    eventually(async || cluster.check_alive().is_err()).await;
+    assert!(cluster.log_tail(0).contains("run `etcdctl auth enable`"));
+
+    cluster.wait_for(1).await;
+    enable_auth(&cluster.client_of(&[1])).await;
+    cluster.wipe(0).unwrap();
+    restart_exposed(&mut cluster, 0);
+    eventually(async || cluster.log_tail(0).contains("ready to serve")).await;
 }
 
 #[test]

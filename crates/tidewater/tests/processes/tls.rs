@@ -30,13 +30,17 @@ fn client_hosts(cluster: &TestCluster) -> [String; 1] {
 
 /// One node that demands certificates from the authority "ca", which has made one for root.
 async fn mutual_tls() -> (TestCluster, Authority) {
+    mutual_tls_admitting("--client-cert-allowed-cn=root,owner,unknown,intruder,newcomer").await
+}
+
+async fn mutual_tls_admitting(restriction: &str) -> (TestCluster, Authority) {
     let mut cluster = TestCluster::stopped(Spec {
         client_tls: true,
         ..spec(1)
     });
     let authority = Authority::new(cluster.dir(), "ca");
     authority.issue("server", &client_hosts(&cluster));
-    authority.issue("root", &[]);
+    authority.issue("root", &["root.example".into()]);
     authority.revoke(&[]);
     let files = [
         ("cert-file", "server.pem"),
@@ -48,7 +52,7 @@ async fn mutual_tls() -> (TestCluster, Authority) {
         file_flags(&cluster, &files),
         vec![
             "--client-cert-auth".into(),
-            "--client-cert-allowed-cn=root,owner,unknown,intruder,newcomer".into(),
+            restriction.into(),
             "--bcrypt-cost=4".into(),
         ],
     ]
@@ -144,6 +148,25 @@ async fn certificates_authorities_and_revocations_change_without_a_restart() {
     already_open.ok(Method::Range, under("any")).await;
 }
 
+#[tokio::test]
+async fn a_client_certificate_must_be_valid_for_an_allowed_hostname() {
+    let (cluster, authority) =
+        mutual_tls_admitting("--client-cert-allowed-hostname=root.example,10.1.2.3").await;
+    for (name, host, admitted) in [
+        ("by-address", "10.1.2.3", true),
+        ("below", "a.root.example", false),
+        // The common name does not count.
+        ("root.example", "other.example", false),
+    ] {
+        authority.issue(name, &[host.into()]);
+        assert_eq!(
+            connect(&cluster, "ca", Some(name)).await.is_some(),
+            admitted,
+            "{name}"
+        );
+    }
+}
+
 /// Starts `node` with https peer URLs and `flags`.
 fn start_peer(cluster: &mut TestCluster, node: usize, flags: Vec<OsString>) {
     let url = |node| cluster.peer_url(node).replace("http:", "https:");
@@ -162,6 +185,19 @@ fn start_peer(cluster: &mut TestCluster, node: usize, flags: Vec<OsString>) {
 
 #[tokio::test]
 async fn a_clients_certificate_from_the_same_authority_does_not_open_the_peer_port() {
+    // Connections within 127.0.0.0/8 come from localhost.
+    only_peers_get_in("localhost", &[], &[]).await;
+}
+
+#[tokio::test]
+async fn an_allowed_hostname_takes_the_place_of_a_peers_address() {
+    let flags = ["--peer-cert-allowed-hostname=peer.example".into()];
+    only_peers_get_in("peer.example", &["localhost".into()], &flags).await;
+}
+
+/// Nodes whose certificate names `peer_host` form a cluster, which keeps out one that dials with
+/// a certificate for `client_hosts`.
+async fn only_peers_get_in(peer_host: &str, client_hosts: &[String], flags: &[OsString]) {
     let mut cluster = TestCluster::stopped(spec(3));
     let authority = Authority::new(cluster.dir(), "ca");
     let host = |node| {
@@ -172,15 +208,14 @@ async fn a_clients_certificate_from_the_same_authority_does_not_open_the_peer_po
             .unwrap()
             .to_owned()
     };
-    // Connections within 127.0.0.0/8 come from localhost.
-    authority.issue("peer", &[host(0), host(1), host(2), "localhost".into()]);
-    authority.issue("client", &[]);
+    authority.issue("peer", &[host(0), host(1), host(2), peer_host.into()]);
+    authority.issue("client", client_hosts);
     let files = [
         ("peer-cert-file", "peer.pem"),
         ("peer-key-file", "peer.key"),
         ("peer-trusted-ca-file", "ca.pem"),
     ];
-    let proper = file_flags(&cluster, &files);
+    let proper = [&file_flags(&cluster, &files), flags].concat();
     for node in cluster.nodes() {
         start_peer(&mut cluster, node, proper.clone());
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tidewater_client::{
+    Operation, Txn,
     transport::{Connection, Metadata, Options, Receiver, Sender},
     wire::{Code, Method, errors, frame, pb},
 };
@@ -13,9 +14,9 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::support::{LONG_TTL, TestCluster, prefix, soon, status};
+use crate::support::{LONG_TTL, TestCluster, eventually, prefix, soon, status};
 
-fn watch_request(key: &'static str) -> Bytes {
+fn watch_request(key: impl Into<Bytes>) -> Bytes {
     let create = pb::WatchCreateRequest {
         key: key.into(),
         ..Default::default()
@@ -197,4 +198,63 @@ async fn a_node_out_of_descriptors_keeps_writing_and_sheds_idle_connections_for_
         .await
         .unwrap();
     assert!(cluster.client().get("key").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn watches_on_very_long_keys_reach_the_limit_sooner() {
+    let cluster = TestCluster::start(1).await;
+    let (mut sender, mut receiver) = watch(&cluster.connection(0).await, "key").await;
+    let mut refused = 0;
+    for _ in 0..40 {
+        sender.send_raw(watch_request(vec![b'k'; 1 << 20]));
+        refused += usize::from(next_response(&mut receiver).await.canceled);
+    }
+    assert_eq!(refused, 8, "32 MiB of keys fit");
+}
+
+#[tokio::test]
+async fn a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_lagging() {
+    let cluster = TestCluster::start(1).await;
+    let (client, connection) = (cluster.client(), cluster.connection(0).await);
+    let lagging = async || status(&client).await.node.unwrap().lagging_watches;
+    let (_sender, mut events) = watch(&connection, "key").await;
+    for _ in 0..20 {
+        client.put("key", vec![b'v'; 1 << 20]).await.unwrap();
+    }
+    eventually(async || lagging().await == 1).await;
+    for revision in 2..22 {
+        let kv = next_response(&mut events)
+            .await
+            .events
+            .remove(0)
+            .kv
+            .unwrap();
+        assert_eq!((kv.mod_revision, kv.value.len()), (revision, 1 << 20));
+    }
+    eventually(async || lagging().await == 0).await;
+}
+
+#[tokio::test]
+async fn unread_replies_are_bounded_and_a_write_among_them_is_not_called_refused() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    for batch in 0..64 {
+        let puts = (0..128).map(|number| Operation::put(format!("k{batch}/{number}"), ""));
+        client.txn(puts.fold(Txn::new(), Txn::then)).await.unwrap();
+    }
+    // Each reply lists 8,192 keys 127 times, and so holds 8 MiB.
+    let lists = (0..127)
+        .map(|_| Operation::get(prefix("k")))
+        .fold(Txn::new(), Txn::then);
+    let writing = lists.clone().then(Operation::put("written", ""));
+    for (txn, error) in [(lists, errors::REFUSED), (writing, errors::TIMED_OUT)] {
+        let connection = cluster.connection(0).await;
+        let start =
+            |_| connection.request(Method::Txn, frame::encode(&txn.0), &Metadata::default());
+        let mut calls: Vec<_> = (0..16).map(start).map(Result::unwrap).collect();
+        // By the last call's turn, those before it hold all that the connection may.
+        let last: Result<pb::TxnResponse, _> =
+            soon(calls.pop().unwrap().next()).await.map(Option::unwrap);
+        assert!(last.is_err_and(|status| status.is(&error)));
+    }
 }

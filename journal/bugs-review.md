@@ -1,0 +1,43 @@
+# What an independent review found
+
+One reader who had written none of it went through the server, watches, the state machine, the client's locks and sessions, and import and restore. The simulator does not reach the front end, so that came first.
+
+## Bugs
+
+"Seen" means that the regression test failed against the old binary. The others were found by reading, and only the fix was run.
+
+| What happened | Cause and fix | Seen | Regression test |
+|---|---|---|---|
+| **Two clients could hold one lock.** A Lock or Campaign call was repeated under the same lease, the original won, and the repeat was cancelled on a node that had not yet seen the release. It deleted the winner's key while the lease lived on. Fenced writes still failed. | The repeat asked whether the key held the lock when it joined, not when it left. Its withdrawal now commits only while a predecessor exists. | Yes | `a_cancelled_repeat_does_not_take_the_lock_from_the_call_that_won` |
+| One transaction could stall apply on every node for hours, and again at each replay, or exhaust memory. | Nesting lets 1.5 MiB hold 100,000 ranges, each over the whole store. They may now cover the store twice, plus a million keys. | No | `one_transaction_cannot_scan_the_store_over_and_over` |
+| Deleting 4 GiB of values at once, half the default quota, aborted every node with a `prev_kv` watcher. Below that, each stalled watcher held the whole revision encoded. | A revision is one message, built whole. Long ones are now encoded as they are taken, and fragmented past 2 GiB. | No | `a_revision_too_large_for_grpc_goes_in_fragments_and_is_encoded_as_it_is_taken` |
+| One connection's watches could hold 256 GiB. | The limit counted watches, and a key may be 2 MiB. Long ranges now weigh more. | Yes | `watches_on_very_long_keys_reach_the_limit_sooner` |
+| Unread replies could hold gigabytes. | Only Range replies over 64 MiB were counted: no shorter ones, transactions or lease lists. All are now charged for what they hold. | Yes | `unread_replies_are_bounded_and_a_write_among_them_is_not_called_refused` |
+| A write whose reply was too long was answered as if refused. | It is now "timed out". The gateway's message says that the request was carried out. | No | The same |
+| Each connection could hold 64 MiB of unfinished requests, with no bound on the sum. | Past 128 MiB on a shard, each may hold one request. | No | None |
+| Many overlapping watch ranges could hold a shard for seconds. | A slice counted changes, not matches. Past 100,000 matches the cursors read history, each in its own turn. | No | `a_change_that_matches_too_many_ranges_reaches_them_from_history` |
+| Lease lists, a lease's keys and read-only comparisons of ranges ran on a shard, under the state's lock. | They now run on a worker, against a snapshot. | No | Covered for answers, not for time |
+| With authentication on, filling a lease was quadratic, in apply. | Each put checked every key of the lease. The check now skips a permitted interval at a time. | No | `one_forbidden_key_among_many_closes_a_lease` |
+| After an import with only certificate users, the snapshot's checksum was enough to sign a token. | Password salts are the secret's only other input. No token now stands for a user without a password. | No | `no_token_stands_for_a_user_without_a_password` |
+| After authentication was switched on, anonymous watches stayed open until the next write. They were sent no event. | Enabling does not raise the rules' revision, so nobody was woken. | No | None |
+| `lagging_watches` was the length of the workers' queue. | It now counts watches that are owed an event from a second ago or more. | Yes | `a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_lagging` |
+| The wiped first node of a grown cluster, protected by passwords alone, refused to start. | Its flags name only itself, so it was taken for a new cluster. That is now assumed only if its peer port is on loopback. | No | None |
+
+Every other path to `REFUSED` or `no leader` was traced, and proposes nothing first. The one exception is harmless: a Lock call without a lease may leave an empty 60 s lease behind when its put is refused.
+
+An unprotected client port on a cluster of several cannot be refused before the node has caught up: until then an empty founder looks just like a wiped member of a cluster with passwords. It warns at start and serves nobody meanwhile.
+
+## Left as it is
+
+- A client may send many transactions that each compare the whole store. They share the write lane fairly by bytes, not by work, so they can slow apply for everyone.
+- The JSON gateway builds up to four replies of 128 MiB as trees of values. With tiny keys each may take over a gigabyte.
+- Memory is bounded for each connection, but flow-control windows and unsent bytes have no bound for the node beyond the number of connections.
+- A cancelled repeat of a Lock call that is still waiting takes the original's place with it, as in etcd. The original is told that its session expired.
+
+## Checks that their own authors changed
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| 5aa7a7b: no `prev_kv` for events at the compaction point, in the simulator and the hub's model | Yes. Kubernetes' `RunTestWatchFromZero` watches from exactly that point and requires an error, which etcd gives it by lacking `prev_kv`. | Yes. Both still compare every byte, and require `prev_kv` to be absent there and present later. The differential test lost an exemption. |
+| 9fc8ed4: the disk-growth test sleeps between compactions and writes twice as much | Yes. Compacted history stays for 15 s by design, so phases shorter than that could not level off. | Yes, in proportion: growth must stay under half a phase, and a node that reclaims nothing grows by a whole one. |
+| 5175b0b: the overload test judges commits by the log | **No.** It had found a real fault: a flood starved other connections' writes, which 24991a3 fixed. | It was not: the flood's own commits satisfied it, and the full-size limit went from 1 s to 3 s. A later commit requires every bystander's write to succeed. The author was asked to restore the limit too. |
