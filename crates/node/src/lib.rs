@@ -11,6 +11,7 @@ pub mod machine;
 mod metrics;
 mod node;
 mod peer;
+mod priority;
 mod runtime;
 mod status;
 
@@ -20,6 +21,7 @@ pub use error::{Fatal, StartError};
 pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
+pub use priority::Priority;
 pub use status::{Health, NodeStatus, Role};
 
 /// The parsers of what peers send, for the fuzzer.

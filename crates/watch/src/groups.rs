@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use interavl::IntervalTree;
+use rb_interval_map::{Interval, IntervalMap};
 use slab::Slab;
 use tidewater_state::Change;
 use tidewater_wire::{KeyRange, Revision};
@@ -35,7 +35,7 @@ pub(crate) struct Group {
 pub(crate) struct Groups {
     groups: Slab<Group>,
     keys: HashMap<Bytes, GroupId>,
-    spans: IntervalTree<Edge, GroupId>,
+    spans: IntervalMap<Edge, GroupId>,
     /// The owner and the size of each kept change, oldest first.
     kept: VecDeque<(GroupId, usize)>,
     kept_bytes: usize,
@@ -51,7 +51,7 @@ enum Edge {
 /// Where a range is indexed.
 enum Place<'a> {
     Key(&'a Bytes),
-    Span(ops::Range<Edge>),
+    Span(Interval<Edge>),
 }
 
 impl<'a> From<&'a KeyRange> for Place<'a> {
@@ -59,8 +59,8 @@ impl<'a> From<&'a KeyRange> for Place<'a> {
         let before = |key: &Bytes| Edge::Before(key[..].into());
         match range {
             KeyRange::Key(key) => Self::Key(key),
-            KeyRange::Between(start, end) => Self::Span(before(start)..before(end)),
-            KeyRange::From(start) => Self::Span(before(start)..Edge::End),
+            KeyRange::Between(start, end) => Self::Span(Interval::new(before(start), before(end))),
+            KeyRange::From(start) => Self::Span(Interval::new(before(start), Edge::End)),
         }
     }
 }
@@ -68,7 +68,7 @@ impl<'a> From<&'a KeyRange> for Place<'a> {
 impl Groups {
     /// Adds a member to the group of `range`, which starts at `head` if it is new.
     pub fn join(&mut self, range: &KeyRange, head: Revision) -> GroupId {
-        let create = || {
+        let mut create = || {
             self.groups.insert(Group {
                 range: range.clone(),
                 floor: head,
@@ -77,9 +77,13 @@ impl Groups {
                 members: 0,
             })
         };
-        let id = *match range.into() {
-            Place::Key(key) => self.keys.entry(key.clone()).or_insert_with(create),
-            Place::Span(span) => self.spans.entry(span).or_insert_with(create),
+        let id = match range.into() {
+            Place::Key(key) => *self.keys.entry(key.clone()).or_insert_with(create),
+            Place::Span(span) => self.spans.get(&span).copied().unwrap_or_else(|| {
+                let id = create();
+                self.spans.insert(span, id);
+                id
+            }),
         };
         self.groups[id].members += 1;
         id
@@ -100,15 +104,23 @@ impl Groups {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.keys.is_empty() && self.spans.max_interval_end().is_none()
+        self.keys.is_empty() && self.spans.is_empty()
     }
 
     /// Appends the groups whose range holds `key`.
     pub fn matching(&self, key: &[u8], found: &mut Vec<GroupId>) {
         found.extend(self.keys.get(key));
-        if self.spans.max_interval_end().is_some() {
-            let point = Edge::Before(key.into())..Edge::Before([key, &[0]].concat().into());
-            found.extend(self.spans.iter_overlaps(&point).map(|(_, id)| id));
+        if !self.spans.is_empty() {
+            let point = Interval::new(
+                Edge::Before(key.into()),
+                Edge::Before([key, &[0]].concat().into()),
+            );
+            found.extend(
+                self.spans
+                    .find_all_overlap(&point)
+                    .into_iter()
+                    .map(|(_, id)| id),
+            );
         }
     }
 

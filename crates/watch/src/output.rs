@@ -18,6 +18,8 @@ use crate::spec::Options;
 /// The id on a reply that concerns no single watch.
 pub(crate) const NO_WATCH: i64 = -1;
 
+const FIRST_BYTES: usize = 2 << 10;
+
 // Field numbers of `WatchResponse` and of `Event`.
 const EVENTS: u32 = 11;
 const TYPE: u32 = 1;
@@ -209,7 +211,13 @@ impl Output {
         } else {
             len - event_bytes
         };
-        self.bytes.reserve(frame::PREFIX_LEN + eager_len);
+        // A busy stream is owed a few messages, and growing costs more than the room does.
+        let least = if event_bytes > 0 && self.bytes.is_empty() {
+            FIRST_BYTES
+        } else {
+            0
+        };
+        self.bytes.reserve(least.max(frame::PREFIX_LEN + eager_len));
         self.bytes.put_slice(&frame::prefix(len));
         response.encode_raw(&mut self.bytes);
     }

@@ -20,16 +20,13 @@ use super::{
     waiters::Waiters,
 };
 use crate::{
-    Fatal, NodeConfig, StartError,
+    Fatal, NodeConfig, Priority, StartError,
     machine::{self, Applier, Checkpointer, Disks, Recovery, Session, Tuning},
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
 /// Peers' calls answered at once. Each has a thread, and may hold a snapshot.
 const MAX_CALLS: usize = 16;
-/// History must keep up with apply, so it yields less than the rest of the background.
-const HISTORY_NICENESS: i32 = 2;
-const BACKGROUND_NICENESS: i32 = 10;
 
 /// Stops the node when it is dropped.
 pub struct Threads {
@@ -153,7 +150,7 @@ pub fn start(
 
     if *super::memory_renewals::ENABLED {
         let runtime = new_runtime()?;
-        spawn(&shared, "renewals", 0, move |shared| {
+        spawn(&shared, "renewals", Priority::Commit, move |shared| {
             runtime.block_on(super::memory_renewals::run(shared, renewal_events))
         })?;
     }
@@ -181,15 +178,17 @@ pub fn start(
     let driving =
         runtime.spawn(Driver::new(shared.clone(), core, mesh, queues).run(received_inputs));
     let prompt = vec![
-        spawn(&shared, "log", 0, |shared| log::write(shared, log, to_log))?,
-        spawn(&shared, "log-reader", 0, |shared| {
+        spawn(&shared, "log", Priority::Commit, |shared| {
+            log::write(shared, log, to_log)
+        })?,
+        spawn(&shared, "log-reader", Priority::Commit, |shared| {
             log::read(shared, to_fetch)
         })?,
-        spawn(&shared, "apply", 0, |shared| {
+        spawn(&shared, "apply", Priority::Commit, |shared| {
             apply::run(shared, applier, to_apply)
         })?,
         // The driver is a task: waking the future in `block_on` would cost a system call each time.
-        spawn(&shared, "consensus", 0, move |shared| {
+        spawn(&shared, "consensus", Priority::Commit, move |shared| {
             let result = runtime
                 .block_on(driving)
                 .expect("the driver does not panic");
@@ -203,29 +202,28 @@ pub fn start(
 }
 
 fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) -> io::Result<()> {
-    const NICE: i32 = BACKGROUND_NICENESS;
     let checkpointer = Checkpointer::new(shared.store.clone());
     let [snapshots, history, hashes] = [(); 3].map(|()| caller.clone());
     let runtime = new_runtime()?;
     spawn(
         shared,
         "history",
-        HISTORY_NICENESS,
+        Priority::Upkeep,
         background::keep_history,
     )?;
-    spawn(shared, "log-keeper", HISTORY_NICENESS, |shared| {
+    spawn(shared, "log-keeper", Priority::Upkeep, |shared| {
         background::keep_log(shared, keeper)
     })?;
-    spawn(shared, "checkpoint", NICE, move |shared| {
+    spawn(shared, "checkpoint", Priority::Background, move |shared| {
         background::checkpoint(shared, checkpointer, &snapshots)
     })?;
-    spawn(shared, "backfill", NICE, move |shared| {
+    spawn(shared, "backfill", Priority::Background, move |shared| {
         background::backfill(shared, &history)
     })?;
-    spawn(shared, "audit", NICE, move |shared| {
+    spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;
-    spawn(shared, "chores", NICE, move |shared| {
+    spawn(shared, "chores", Priority::Background, move |shared| {
         runtime.block_on(background::propose(shared))
     })?;
     Ok(())
@@ -235,17 +233,14 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
 fn spawn(
     shared: &Arc<Shared>,
     name: &str,
-    niceness: i32,
+    priority: Priority,
     work: impl FnOnce(&Shared) -> Result<(), Fatal> + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {
     let shared = shared.clone();
     std::thread::Builder::new()
         .name(name.into())
         .spawn(move || {
-            // Linux keeps a niceness for each thread. Elsewhere it would slow the whole process.
-            if cfg!(target_os = "linux") {
-                let _ = rustix::process::nice(niceness);
-            }
+            priority.apply();
             if let Err(fatal) = work(&shared) {
                 shared.fail(fatal);
             }
@@ -259,7 +254,7 @@ fn call_answerer(shared: &Arc<Shared>) -> impl Fn(Connection) + Send + Sync + us
         let Ok(slot) = slots.clone().try_acquire_owned() else {
             return;
         };
-        let answering = spawn(&shared, "peer-call", BACKGROUND_NICENESS, move |shared| {
+        let answering = spawn(&shared, "peer-call", Priority::Background, move |shared| {
             let session = Session::new(shared.store.clone());
             if let Err(error) = peer::answer_calls(connection, session, || shared.is_stopping()) {
                 tracing::trace!(%error, "a caller left");

@@ -89,6 +89,13 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if call.require_leader && call.node().health().borrow().leader.is_none() {
         return Err(errors::NO_LEADER);
     }
+    let started = &call.connection.started;
+    if call.method == Method::LeaseKeepAlive {
+        // A client with a session is not new, whatever its connection is.
+        let _ = started.set(());
+    } else if !started.initialized() {
+        Box::pin(started.get_or_init(|| shard.turnstile.pass())).await;
+    }
     if shard.service() == Service::NotCurrent {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);
         let _ = Box::pin(tokio::time::timeout(CATCH_UP_PATIENCE, settled)).await;

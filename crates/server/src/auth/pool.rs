@@ -8,8 +8,6 @@ use tokio::sync::oneshot;
 /// Half a minute of work. A job holds about 200 bytes.
 pub const MAX_QUEUED: usize = 1024;
 const MAX_THREADS: usize = 4;
-/// Below the front end, so that password checks get only the time that renewals leave.
-const NICENESS: i32 = 10;
 
 /// A job's place in the queue: the lowest runs first, and the highest is dropped if it is full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,8 +84,7 @@ impl Drop for Pool {
 
 impl Shared {
     fn work(&self) {
-        // On Linux this lowers the calling thread alone. Failing costs only latency in a flood.
-        let _ = rustix::process::nice(NICENESS);
+        tidewater_node::Priority::Background.apply();
         let mut queue = self.queue.lock();
         while !queue.closed {
             match queue.jobs.pop_first() {

@@ -5,7 +5,7 @@
 //! | Limit | Protects | When it is reached |
 //! |---|---|---|
 //! | [`Seats`] | Descriptors for the disk and the peers | Silent and idle connections are shed; then new ones are closed |
-//! | [`open_door`] | Instances that are part-way up | New connections wait their turn |
+//! | [`open_door`], [`Turnstile`] | Instances that are part-way up | New clients wait their turn |
 //! | [`Intake`] | Other connections, and memory | The connection is not read until some of its calls finish |
 //! | A lane's queue | Latency, and memory | The request is refused before it is proposed: see [`refuse`] |
 //! | [`reply_permit`] | Memory | A read is refused while too many replies wait for their clients |
@@ -20,7 +20,7 @@ use std::{
 
 use rustix::process::{Resource, getrlimit};
 use tidewater_wire::{Status, errors};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 
 use super::{
     connection::{self, Connection},
@@ -34,10 +34,11 @@ const MAX_SEATS: u64 = 1 << 20;
 /// Shedding starts when fewer than one seat in this many is free.
 const CROWDED_RATIO: usize = 50;
 
-/// A connection that has waited this long goes in even if the shard is busy, since it may hold a
-/// session that needs renewing.
-const DOOR_PATIENCE: Duration = Duration::from_millis(1500);
-const IMPATIENT_PER_TURN: usize = 16;
+/// Handshakes started between two passes over a shard's other work.
+const HANDSHAKES_PER_PASS: usize = 8;
+/// A new client that has waited this long goes in even if the shard is busy. Stock clients give
+/// their first call about 5 s.
+const TURNSTILE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Calls and request bytes that one connection may have in progress.
 const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
@@ -93,21 +94,39 @@ impl Seats {
     }
 }
 
-/// Starts one new connection for each pass that the shard makes over its other work. The more
-/// that work is, the more slowly they start, so finishing instances beats starting them.
+/// Starts handshakes a few at a time, so that a wave of them cannot hold up everything else.
 pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival>) {
-    let mut impatient = 0;
-    while let Some(arrival) = door.recv().await {
-        shard.load().waiting_connections.set(door.len() as u64);
-        if arrival.at.elapsed() > DOOR_PATIENCE && impatient < IMPATIENT_PER_TURN {
-            impatient += 1;
-        } else {
-            impatient = 0;
+    let mut arrivals = Vec::new();
+    while door.recv_many(&mut arrivals, HANDSHAKES_PER_PASS).await > 0 {
+        for arrival in arrivals.drain(..) {
+            tokio::task::spawn_local(connection::serve(Rc::clone(&shard), arrival));
         }
-        tokio::task::spawn_local(connection::serve(Rc::clone(&shard), arrival));
-        if impatient == 0 {
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Lets one new client start for each pass that the shard makes over its other work. The more that
+/// work is, the more slowly they start, so finishing instances beats starting them.
+///
+/// It stands after the handshake, so that a waiting client's pings and health checks are answered.
+/// Otherwise it would take the node for dead, and join the back of another queue.
+#[derive(Default)]
+pub(crate) struct Turnstile {
+    turn: Mutex<()>,
+    /// Each waiting client holds a clone.
+    waiting: Rc<()>,
+}
+
+impl Turnstile {
+    pub async fn pass(&self) {
+        let _counted = Rc::clone(&self.waiting);
+        if let Ok(_turn) = tokio::time::timeout(TURNSTILE_PATIENCE, self.turn.lock()).await {
             tokio::task::yield_now().await;
         }
+    }
+
+    pub(super) fn waiting(&self) -> usize {
+        Rc::strong_count(&self.waiting) - 1
     }
 }
 

@@ -22,7 +22,11 @@ use std::{
 
 use bytes::BytesMut;
 
-use tokio::{io::AsyncReadExt, net::TcpStream, sync::Semaphore};
+use tokio::{
+    io::AsyncReadExt,
+    net::TcpStream,
+    sync::{OnceCell, Semaphore},
+};
 
 use super::{
     admission::{CONNECTION_REPLY_BYTES, Intake},
@@ -51,6 +55,8 @@ pub(crate) struct Connection {
     pub shard: Rc<Shard>,
     pub credentials: Credentials,
     pub is_tls: bool,
+    /// Set once the client is past the shard's turnstile.
+    pub started: OnceCell<()>,
     pub intake: Intake,
     pub(super) writes: Flow,
     pub backlogs: Backlogs,
@@ -84,7 +90,6 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
         address,
         tls,
         seat,
-        ..
     } = arrival;
     let is_tls = tls.is_some();
     let opening = async {
@@ -144,6 +149,7 @@ impl Connection {
             credentials,
             is_tls,
             intake: Intake::new(Rc::clone(&shard.usage)),
+            started: OnceCell::new(),
             writes: Flow::default(),
             backlogs: Backlogs::default(),
             heavy_reads: Semaphore::new(HEAVY_READS),

@@ -1,35 +1,76 @@
 //! Decides when each watch stream sends what it is owed.
 //!
-//! A socket write costs about as much as twenty events in it, so the cost of fan-out is the number
-//! of writes. Streams are served in sweeps. An idle shard sweeps at once. One that has used up its
-//! allowance of writes rests between sweeps, and each write then carries more. Within a sweep the
-//! shard turns to its requests every few streams, so that they are not queued behind thousands.
+//! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
+//! writes. A shard has an allowance of them. While it lasts, streams are served at once. After that
+//! a stream waits until its first event is [`LONGEST_HOLD`] old, and one write carries all that
+//! have come by then. Either way the shard turns to its requests every few streams.
 
 use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
     rc::Rc,
     time::{Duration, Instant},
 };
 
 use tidewater_watch::Lane;
-use tokio::task::{spawn_local, yield_now};
+use tokio::{
+    sync::Notify,
+    task::{spawn_local, yield_now},
+};
 
 use super::{shard::Shard, subscription::rules_version};
 
-/// Streams served between two passes over the shard's other work.
-const SLICE: usize = 8;
-/// The same, once a sweep has been going for `LATE`, so that requests cannot starve events.
-const LATE_SLICE: usize = 128;
-const LATE: Duration = Duration::from_millis(100);
-/// The share of a shard's time that sweeps get before it starts to rest, as a rate of writes.
-const WRITES_PER_SECOND: f64 = 16_000.0;
+/// About a third of a core.
+const WRITES_PER_SECOND: f64 = 10_000.0;
 /// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
 const SAVED_WRITES: f64 = 8_000.0;
-/// Sweeps start at least this often while anything is owed.
-const LONGEST_PERIOD: Duration = Duration::from_millis(110);
+const LONGEST_HOLD: Duration = Duration::from_millis(160);
+/// How long to rest when the allowance is used up and nothing has been held for too long.
+const REST: Duration = Duration::from_millis(1);
+
+/// Streams served between two passes over the shard's other work. A starting instance makes 27
+/// round trips, and each waits for one such slice.
+const SLICE: usize = 3;
+/// When passes grow long, slices grow with them, so that requests cannot starve events: one stream
+/// for each of these in the last pass. That is about a third of the shard's time.
+const PASS_PER_STREAM: Duration = Duration::from_micros(100);
+/// The same while new clients wait to start, since they need the store more than a late event does.
+const PASS_PER_STREAM_IN_A_RUSH: Duration = Duration::from_micros(400);
+const RUSH_NEWCOMERS: usize = 16;
+
+/// When the streams in the hub's [`Lane::FanOut`] joined it.
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// A time and a number of streams, in the lane's order.
+    batches: RefCell<VecDeque<(Instant, usize)>>,
+    streams: Cell<usize>,
+    filled: Notify,
+}
+
+impl Schedule {
+    fn extend_to(&self, streams: usize) {
+        let added = streams - self.streams.replace(streams);
+        if added > 0 {
+            self.batches.borrow_mut().push_back((Instant::now(), added));
+            self.filled.notify_one();
+        }
+    }
+
+    fn oldest(&self) -> Option<Instant> {
+        self.batches.borrow().front().map(|&(since, _)| since)
+    }
+
+    fn pop(&self) {
+        let mut batches = self.batches.borrow_mut();
+        batches[0].1 -= 1;
+        batches.pop_front_if(|(_, streams)| *streams == 0);
+        self.streams.update(|streams| streams - 1);
+    }
+}
 
 pub(super) fn start(shard: &Rc<Shard>) {
     spawn_local(follow_changes(Rc::clone(shard)));
-    spawn_local(sweep(Rc::clone(shard)));
+    spawn_local(serve_streams(Rc::clone(shard)));
 }
 
 impl Shard {
@@ -40,9 +81,7 @@ impl Shard {
         while hub.due_count(Lane::Direct) > 0 {
             hub.take_due(Lane::Direct).inspect(|due| due.notify_one());
         }
-        if hub.due_count(Lane::FanOut) > 0 {
-            self.streams_due.notify_one();
-        }
+        self.schedule.extend_to(hub.due_count(Lane::FanOut));
         more
     }
 }
@@ -62,35 +101,45 @@ async fn follow_changes(shard: Rc<Shard>) {
     }
 }
 
-async fn sweep(shard: Rc<Shard>) {
-    let mut allowance = SAVED_WRITES;
-    let mut last_start = Instant::now();
+async fn serve_streams(shard: Rc<Shard>) {
+    let schedule = &shard.schedule;
+    let (mut allowance, mut counted_at) = (SAVED_WRITES, Instant::now());
+    let mut slice = SLICE;
     loop {
-        shard.streams_due.notified().await;
-        let due_since = Instant::now();
-        if allowance < 0.0 {
-            let repaid = Duration::from_secs_f64(-allowance / WRITES_PER_SECOND);
-            tokio::time::sleep_until((last_start + repaid.min(LONGEST_PERIOD)).into()).await;
-        }
-        let start = Instant::now();
-        let earned = (start - last_start).as_secs_f64() * WRITES_PER_SECOND;
-        last_start = start;
-        let mut left = shard.hub.borrow().due_count(Lane::FanOut);
-        allowance = (allowance + earned).clamp(0.0, SAVED_WRITES) - left as f64;
-        while left > 0 {
-            let slice = if start.elapsed() < LATE {
-                SLICE
-            } else {
-                LATE_SLICE
-            };
-            for _ in 0..slice.min(left) {
-                let mut hub = shard.hub.borrow_mut();
-                hub.take_due(Lane::FanOut).inspect(|due| due.notify_one());
+        let Some(oldest) = schedule.oldest() else {
+            shard.load().delivery_lag_ms.set(0);
+            schedule.filled.notified().await;
+            continue;
+        };
+        let now = Instant::now();
+        let earned = (now - counted_at).as_secs_f64() * WRITES_PER_SECOND;
+        (allowance, counted_at) = ((allowance + earned).min(SAVED_WRITES), now);
+        shard
+            .load()
+            .delivery_lag_ms
+            .set((now - oldest).as_millis() as u64);
+        let mut served = 0;
+        while served < slice
+            && let Some(since) = schedule.oldest()
+            && (allowance >= 1.0 || now - since >= LONGEST_HOLD)
+        {
+            schedule.pop();
+            if let Some(due) = shard.hub.borrow_mut().take_due(Lane::FanOut) {
+                due.notify_one();
+                served += 1;
+                allowance = (allowance - 1.0).max(0.0);
             }
-            left = left.saturating_sub(slice);
-            yield_now().await;
         }
-        let lag_ms = due_since.elapsed().as_millis() as u64;
-        shard.load().delivery_lag_ms.set(lag_ms);
+        if served < slice && schedule.oldest().is_some() {
+            tokio::time::sleep(REST).await;
+            slice = SLICE;
+            continue;
+        }
+        yield_now().await;
+        let per_stream = match shard.turnstile.waiting() {
+            ..RUSH_NEWCOMERS => PASS_PER_STREAM,
+            _ => PASS_PER_STREAM_IN_A_RUSH,
+        };
+        slice = SLICE.max(now.elapsed().div_duration_f64(per_stream) as usize);
     }
 }

@@ -1,11 +1,6 @@
 //! Accepts client connections and deals them out to the shards.
 
-use std::{
-    io,
-    net::SocketAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
@@ -40,7 +35,6 @@ pub(super) struct Arrival {
     pub address: SocketAddr,
     pub tls: Option<TlsAcceptor>,
     pub seat: Seat,
-    pub at: Instant,
 }
 
 impl Listener {
@@ -92,7 +86,6 @@ impl Listener {
                     address,
                     tls: self.tls.clone(),
                     seat,
-                    at: Instant::now(),
                 };
                 door.try_send(arrival).is_ok()
             });

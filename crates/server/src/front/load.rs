@@ -49,7 +49,7 @@ pub(crate) struct ShardLoad {
     pub lagging_watches: Figure,
     pub waiting_connections: Figure,
     pub calls_in_progress: Figure,
-    /// How long the last pass over all streams that were owed events took to finish, waiting included.
+    /// How long the first stream in line has been owed an event.
     pub delivery_lag_ms: Figure,
     /// How long the last round of renewals took.
     pub renewal_delay_ms: Figure,

@@ -59,10 +59,3 @@ impl Front {
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, self.server.seats.all_free()).await;
     }
 }
-
-/// Lowers the calling thread's share of the CPU, so that consensus and apply come first.
-pub(crate) fn yield_cpu(niceness: i32) {
-    if let Err(error) = rustix::process::nice(niceness) {
-        tracing::warn!(%error, "cannot lower a thread's priority");
-    }
-}

@@ -9,7 +9,7 @@ use std::{
 };
 
 use slab::Slab;
-use tidewater_node::Node;
+use tidewater_node::{Node, Priority};
 use tidewater_watch::Hub;
 use tidewater_wire::{Revision, pb};
 use tokio::{
@@ -19,17 +19,15 @@ use tokio::{
 };
 
 use super::{
-    admission::{self, Usage},
+    admission::{self, Turnstile, Usage},
     connection::{CHECK_EVERY, Connection},
-    fan_out,
+    fan_out::{self, Schedule},
     listener::Arrival,
     load::{BEAT, ShardLoad},
     rounds::Rounds,
 };
 use crate::server::Server;
 
-/// Shards give way to consensus, the log and apply, which every request waits for.
-const NICENESS: i32 = 4;
 /// Accepted connections that may wait for one shard.
 const DOOR_CAPACITY: usize = 65_536;
 /// Connections shed in one check while descriptors are short.
@@ -45,8 +43,8 @@ pub(crate) struct Shard {
     pub buffered_bytes: Cell<usize>,
     pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Rc<Notify>>>,
-    /// Wakes the task that tells streams when to send.
-    pub(super) streams_due: Notify,
+    pub(super) schedule: Schedule,
+    pub turnstile: Turnstile,
     pub(super) connections: RefCell<Slab<Rc<Connection>>>,
     pub(super) usage: Rc<Cell<Usage>>,
     service: watch::Sender<Service>,
@@ -67,7 +65,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
     let (entrance, door) = mpsc::channel(DOOR_CAPACITY);
     let thread = std::thread::Builder::new().name(format!("shard-{index}"));
     thread.spawn(move || {
-        super::yield_cpu(NICENESS);
+        Priority::Clients.apply();
         let runtime = Builder::new_current_thread()
             .enable_all()
             .build_local(LocalOptions::default())
@@ -94,7 +92,8 @@ impl Shard {
             buffered_bytes: Cell::new(0),
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
-            streams_due: Notify::new(),
+            schedule: Schedule::default(),
+            turnstile: Turnstile::default(),
             connections: RefCell::default(),
             usage: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
@@ -158,6 +157,8 @@ impl Shard {
             self.server.load.beat(self.index);
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
+            load.waiting_connections
+                .set(self.turnstile.waiting() as u64);
             load.calls_in_progress.set(self.usage.get().calls as u64);
             tokio::time::sleep(BEAT).await;
         }

@@ -4,10 +4,10 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use parking_lot::{Condvar, Mutex};
+use tidewater_node::Priority;
 use tidewater_wire::{Status, errors};
 use tokio::sync::oneshot;
 
-const NICENESS: i32 = 10;
 /// Each stream and each read has one job at a time, so this is that many clients catching up.
 const MAX_QUEUED: usize = 262_144;
 /// One job in this many is a long one, if any is waiting.
@@ -72,7 +72,7 @@ impl Workers {
 
 impl Queues {
     fn work(&self) {
-        super::yield_cpu(NICENESS);
+        Priority::Background.apply();
         for turn in (0..LONG_TURN).cycle() {
             let mut jobs = self.jobs.lock();
             let job = loop {
