@@ -1,5 +1,7 @@
 //! Counters and histograms, under the names that etcd's stock alerts use where it has one.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -17,6 +19,7 @@ pub(crate) struct Metrics {
     pub leader_changes: Counter,
     pub proposals_failed: Counter,
     pub snapshots_installed: Counter,
+    pub lock_wait: Counter<f64, AtomicU64>,
     pub log_sync: Histogram,
     pub apply: Histogram,
     pub checkpoint: Histogram,
@@ -46,6 +49,7 @@ impl Default for Metrics {
             leader_changes: Counter::default(),
             proposals_failed: Counter::default(),
             snapshots_installed: Counter::default(),
+            lock_wait: Counter::default(),
             log_sync: seconds(),
             apply: seconds(),
             checkpoint: seconds(),
@@ -78,6 +82,7 @@ impl Metrics {
             leader_changes: "etcd_server_leader_changes_seen", "Leaders that this node has seen take office";
             proposals_failed: "etcd_server_proposals_failed", "Writes refused or timed out";
             snapshots_installed: "tidewater_snapshots_installed", "Snapshots fetched from peers and installed";
+            lock_wait: "tidewater_state_lock_wait_seconds", "Time that the front end's threads have stood still, waiting for apply";
             log_sync: "etcd_disk_wal_fsync_duration_seconds", "Time to write and sync a group of log entries";
             apply: "etcd_disk_backend_commit_duration_seconds", "Time to apply a group of committed entries";
             checkpoint: "tidewater_checkpoint_duration_seconds", "Time to write a checkpoint";

@@ -1,14 +1,15 @@
 //! The handle through which the server uses a running node.
 
 use std::{
+    ops::Deref,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::{Member, MemberChange};
-use tidewater_state::{Proposal, State};
+use tidewater_state::{Auth, Proposal, State};
 use tidewater_storage::{History, RealDisk};
 use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, errors, pb};
 use tokio::sync::{oneshot, watch};
@@ -22,6 +23,9 @@ use crate::{
 
 /// How many election timeouts a handover of leadership may take.
 const HANDOVER_TIMEOUTS: u32 = 2;
+
+/// A thread with nothing else to do should sleep, and leave its core to apply.
+const YIELDS_BEFORE_BLOCKING: usize = 3;
 
 /// A running node. Its futures work on any tokio runtime. Dropping the last clone stops it.
 #[derive(Clone)]
@@ -51,9 +55,38 @@ impl Node {
         })
     }
 
-    /// Apply waits for this guard. For anything long, clone the state and let go.
+    /// Blocks while apply is writing, and apply waits for the guard. For anything long, clone the
+    /// state and let go. Frequent callers should prefer the next three methods.
     pub fn state(&self) -> RwLockReadGuard<'_, State> {
-        self.shared.store.state()
+        self.shared.store.try_state().unwrap_or_else(|| {
+            let (started, state) = (Instant::now(), self.shared.store.state());
+            self.shared
+                .metrics
+                .lock_wait
+                .inc_by(started.elapsed().as_secs_f64());
+            state
+        })
+    }
+
+    /// Lets the caller's other tasks run while apply is writing, rather than block them all.
+    pub async fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        for _ in 0..YIELDS_BEFORE_BLOCKING {
+            if let Some(state) = self.shared.store.try_state() {
+                return read(&state);
+            }
+            tokio::task::yield_now().await;
+        }
+        read(&self.state())
+    }
+
+    /// The state's access rules, without its lock.
+    pub fn auth(&self) -> impl Deref<Target = Arc<Auth>> + use<> {
+        self.shared.store.auth.load()
+    }
+
+    /// The state's revision, without its lock.
+    pub fn revision(&self) -> Revision {
+        self.history().head()
     }
 
     pub fn history(&self) -> &Arc<History> {

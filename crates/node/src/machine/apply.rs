@@ -153,8 +153,9 @@ impl Applier {
                 return Err(error);
             }
         };
-        store.history.jump(image.state.revision());
+        store.auth.store(Arc::new(image.state.auth().clone()));
         store.history.compact(image.state.compact_revision());
+        store.history.jump(image.state.revision());
         (*state, *point) = (image.state, image.point);
         *store.loaded_base.lock() = Some(base);
         store.learn(&point.membership);
@@ -190,7 +191,11 @@ impl Writer<'_> {
                 Op::LeaseGrant(request) if *memory_renewals::ENABLED => Some(request.id),
                 _ => None,
             };
+            let changes_rules = matches!(command.op, Op::Auth(_));
             let reply = self.state.apply(command, terms, ours, &mut self.changes);
+            if changes_rules {
+                self.store.auth.store(Arc::new(self.state.auth().clone()));
+            }
             if let Some(asked) = granting.filter(|_| reply.is_ok()) {
                 let id = if asked == 0 {
                     self.state.last_picked_lease()

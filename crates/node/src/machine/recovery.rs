@@ -132,6 +132,7 @@ pub fn recover(
         cluster: identity.cluster,
         tuning,
         point: Mutex::new(point),
+        auth: Arc::new(state.auth().clone()).into(),
         state: RwLock::new(state),
         saved_identity: Mutex::new(identity),
         notes: Mutex::new(notes),

@@ -8,9 +8,10 @@ use std::{
     },
 };
 
+use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tidewater_consensus::{Entry, Membership};
-use tidewater_state::State;
+use tidewater_state::{Auth, State};
 use tidewater_storage::{History, HistoryOptions, LogOptions, LogReader, StorageError};
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
@@ -27,6 +28,9 @@ pub struct Store {
     /// Held for the whole of an entry, so that whoever holds it sees the state between two.
     pub(super) point: Mutex<Point>,
     pub(super) state: RwLock<State>,
+    /// A copy of the state's access rules, replaced before anything that follows a change to them
+    /// can be seen.
+    pub auth: ArcSwap<Auth>,
     /// The keys deleted since the checkpointer last took them.
     pub(super) deletions: Mutex<Vec<Deletion>>,
     /// The base that was last loaded, until the checkpointer takes it.
@@ -90,6 +94,10 @@ impl Default for Tuning {
 impl Store {
     pub fn state(&self) -> RwLockReadGuard<'_, State> {
         self.state.read()
+    }
+
+    pub fn try_state(&self) -> Option<RwLockReadGuard<'_, State>> {
+        self.state.try_read()
     }
 
     /// The state as of the last whole entry. It shares its memory with the live one.
