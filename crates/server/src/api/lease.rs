@@ -67,7 +67,7 @@ pub(super) async fn keep_alive(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     // Identified once, so that a session does not break when its token's few minutes are up.
-    let caller = call.caller(&call.node().state())?;
+    let caller = call.caller()?;
     let mut pending = FuturesOrdered::new();
     let mut reading = true;
     while reading || !pending.is_empty() {
@@ -110,9 +110,13 @@ pub(super) async fn keep_alive(
 }
 
 async fn renew(call: &Call, caller: &Caller, lease: LeaseId) -> Result<Renewed, Status> {
-    call.node().state().may_renew(caller, lease)?;
+    if call.node().auth().enabled() {
+        call.node()
+            .read(|state| state.may_renew(caller, lease))
+            .await?;
+    }
     let ttl = call.shard().renew(lease).await?;
-    Ok((lease, ttl, call.node().state().revision()))
+    Ok((lease, ttl, call.node().revision()))
 }
 
 fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {

@@ -30,7 +30,7 @@ pub(super) async fn watch(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     // Identified once, so that a stream does not break when its token's few minutes are up.
-    let caller = call.caller(&call.node().state());
+    let caller = call.caller();
     let mut stream = Stream {
         call,
         subscription: Subscription::open(&call.connection, caller),

@@ -71,14 +71,14 @@ impl Call {
     }
 
     /// Who is calling. What they may do is for the state to say.
-    pub fn caller(&self, state: &State) -> Result<Caller, Status> {
+    pub fn caller(&self) -> Result<Caller, Status> {
         if let Some(known) = self.caller.get() {
             return Ok(known.clone());
         }
         let found = self
             .connection
             .credentials
-            .identify(self.token.as_ref(), state.auth())?;
+            .identify(self.token.as_ref(), &self.node().auth())?;
         Ok(self.caller.get_or_init(|| found).clone())
     }
 
@@ -90,7 +90,7 @@ impl Call {
         if !self
             .connection
             .credentials
-            .recognises(token, self.node().state().auth())
+            .recognises(token, &self.node().auth())
         {
             Box::pin(self.shard().confirm()).await?;
         }
@@ -105,7 +105,7 @@ impl Call {
     }
 
     pub fn current_header(&self) -> Option<pb::ResponseHeader> {
-        self.header(self.node().state().revision())
+        self.header(self.node().revision())
     }
 
     /// Runs `read` on this node's state. Unless `serializable`, the state first catches up with
@@ -118,8 +118,7 @@ impl Call {
         if !serializable {
             self.shard().confirm().await?;
         }
-        let state = self.node().state();
-        read(&state, &self.caller(&state)?)
+        self.node().read(|state| read(state, &self.caller()?)).await
     }
 
     /// As [`Call::read`], on a worker and a snapshot, so that neither the shard nor apply waits.
@@ -155,7 +154,7 @@ impl Call {
     /// Checks, commits and applies `op` on the caller's behalf.
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
         tidewater_state::validate(&op, &self.server().settings.limits)?;
-        let caller = self.caller(&self.node().state())?;
+        let caller = self.caller()?;
         let bytes = op.encoded_len();
         self.has_proposed.set(true);
         self.connection.write(Command { caller, op }, bytes).await

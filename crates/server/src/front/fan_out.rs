@@ -94,7 +94,7 @@ async fn follow_changes(shard: Rc<Shard>) {
             yield_now().await;
         }
         // A woken stream checks its permissions again.
-        let current = Some(rules_version(&shard.node().state()));
+        let current = Some(rules_version(&shard.node().auth()));
         if std::mem::replace(&mut rules, current) != current {
             shard.hub.borrow().owners().for_each(|due| due.notify_one());
         }

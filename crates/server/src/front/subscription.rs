@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures_util::future::LocalBoxFuture;
-use tidewater_state::{Caller, State};
+use tidewater_state::{Auth, Caller};
 use tidewater_storage::{HistoryError, Page};
 use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
 use tidewater_wire::{Code, Revision, Status};
@@ -52,7 +52,7 @@ impl Subscription {
             connection: Rc::clone(connection),
             id: shard.hub.borrow_mut().open(Rc::clone(&due)),
             caller,
-            checked_rules: rules_version(&shard.node().state()),
+            checked_rules: rules_version(&shard.node().auth()),
             due,
             more: false,
             fetching: None,
@@ -89,10 +89,9 @@ impl Subscription {
     /// As [`Subscription::create`], but a watch that the caller may not have is an error.
     pub fn try_create(&mut self, spec: &WatchSpec, out: &mut Output) -> Result<(), Status> {
         let caller = self.caller.as_ref().map_err(Status::clone)?;
-        let state = self.shard().node().state();
-        state.auth().may_read(caller, &spec.range)?;
-        let oldest = state.compact_revision();
-        drop(state);
+        let node = self.shard().node();
+        node.auth().may_read(caller, &spec.range)?;
+        let oldest = node.history().oldest();
         if self.connection.watches.get() >= MAX_WATCHES {
             let message = format!("tidewater: a connection may have at most {MAX_WATCHES} watches");
             return Err(Status::new(Code::ResourceExhausted, message));
@@ -168,14 +167,14 @@ impl Subscription {
     /// Comes before every write, so that no event follows the loss of a permission.
     fn end_forbidden_watches(&mut self, out: &mut Output) {
         let shard = &self.connection.shard;
-        let state = shard.node().state();
-        let rules = rules_version(&state);
+        let auth = shard.node().auth();
+        let rules = rules_version(&auth);
         let unchanged = std::mem::replace(&mut self.checked_rules, rules) == rules;
         let (false, Ok(caller)) = (unchanged, &self.caller) else {
             return;
         };
         let mut hub = shard.hub.borrow_mut();
-        let check = |(id, range)| Some((id, state.auth().may_read(caller, range).err()?));
+        let check = |(id, range)| Some((id, auth.may_read(caller, range).err()?));
         let forbidden: Vec<(i64, Status)> = hub.ranges(self.id).filter_map(check).collect();
         for (id, status) in forbidden {
             hub.cancel(self.id, id, &reason(&status), out);
@@ -203,8 +202,8 @@ impl Drop for Subscription {
 }
 
 /// Changes whenever what a caller may read does.
-pub(super) fn rules_version(state: &State) -> (bool, u64) {
-    (state.auth().enabled(), state.auth().revision())
+pub(super) fn rules_version(auth: &Auth) -> (bool, u64) {
+    (auth.enabled(), auth.revision())
 }
 
 /// etcd's clients compare a cancellation's reason with an error as Go prints it.
