@@ -11,6 +11,8 @@ const INSTANCES_PER_CORE: u64 = FULL_SIZE as u64 / 32;
 const MAX_CORES_PER_NODE: usize = 3;
 /// Five nodes of 4 GiB and the generators, with as much again to spare, over 40,000 instances.
 const MEMORY_PER_INSTANCE: u64 = 1 << 20;
+/// An instance's 50 KiB of data, in one node's history and checkpoints.
+const DISK_PER_INSTANCE_AND_NODE: u64 = 128 << 10;
 const INSTANCES_PER_GENERATOR: u32 = 2_500;
 /// A silent blip keeps the dead fleet's sockets open, and two handles on each of the new fleet's.
 const FILES_PER_INSTANCE: u64 = 4;
@@ -23,6 +25,7 @@ pub struct Machine {
     pub drill_cores: Vec<usize>,
     cores: usize,
     free_bytes: u64,
+    free_disk: u64,
     open_files: u64,
 }
 
@@ -50,11 +53,21 @@ impl Machine {
             allowed.len()
         );
         let (for_nodes, for_drill) = allowed.split_at(per_node * nodes);
+        let free_disk = free_disk().context("cannot measure the free space for temporary files")?;
+        // A kept folder may already hold the data, so its free space says little.
+        let nodes_on_disk = if args.own.data_dir.is_none() {
+            nodes as u64
+        } else {
+            0
+        };
         // A node holds a fifth of the fleet, and after a silent blip the dead fifth as well.
         let limits = [
             cores as u64 * INSTANCES_PER_CORE,
             free_bytes / MEMORY_PER_INSTANCE,
             open_files.saturating_mul(2),
+            free_disk
+                .checked_div(nodes_on_disk * DISK_PER_INSTANCE_AND_NODE)
+                .unwrap_or(u64::MAX),
         ];
         let instances = limits.into_iter().fold(FULL_SIZE.into(), u64::min) as u32;
         Ok(Self {
@@ -66,6 +79,7 @@ impl Machine {
             drill_cores: for_drill.to_vec(),
             cores,
             free_bytes,
+            free_disk,
             open_files,
         })
     }
@@ -82,9 +96,10 @@ impl Machine {
 
     pub fn describe(&self, args: &DrillArgs) -> String {
         let mut text = format!(
-            "This machine has {} cores and {} GiB free.",
+            "This machine has {} cores, {} GiB of free memory and {} GiB for temporary files.",
             self.cores,
-            self.free_bytes >> 30
+            self.free_bytes >> 30,
+            self.free_disk >> 30
         );
         if let Some(cores) = self.node_cores.first() {
             text += &format!(
@@ -113,4 +128,9 @@ fn free_memory() -> Option<u64> {
         .parse()
         .ok()?;
     Some(kibibytes << 10)
+}
+
+fn free_disk() -> rustix::io::Result<u64> {
+    let space = rustix::fs::statvfs(std::env::temp_dir())?;
+    Ok(space.f_bavail * space.f_frsize)
 }
