@@ -176,22 +176,30 @@ impl Link {
         self.connection.unary_raw(method, framed, &metadata).await
     }
 
+    /// Like [`Self::attempt`], but logs in again if the token has lapsed.
+    pub async fn attempt_logged_in(&self, method: Method, framed: Bytes) -> Result<Bytes, Status> {
+        match self.attempt(method, framed.clone()).await {
+            Err(status) if status.is(&errors::INVALID_AUTH_TOKEN) => {
+                Box::pin(self.log_in()).await?;
+                self.attempt(method, framed).await
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Sends a request, and repeats it if the node says that it had no effect and may be repeated.
     pub async fn call_raw(&self, method: Method, request: &impl Message) -> Result<Bytes, Status> {
         let framed = frame::encode(request);
         let mut backoff = Backoff::default();
         for _ in 1..REFUSALS_PER_NODE {
-            match self.attempt(method, framed.clone()).await {
+            match self.attempt_logged_in(method, framed.clone()).await {
                 Err(status) if status.is(&errors::REFUSED) && !self.connection.is_closed() => {
                     backoff.wait(&status).await
-                }
-                Err(status) if status.is(&errors::INVALID_AUTH_TOKEN) => {
-                    Box::pin(self.log_in()).await?
                 }
                 outcome => return outcome,
             }
         }
-        self.attempt(method, framed).await
+        self.attempt_logged_in(method, framed).await
     }
 
     pub async fn call<Reply: Message + Default>(

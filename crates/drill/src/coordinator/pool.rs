@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use prost::Message;
 use rand::seq::IteratorRandom;
-use tidewater_wire::{Code, KeyRange, Method, Status, errors, pb};
+use tidewater_wire::{Code, KeyRange, Method, Status, errors, frame, pb};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -164,9 +164,10 @@ impl Pool {
 
     /// Repeats the request on other nodes until one answers, so it may take effect twice.
     pub async fn call_raw(&self, method: Method, request: &impl Message) -> Result<Bytes, Status> {
+        let framed = frame::encode(request);
         let (started, mut backoff) = (Instant::now(), Backoff::default());
         loop {
-            let attempt = async { self.pick()?.call_raw(method, request).await };
+            let attempt = async { self.pick()?.attempt_logged_in(method, framed.clone()).await };
             match timeout(ATTEMPT_LIMIT, attempt)
                 .await
                 .unwrap_or(Err(NO_ANSWER))
