@@ -1,6 +1,6 @@
 # What an independent review found
 
-One reader who had written none of it went through the server, watches, the state machine, the client's locks and sessions, and import and restore. The simulator does not reach the front end, so that came first.
+A model that had written none of it went through the server, watches, the state machine, the client's locks and sessions, and import and restore. The simulator does not reach the front end, so that came first.
 
 ## Bugs
 
@@ -15,6 +15,8 @@ One reader who had written none of it went through the server, watches, the stat
 | Unread replies could hold gigabytes. | Only Range replies over 64 MiB were counted: no shorter ones, transactions or lease lists. All are now charged for what they hold. | Yes | `unread_replies_are_bounded_and_a_write_among_them_is_not_called_refused` |
 | A write whose reply was too long was answered as if refused. | It is now "timed out". The gateway's message says that the request was carried out. | No | The same |
 | Each connection could hold 64 MiB of unfinished requests, with no bound on the sum. | Past 128 MiB on a shard, each may hold one request. | No | None |
+| A client that sent renewals on many streams and read none could hold 100 GB. | The limit of 16,384 was for each of 16,384 streams. It is now for the connection. | No | `more_renewals_than_a_connection_may_have_in_progress_are_all_answered`, for progress only |
+| A flood of short transactions that each compare the whole store could keep other writes waiting. | The write lane was fair by bytes alone. Compared keys now count too. | No | None |
 | Many overlapping watch ranges could hold a shard for seconds. | A slice counted changes, not matches. Past 100,000 matches the cursors read history, each in its own turn. | No | `a_change_that_matches_too_many_ranges_reaches_them_from_history` |
 | Lease lists, a lease's keys and read-only comparisons of ranges ran on a shard, under the state's lock. | They now run on a worker, against a snapshot. | No | Covered for answers, not for time |
 | With authentication on, filling a lease was quadratic, in apply. | Each put checked every key of the lease. The check now skips a permitted interval at a time. | No | `one_forbidden_key_among_many_closes_a_lease` |
@@ -29,7 +31,6 @@ An unprotected client port on a cluster of several cannot be refused before the 
 
 ## Left as it is
 
-- A client may send many transactions that each compare the whole store. They share the write lane fairly by bytes, not by work, so they can slow apply for everyone.
 - The JSON gateway builds up to four replies of 128 MiB as trees of values. With tiny keys each may take over a gigabyte.
 - Memory is bounded for each connection, but flow-control windows and unsent bytes have no bound for the node beyond the number of connections.
 - A cancelled repeat of a Lock call that is still waiting takes the original's place with it, as in etcd. The original is told that its session expired.

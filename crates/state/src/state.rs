@@ -132,6 +132,11 @@ impl State {
         self.keys.tree.records(self.keys.tree.span(range))
     }
 
+    /// How many live keys `range` holds, without a look at each.
+    pub fn count(&self, range: &KeyRange) -> usize {
+        self.keys.tree.span(range).len()
+    }
+
     /// The first key created under `prefix`: a lock's holder.
     pub fn oldest(&self, prefix: &[u8]) -> Option<&Record> {
         self.in_queue(prefix, Revision::MAX, |queue| queue.oldest)

@@ -19,7 +19,7 @@ use crate::{
     Caller, Record, Reply, State,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
-    validate::{both_branches, requests, require},
+    validate::{both_branches, own_compared_ranges, requests, require},
 };
 
 /// A transaction may cover the whole store twice, and this many keys more. Nesting would otherwise
@@ -114,14 +114,7 @@ impl State {
     }
 
     fn choose<'a>(&self, txn: &'a pb::TxnRequest, reach: &mut Reach) -> Result<Plan<'a>, Status> {
-        for compare in txn
-            .compare
-            .iter()
-            .filter(|compare| !compare.range_end.is_empty())
-        {
-            let range = key_range(&compare.key, &compare.range_end);
-            reach.spend(self.keys.tree.span(&range).len())?;
-        }
+        own_compared_ranges(txn).try_for_each(|range| reach.spend(self.count(&range)))?;
         let succeeded = txn.compare.iter().all(|compare| self.holds(compare));
         let branch = if succeeded {
             &txn.success

@@ -75,14 +75,23 @@ pub fn is_serializable(txn: &pb::TxnRequest) -> bool {
     txn.success.iter().chain(&txn.failure).any(asks) && all_ranges(txn, |range| range.serializable)
 }
 
-/// Whether deciding the transaction may mean looking at many keys.
-pub fn compares_ranges(txn: &pb::TxnRequest) -> bool {
-    txn.compare
+/// The ranges that comparisons cover, at every depth. Those of single keys are left out.
+pub fn compared_ranges(txn: &pb::TxnRequest) -> Vec<KeyRange> {
+    let mut ranges = Vec::from_iter(own_compared_ranges(txn));
+    for request in both_branches(txn) {
+        if let Request::RequestTxn(nested) = request {
+            ranges.extend(compared_ranges(nested));
+        }
+    }
+    ranges
+}
+
+pub(crate) fn own_compared_ranges(txn: &pb::TxnRequest) -> impl Iterator<Item = KeyRange> {
+    let over_ranges = txn
+        .compare
         .iter()
-        .any(|compare| !compare.range_end.is_empty())
-        || both_branches(txn).any(
-            |request| matches!(request, Request::RequestTxn(nested) if compares_ranges(nested)),
-        )
+        .filter(|compare| !compare.range_end.is_empty());
+    over_ranges.map(|compare| key_range(&compare.key, &compare.range_end))
 }
 
 fn all_ranges(txn: &pb::TxnRequest, test: fn(&pb::RangeRequest) -> bool) -> bool {

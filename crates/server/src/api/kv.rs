@@ -1,8 +1,7 @@
 //! The KV service.
 
 use tidewater_state::{
-    Caller, Op, Reply, State, compares_ranges, is_read_only, is_serializable, validate_range,
-    validate_txn,
+    Caller, Op, Reply, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
 use tidewater_wire::{
     Code, Status,
@@ -19,6 +18,8 @@ use crate::{
 
 /// Well below the 4 MiB that stock clients accept in one message.
 const STREAM_CHUNK_BYTES: usize = 1 << 20;
+/// A read-only transaction that compares more keys than this runs on a worker.
+const QUICK_COMPARISON_KEYS: usize = 1024;
 /// `RangeStreamResponse.range_response`.
 const RANGE_RESPONSE: u32 = 1;
 
@@ -93,7 +94,7 @@ pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, 
     }
     validate_txn(&request, &call.server().settings.limits)?;
     let serializable = is_serializable(&request);
-    let slow = compares_ranges(&request);
+    let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
     let read = move |state: &State, caller: &Caller| state.read_txn(caller, &request);
     let reply = match slow {
         true => Box::pin(call.read_slowly(serializable, read)).await,

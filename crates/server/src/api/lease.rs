@@ -3,6 +3,8 @@
 //! An acknowledgement is written only while it is fresh (see `front::rounds`). One that has been
 //! held up, by an election or by a client that was not reading, is earned again first.
 
+use std::cell::Cell;
+
 use bytes::{BufMut, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
@@ -14,11 +16,11 @@ use crate::{
     front::rounds::Fresh,
 };
 
-/// Renewals in progress on one stream. More are read as these are answered.
+/// Renewals in progress on one connection. Past this, each stream is read one renewal at a time.
 const MAX_PENDING: usize = 16_384;
 
 /// A lease, its TTL, and the revision to acknowledge it under.
-type Renewed = (LeaseId, Fresh<i64>, Revision);
+type Renewed<'a> = (LeaseId, Fresh<i64>, Revision, Counted<'a>);
 
 pub(super) async fn grant(call: &Call, request: pb::LeaseGrantRequest) -> Result<Answer, Status> {
     let Fresh {
@@ -71,7 +73,8 @@ pub(super) async fn keep_alive(
     let mut pending = FuturesOrdered::new();
     let mut reading = true;
     while reading || !pending.is_empty() {
-        let (waiting, full) = (!pending.is_empty(), pending.len() >= MAX_PENDING);
+        let waiting = !pending.is_empty();
+        let full = waiting && call.connection.renewals.get() >= MAX_PENDING;
         let next_outcome = async {
             outbound.room().await;
             pending.next().await
@@ -84,7 +87,7 @@ pub(super) async fn keep_alive(
                 let mut answers = BytesMut::new();
                 let mut stale = Vec::new();
                 while let Some(outcome) = next {
-                    let (lease, ttl, revision) = outcome?;
+                    let (lease, ttl, revision, _counted) = outcome?;
                     if stale.is_empty() && call.shard().rounds.is_fresh(ttl.window) {
                         acknowledge(call, lease, ttl.value, revision, &mut answers);
                     } else {
@@ -109,14 +112,38 @@ pub(super) async fn keep_alive(
     Ok(())
 }
 
-async fn renew(call: &Call, caller: &Caller, lease: LeaseId) -> Result<Renewed, Status> {
-    if call.node().auth().enabled() {
-        call.node()
-            .read(|state| state.may_renew(caller, lease))
-            .await?;
+/// Counts against the connection from now, whether or not it is ever polled.
+fn renew<'a>(
+    call: &'a Call,
+    caller: &'a Caller,
+    lease: LeaseId,
+) -> impl Future<Output = Result<Renewed<'a>, Status>> + 'a {
+    let counted = Counted::among(&call.connection.renewals);
+    async move {
+        if call.node().auth().enabled() {
+            call.node()
+                .read(|state| state.may_renew(caller, lease))
+                .await?;
+        }
+        let ttl = call.shard().renew(lease).await?;
+        Ok((lease, ttl, call.node().revision(), counted))
     }
-    let ttl = call.shard().renew(lease).await?;
-    Ok((lease, ttl, call.node().revision()))
+}
+
+/// One of a count, until it is dropped.
+struct Counted<'a>(&'a Cell<usize>);
+
+impl<'a> Counted<'a> {
+    fn among(count: &'a Cell<usize>) -> Self {
+        count.update(|count| count + 1);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.update(|count| count - 1);
+    }
 }
 
 fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {

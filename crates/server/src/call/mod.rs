@@ -24,6 +24,10 @@ use crate::{
     server::Server,
 };
 
+/// What comparing a key costs apply, as bytes of request. A short request may compare millions,
+/// and must then queue like a long one.
+const BYTES_PER_COMPARED_KEY: usize = 4;
+
 pub(crate) struct Call {
     pub connection: Rc<Connection>,
     pub method: Method,
@@ -151,11 +155,26 @@ impl Call {
         }
     }
 
+    /// The most keys that the comparisons of `txn` over ranges look at.
+    pub fn keys_compared(&self, txn: &pb::TxnRequest) -> usize {
+        // Few transactions have any, and the rest do not wait for the state's lock.
+        let ranges = tidewater_state::compared_ranges(txn);
+        if ranges.is_empty() {
+            return 0;
+        }
+        let state = self.node().state();
+        ranges.iter().map(|range| state.count(range)).sum()
+    }
+
     /// Checks, commits and applies `op` on the caller's behalf.
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
         tidewater_state::validate(&op, &self.server().settings.limits)?;
         let caller = self.caller()?;
-        let bytes = op.encoded_len();
+        let compared = match &op {
+            Op::Txn(txn) => self.keys_compared(txn),
+            _ => 0,
+        };
+        let bytes = op.encoded_len() + BYTES_PER_COMPARED_KEY * compared;
         self.has_proposed.set(true);
         self.connection.write(Command { caller, op }, bytes).await
     }

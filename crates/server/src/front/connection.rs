@@ -66,6 +66,8 @@ pub(crate) struct Connection {
     /// Bytes of requests that have arrived and are not yet being worked on.
     pub buffered_bytes: Cell<usize>,
     pub watches: Cell<usize>,
+    /// Renewals that have been read and not yet answered.
+    pub renewals: Cell<usize>,
     /// Checks since the client was last heard.
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
@@ -157,6 +159,7 @@ impl Connection {
             open_calls: Cell::new(0),
             buffered_bytes: Cell::new(0),
             watches: Cell::new(0),
+            renewals: Cell::new(0),
             silence: Cell::new(0),
             pingable,
             order: Cell::new(None),

@@ -258,3 +258,23 @@ async fn unread_replies_are_bounded_and_a_write_among_them_is_not_called_refused
         assert!(last.is_err_and(|status| status.is(&error)));
     }
 }
+
+#[tokio::test]
+async fn more_renewals_than_a_connection_may_have_in_progress_are_all_answered() {
+    const EACH: usize = 4000;
+    let cluster = TestCluster::start(1).await;
+    let session = cluster.client().session(LONG_TTL).await.unwrap();
+    let renewal = frame::encode(&pb::LeaseKeepAliveRequest { id: session.id().0 });
+    let connection = cluster.connection(0).await;
+    join_all((0..8).map(async |_| {
+        let (mut sender, mut receiver) = connection
+            .stream(Method::LeaseKeepAlive, &Metadata::default())
+            .unwrap();
+        sender.send_raw(renewal.repeat(EACH).into());
+        for _ in 0..EACH {
+            let renewed: pb::LeaseKeepAliveResponse = soon(receiver.next()).await.unwrap().unwrap();
+            assert!(renewed.ttl > 0);
+        }
+    }))
+    .await;
+}
