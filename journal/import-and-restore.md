@@ -43,3 +43,7 @@ The reader is about 200 lines on `pread`, with every offset checked and a page b
 | `etcdctl snapshot save` of the same data from etcd | 25.8 s | | |
 
 Import's profile is flat: 26% inserting into the tree in random order, 23% the kernel zeroing new pages, 6% SHA-256. It runs on one thread, and was left so.
+
+## Does a backup disturb the load?
+
+Three backups of 296 MiB in a row, 1.4 s each, under the drill's `steady` with 2,000 instances and 3,000 puts/s on three nodes. All checks passed. Put p99, second by second, was 6, 7, 6, 21 and 93 ms during the backups, and between 5 and 43 ms in the other 19 seconds. The machine's load average was about 120, so this one run cannot say whether the 93 was the backup's doing.
