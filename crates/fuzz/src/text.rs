@@ -2,7 +2,6 @@
 
 use std::{path::Path, time::UNIX_EPOCH};
 
-use tidewater_node::decoders::PeerUrl;
 use tidewater_server::{
     config::Url,
     decoders::{Claims, Objects, method_at, parse_config_file, request_from_json},
@@ -88,6 +87,6 @@ pub const URL: Target = Target {
     },
     run: |input| {
         let text = String::from_utf8_lossy(input);
-        text.parse::<Url>().is_ok() | text.parse::<PeerUrl>().is_ok()
+        text.parse::<Url>().is_ok()
     },
 };

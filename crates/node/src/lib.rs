@@ -27,8 +27,5 @@ pub use status::{Health, NodeStatus, Role};
 /// The parsers of what peers send, for the fuzzer.
 #[doc(hidden)]
 pub mod decoders {
-    pub use crate::peer::{
-        PeerUrl,
-        frame::{of_message, read_message},
-    };
+    pub use crate::peer::frame::{of_message, read_message};
 }

@@ -11,13 +11,12 @@ use prometheus_client::registry::Registry;
 use tidewater_consensus::{Member, MemberChange};
 use tidewater_state::{Auth, Proposal, State};
 use tidewater_storage::{History, RealDisk};
-use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, errors, pb};
+use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
     machine::{Disks, Tuning},
-    peer::PeerUrl,
     runtime::{self, Answer, Input, Shared, Threads},
 };
 
@@ -307,6 +306,6 @@ impl NodeConfig {
 }
 
 fn checked(peer_urls: Vec<String>) -> Result<Vec<String>, Status> {
-    let valid = !peer_urls.is_empty() && peer_urls.iter().all(|url| url.parse::<PeerUrl>().is_ok());
+    let valid = !peer_urls.is_empty() && peer_urls.iter().all(|url| url.parse::<Url>().is_ok());
     valid.then_some(peer_urls).ok_or(errors::MEMBER_BAD_URLS)
 }

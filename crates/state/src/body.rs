@@ -6,10 +6,8 @@
 use std::{collections::VecDeque, mem, vec};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use prost::{
-    DecodeError, Message,
-    encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len},
-};
+use prost::{DecodeError, Message};
+use tidewater_wire::frame::{field_len, open_field};
 
 use crate::Record;
 
@@ -204,14 +202,4 @@ impl RecordField {
             record.wire()
         }
     }
-}
-
-/// The size of a nested message of `len` bytes with its tag and length.
-pub(crate) fn field_len(number: u32, len: usize) -> usize {
-    key_len(number) + encoded_len_varint(len as u64) + len
-}
-
-pub(crate) fn open_field(number: u32, len: usize, out: &mut impl BufMut) {
-    encode_key(number, WireType::LengthDelimited, out);
-    encode_varint(len as u64, out);
 }

@@ -11,7 +11,7 @@ use prost::{
     DecodeError, Message, Oneof,
     encoding::{self, DecodeContext, WireType},
 };
-use tidewater_wire::{LeaseId, pb};
+use tidewater_wire::{LeaseId, frame, pb};
 
 use crate::lease::millis_up;
 
@@ -261,7 +261,7 @@ impl Caller {
             }
             Self::Certificate { user } => (CALLER_CERTIFICATE, user),
         };
-        crate::body::open_field(field, user.len(), out);
+        frame::open_field(field, user.len(), out);
         out.extend_from_slice(user.as_bytes());
     }
 }

@@ -1,9 +1,9 @@
 //! The answer to a request, which may still have slow work to do away from the state's lock.
 
 use prost::Message;
-use tidewater_wire::{Revision, Status, errors, pb};
+use tidewater_wire::{Revision, Status, errors, frame::field_len, pb};
 
-use crate::{Body, Past, body::field_len, range::DeferredRange};
+use crate::{Body, Past, range::DeferredRange};
 
 /// `TxnResponse.responses`.
 const RESPONSES: u32 = 3;

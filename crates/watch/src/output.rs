@@ -6,12 +6,14 @@
 use std::{collections::VecDeque, mem, vec};
 
 use bytes::{BufMut, BytesMut};
-use prost::{
-    Message,
-    encoding::{self, WireType, encode_key, encode_varint, encoded_len_varint},
-};
+use prost::{Message, encoding};
 use tidewater_state::{Change, Record};
-use tidewater_wire::{Revision, frame, mvccpb::event::EventType, pb};
+use tidewater_wire::{
+    Revision,
+    frame::{self, field_len, open_field},
+    mvccpb::event::EventType,
+    pb,
+};
 
 use crate::spec::Options;
 
@@ -166,7 +168,7 @@ impl Output {
             let (mut count, mut bytes) = (0, 0);
             response.fragment = false;
             for change in rest.clone() {
-                let len = field_len(event_len(change, options));
+                let len = field_len(EVENTS, event_len(change, options));
                 if count > 0 && bytes + len > limit {
                     response.fragment = true;
                     break;
@@ -239,11 +241,6 @@ fn encode_record(field: u32, record: &Record, out: &mut BytesMut) {
     out.extend_from_slice(record.wire());
 }
 
-fn open_field(field: u32, len: usize, out: &mut BytesMut) {
-    encode_key(field, WireType::LengthDelimited, out);
-    encode_varint(len as u64, out);
-}
-
 fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
     let wanted = options.prev_kv && change.record.mod_revision() > options.compacted;
     change.prev.as_ref().filter(|_| wanted)
@@ -252,13 +249,8 @@ fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
 /// The encoded size of one `Event`.
 pub(crate) fn event_len(change: &Change, options: Options) -> usize {
     let kind = if change.record.is_tombstone() { 2 } else { 0 };
-    let prev = wanted_prev(change, options).map_or(0, |prev| field_len(prev.wire().len()));
-    kind + field_len(change.record.wire().len()) + prev
-}
-
-/// The size of a field of `len` bytes whose tag takes one byte.
-fn field_len(len: usize) -> usize {
-    1 + encoded_len_varint(len as u64) + len
+    let prev = wanted_prev(change, options).map_or(0, |prev| field_len(PREV_KV, prev.wire().len()));
+    kind + field_len(KV, change.record.wire().len()) + prev
 }
 
 #[cfg(test)]

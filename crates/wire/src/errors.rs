@@ -21,7 +21,6 @@ etcd_errors! {
     LEASE_PROVIDED = InvalidArgument, "lease is provided";
     TOO_MANY_OPS = InvalidArgument, "too many operations in txn request";
     DUPLICATE_KEY = InvalidArgument, "duplicate key given in txn request";
-    INVALID_CLIENT_API_VERSION = InvalidArgument, "invalid client api version";
     INVALID_SORT_OPTION = InvalidArgument, "invalid sort option";
     COMPACTED = OutOfRange, "mvcc: required revision has been compacted";
     FUTURE_REVISION = OutOfRange, "mvcc: required revision is a future revision";
@@ -29,7 +28,6 @@ etcd_errors! {
     LEASE_NOT_FOUND = NotFound, "requested lease not found";
     LEASE_EXISTS = FailedPrecondition, "lease already exists";
     LEASE_TTL_TOO_LARGE = OutOfRange, "too large lease TTL";
-    WATCH_CANCELED = Cancelled, "watch canceled";
     MEMBER_EXISTS = FailedPrecondition, "member ID already exist";
     PEER_URL_EXISTS = FailedPrecondition, "Peer URLs already exists";
     MEMBER_NOT_ENOUGH_STARTED = FailedPrecondition, "re-configuration failed due to not enough started members";
@@ -38,7 +36,6 @@ etcd_errors! {
     MEMBER_NOT_LEARNER = FailedPrecondition, "can only promote a learner member";
     LEARNER_NOT_READY = FailedPrecondition, "can only promote a learner member which is in sync with leader";
     TOO_MANY_LEARNERS = FailedPrecondition, "too many learner members in cluster";
-    CLUSTER_ID_MISMATCH = FailedPrecondition, "cluster ID mismatch";
     REQUEST_TOO_LARGE = InvalidArgument, "request is too large";
     TOO_MANY_REQUESTS = ResourceExhausted, "too many requests";
     ROOT_USER_MISSING = FailedPrecondition, "root user does not exist";
@@ -61,22 +58,13 @@ etcd_errors! {
     NO_LEADER = Unavailable, "no leader";
     NOT_LEADER = FailedPrecondition, "not leader";
     LEADER_CHANGED = Unavailable, "leader changed";
-    NOT_CAPABLE = FailedPrecondition, "not capable";
     STOPPED = Unavailable, "server stopped";
     TIMED_OUT = Unavailable, "request timed out";
-    TIMED_OUT_LEADER_FAILED = Unavailable, "request timed out, possibly due to previous leader failure";
-    TIMED_OUT_CONNECTION_LOST = Unavailable, "request timed out, possibly due to connection lost";
-    TIMED_OUT_APPLYING = Unavailable, "request timed out, waiting for the applied index took too long";
-    UNHEALTHY = Unavailable, "unhealthy cluster";
     CORRUPT = DataLoss, "corrupt cluster";
     NOT_SUPPORTED_FOR_LEARNER = FailedPrecondition, "rpc not supported for learner";
     BAD_LEADER_TRANSFEREE = FailedPrecondition, "bad leader transferee";
-    WRONG_DOWNGRADE_VERSION_FORMAT = InvalidArgument, "wrong downgrade target version format";
     INVALID_DOWNGRADE_TARGET_VERSION = InvalidArgument, "invalid downgrade target version";
-    CLUSTER_VERSION_UNAVAILABLE = FailedPrecondition, "cluster version not found during downgrade";
-    DOWNGRADE_IN_PROCESS = FailedPrecondition, "cluster has a downgrade job in progress";
     NO_INFLIGHT_DOWNGRADE = FailedPrecondition, "no inflight downgrade job";
-    CANCELED = Cancelled, "request canceled";
     DEADLINE_EXCEEDED = DeadlineExceeded, "context deadline exceeded";
 }
 

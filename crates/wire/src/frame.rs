@@ -2,8 +2,11 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, Bytes};
-use prost::Message;
+use bytes::{Buf, BufMut, Bytes};
+use prost::{
+    Message,
+    encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len},
+};
 
 use crate::{Code, Status};
 
@@ -31,6 +34,19 @@ pub fn encode(message: &impl Message) -> Bytes {
     framed.extend_from_slice(&prefix(len));
     message.encode_raw(&mut framed);
     framed.into()
+}
+
+/// The size of a nested message of `len` bytes with its tag and length.
+#[inline]
+pub fn field_len(number: u32, len: usize) -> usize {
+    key_len(number) + encoded_len_varint(len as u64) + len
+}
+
+/// Writes the tag and length of a nested message, whose `len` bytes must come next.
+#[inline]
+pub fn open_field(number: u32, len: usize, out: &mut impl BufMut) {
+    encode_key(number, WireType::LengthDelimited, out);
+    encode_varint(len as u64, out);
 }
 
 /// Cuts a stream of chunks into messages.

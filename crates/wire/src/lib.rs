@@ -7,6 +7,7 @@ mod key_range;
 mod method;
 pub mod planted;
 mod status;
+mod url;
 
 pub use generated::{
     authpb, etcdserverpb as pb, healthpb, mvccpb, v3electionpb as electionpb, v3lockpb as lockpb,
@@ -15,6 +16,7 @@ pub use ids::{ClusterId, LeaseId, LogIndex, NodeId, Revision, Term};
 pub use key_range::KeyRange;
 pub use method::{Method, MethodKind};
 pub use status::{Code, Status};
+pub use url::Url;
 
 /// An encoded `FileDescriptorSet` of the whole API, for translating messages to and from JSON.
 pub const DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -6,12 +6,12 @@ use std::{
 };
 
 use rustls::StreamOwned;
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, Url};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use super::{
-    Directory, PeerUrl, frame,
+    Directory, frame,
     handshake::{Connection, Credentials, Lane, Stream},
 };
 use crate::machine::{Call, Peers, Request, Response, Session};
@@ -37,7 +37,7 @@ impl Caller {
         }
     }
 
-    pub fn open_url(&self, url: &PeerUrl, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {
+    pub fn open_url(&self, url: &Url, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {
         let runtime = super::new_runtime()?;
         let connection = runtime.block_on(self.credentials.dial(url, peer, Lane::Calls))?;
         Ok(Box::new(Blocking::new(connection.stream, ANSWER_TIMEOUT)?))

@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use bytes::BytesMut;
 use rustls::pki_types::ServerName;
-use tidewater_wire::{ClusterId, NodeId};
+use tidewater_wire::{ClusterId, NodeId, Url};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -12,7 +12,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{PeerUrl, frame};
+use super::frame;
 use crate::PeerTls;
 
 /// Raised when two versions can no longer understand each other.
@@ -110,18 +110,14 @@ pub struct Connection {
 }
 
 impl Credentials {
-    pub async fn dial(
-        &self,
-        url: &PeerUrl,
-        to: Option<NodeId>,
-        lane: Lane,
-    ) -> io::Result<Connection> {
-        let connect = TcpStream::connect((url.host.as_str(), url.port));
+    pub async fn dial(&self, url: &Url, to: Option<NodeId>, lane: Lane) -> io::Result<Connection> {
+        let connect = TcpStream::connect((url.bare_host(), url.port));
         let socket = timeout(CONNECT_TIMEOUT, connect).await??;
         socket.set_nodelay(true)?;
         timeout(GREETING_TIMEOUT, async {
-            let mut stream = if url.secure {
-                let name = ServerName::try_from(url.host.clone()).map_err(frame::invalid)?;
+            let mut stream = if url.tls {
+                let name =
+                    ServerName::try_from(url.bare_host().to_owned()).map_err(frame::invalid)?;
                 let connector = TlsConnector::from(self.tls()?.client.clone());
                 Stream::Tls(Box::new(connector.connect(name, socket).await?.into()))
             } else {
@@ -169,7 +165,7 @@ impl Credentials {
     }
 
     /// The URL of a caller who expects a member to be listening here. It gets no answer.
-    pub(super) async fn overhear(&self, socket: TcpStream, secure: bool) -> Option<PeerUrl> {
+    pub(super) async fn overhear(&self, socket: TcpStream, secure: bool) -> Option<Url> {
         let (_, hello) = self.hear(socket, secure).await.ok()?;
         hello.url.parse().ok().filter(|_| hello.to != 0)
     }

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, Url};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Semaphore, mpsc},
@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use super::{
-    Caller, Directory, Listener, PeerUrl,
+    Caller, Directory, Listener,
     frame::Kind,
     handshake::{Connection, Credentials, Lane},
     link::Link,
@@ -71,8 +71,8 @@ pub struct Mesh {
     events: mpsc::Receiver<Event>,
     links: HashMap<Slot, Arc<Link>>,
     /// Dialled whether or not they are members.
-    sources: Vec<PeerUrl>,
-    dialers: HashMap<NodeId, (Vec<PeerUrl>, [AbortHandle; 2])>,
+    sources: Vec<Url>,
+    dialers: HashMap<NodeId, (Vec<Url>, [AbortHandle; 2])>,
 }
 
 /// What the connections' tasks share.
@@ -91,7 +91,7 @@ impl Mesh {
     pub fn start(
         caller: &Caller,
         listeners: Vec<Listener>,
-        sources: Vec<PeerUrl>,
+        sources: Vec<Url>,
         metrics: Arc<Metrics>,
         answer_calls: impl Fn(Connection) + Send + Sync + 'static,
     ) -> io::Result<Self> {
@@ -121,7 +121,7 @@ impl Mesh {
     }
 
     /// Dials these members from now on, and no others.
-    pub fn set_members(&mut self, members: BTreeMap<NodeId, Vec<PeerUrl>>) {
+    pub fn set_members(&mut self, members: BTreeMap<NodeId, Vec<Url>>) {
         self.dialers.retain(|peer, (urls, dialers)| {
             let unchanged = members.get(peer) == Some(urls);
             if !unchanged {
@@ -139,7 +139,7 @@ impl Mesh {
         }
     }
 
-    fn spawn_dialers(&self, peer: Option<NodeId>, urls: &[PeerUrl]) -> [AbortHandle; 2] {
+    fn spawn_dialers(&self, peer: Option<NodeId>, urls: &[Url]) -> [AbortHandle; 2] {
         LANES.map(|lane| {
             tokio::spawn(self.tasks.clone().dial(peer, urls.to_vec(), lane)).abort_handle()
         })
@@ -239,7 +239,7 @@ impl Tasks {
             .ok()
     }
 
-    async fn dial(self: Arc<Self>, peer: Option<NodeId>, urls: Vec<PeerUrl>, lane: Lane) {
+    async fn dial(self: Arc<Self>, peer: Option<NodeId>, urls: Vec<Url>, lane: Lane) {
         let mut pause = FIRST_REDIAL;
         for url in urls.iter().cycle() {
             match self.credentials.dial(url, peer, lane).await {

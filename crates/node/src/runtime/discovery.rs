@@ -5,10 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater_wire::Url;
+
 use crate::{
     NodeConfig, StartError,
     machine::{self, Identity},
-    peer::{Caller, Credentials, Listener, PeerUrl},
+    peer::{Caller, Credentials, Listener},
 };
 
 /// How long a node that must join keeps asking before it gives up.
@@ -52,7 +54,7 @@ pub fn discover(config: &NodeConfig, credentials: Credentials) -> Result<Identit
     }
 }
 
-fn describe_all(caller: &Caller, urls: &[PeerUrl]) -> Vec<io::Result<Identity>> {
+fn describe_all(caller: &Caller, urls: &[Url]) -> Vec<io::Result<Identity>> {
     std::thread::scope(|scope| {
         let ask = |url| scope.spawn(move || machine::describe(&mut *caller.open_url(url, None)?));
         let asking: Vec<_> = urls.iter().map(ask).collect();
@@ -64,7 +66,7 @@ fn describe_all(caller: &Caller, urls: &[PeerUrl]) -> Vec<io::Result<Identity>> 
 }
 
 pub fn listen(config: &NodeConfig, credentials: &Credentials) -> Result<Vec<Listener>, StartError> {
-    let bind = |url: &PeerUrl| {
+    let bind = |url: &Url| {
         Listener::bind(url, credentials).map_err(|error| StartError::Listen {
             url: url.to_string(),
             error,
@@ -76,9 +78,7 @@ pub fn listen(config: &NodeConfig, credentials: &Credentials) -> Result<Vec<List
         .collect()
 }
 
-pub fn parse_urls(urls: &[String]) -> Result<Vec<PeerUrl>, StartError> {
-    let parsed = urls.iter().map(|url| url.parse::<PeerUrl>());
-    parsed
-        .collect::<Result<_, _>>()
-        .map_err(|error| StartError::Config(error.to_string()))
+pub fn parse_urls(urls: &[String]) -> Result<Vec<Url>, StartError> {
+    let parsed = urls.iter().map(|url| url.parse::<Url>());
+    parsed.collect::<Result<_, _>>().map_err(StartError::Config)
 }

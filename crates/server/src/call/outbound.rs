@@ -5,10 +5,7 @@ use std::{cell::RefCell, future::poll_fn, rc::Rc};
 use bytes::{BufMut, BytesMut};
 use h2::{SendStream, server::SendResponse};
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
-use prost::{
-    Message,
-    encoding::{self, WireType},
-};
+use prost::{Message, encoding};
 use tidewater_state::Body;
 use tidewater_wire::{Code, Status, frame, pb};
 use tokio::sync::mpsc;
@@ -50,8 +47,7 @@ impl Answer {
     /// This message as field `field` of another.
     pub fn nested_in(self, field: u32) -> Self {
         let mut head = Vec::new();
-        encoding::encode_key(field, WireType::LengthDelimited, &mut head);
-        encoding::encode_varint(self.len() as u64, &mut head);
+        frame::open_field(field, self.len(), &mut head);
         head.extend(self.head);
         Self { head, ..self }
     }

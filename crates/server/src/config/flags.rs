@@ -67,7 +67,7 @@ const USED: &[(Group, &[Row])] = &[
     (Group::History, &[
         ("auto-compaction-mode", "MODE", "periodic or revision [default: periodic]"),
         ("auto-compaction-retention", "AMOUNT", "History to keep: hours, a duration such as 30m, or a number of revisions; 0 for no limit [default: 4h]"),
-        ("history-budget-bytes", "BYTES", "Disk that history may use before the oldest goes [default: half the disk, at most 32 GiB]"),
+        ("history-budget-bytes", "BYTES", "Disk that history may use before the oldest goes; at most half of the room that it has [default: 32 GiB]"),
         ("snapshot-count", "ENTRIES", "Log entries between checkpoints [default: chosen by size]"),
     ]),
     (Group::Limits, &[

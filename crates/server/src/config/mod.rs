@@ -11,7 +11,6 @@ mod security;
 mod settings;
 #[cfg(test)]
 mod tests;
-mod url;
 
 use std::{env, path::PathBuf, time::Duration};
 
@@ -22,7 +21,7 @@ pub use args::ServeArgs;
 use node::PeerUrls;
 pub use security::{AuthConfig, GatewayConfig, Identity, TlsConfig, TlsVersion};
 use settings::Settings;
-pub use url::Url;
+pub use tidewater_wire::Url;
 
 const DEFAULT_MAX_REQUEST_BYTES: usize = 1536 * 1024;
 /// A request travels in one log entry, and heartbeats wait while it is written.

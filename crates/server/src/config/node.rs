@@ -1,10 +1,6 @@
 //! Settings of the node beneath the front end: its place in the cluster, and its storage.
 
-use std::{
-    path::{Path, PathBuf},
-    str::FromStr,
-    time::Duration,
-};
+use std::{path::PathBuf, str::FromStr, time::Duration};
 
 use tidewater_node::{NodeConfig, Retention};
 
@@ -78,7 +74,7 @@ pub fn read(
     let texts = |urls: &[Url]| urls.iter().map(Url::to_string).collect();
     Ok(NodeConfig {
         name: name(settings).to_owned(),
-        retention: retention(settings, &data_dir)?,
+        retention: retention(settings)?,
         data_dir,
         wal_dir: settings.path("wal-dir"),
         listen_peer_urls: texts(&peers.listen),
@@ -134,7 +130,7 @@ fn data_dir(settings: &Settings) -> Result<PathBuf, ConfigError> {
     Ok(ours)
 }
 
-fn retention(settings: &Settings, data_dir: &Path) -> Result<Retention, ConfigError> {
+fn retention(settings: &Settings) -> Result<Retention, ConfigError> {
     let defaults = Retention::default();
     let by_revision = settings
         .choice(
@@ -151,29 +147,13 @@ fn retention(settings: &Settings, data_dir: &Path) -> Result<Retention, ConfigEr
         }
     })?;
     let (age, revisions) = given.unwrap_or((defaults.age, defaults.revisions));
-    let fitting_the_disk = || {
-        defaults
-            .disk_bytes
-            .into_iter()
-            .chain(disk_size(data_dir).map(|size| size / 2))
-            .min()
-    };
     Ok(Retention {
         age: age.filter(|age| !age.is_zero()),
         revisions: revisions.filter(|&count| count > 0),
         disk_bytes: settings
             .number("history-budget-bytes", 1 << 20..=u64::MAX)?
-            .or_else(fitting_the_disk),
+            .or(defaults.disk_bytes),
     })
-}
-
-/// The size of the file system that `dir` is on, or will be on once it is made.
-fn disk_size(dir: &Path) -> Option<u64> {
-    let disk = std::path::absolute(dir)
-        .ok()?
-        .ancestors()
-        .find_map(|dir| rustix::fs::statvfs(dir).ok())?;
-    Some(disk.f_blocks * disk.f_frsize)
 }
 
 /// One `name=url` of `--initial-cluster`. A name is repeated for each of its URLs.

@@ -42,10 +42,7 @@ impl OwnCertificate {
                 })
             }
             Identity::SelfSigned { years } => {
-                let hosts: Vec<_> = urls
-                    .iter()
-                    .map(|url| url.host.trim_matches(['[', ']']).to_owned())
-                    .collect();
+                let hosts: Vec<_> = urls.iter().map(|url| url.bare_host().to_owned()).collect();
                 Reloading::new(Vec::new(), move || self_signed(&hosts, years, &provider))
             }
         };

@@ -16,11 +16,16 @@ pub struct Url {
 }
 
 impl Url {
+    /// The host as resolvers and certificates name it.
+    pub fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
+    }
+
     /// The address to bind. `None` if the host is a name other than `localhost`.
     pub fn socket_addr(&self) -> Option<SocketAddr> {
-        let ip: IpAddr = match &self.host[..] {
+        let ip: IpAddr = match self.bare_host() {
             "localhost" => Ipv4Addr::LOCALHOST.into(),
-            host => host.trim_matches(['[', ']']).parse().ok()?,
+            host => host.parse().ok()?,
         };
         Some(SocketAddr::new(ip, self.port))
     }
