@@ -1,0 +1,44 @@
+# The node's threads and peer links
+
+## The problem
+
+A node has three cores, and the front end needs most of them. Everything below it must cost little,
+never let client load cause an election, and still answer one client's put as fast as etcd.
+
+## What was built
+
+Consensus and all peer sockets share one thread, so a message costs no hand-over. The log and apply
+have a thread each, because each can block. Three choices save a wake-up or a packet in every round:
+
+- Apply answers waiting callers itself, and leaves its progress where consensus reads it when it is
+  next awake.
+- Two nodes write to the same connection, so TCP's acknowledgements ride on replies.
+- The consensus loop is a spawned task. Waking the future inside tokio's `block_on` writes to an
+  eventfd even from the same thread.
+
+I reasoned these from the source and did not time them one by one. Snapshots and history travel on
+blocking connections with a thread each. That keeps 2 GB off the consensus thread, and lets the
+simulator run the same transfer code as plain function calls.
+
+## Where the time goes
+
+A profile of five nodes during a 40,000-instance blip, on a shared machine: front end 79%, consensus
+8.6%, apply 6.5%, log 3.5%, checkpoints and history 1.5%. Of the consensus threads' time, a third is
+`sendto`, a third is waiting and being woken, and under a third is our code. The cost follows the
+number of rounds, not of requests.
+
+## A nap before parking: no gain
+
+The leader is woken separately by every acknowledgement, forward and read. I guessed that sleeping
+briefly before each `epoll_wait`, as a network card delays its interrupt, would gather these. Five
+nodes on six busy cores, 10,000 puts and 4,000 reads a second, two runs each:
+
+| Nap | Consensus thread, follower | Leader |
+|---|---|---|
+| None | 13%, 15% of a core | 25%, 30% |
+| 100 µs | 14%, 13% | 25%, 23% |
+| 250 µs | 14%, 15% | 26%, 27% |
+
+On busy cores the thread waits for its turn anyway, and events gather meanwhile. It was a three-line
+experiment and was not committed.
+
