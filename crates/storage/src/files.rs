@@ -55,7 +55,7 @@ pub(crate) struct Extent {
 
 impl Extent {
     pub fn end(self) -> u64 {
-        self.offset + self.len
+        self.offset.saturating_add(self.len)
     }
 }
 

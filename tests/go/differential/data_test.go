@@ -219,7 +219,7 @@ func (p *pair) compact() {
 func (p *pair) rangeStream() {
 	request := p.read()
 	// Here etcd would sort each chunk by itself.
-	if request.SortOrder == pb.RangeRequest_NONE {
+	if request.SortOrder == pb.RangeRequest_NONE && len(request.RangeEnd) > 0 {
 		request.SortTarget = pb.RangeRequest_KEY
 	}
 	ask := func(s *side) answer {

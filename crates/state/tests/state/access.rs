@@ -253,3 +253,15 @@ fn no_token_stands_for_a_user_without_a_password() {
     };
     assert_eq!(auth.require_user(&forged), Err(errors::INVALID_AUTH_TOKEN));
 }
+
+#[test]
+fn an_empty_transaction_needs_no_login() {
+    let (store, _) = secured();
+    assert!(
+        store
+            .state
+            .read_txn(&Caller::Anonymous, &txn([], []))
+            .unwrap()
+            .succeeded()
+    );
+}

@@ -89,6 +89,11 @@ pub(super) struct Header {
     body_len: usize,
 }
 
+/// Refuses a number that no log reaches, so that counting on from it cannot overflow.
+fn countable(number: u64) -> Option<u64> {
+    i64::try_from(number).is_ok().then_some(number)
+}
+
 impl Header {
     /// Reads the header that `bytes`, found at `offset` in the segment, start with.
     pub fn decode(bytes: &[u8], segment: SegmentId, offset: u64) -> Option<Self> {
@@ -97,7 +102,7 @@ impl Header {
         let mut fields = Decoder(&codec::open_block(block, segment.seed(offset))?[MAGIC.len()..]);
         Some(Self {
             body_len: usize::try_from(fields.fixed()?).ok()?,
-            number: fields.fixed()?,
+            number: countable(fields.fixed()?)?,
         })
     }
 }
@@ -156,7 +161,7 @@ impl Frame {
             lost_entries: body.varint()? != 0,
         };
         let mut position = || {
-            let (index, term) = (LogIndex(body.varint()?), Term(body.varint()?));
+            let (index, term) = (LogIndex(countable(body.varint()?)?), Term(body.varint()?));
             Some(Position { index, term })
         };
         let (base, last) = (position()?, position()?);

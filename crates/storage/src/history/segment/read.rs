@@ -140,7 +140,7 @@ impl<'a> SegmentReader<'a> {
             _ => footer.changes_in(&(leaves.start + 1..leaves.end - 1)),
         };
         let all = footer.changes_in(&(0..footer.leaf_count()));
-        if matches * SCAN_RATIO > all {
+        if matches.saturating_mul(SCAN_RATIO) > all {
             return self.scan(&footer, window, pager);
         }
 
@@ -375,9 +375,10 @@ impl Iterator for Items<'_> {
     type Item = Extent;
 
     fn next(&mut self) -> Option<Extent> {
-        let offset = self.end + self.encoded.varint()?;
+        let offset = self.end.saturating_add(self.encoded.varint()?);
         let len = self.encoded.varint()?;
-        self.end = offset + len;
+        // An absurd extent fails when it is read. Ending here would pass for a shorter history.
+        self.end = offset.saturating_add(len);
         Some(Extent { offset, len })
     }
 }
