@@ -83,12 +83,13 @@ pub const CONSENSUS_MESSAGE: Target = Target {
         let entry = [&[0x08, 2][..], &field(2, &entry_body())].concat();
         let append = [&[0x08, 3, 0x10, 2, 0x20, 9][..], &field(5, &entry)].concat();
         let commit = vec![0x08, 2, 0x10, 9];
+        let (version, lineage) = (vec![1], 7_u64.to_le_bytes().to_vec());
         [
             (1, append),
             (2, commit),
             (8, identity().membership.encode()),
         ]
-        .map(|(kind, body)| [&[1], &field(kind, &body)[..]].concat())
+        .map(|(kind, body)| [&version[..], &lineage, &field(kind, &body)].concat())
         .into()
     },
     run: |input| {
