@@ -212,18 +212,9 @@ func (s scene) settle(followers ...*load.Follower) {
 // maxStall is the longest that a cluster with no fault may go without committing.
 func maxStall() time.Duration { return sized(3*time.Second, time.Second) }
 
-// undisturbed is weather for a storm that must not hold up other clients' writes either.
-func (s scene) undisturbed(storm func()) {
-	s.t.Helper()
-	from, until := s.weather(storm)
-	stall := check.LongestStall(s.Load.Ops(), from, until)
-	s.t.Logf("in %v of storm: put p99 %v, longest stall %v", until-from, putLatency(s.Load.Ops(), from, until, 0.99), stall)
-	require.Less(s.t, stall, maxStall(), "writes stalled")
-}
-
-// weather runs a storm beside ordinary calls and sessions on every node, requires that it causes
-// no election and costs no session, and returns when it ran.
-func (s scene) weather(storm func()) (from, until history.Time) {
+// undisturbed runs a storm beside ordinary calls and sessions on every node, requires that it
+// causes no election, lost session or long stall, and returns when it ran.
+func (s scene) undisturbed(storm func()) (from, until history.Time) {
 	s.t.Helper()
 	s.Load.Registers(pause)
 	for _, node := range s.Members() {
@@ -232,6 +223,9 @@ func (s scene) weather(storm func()) (from, until history.Time) {
 	term, from := s.Term(), s.Load.Now()
 	storm()
 	until = s.Load.Now()
+	stall := check.LongestStall(s.Load.Ops(), from, until)
+	s.t.Logf("in %v of storm: put p99 %v, longest stall %v", until-from, putLatency(s.Load.Ops(), from, until, 0.99), stall)
+	require.Less(s.t, stall, maxStall(), "writes stalled")
 	require.Equal(s.t, term, s.Term(), "load alone caused an election")
 	require.Empty(s.t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 	return from, until

@@ -56,7 +56,7 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 		defer c.Close()
 		connections = append(connections, c)
 	}
-	from, until := s.weather(func() {
+	from, until := s.undisturbed(func() {
 		writers, end := len(connections)*writersPerConnection, time.Now().Add(sized(sessionTTL+2*time.Second, time.Minute))
 		memory := s.peak(s.Voters, (*cluster.Node).ResidentBytes, func() {
 			s.must(each(writers, writers, func(i int) error {
@@ -69,8 +69,7 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 		t.Logf("the fullest node held %d MiB", memory>>20)
 		require.Less(t, memory, int64(4<<30))
 	})
-	// Replies may come after their callers gave up, so only the log shows that commits went on.
-	require.Less(t, check.LongestSilence(s.Load.Log.Watch(), from, until), 3*time.Second)
+	require.Less(t, check.LongestSilence(s.Load.Log.Watch(), from, until), maxStall(), "events stalled")
 	s.must(s.AwaitCommit(s.Voters...))
 	bystanders := slices.DeleteFunc(slices.Clone(s.Load.Ops()), func(op history.Op) bool {
 		return !op.Writes() || strings.HasPrefix(op.Key, s.Load.Key("flood/"))
