@@ -41,7 +41,7 @@ impl Window {
 /// The gap between rounds under load. A round costs the leader a dozen system calls.
 const ROUND_GAP: Duration = Duration::from_millis(1);
 /// A round that serves this many means that waiting will gather more.
-const BUSY_ROUND: usize = 4;
+const BUSY_ROUND: usize = 3;
 
 /// Starts a round at once when idle, and about once a millisecond when busy.
 #[derive(Default)]

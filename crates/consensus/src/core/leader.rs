@@ -185,6 +185,11 @@ impl Core {
         self.poll_handover();
         self.append_entries();
         self.replicate();
+        // Otherwise the next round, which is at most a gap away, carries the news.
+        let (now, leading) = (self.now, self.lead());
+        if leading.intake.front().is_none() || now >= leading.pacer.next_round(true) {
+            self.announce_commit();
+        }
         let next_heartbeat = self.lead().next_heartbeat;
         if self.is_due(next_heartbeat) {
             self.lead().next_heartbeat = self.now + self.config.heartbeat;
@@ -334,13 +339,19 @@ impl Core {
         body
     }
 
-    /// Sends each follower the entries that it lacks, and then any news of commits.
-    pub(super) fn replicate(&mut self) {
-        let ids: Vec<_> = self.members.current.members.keys().copied().collect();
-        for id in ids {
-            if id == self.config.id {
-                continue;
-            }
+    fn other_members(&self) -> Vec<NodeId> {
+        self.members
+            .current
+            .members
+            .keys()
+            .copied()
+            .filter(|id| *id != self.config.id)
+            .collect()
+    }
+
+    /// Sends each follower the entries that it lacks.
+    fn replicate(&mut self) {
+        for id in self.other_members() {
             self.fit_window(id);
             while let Some(progress) = self.raft.prs().get(id.0)
                 && !progress.is_paused()
@@ -354,7 +365,6 @@ impl Core {
                 self.send_raft_messages();
                 self.fit_window(id);
             }
-            self.announce_commit(id);
         }
         self.send_raft_messages();
     }
@@ -378,17 +388,17 @@ impl Core {
     }
 
     /// Unlike an empty append, this needs no reply.
-    fn announce_commit(&mut self, id: NodeId) {
-        let Some(progress) = self.raft.prs().get(id.0) else {
-            return;
-        };
-        let index = self.committed().min(LogIndex(progress.next_idx - 1));
-        if progress.state == ProgressState::Replicate
-            && index > self.follower(id).told_commit
-            && let Some(position) = self.raft.store().position(index)
-        {
-            self.follower(id).told_commit = index;
-            self.send(id, Body::Commit(position.into()));
+    pub(super) fn announce_commit(&mut self) {
+        for id in self.other_members() {
+            if let Some(progress) = self.raft.prs().get(id.0)
+                && progress.state == ProgressState::Replicate
+                && let index = self.committed().min(LogIndex(progress.next_idx - 1))
+                && index > self.follower(id).told_commit
+                && let Some(position) = self.raft.store().position(index)
+            {
+                self.follower(id).told_commit = index;
+                self.send(id, Body::Commit(position.into()));
+            }
         }
     }
 
@@ -437,6 +447,7 @@ impl Core {
     /// raft-rs answers each of these with an append and a wider window. Reads cause up to a
     /// thousand heartbeats a second, so the follower is made to look paused for the step.
     fn handle_heartbeat_response(&mut self, from: NodeId, response: Message) {
+        self.note_read_answer(from, &response.context);
         let check_due = std::mem::take(&mut self.follower(from).check_due);
         let progress = self.raft.mut_prs().get_mut(from.0).expect("it is a member");
         let (state, paused) = (progress.state, progress.paused);

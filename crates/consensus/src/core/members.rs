@@ -113,7 +113,7 @@ impl Core {
         {
             if self.leading.is_some() && self.raft.state == StateRole::Leader {
                 // The last chance to tell a member that it has been removed.
-                self.replicate();
+                self.announce_commit();
             }
             if let Some((_, membership)) = self.members.logged.pop_front() {
                 self.adopt_members(membership);

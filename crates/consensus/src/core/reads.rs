@@ -28,6 +28,8 @@ const MAX_UNAPPLIED_PROBES: usize = 32;
 const PROBE_HEARTBEATS: u32 = 2;
 /// How long a node serves without a fresh confirmation, in election timeouts.
 const CURRENT_TIMEOUTS: u32 = 3;
+/// What a follower that has stopped answering costs one round.
+const ASK_THE_REST_AFTER: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Reads {
@@ -40,6 +42,9 @@ pub struct Reads {
     confirmed: Ticket,
     relayed: VecDeque<(Ticket, NodeId, Read)>,
     pacer: Pacer,
+    /// On the leader: the voters who have answered the latest round, quickest first.
+    answered: Vec<NodeId>,
+    ask_the_rest_at: Option<Duration>,
     probe: Option<Ticket>,
     next_probe: Duration,
     unapplied_probes: VecDeque<(LogIndex, Duration)>,
@@ -130,6 +135,14 @@ impl Core {
             self.reads.next_probe = self.now + gap;
         }
         self.start_read_round(gap);
+        if let Some(at) = self.reads.ask_the_rest_at
+            && self.reads.asked > self.reads.confirmed
+            && self.is_due(at)
+        {
+            self.reads.ask_the_rest_at = None;
+            self.raft.ping();
+            self.settle();
+        }
         let (reads, applied) = (&mut self.reads, self.delivery.applied);
         while let Some((_, at)) = reads
             .unapplied_probes
@@ -170,16 +183,42 @@ impl Core {
         } else if Bug::UnconfirmedRead.is_planted() {
             self.confirm(through, self.committed());
         } else {
-            let context = Entry {
-                data: through.0.to_be_bytes().to_vec().into(),
-                ..Entry::default()
-            };
-            let entries = vec![context].into();
-            self.step(Message {
-                msg_type: MessageType::MsgReadIndex,
-                entries,
-                ..Message::default()
-            });
+            self.ask_followers(through);
+        }
+    }
+
+    /// Asks only those who made the last round's majority, which halves the messages.
+    fn ask_followers(&mut self, through: Ticket) {
+        let context = Entry {
+            data: through.0.to_be_bytes().to_vec().into(),
+            ..Entry::default()
+        };
+        let request = Message {
+            msg_type: MessageType::MsgReadIndex,
+            entries: vec![context].into(),
+            ..Message::default()
+        };
+        self.raft.step(request).expect("only proposals can fail");
+        let answered = std::mem::take(&mut self.reads.answered);
+        self.reads.ask_the_rest_at =
+            answered
+                .get(..self.members.current.majority() - 1)
+                .map(|quickest| {
+                    self.raft
+                        .msgs
+                        .retain(|heartbeat| quickest.contains(&NodeId(heartbeat.to)));
+                    self.now + ASK_THE_REST_AFTER
+                });
+        self.settle();
+    }
+
+    pub(super) fn note_read_answer(&mut self, from: NodeId, context: &[u8]) {
+        let reads = &mut self.reads;
+        if context == reads.asked.0.to_be_bytes()
+            && self.members.current.is_voter(from)
+            && !reads.answered.contains(&from)
+        {
+            reads.answered.push(from);
         }
     }
 }

@@ -32,3 +32,17 @@ fn a_deposed_leader_confirms_nothing_and_the_read_is_retried() {
     cluster.within(SECOND, |cluster| cluster.nodes[&2].confirmed.0 >= ticket);
     assert!(cluster.node(2).confirmed.1 >= written);
 }
+
+#[test]
+fn any_two_followers_may_fall_silent_without_holding_up_a_read() {
+    for silent in [[2, 3], [4, 5]] {
+        let mut cluster = Cluster::new(5);
+        for round in 0..10 {
+            if round == 5 {
+                cluster.separate(&[1], &silent);
+            }
+            let ticket = cluster.core(1).read();
+            cluster.within(6 * MS, |cluster| cluster.nodes[&1].confirmed.0 >= ticket);
+        }
+    }
+}
