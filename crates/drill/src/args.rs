@@ -1,6 +1,7 @@
 //! The command line, and the defaults that follow from it.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub const ASSIGNMENT_VARIABLE: &str = "TIDEWATER_DRILL_ASSIGNMENT";
 
 const INSTANCES_PER_SERVICE: u32 = 50;
 const FULL_DATA_KEYS: u32 = 2_000_000;
+const DAY_SECONDS: f64 = 86_400.0;
 const USUAL_RAMP: Duration = Duration::from_secs(30);
 
 /// Rehearse a power blip, or another workload, and check every answer
@@ -116,7 +118,7 @@ pub(crate) struct TimingArgs {
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     warm_up: Duration,
     /// Length of steady (120), renewal-storm (30), catch-up (10), overload (60), a slow watcher's stall (60) or each raw test (5)
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = nonzero_seconds)]
     duration: Option<Duration>,
     /// When the leader fails [default: 3/4 of a TTL after the blip, amid the expiries]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
@@ -125,7 +127,7 @@ pub(crate) struct TimingArgs {
     #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = seconds)]
     outage: Duration,
     /// A client leaves a node that takes longer to answer a health check
-    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = seconds)]
+    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = nonzero_seconds)]
     pub patience: Duration,
     /// Stop waiting for a fleet this long after its last instance was due
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
@@ -232,20 +234,27 @@ fn value_size() -> clap::builder::RangedI64ValueParser<u32> {
     value_parser!(u32).range(8..=1 << 20)
 }
 
-fn number_up_to(limit: f64, text: &str) -> Result<f64, String> {
-    let number = text
-        .parse()
-        .ok()
-        .filter(|number| (0.0..=limit).contains(number));
-    number.ok_or_else(|| format!("expected a number from 0 to {limit}"))
+fn number_in(range: RangeInclusive<f64>, text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| {
+        format!(
+            "expected a number from {} to {}",
+            range.start(),
+            range.end()
+        )
+    })
 }
 
 fn exponent(text: &str) -> Result<f64, String> {
-    number_up_to(2.0, text)
+    number_in(0.0..=2.0, text)
 }
 
 fn seconds(text: &str) -> Result<Duration, String> {
-    number_up_to(86_400.0, text).map(Duration::from_secs_f64)
+    number_in(0.0..=DAY_SECONDS, text).map(Duration::from_secs_f64)
+}
+
+fn nonzero_seconds(text: &str) -> Result<Duration, String> {
+    number_in(0.1..=DAY_SECONDS, text).map(Duration::from_secs_f64)
 }
 
 impl DrillArgs {

@@ -21,7 +21,7 @@ use crate::requests;
 const FACTOR: f64 = 3.0;
 const PEAK_TEST: Duration = Duration::from_secs(4);
 /// The peak is the best of closed loops with this many puts outstanding on each connection.
-const PEAK_DEPTHS: [usize; 3] = [1, 4, 16];
+const PEAK_DEPTHS: [usize; 3] = [1, 8, 64];
 /// Bounds the drill's memory. A put that falls due beyond it is never sent, and the report shows it.
 const MAX_OUTSTANDING: usize = 256;
 /// An answer that takes longer helps nobody: it is etcdctl's time limit.
