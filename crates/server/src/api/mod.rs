@@ -94,7 +94,7 @@ async fn admit(call: &Call) -> Result<(), Status> {
         // A client with a session is not new, whatever its connection is.
         let _ = started.set(());
     } else if !started.initialized() {
-        Box::pin(started.get_or_init(|| shard.turnstile.pass())).await;
+        Box::pin(started.get_or_init(|| shard.entrance.pass())).await;
     }
     if shard.service() == Service::NotCurrent {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);

@@ -36,7 +36,7 @@ const CROWDED_RATIO: usize = 50;
 
 /// Handshakes started between two passes over a shard's other work.
 const HANDSHAKES_PER_PASS: usize = 8;
-/// A new client that has waited this long goes in even if the shard is busy. Stock clients give
+/// A client that has waited this long goes through even if the shard is busy. Stock clients give
 /// their first call about 5 s.
 const TURNSTILE_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -105,11 +105,15 @@ pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival
     }
 }
 
-/// Lets one new client start for each pass that the shard makes over its other work. The more that
-/// work is, the more slowly they start, so finishing instances beats starting them.
+/// Lets one client through for each pass that the shard makes over its other work. The more that
+/// work is, the more slowly they come.
 ///
-/// It stands after the handshake, so that a waiting client's pings and health checks are answered.
-/// Otherwise it would take the node for dead, and join the back of another queue.
+/// New clients wait at one, so finishing instances beats starting them. It stands after the
+/// handshake, so that their pings and health checks are answered. Otherwise they would take the node
+/// for dead, and join the back of another queue.
+///
+/// Connections that have ended wait at another, since clearing away thousands at once would hold up
+/// the clients that replace them.
 #[derive(Default)]
 pub(crate) struct Turnstile {
     turn: Mutex<()>,

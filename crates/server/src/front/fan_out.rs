@@ -1,8 +1,8 @@
 //! Decides when each watch stream sends what it is owed.
 //!
 //! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
-//! writes. A shard has an allowance of them. While it lasts, streams are served at once. After that
-//! a stream waits until its first event is [`LONGEST_HOLD`] old, and one write carries all that
+//! writes. A shard has an allowance of them, on which its replies draw too. While it lasts,
+//! streams are served at once. After that a stream waits until its first event is [`LONGEST_HOLD`] old, and one write carries all that
 //! have come by then. Either way the shard turns to its requests every few streams.
 
 use std::{
@@ -23,7 +23,7 @@ use super::{shard::Shard, subscription::rules_version};
 /// About a third of a core.
 const WRITES_PER_SECOND: f64 = 10_000.0;
 /// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
-const SAVED_WRITES: f64 = 8_000.0;
+const SAVED_WRITES: f64 = 5_000.0;
 const LONGEST_HOLD: Duration = Duration::from_millis(160);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);
@@ -113,7 +113,8 @@ async fn serve_streams(shard: Rc<Shard>) {
         };
         let now = Instant::now();
         let earned = (now - counted_at).as_secs_f64() * WRITES_PER_SECOND;
-        (allowance, counted_at) = ((allowance + earned).min(SAVED_WRITES), now);
+        let spent = f64::from(shard.socket_writes.take());
+        (allowance, counted_at) = ((allowance + earned - spent).clamp(0.0, SAVED_WRITES), now);
         shard
             .load()
             .delivery_lag_ms
@@ -121,13 +122,12 @@ async fn serve_streams(shard: Rc<Shard>) {
         let mut served = 0;
         while served < slice
             && let Some(since) = schedule.oldest()
-            && (allowance >= 1.0 || now - since >= LONGEST_HOLD)
+            && (allowance > served as f64 || now - since >= LONGEST_HOLD)
         {
             schedule.pop();
             if let Some(due) = shard.hub.borrow_mut().take_due(Lane::FanOut) {
                 due.notify_one();
                 served += 1;
-                allowance = (allowance - 1.0).max(0.0);
             }
         }
         if served < slice && schedule.oldest().is_some() {
@@ -136,7 +136,7 @@ async fn serve_streams(shard: Rc<Shard>) {
             continue;
         }
         yield_now().await;
-        let per_stream = match shard.turnstile.waiting() {
+        let per_stream = match shard.entrance.waiting() {
             ..RUSH_NEWCOMERS => PASS_PER_STREAM,
             _ => PASS_PER_STREAM_IN_A_RUSH,
         };

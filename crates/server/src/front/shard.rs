@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use slab::Slab;
 use tidewater_node::{Node, Priority};
 use tidewater_watch::Hub;
@@ -44,7 +45,10 @@ pub(crate) struct Shard {
     pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Rc<Notify>>>,
     pub(super) schedule: Schedule,
-    pub turnstile: Turnstile,
+    /// Since the fan-out last looked.
+    pub(super) socket_writes: Cell<u32>,
+    pub entrance: Turnstile,
+    pub(super) exit: Turnstile,
     pub(super) connections: RefCell<Slab<Rc<Connection>>>,
     pub(super) usage: Rc<Cell<Usage>>,
     service: watch::Sender<Service>,
@@ -62,10 +66,13 @@ pub(crate) enum Service {
 
 /// Starts the shard's thread, and returns the way in for its connections.
 pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sender<Arrival>> {
-    let (entrance, door) = mpsc::channel(DOOR_CAPACITY);
+    let (arrivals, door) = mpsc::channel(DOOR_CAPACITY);
     let thread = std::thread::Builder::new().name(format!("shard-{index}"));
     thread.spawn(move || {
         Priority::Clients.apply();
+        if let Err(error) = keep_to_own_core(index, server.load.shards.len()) {
+            tracing::debug!(%error, "cannot pin a shard to a core");
+        }
         let runtime = Builder::new_current_thread()
             .enable_all()
             .build_local(LocalOptions::default())
@@ -82,7 +89,22 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             std::future::pending::<()>().await;
         });
     })?;
-    Ok(entrance)
+    Ok(arrivals)
+}
+
+/// If there is a shard for every core, each keeps to one. A shard that is left to the scheduler is
+/// often woken beside another while a core is idle, and then waits out a whole time slice.
+fn keep_to_own_core(index: usize, shards: usize) -> rustix::io::Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU)
+        .filter(|&core| allowed.is_set(core))
+        .collect();
+    if cores.len() != shards {
+        return Ok(());
+    }
+    let mut own = CpuSet::new();
+    own.set(cores[index]);
+    sched_setaffinity(None, &own)
 }
 
 impl Shard {
@@ -93,7 +115,9 @@ impl Shard {
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             schedule: Schedule::default(),
-            turnstile: Turnstile::default(),
+            socket_writes: Cell::new(0),
+            entrance: Turnstile::default(),
+            exit: Turnstile::default(),
             connections: RefCell::default(),
             usage: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
@@ -157,8 +181,7 @@ impl Shard {
             self.server.load.beat(self.index);
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
-            load.waiting_connections
-                .set(self.turnstile.waiting() as u64);
+            load.waiting_connections.set(self.entrance.waiting() as u64);
             load.calls_in_progress.set(self.usage.get().calls as u64);
             tokio::time::sleep(BEAT).await;
         }

@@ -13,6 +13,10 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
+use futures_util::{
+    FutureExt,
+    future::{Fuse, FusedFuture, LocalBoxFuture},
+};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::connection::Connection;
@@ -38,6 +42,8 @@ pub(crate) struct Socket {
     /// What was read to tell the protocols apart.
     start: Bytes,
     read_in_turn: usize,
+    /// The client has hung up, and the connection waits for its turn to hear of it.
+    leaving: Option<Fuse<LocalBoxFuture<'static, io::Result<()>>>>,
     connection: Rc<Connection>,
 }
 
@@ -47,6 +53,7 @@ impl Socket {
             io,
             start,
             read_in_turn: 0,
+            leaving: None,
             connection,
         }
     }
@@ -64,6 +71,12 @@ impl AsyncRead for Socket {
             self.start.advance(len);
             return Poll::Ready(Ok(()));
         }
+        if let Some(leaving) = &mut self.leaving {
+            return match leaving.is_terminated() {
+                true => Poll::Ready(Ok(())),
+                false => leaving.poll_unpin(cx),
+            };
+        }
         let read_in_turn = std::mem::take(&mut self.read_in_turn);
         if read_in_turn >= TURN_BYTES {
             cx.waker().wake_by_ref();
@@ -71,8 +84,20 @@ impl AsyncRead for Socket {
         }
         ready!(self.connection.intake.poll_open(cx));
         let before = buf.filled().len();
-        ready!(Pin::new(&mut self.io).poll_read(cx, buf))?;
+        let outcome = ready!(Pin::new(&mut self.io).poll_read(cx, buf));
         let read = buf.filled().len() - before;
+        if read == 0 && buf.remaining() > 0 {
+            let shard = Rc::clone(&self.connection.shard);
+            let leaving = async move {
+                shard.exit.pass().await;
+                outcome
+            };
+            return self
+                .leaving
+                .insert(leaving.boxed_local().fuse())
+                .poll_unpin(cx);
+        }
+        outcome?;
         self.read_in_turn = read_in_turn + read;
         self.connection.heard();
         self.connection.shard.load().bytes_received.add(read as u64);
@@ -87,7 +112,11 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.io).poll_write(cx, bytes))?;
-        self.connection.shard.load().bytes_sent.add(written as u64);
+        let shard = &self.connection.shard;
+        shard.load().bytes_sent.add(written as u64);
+        shard
+            .socket_writes
+            .update(|writes| writes.saturating_add(1));
         Poll::Ready(Ok(written))
     }
 

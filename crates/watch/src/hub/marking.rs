@@ -1,7 +1,7 @@
 //! Reads the change feed, and marks the watches and streams that are owed something.
 
 use tidewater_storage::History;
-use tidewater_wire::Revision;
+use tidewater_wire::{KeyRange, Revision};
 
 use super::{Hub, Position};
 use crate::groups::GroupId;
@@ -12,13 +12,13 @@ const FEED_SLICE: usize = 1024;
 /// otherwise hold the thread for seconds.
 const MAX_MATCHES: usize = 100_000;
 
-/// A group with at most this many watches is [`Lane::Direct`].
+/// A single key with at most this many watches is [`Lane::Direct`].
 const DIRECT_GROUP_MEMBERS: usize = 2;
 
 /// Why a stream is due, which decides how soon it is served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// A change that hardly anyone else watches, such as the release that a lock's next waiter
+    /// A change to a key that hardly anyone else watches, such as the release that a lock's next waiter
     /// needs. These cost no more than the writes that cause them, and are not held back.
     Direct,
     /// A change that goes to many. Waiting lets one socket write carry several.
@@ -84,11 +84,12 @@ impl<T> Hub<T> {
     /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
     fn mark(&mut self, group: GroupId, current_through: Revision) {
         let group = &mut self.groups[group];
-        let lane = if group.members <= DIRECT_GROUP_MEMBERS {
-            Lane::Direct
-        } else {
-            Lane::FanOut
-        };
+        let lane =
+            if group.members <= DIRECT_GROUP_MEMBERS && matches!(group.range, KeyRange::Key(_)) {
+                Lane::Direct
+            } else {
+                Lane::FanOut
+            };
         for slot in group.waiting.drain(..) {
             let watch = &mut self.watches[slot];
             // Moving the cursor over the quiet stretch keeps an idle watch ahead of compaction.

@@ -58,7 +58,7 @@ fn a_stalled_reader_gets_everything_from_history() {
         rig.follow();
     }
     rig.maintain();
-    assert_eq!(rig.hub.due_count(Lane::Direct), 1);
+    assert_eq!(rig.hub.due_count(Lane::FanOut), 1);
     assert_eq!(revisions(&rig.drain(stream)), (2..=301).collect::<Vec<_>>());
 }
 
