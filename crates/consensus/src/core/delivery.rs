@@ -77,6 +77,9 @@ impl Core {
     }
 
     pub(super) fn handle_trimmed(&mut self, from: NodeId, base: Position) {
+        if let Some(source) = &mut self.source {
+            source.note_snapshot_offer(from, self.now);
+        }
         if !self.raft.store().holds(base) && base.index > self.committed() {
             return self.request_snapshot(from, base.index);
         }

@@ -440,6 +440,9 @@ impl Core {
             progress.become_probe();
             progress.next_idx = response.index + 1;
             self.count(Event::FollowerWentBackwards);
+        } else if !response.reject && progress.state == ProgressState::Probe {
+            // raft-rs ignores the answer to an empty probe, which brings no progress.
+            progress.resume();
         }
         self.step(response);
     }
@@ -456,20 +459,32 @@ impl Core {
         let progress = self.raft.mut_prs().get_mut(from.0).expect("it is a member");
         (progress.state, progress.paused) = (state, paused);
         if check_due {
-            match state {
-                ProgressState::Probe => progress.resume(),
-                ProgressState::Replicate if progress.ins.full() => progress.ins.free_first_one(),
-                ProgressState::Replicate => {}
-                // Repeats the notice, until the follower says that it has the checkpoint.
-                ProgressState::Snapshot => {
-                    progress.snapshot_failure();
-                    progress.become_probe();
-                }
-            }
-            // A follower that missed an append, or has lost entries, rejects this one.
-            self.fit_window(from);
-            self.raft.send_append(from.0);
+            self.check_follower(from);
         }
         self.settle();
+    }
+
+    /// Sends an append that a follower rejects if it has missed one or lost entries. It is empty
+    /// while others are unanswered: sending those again would swamp a link that is merely slow.
+    fn check_follower(&mut self, id: NodeId) {
+        let progress = self.raft.mut_prs().get_mut(id.0).expect("it is a member");
+        let (state, after) = (progress.state, LogIndex(progress.next_idx - 1));
+        match self.raft.store().position(after) {
+            Some(after) if state != ProgressState::Snapshot => self.raft.msgs.push(Message {
+                msg_type: MessageType::MsgAppend,
+                to: id.0,
+                term: self.raft.term,
+                index: after.index.0,
+                log_term: after.term.0,
+                commit: self.committed().0,
+                ..Message::default()
+            }),
+            // Makes raft-rs say again that the log is trimmed, until the follower has a checkpoint.
+            _ => {
+                let progress = self.raft.mut_prs().get_mut(id.0).expect("it is a member");
+                progress.snapshot_failure();
+                progress.become_probe();
+            }
+        }
     }
 }

@@ -40,6 +40,7 @@ pub struct Reads {
     asked_at: Duration,
     asked_of: (Option<NodeId>, Term),
     confirmed: Ticket,
+    pub confirmed_at: Duration,
     relayed: VecDeque<(Ticket, NodeId, Read)>,
     pacer: Pacer,
     /// On the leader: the voters who have answered the latest round, quickest first.
@@ -100,6 +101,7 @@ impl Core {
         if through <= reads.confirmed {
             return;
         }
+        reads.confirmed_at = self.now;
         if reads.own > std::mem::replace(&mut reads.confirmed, through) {
             self.out.push(Output::ReadReady { through, index });
         }

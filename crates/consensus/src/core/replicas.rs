@@ -41,6 +41,8 @@ struct Link {
     peer: NodeId,
     since: Duration,
     heard_at: Duration,
+    /// When it last sent entries, or offered a snapshot.
+    fed_at: Duration,
     doubted: bool,
     last_resort: bool,
     next_pull: Duration,
@@ -61,6 +63,12 @@ pub struct Feed {
 impl Source {
     pub fn peer(&self) -> Option<NodeId> {
         self.link.as_ref().map(|link| link.peer)
+    }
+
+    pub fn note_snapshot_offer(&mut self, peer: NodeId, now: Duration) {
+        if let Some(link) = self.link.as_mut().filter(|link| link.peer == peer) {
+            link.fed_at = now;
+        }
     }
 
     pub fn doubt(&mut self, peer: NodeId) {
@@ -124,13 +132,15 @@ impl Core {
         } else {
             heartbeat * (SILENT_HEARTBEATS + 2)
         };
-        let useful_at = link.since.max(self.reads.current_at.unwrap_or_default());
+        // A replica that is catching up stays put, since only this source keeps the log for it.
+        let fed_at = link.fed_at.max(self.reads.current_at.unwrap_or_default());
+        let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
         let stay_with_leader = if link.last_resort {
             timeout * LAST_RESORT_TIMEOUTS
         } else {
             Duration::ZERO
         };
-        self.now >= link.heard_at + silence
+        self.now >= link.heard_at.max(self.reads.confirmed_at) + silence
             || self.now >= useful_at + timeout * SOURCE_TIMEOUTS
             || (self.leader() == Some(link.peer) && self.now >= link.since + stay_with_leader)
     }
@@ -164,6 +174,7 @@ impl Core {
                     peer,
                     since: self.now,
                     heard_at: self.now,
+                    fed_at: self.now,
                     doubted: false,
                     last_resort,
                     next_pull: self.now,
@@ -184,6 +195,9 @@ impl Core {
             return;
         };
         (link.heard_at, link.doubted) = (now, false);
+        if !feed.entries.is_empty() {
+            link.fed_at = now;
+        }
         link.unacknowledged_bytes += feed
             .entries
             .iter()

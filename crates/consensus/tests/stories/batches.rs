@@ -114,3 +114,17 @@ fn nothing_commits_before_a_majority_has_synced() {
         cluster.within(10 * MS, |cluster| cluster.payloads(1) == ["a"]);
     }
 }
+
+#[test]
+fn a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window() {
+    let mut cluster = Cluster::with_limits(3, SMALL);
+    cluster.node(3).disk_stalled = true;
+    for n in 0..100 {
+        cluster.write(1, &format!("{n:500}"));
+    }
+    let received = cluster.core(3).last_index();
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.core(3).last_index(), received);
+    cluster.node(3).disk_stalled = false;
+    cluster.within(SECOND, |cluster| cluster.payloads(3).len() == 100);
+}

@@ -55,6 +55,7 @@ pub struct Cluster {
     /// Pairs whose messages wait.
     pub delayed: BTreeSet<(u64, u64)>,
     pub repeat_messages: bool,
+    pub snapshots_stalled: bool,
     pub in_flight: Vec<(u64, u64, Bytes)>,
     /// Counts starts, and so seeds each core.
     pub starts: u64,
@@ -84,6 +85,7 @@ impl Cluster {
             cut: BTreeSet::new(),
             delayed: BTreeSet::new(),
             repeat_messages: false,
+            snapshots_stalled: false,
             in_flight: Vec::new(),
             starts: 0,
         }
@@ -323,6 +325,7 @@ impl Cluster {
                 let entries = &self.disks[&id].entries[from.0 as usize - 1..through.0 as usize];
                 node.core.handle_fetched(from, entries.to_vec());
             }
+            Output::FetchSnapshot { .. } if self.snapshots_stalled => {}
             Output::FetchSnapshot { from, at_least } => {
                 let entries = self.disks[&from.0].entries[..at_least.0 as usize].to_vec();
                 let applied: Vec<_> = entries

@@ -96,3 +96,19 @@ fn a_new_replica_starts_from_a_snapshot_of_its_source() {
     assert!(cluster.saw(REPLICA, Event::SnapshotInstalled));
     assert_eq!(cluster.payloads(REPLICA), ["a"]);
 }
+
+#[test]
+fn a_replica_stays_with_its_source_through_a_long_transfer() {
+    let mut cluster = Cluster::new(3);
+    cluster.core(2).trim(LogIndex(u64::MAX));
+    cluster.snapshots_stalled = true;
+    cluster.start(REPLICA);
+    cluster.core(REPLICA).set_sources(vec![NodeId(2)]);
+    cluster.run(10 * SECOND);
+    assert!(
+        !cluster.saw(REPLICA, Event::SourceChanged),
+        "only that source keeps the log for it"
+    );
+    cluster.snapshots_stalled = false;
+    cluster.within(2 * SECOND, Cluster::all_serve);
+}
