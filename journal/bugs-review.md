@@ -18,10 +18,11 @@ A model that had written none of it went through the server, watches, the state 
 | A client that sent renewals on many streams and read none could hold 100 GB. | The limit of 16,384 was for each of 16,384 streams. It is now for the connection. | No | `more_renewals_than_a_connection_may_have_in_progress_are_all_answered`, for progress only |
 | A flood of short transactions that each compare the whole store could keep other writes waiting. | The write lane was fair by bytes alone. Compared keys now count too. | No | None |
 | Many overlapping watch ranges could hold a shard for seconds. | A slice counted changes, not matches. Past 100,000 matches the cursors read history, each in its own turn. | No | `a_change_that_matches_too_many_ranges_reaches_them_from_history` |
+| Listing small keys through the JSON gateway took 1 KB of memory a key: 235 MiB for 245,760, so 2 GB for a full store, four at a time. | The reply was decoded whole into a tree of values. Long ones are now translated a field at a time: 48 MiB for the same list. | Measured | `a_long_reply_reads_the_same_as_if_it_were_translated_whole` |
 | Lease lists, a lease's keys and read-only comparisons of ranges ran on a shard, under the state's lock. | They now run on a worker, against a snapshot. | No | Covered for answers, not for time |
 | With authentication on, filling a lease was quadratic, in apply. | Each put checked every key of the lease. The check now skips a permitted interval at a time. | No | `one_forbidden_key_among_many_closes_a_lease` |
 | After an import with only certificate users, the snapshot's checksum was enough to sign a token. | Password salts are the secret's only other input. No token now stands for a user without a password. | No | `no_token_stands_for_a_user_without_a_password` |
-| After authentication was switched on, anonymous watches stayed open until the next write. They were sent no event. | Enabling does not raise the rules' revision, so nobody was woken. | No | None |
+| After authentication was switched on, anonymous watches stayed open until the next write. They were sent no event. | Enabling does not raise the rules' revision, so nobody was woken. | Yes | `switching_authentication_on_ends_an_anonymous_watch` |
 | `lagging_watches` was the length of the workers' queue. | It now counts watches that are owed an event from a second ago or more. | Yes | `a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_lagging` |
 | The wiped first node of a grown cluster, protected by passwords alone, refused to start. | Its flags name only itself, so it was taken for a new cluster. That is now assumed only if its peer port is on loopback. | No | None |
 
@@ -31,7 +32,6 @@ An unprotected client port on a cluster of several cannot be refused before the 
 
 ## Left as it is
 
-- The JSON gateway builds up to four replies of 128 MiB as trees of values. With tiny keys each may take over a gigabyte.
 - Memory is bounded for each connection, but flow-control windows and unsent bytes have no bound for the node beyond the number of connections.
 - A cancelled repeat of a Lock call that is still waiting takes the original's place with it, as in etcd. The original is told that its session expired.
 

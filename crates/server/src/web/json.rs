@@ -3,11 +3,18 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use prost::Message;
+use prost::{
+    DecodeError, Message,
+    encoding::{self, DecodeContext, decode_key},
+};
 use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, MethodDescriptor, SerializeOptions,
+    DescriptorPool, DeserializeOptions, DynamicMessage, Kind, MessageDescriptor, MethodDescriptor,
+    SerializeOptions,
 };
 use tidewater_wire::{Code, DESCRIPTOR_SET, Method, Status};
+
+/// The longest message that is decoded in one piece.
+const WHOLE_BYTES: usize = 64 << 10;
 
 /// In the order of [`Method::ALL`].
 static METHODS: LazyLock<Vec<MethodDescriptor>> = LazyLock::new(|| {
@@ -96,10 +103,125 @@ pub fn request_from_json(method: Method, json: &[u8]) -> Result<Bytes, Status> {
 
 /// Appends `method`'s encoded response to `out` as JSON. Zero values are left out, as in etcd.
 pub fn response_to_json(method: Method, message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
-    let mut response = DynamicMessage::new(METHODS[method as usize].output());
-    response.merge(message)?;
+    write_message(&METHODS[method as usize].output(), message, out)
+}
+
+/// A long message is translated a field at a time. Decoded whole, a list takes 1 KB for each key.
+fn write_message(
+    kind: &MessageDescriptor,
+    message: Bytes,
+    out: &mut Vec<u8>,
+) -> Result<(), Status> {
+    if message.len() <= WHOLE_BYTES {
+        return write_whole(kind, message, out);
+    }
+    let mut rest = message;
+    out.push(b'{');
+    while !rest.is_empty() {
+        let number = next_number(&rest)?;
+        let field = kind.get_field(number);
+        match field.as_ref().map(|field| (field, field.kind())) {
+            Some((field, Kind::Message(inner))) => {
+                out.extend(format!("\"{}\":", field.name()).as_bytes());
+                out.extend(field.is_list().then_some(b'['));
+                while !rest.is_empty() && next_number(&rest)? == number {
+                    let (_, wire_type) = decode_key(&mut rest)?;
+                    let mut element = Bytes::new();
+                    encoding::bytes::merge(
+                        wire_type,
+                        &mut element,
+                        &mut rest,
+                        DecodeContext::default(),
+                    )?;
+                    write_message(&inner, element, out)?;
+                    out.push(b',');
+                }
+                out.pop();
+                out.extend(field.is_list().then_some(b']'));
+                out.push(b',');
+            }
+            _ => {
+                let mut object = Vec::new();
+                write_whole(kind, split_fields(&mut rest, number)?, &mut object)?;
+                if let [b'{', member @ .., b'}'] = &object[..]
+                    && !member.is_empty()
+                {
+                    out.extend(member);
+                    out.push(b',');
+                }
+            }
+        }
+    }
+    out.pop_if(|last| *last == b',');
+    out.push(b'}');
+    Ok(())
+}
+
+fn write_whole(kind: &MessageDescriptor, message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
     let options = SerializeOptions::new().use_proto_field_name(true);
-    response
+    DynamicMessage::decode(kind.clone(), message)?
         .serialize_with_options(&mut serde_json::Serializer::new(out), &options)
         .map_err(|error| Status::new(Code::Internal, error.to_string()))
+}
+
+fn next_number(mut fields: &[u8]) -> Result<u32, DecodeError> {
+    Ok(decode_key(&mut fields)?.0)
+}
+
+/// Takes the leading fields that have this number. A node writes a list's elements side by side.
+fn split_fields(fields: &mut Bytes, number: u32) -> Result<Bytes, DecodeError> {
+    let mut rest = &fields[..];
+    while !rest.is_empty() && next_number(rest)? == number {
+        let (_, wire_type) = decode_key(&mut rest)?;
+        encoding::skip_field(wire_type, number, &mut rest, DecodeContext::default())?;
+    }
+    Ok(fields.split_to(fields.len() - rest.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_wire::{
+        mvccpb::KeyValue,
+        pb::{self, response_op::Response},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_long_reply_reads_the_same_as_if_it_were_translated_whole() {
+        let header = Some(pb::ResponseHeader {
+            revision: 7,
+            ..Default::default()
+        });
+        let key = |value_len| KeyValue {
+            key: "key".into(),
+            value: vec![b'v'; value_len].into(),
+            version: 1,
+            ..Default::default()
+        };
+        let list = pb::RangeResponse {
+            header,
+            kvs: [vec![key(1); 10_000], vec![key(2 * WHOLE_BYTES)]].concat(),
+            more: true,
+            count: 9,
+        };
+        let responses = [
+            Response::ResponseRange(list),
+            Response::ResponsePut(pb::PutResponse::default()),
+        ];
+        let reply = pb::TxnResponse {
+            header,
+            succeeded: true,
+            responses: responses
+                .map(|response| pb::ResponseOp {
+                    response: Some(response),
+                })
+                .into(),
+        };
+        let encoded = Bytes::from(reply.encode_to_vec());
+        let (mut in_parts, mut whole) = (Vec::new(), Vec::new());
+        response_to_json(Method::Txn, encoded.clone(), &mut in_parts).unwrap();
+        write_whole(&METHODS[Method::Txn as usize].output(), encoded, &mut whole).unwrap();
+        assert!(in_parts == whole);
+    }
 }

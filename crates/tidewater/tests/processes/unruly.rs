@@ -278,3 +278,11 @@ async fn more_renewals_than_a_connection_may_have_in_progress_are_all_answered()
     }))
     .await;
 }
+
+#[tokio::test]
+async fn switching_authentication_on_ends_an_anonymous_watch() {
+    let cluster = TestCluster::start(1).await;
+    let (_sender, mut events) = watch(&cluster.connection(0).await, "key").await;
+    crate::shortcuts::enable_auth(&cluster.client()).await;
+    assert!(next_response(&mut events).await.canceled);
+}
