@@ -191,7 +191,7 @@ pub(crate) struct GivenClusterArgs {
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Generators")]
 pub(crate) struct SplitArgs {
-    /// Generator processes [default: one for 2,500 instances]
+    /// Generator processes [default: one for 500 instances, up to one a core]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
     pub generators: Option<u32>,
     /// Start no generators, but wait at this address for them to join

@@ -13,7 +13,9 @@ const MAX_CORES_PER_NODE: usize = 3;
 const MEMORY_PER_INSTANCE: u64 = 1 << 20;
 /// An instance's 50 KiB of data, in one node's history and checkpoints.
 const DISK_PER_INSTANCE_AND_NODE: u64 = 128 << 10;
-const INSTANCES_PER_GENERATOR: u32 = 2_500;
+/// Where there are cores to spare. A lightly loaded cluster sends each event in a packet of its
+/// own, so a small fleet costs the generators more for each instance than a large one.
+const INSTANCES_PER_GENERATOR: u32 = 500;
 /// A silent blip keeps the dead fleet's sockets open, and two handles on each of the new fleet's.
 const FILES_PER_INSTANCE: u64 = 4;
 
