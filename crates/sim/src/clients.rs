@@ -21,8 +21,8 @@ pub const DATA: &str = "/data/";
 const LOCK: &str = "/lock/";
 const KEYS: usize = 8;
 const SESSIONS: usize = 3;
-const TTL: Duration = Duration::from_secs(2);
-const SLACK: Duration = Duration::from_millis(150);
+pub const TTL: Duration = Duration::from_secs(2);
+pub const SLACK: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Clients {

@@ -8,7 +8,7 @@
 //! | Module | Part |
 //! |---|---|
 //! | `world` | the event loop, and the three stages of a run |
-//! | `machine`, `process` | one computer, and the node that runs on it |
+//! | `machine`, `clock`, `process` | one computer, and the node that runs on it |
 //! | `network` | messages and calls between them |
 //! | `nemesis`, `operator` | faults, and changes of membership |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
@@ -17,6 +17,7 @@
 //! A broken promise panics with its number, as does a broken invariant in the code under test.
 
 mod clients;
+mod clock;
 mod dice;
 mod machine;
 mod nemesis;

@@ -7,15 +7,13 @@ use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, StorageError};
 use tidewater_wire::{NodeId, Revision};
 
+use crate::clock::Clock;
 use crate::dice::{Dice, MS, SECOND};
 use crate::network::Dialler;
 use crate::process::{Input, Process};
 use crate::world::{Event, World};
 
 pub const MAX_MACHINES: usize = 10;
-/// Where wall clocks start, so that they can step back.
-const EPOCH: Duration = Duration::from_secs(1_800_000_000);
-const MILLION: u32 = 1_000_000;
 
 /// What the threads of a real node do. The simulator interleaves their steps at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,9 +83,7 @@ pub struct Machine {
     pub retired: bool,
     /// When the last write that it acknowledged was sent.
     pub wrote_at: Duration,
-    /// The monotonic clock's microseconds in each real second.
-    clock_rate: u32,
-    pub wall_offset: Duration,
+    pub clock: Clock,
 }
 
 pub fn url(machine: usize) -> String {
@@ -129,27 +125,12 @@ impl Machine {
             sync_sabotaged: false,
             retired: false,
             wrote_at: Duration::ZERO,
-            // From a tenth slow to as fast as the promise on expiry allows.
-            clock_rate: dice.pick(&[900_000, 999_000, MILLION, MILLION, 1_001_000]),
-            wall_offset: dice.time(MS..=100 * SECOND),
+            clock: Clock::new(dice),
         }
     }
 
     pub fn is_replica(&self) -> bool {
         !self.config.replica_of.is_empty()
-    }
-
-    pub fn monotonic(&self, now: Duration) -> Duration {
-        now * self.clock_rate / MILLION
-    }
-
-    /// The real time by which the monotonic clock has reached `reading`.
-    pub fn real(&self, reading: Duration) -> Duration {
-        reading * MILLION / self.clock_rate + Duration::from_micros(1)
-    }
-
-    pub fn wall(&self, now: Duration) -> Duration {
-        EPOCH + self.wall_offset + self.monotonic(now)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -278,7 +259,7 @@ impl World {
         self.network.0.lock().listen(index, recovery.store.clone());
         let machine = &mut self.machines[index];
         machine.id = Some(recovery.store.id);
-        let now = machine.monotonic(self.now);
+        let now = machine.clock.read(self.now);
         let process = Process::new(
             recovery,
             &self.settings,

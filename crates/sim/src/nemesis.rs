@@ -318,7 +318,13 @@ impl World {
                 machine.disk.fail_next_sync();
             }
             Fault::StallApply => machine.ailments.apply_stalled_until = until,
-            Fault::StepClock => machine.wall_offset = self.dice.time(MS..=100_000 * SECOND),
+            Fault::StepClock if self.dice.one_in(2) => machine.clock.step_back(self.now, time),
+            Fault::StepClock => {
+                machine
+                    .clock
+                    .step_forward(self.now, self.dice.time(MS..=100_000 * SECOND));
+                self.oracle.note_clock_jump(self.now);
+            }
             Fault::LagFrontEnd => self.give(victim, Input::Lag(time)),
             Fault::MoveLeader => self
                 .leader()
@@ -463,6 +469,7 @@ impl World {
         self.network.0.lock().heal();
         for index in 0..self.machines.len() {
             self.machines[index].ailments = Ailments::default();
+            self.machines[index].clock.resume(self.now);
             Task::ALL
                 .into_iter()
                 .for_each(|task| self.wake_within(index, task, 10 * MS));

@@ -29,21 +29,20 @@ impl Operator {
     }
 }
 
-fn name(machine: usize) -> String {
-    format!("machine-{machine}")
-}
-
 impl World {
     pub fn build_cluster(&mut self) {
         let voters = self.dice.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5]);
         let initial_cluster: Vec<_> = (0..voters)
-            .map(|index| (name(index), vec![url(index)]))
+            .map(|index| (url(index), vec![url(index)]))
             .collect();
         for _ in 0..voters {
-            self.add_machine(NodeConfig {
-                initial_cluster: initial_cluster.clone(),
-                ..NodeConfig::default()
-            });
+            self.add_machine(
+                url(self.machines.len()),
+                NodeConfig {
+                    initial_cluster: initial_cluster.clone(),
+                    ..NodeConfig::default()
+                },
+            );
         }
         for _ in 0..self.dice.pick(&[0, 0, 1, 2]) {
             // The second source may be another replica, or even this one.
@@ -51,14 +50,17 @@ impl World {
                 url(self.dice.below(voters)),
                 url(self.dice.below(voters + 2)),
             ];
-            self.add_machine(NodeConfig {
-                replica_of,
-                ..NodeConfig::default()
-            });
+            self.add_machine(
+                url(self.machines.len()),
+                NodeConfig {
+                    replica_of,
+                    ..NodeConfig::default()
+                },
+            );
         }
     }
 
-    fn add_machine(&mut self, config: NodeConfig) {
+    fn add_machine(&mut self, url: String, config: NodeConfig) {
         let index = self.machines.len();
         let retention = Retention {
             age: self
@@ -69,8 +71,8 @@ impl World {
             disk_bytes: None,
         };
         let config = NodeConfig {
-            name: name(index),
-            advertise_peer_urls: vec![url(index)],
+            name: url.clone(),
+            advertise_peer_urls: vec![url],
             retention,
             ..config
         };
@@ -97,10 +99,10 @@ impl World {
                 operator.removal_requested = true;
                 MemberChange::Remove { id }
             }
-            _ if operator.additions < 3 && self.machines.len() < MAX_MACHINES => {
+            _ if operator.additions < 3 => {
                 operator.additions += 1;
                 let member = Member {
-                    peer_urls: vec![url(self.machines.len())],
+                    peer_urls: vec![url(MAX_MACHINES + operator.additions)],
                     learner: self.dice.one_in(2),
                 };
                 MemberChange::Add {
@@ -145,13 +147,24 @@ impl World {
                 machine.config.replica_of.extend(urls[0].clone());
             }
         }
-        if urls.contains(&vec![url(self.machines.len())]) {
-            let initial_cluster = urls.into_iter().map(|urls| (urls.concat(), urls)).collect();
-            self.add_machine(NodeConfig {
-                initial_cluster,
-                cluster_state_existing: true,
-                ..NodeConfig::default()
-            });
+        let has_machine = |urls: &Vec<String>| {
+            self.machines
+                .iter()
+                .any(|machine| machine.config.advertise_peer_urls == *urls)
+        };
+        if let Some(added) = urls.iter().find(|urls| !has_machine(urls)) {
+            let initial_cluster = urls
+                .iter()
+                .map(|urls| (urls.concat(), urls.clone()))
+                .collect();
+            self.add_machine(
+                added.concat(),
+                NodeConfig {
+                    initial_cluster,
+                    cluster_state_existing: true,
+                    ..NodeConfig::default()
+                },
+            );
         }
     }
 

@@ -13,6 +13,11 @@ use tidewater_node::machine::{Recovery, Store};
 use tidewater_state::{Change, Op, Proposal, Record, State};
 use tidewater_wire::{KeyRange, LeaseId, LogIndex, NodeId, Revision, Term};
 
+use crate::clients::{SLACK, TTL};
+
+/// The most that a monotonic clock which jumps forward may take off a lease.
+const JUMP_ALLOWANCE: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub struct Oracle {
     /// Each entry, and the state's hash after it.
@@ -37,6 +42,7 @@ pub struct Oracle {
     /// Until when each lease has been promised, and when it expired.
     promised: BTreeMap<LeaseId, Duration>,
     expired: BTreeMap<LeaseId, Duration>,
+    clock_jumps: Vec<Duration>,
 }
 
 impl Oracle {
@@ -208,6 +214,10 @@ impl Oracle {
         self.refused.insert(payload);
     }
 
+    pub fn note_clock_jump(&mut self, now: Duration) {
+        self.clock_jumps.push(now);
+    }
+
     pub fn note_promise(&mut self, lease: LeaseId, until: Duration) {
         let promised = self.promised.entry(lease).or_default();
         *promised = until.max(*promised);
@@ -218,8 +228,14 @@ impl Oracle {
         if let (Some(promised), Some(expired)) =
             (self.promised.get(&lease), self.expired.get(&lease))
         {
+            let sent = promised.saturating_sub(TTL + SLACK);
+            let jumps = self
+                .clock_jumps
+                .iter()
+                .filter(|at| (sent..=*expired).contains(at))
+                .count();
             assert!(
-                expired >= promised,
+                *expired + JUMP_ALLOWANCE * jumps as u32 >= *promised,
                 "P7: lease {lease} expired at {expired:?}, promised until {promised:?}"
             );
         }

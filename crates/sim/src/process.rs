@@ -167,7 +167,7 @@ impl World {
     }
 
     fn step_consensus(&mut self, machine: usize) -> Result<(), Fatal> {
-        let now = self.machines[machine].monotonic(self.now);
+        let now = self.machines[machine].clock.read(self.now);
         while let Some(input) = self.process(machine).inputs.pop_front() {
             self.handle_input(machine, input, now);
         }
@@ -181,7 +181,8 @@ impl World {
             machine,
             Task::Consensus,
             self.machines[machine]
-                .real(deadline)
+                .clock
+                .time_of(deadline)
                 .max(self.now + MS / 100),
         );
         Ok(())
@@ -431,7 +432,7 @@ impl World {
     fn step_checkpoint(&mut self, machine: usize) -> Result<(), Fatal> {
         let (peers, now) = (
             self.dialler(machine),
-            self.machines[machine].monotonic(self.now),
+            self.machines[machine].clock.read(self.now),
         );
         let process = self.process(machine);
         let progress = if process.offering {
@@ -457,14 +458,12 @@ impl World {
     }
 
     fn step_history(&mut self, machine: usize) -> Result<(), Fatal> {
-        let host = &self.machines[machine];
-        let (peers, now, wall) = (
+        let (peers, now) = (
             self.dialler(machine),
-            host.monotonic(self.now),
-            host.wall(self.now),
+            self.machines[machine].clock.read(self.now),
         );
         let process = self.process(machine);
-        process.store.history.maintain(wall)?;
+        process.store.history.maintain(now)?;
         let fetched = process.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;
         self.coverage
@@ -479,7 +478,7 @@ impl World {
 
     fn step_chores(&mut self, machine: usize) -> Result<(), Fatal> {
         let host = &self.machines[machine];
-        let (peers, now) = (self.dialler(machine), host.monotonic(self.now));
+        let (peers, now) = (self.dialler(machine), host.clock.read(self.now));
         let (retention, sources) = (host.config.retention, self.resolve(&host.config.replica_of));
         let process = self.process(machine);
         let store = process.store.clone();
