@@ -56,6 +56,6 @@ pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use state::State;
 pub use validate::{
-    Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, validate,
+    Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, may_grow, validate,
     validate_range, validate_txn,
 };

@@ -75,6 +75,21 @@ pub fn is_serializable(txn: &pb::TxnRequest) -> bool {
     txn.success.iter().chain(&txn.failure).any(asks) && all_ranges(txn, |range| range.serializable)
 }
 
+/// Whether `op` may add a key, a value or a lease.
+pub fn may_grow(op: &Op) -> bool {
+    fn puts(txn: &pb::TxnRequest) -> bool {
+        both_branches(txn).any(|request| match request {
+            Request::RequestPut(_) => true,
+            Request::RequestTxn(nested) => puts(nested),
+            Request::RequestRange(_) | Request::RequestDeleteRange(_) => false,
+        })
+    }
+    match op {
+        Op::Txn(txn) => puts(txn),
+        op => matches!(op, Op::Put(_) | Op::LeaseGrant(_)),
+    }
+}
+
 /// The ranges that comparisons cover, at every depth. Those of single keys are left out.
 pub fn compared_ranges(txn: &pb::TxnRequest) -> Vec<KeyRange> {
     let mut ranges = Vec::from_iter(own_compared_ranges(txn));

@@ -41,7 +41,7 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, Membership, Position, WriteId};
-use tidewater_state::{Op, Proposal};
+use tidewater_state::{Proposal, may_grow};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -108,11 +108,10 @@ impl Shared {
         // Deletes, compactions and renewals go ahead on a full disk: they are the way out.
         let mut refused = Vec::new();
         if self.store.is_short_of_space() {
-            let grows = |op: &Op| matches!(op, Op::Put(_) | Op::Txn(_) | Op::LeaseGrant(_));
             refused.extend(
-                (0..proposal.commands.len()).filter(|&at| grows(&proposal.commands[at].op)),
+                (0..proposal.commands.len()).filter(|&at| may_grow(&proposal.commands[at].op)),
             );
-            proposal.commands.retain(|command| !grows(&command.op));
+            proposal.commands.retain(|command| !may_grow(&command.op));
         }
         let (answer, answered) = oneshot::channel();
         if proposal.is_empty() {

@@ -1,6 +1,8 @@
 //! The quota, alarms, malformed requests and lists that are too long to answer at once.
 
-use tidewater_state::{Caller, Limits, MAX_TXN_DEPTH, Op, is_serializable, validate, validate_txn};
+use tidewater_state::{
+    Caller, Limits, MAX_TXN_DEPTH, Op, is_serializable, may_grow, validate, validate_txn,
+};
 use tidewater_wire::{
     Code, errors,
     pb::{self, AlarmType, alarm_request::AlarmAction, request_op::Request},
@@ -203,4 +205,12 @@ fn one_transaction_cannot_scan_the_store_over_and_over() {
     };
     store.apply(nested(reading(page))).unwrap();
     assert!(store.apply(Op::Txn(comparing)).unwrap().succeeded());
+}
+
+#[test]
+fn a_transaction_that_only_deletes_does_not_count_as_growth() {
+    let deleting = txn([deletes("a", "")], [Request::RequestRange(range("a", ""))]);
+    assert!(!may_grow(&Op::Txn(deleting)));
+    let nested_put = Request::RequestTxn(txn([], [writes("b")]));
+    assert!(may_grow(&Op::Txn(txn([deletes("a", "")], [nested_put]))));
 }
