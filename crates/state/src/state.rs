@@ -180,15 +180,6 @@ impl State {
         }
     }
 
-    /// Every lease, with its granted TTL.
-    pub fn lease_ttls(&self) -> impl Iterator<Item = (LeaseId, i64)> {
-        self.leases.iter().map(|(id, lease)| (id, lease.ttl))
-    }
-
-    pub fn last_picked_lease(&self) -> LeaseId {
-        self.leases.last_picked
-    }
-
     /// The granted TTL of a lease that exists.
     pub fn lease_ttl(&self, id: LeaseId) -> Option<i64> {
         self.leases.get(id).map(|lease| lease.ttl)

@@ -10,10 +10,10 @@ use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
 use tidewater_state::{Change, Op, Proposal, Reply, State};
 use tidewater_storage::StorageError;
-use tidewater_wire::{LeaseId, NodeId, Revision, Status, errors};
+use tidewater_wire::{NodeId, Revision, Status, errors};
 
 use super::Store;
-use crate::{Fatal, runtime::memory_renewals};
+use crate::Fatal;
 
 /// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
 const ENTRY_WORK: u64 = 2_000;
@@ -42,18 +42,11 @@ pub type Outcome = (Seq, Result<Applied, Status>);
 pub struct Applier {
     store: Arc<Store>,
     origin: Origin,
-    pub(crate) grants: parking_lot::Mutex<Vec<Grant>>,
 }
-
-type Grant = (LeaseId, i64, std::time::Duration);
 
 impl Applier {
     pub fn new(store: Arc<Store>, origin: Origin) -> Self {
-        Self {
-            store,
-            origin,
-            grants: Default::default(),
-        }
+        Self { store, origin }
     }
 
     /// Applies the next entry, and appends the answers to this node's batches in it.
@@ -74,9 +67,7 @@ impl Applier {
             work_at_slice: 0,
         };
         let compacted = writer.state.compact_revision();
-        if !*memory_renewals::ENABLED {
-            writer.state.advance_clock(entry.advance);
-        }
+        writer.state.advance_clock(entry.advance);
         for Batch {
             origin,
             seq,
@@ -87,11 +78,9 @@ impl Applier {
             let result = match content {
                 Content::Payload(payload) => {
                     point.work += payload.len() as u64;
-                    let payload =
-                        memory_renewals::admit(payload, entry.position.term).unwrap_or_default();
                     let proposal = Proposal::decode(payload)
                         .map_err(|error| Fatal::unreadable(format!("log entry {index}"), error))?;
-                    Ok(writer.propose(proposal, ours, &mut self.grants.lock()))
+                    Ok(writer.propose(proposal, ours))
                 }
                 Content::Membership(membership) => {
                     writer.forget_all_but(&membership);
@@ -177,7 +166,7 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn propose(&mut self, proposal: Proposal, ours: bool, grants: &mut Vec<Grant>) -> Applied {
+    fn propose(&mut self, proposal: Proposal, ours: bool) -> Applied {
         let terms = proposal.terms();
         let mut applied = Applied::default();
         for lease in proposal.renewals {
@@ -187,22 +176,10 @@ impl Writer<'_> {
         }
         for command in proposal.commands {
             let before = self.changes.len();
-            let granting = match &command.op {
-                Op::LeaseGrant(request) if *memory_renewals::ENABLED => Some(request.id),
-                _ => None,
-            };
             let changes_rules = matches!(command.op, Op::Auth(_));
             let reply = self.state.apply(command, terms, ours, &mut self.changes);
             if changes_rules {
                 self.store.auth.store(Arc::new(self.state.auth().clone()));
-            }
-            if let Some(asked) = granting.filter(|_| reply.is_ok()) {
-                let id = if asked == 0 {
-                    self.state.last_picked_lease()
-                } else {
-                    LeaseId(asked)
-                };
-                grants.extend(self.state.lease_ttl(id).map(|ttl| (id, ttl, terms.slack)));
             }
             applied.replies.extend(ours.then_some(reply));
             self.spend(COMMAND_WORK, before);

@@ -56,14 +56,6 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
                         announced = Instant::now();
                     }
                     applier.apply(entry, &mut announcer.outcomes)?;
-                    let grants = std::mem::take(&mut *applier.grants.lock());
-                    if shared.health.borrow().role == crate::Role::Leader {
-                        for (id, ttl, slack) in grants {
-                            let _ = shared
-                                .renewals
-                                .send(super::memory_renewals::Event::Granted(id, ttl, slack));
-                        }
-                    }
                 }
                 announcer.announce();
                 shared

@@ -12,7 +12,7 @@ use tidewater_wire::{LogIndex, NodeId, errors};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
-    Input, Shared, apply, log, memory_renewals,
+    Input, Shared, apply, log,
     waiters::{RETRY_AFTER, reply},
 };
 use crate::{
@@ -101,14 +101,6 @@ impl Driver {
 
     fn handle_arrival(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Message(peer, bytes)
-                if bytes.first() == Some(&memory_renewals::MESSAGE_MARK) =>
-            {
-                let _ = self
-                    .shared
-                    .renewals
-                    .send(memory_renewals::Event::Message(peer, bytes.slice(1..)));
-            }
             Arrival::Message(peer, bytes) => match Message::decode(bytes) {
                 Ok(message) => self.core.handle_message(peer, message, self.shared.now()),
                 Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
@@ -145,9 +137,6 @@ impl Driver {
                 });
                 reply(answer, result);
             }
-            Input::Send(to, bytes) => self
-                .mesh
-                .send(to, Lane::Control, |out| out.extend_from_slice(&bytes)),
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
             Input::Snapshot(position, membership, done) => {
@@ -168,8 +157,7 @@ impl Driver {
             (progress.applied, progress.needs_ticks)
         };
         if self.applied.replace(applied) != Some(applied) {
-            self.core
-                .handle_applied(applied, needs_ticks && !*memory_renewals::ENABLED);
+            self.core.handle_applied(applied, needs_ticks);
         }
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.core.report_front_end(lag, has_clients);

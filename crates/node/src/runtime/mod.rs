@@ -26,7 +26,6 @@ mod background;
 mod consensus;
 mod discovery;
 mod log;
-pub(crate) mod memory_renewals;
 mod start;
 mod waiters;
 
@@ -59,7 +58,6 @@ pub enum Input {
     Read(Answer<()>),
     Change(MemberChange, Answer<Applied>),
     Transfer(Option<NodeId>, Answer<()>),
-    Send(NodeId, Vec<u8>),
     Synced(WriteId),
     Fetched(LogIndex, Vec<Entry>),
     /// A peer's checkpoint is durable. The sender is dropped once it is installed or declined.
@@ -82,7 +80,6 @@ pub struct Shared {
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     inputs: mpsc::UnboundedSender<Input>,
-    renewals: mpsc::UnboundedSender<memory_renewals::Event>,
     room_for_writes: Arc<Semaphore>,
     waiters: Mutex<Waiters>,
     progress: Mutex<apply::Progress>,
@@ -123,10 +120,6 @@ impl Shared {
                     ..Applied::default()
                 }),
             );
-        } else if *memory_renewals::ENABLED && proposal.commands.is_empty() {
-            let _ = self
-                .renewals
-                .send(memory_renewals::Event::Renew(proposal, answer));
         } else if let Some(applied) = crate::machine::planted_renewal(
             &self.store,
             || self.health.borrow().role == crate::Role::Leader,
@@ -151,10 +144,7 @@ impl Shared {
     }
 
     fn queue(&self, proposal: &Proposal, answer: Answer<Applied>) {
-        self.queue_payload(proposal.encode(), proposal.commands.len(), answer);
-    }
-
-    fn queue_payload(&self, payload: bytes::Bytes, commands: usize, answer: Answer<Applied>) {
+        let (payload, commands) = (proposal.encode(), proposal.commands.len());
         let weight = if commands == 0 {
             0
         } else {

@@ -109,7 +109,6 @@ pub fn start(
         limits: Limits::default(),
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
-    let (renewals, renewal_events) = tokio::sync::mpsc::unbounded_channel();
     let mut waiters = Waiters::default();
     waiters.set_applied(store.applied());
     let (revision, needs_ticks) = {
@@ -127,7 +126,6 @@ pub fn start(
         apply_lag_micros: 0.into(),
         front_end: Mutex::default(),
         inputs,
-        renewals,
         room_for_writes: Arc::new(Semaphore::new(MAX_QUEUED_WEIGHT)),
         waiters: Mutex::new(waiters),
         progress: Mutex::new(apply::Progress {
@@ -147,13 +145,6 @@ pub fn start(
         prompt: Mutex::default(),
     };
     spawn_background(&shared, log.keeper(), &caller)?;
-
-    if *super::memory_renewals::ENABLED {
-        let runtime = new_runtime()?;
-        spawn(&shared, "renewals", Priority::Commit, move |shared| {
-            runtime.block_on(super::memory_renewals::run(shared, renewal_events))
-        })?;
-    }
 
     let core = Core::new(core_config, recovered, shared.now());
     let applier = Applier::new(store, core.origin());
