@@ -59,6 +59,10 @@ type Config struct {
 	Flags []string
 	// Prepare, if set, may change each node's Flags and Env before its first start.
 	Prepare func(*Node) error
+	// Direct lets peers dial each other without a proxy, for timing. No link can then be cut.
+	Direct bool
+	// Cores, if not zero, pins each node to that many cores of its own, from FirstCore up.
+	Cores, FirstCore int
 }
 
 // Cluster is a set of nodes and the network between them.
@@ -77,6 +81,11 @@ func Command(binary string) []string {
 		return []string{binary}
 	}
 	return []string{binary, "serve"}
+}
+
+// Pinned returns a command that runs the given one on count cores, from first up.
+func Pinned(first, count int, command ...string) []string {
+	return append([]string{"taskset", "-c", fmt.Sprintf("%d-%d", first, first+count-1)}, command...)
 }
 
 // New lays out a cluster without starting any process.
@@ -173,6 +182,12 @@ func (c *Cluster) newNode() (*Node, error) {
 		command:   c.config.Command,
 	}
 	peerAddress := fmt.Sprintf("%s:%d", host, peerPort)
+	if c.config.Direct {
+		node.PeerURL = "http://" + peerAddress
+	}
+	if cores := c.config.Cores; cores > 0 {
+		node.command = Pinned(c.config.FirstCore+index*cores, cores, node.command...)
+	}
 	node.Flags = append([]string{
 		"--name=" + name,
 		"--data-dir=" + node.DataDir,
@@ -186,7 +201,8 @@ func (c *Cluster) newNode() (*Node, error) {
 			return nil, err
 		}
 	}
-	if err := c.proxy(node, strings.TrimPrefix(node.PeerURL, "http://"), peerAddress); err != nil {
+	// The proxy listens even if nobody dials it: its port is the claim on the subnet.
+	if err := c.proxy(node, fmt.Sprintf("%s:%d", host, peerProxyPort), peerAddress); err != nil {
 		return nil, err
 	}
 	c.nodes = append(c.nodes, node)
