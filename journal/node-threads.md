@@ -42,3 +42,24 @@ nodes on six busy cores, 10,000 puts and 4,000 reads a second, two runs each:
 On busy cores the thread waits for its turn anyway, and events gather meanwhile. It was a three-line
 experiment and was not committed.
 
+## The state's lock stalled every shard
+
+The profile could not show this, since a blocked thread takes no samples. Every call, renewal and
+watch delivery took the state's read lock, mostly to learn that authentication was off. So whenever
+apply ran, all three shards stopped. Nodes in a saturated blip never reached their three cores.
+
+The access rules are now published beside the state, the revision comes from history, and a read
+lets its shard's other tasks run before it blocks. Blips of 20,000 instances over 15 s on a shared
+machine, one node's counter over about 30 s, two runs each:
+
+| | Before (`da2a3f6`) | After (`5963bdc`) |
+|---|---|---|
+| Seconds that shards stood waiting | 10.1, 13.8 | 2.4, 2.6 |
+| That node's peak cores | 2.50, 2.77 | 2.94, 2.82 |
+| Ready p50 | 48 ms, 84 ms | 51 ms, 55 ms |
+| Ready p99 | 0.37 s, 1.52 s | 1.04 s, 1.43 s |
+
+The waiting fell by four fifths. The latencies are too noisy to show a gain, and I claim none.
+
+Readers would never wait if apply published a copy-on-write snapshot after each entry, but then every
+write would copy a leaf and its branches. I judged that dearer than the stall, and did not build it.
