@@ -1,0 +1,22 @@
+# Bugs found in consensus and by the simulator
+
+Tests are in `crates/consensus/tests/stories`. A seed means something only at the commit that it failed on.
+
+| Found by | What happened | Cause | Regression test |
+|---|---|---|---|
+| The simulator, seed 9120 at `34a8958` | A cluster growing from one voter to two waited for ever after a power cut. | The first voter had forgotten that the change was committed and reported it as under way, so the second wanted one more witness than existed. Answers now give the change's version. | `a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed` |
+| The simulator, seed 8937 at `34a8958` | Three of five nodes ended up lost, and waited for ever. | A wiped node reported itself recovered before its disk said so. Another was wiped on the strength of that, and the first then lost power. | `a_node_is_recovering_until_its_disk_says_that_it_is_not` |
+| The fault test | A folder from an earlier cluster with the same flags served that cluster's data as linearizable, and its acknowledgements later made a follower panic. | Every id came from the flags. See `old-disks.md`. | `a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out` |
+| A scenario, written because no seed needed the rule | A restarted node could stand two changes of membership behind. | It noticed that its log proved a change committed only after its first Raft step. | `a_log_with_two_changes_proves_the_first_committed` |
+| Rereading | A slow follower was sent 10 MB/s beyond its window. | See `rounds.md`. | `a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window` |
+| Rereading | A replica that was fetching a snapshot changed source every 2 s, to one that had not kept the log for it. | A source had to make the replica current, rather than make progress. | `a_replica_stays_with_its_source_through_a_long_transfer` |
+
+## Faults in the simulator itself
+
+Each made a run fail to make progress. None weakened a check on safety, except as the second row says.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 24917 at `09417e7` | A replica was emptied while its flags named only a removed member. | The operator adds a live member to replicas' flags after a removal. |
+| 3387 and 6125 at `e33dacd` | It still fed a stepped wall clock to history upkeep, which had moved to monotonic time, so a retry never came due. | It steps the monotonic clock instead, which is harsher. The check on expiry allows 200 ms for each forward jump during a lease's TTL. |
+| 5259 at `e33dacd` | Two additions used one URL, with a removal between, which left a member with no machine. | Each addition has its own URL. |

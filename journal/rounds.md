@@ -1,0 +1,34 @@
+# Pacing rounds, and driving raft-rs
+
+## The problem
+
+The leader's consensus thread shares three cores with 8,000 clients. Its profile is mostly kernel: wake-ups and small socket writes. So its cost is the number of messages, and that follows the number of rounds.
+
+## The experiment
+
+Five nodes in one process, on loopback and a real disk, below the front end. Poisson arrivals spread over the nodes at about a blip's rates: 10,000 one-put batches and 4,000 reads a second, for 6 s. The machine was shared and heavily loaded, so only compare rows; the same setting gave 45% and about 70% in two sittings. The options were switches in a scratch build, and only the first version (`1fc2d4a`) and the last (`e33dacd`) are commits.
+
+| Option | Entries/s | Leader's thread | Followers' | Write p50 | Read p50 |
+|---|---|---|---|---|---|
+| No pacing, one run | 5,187 | 91% | 42% | 1.7 ms | 0.6 ms |
+| First version: 1 ms gap if a round is unfinished or served 4; three runs | 930 | 66–74% | 31–35% | 2.3–2.7 ms | 0.4–0.5 ms |
+| Last version; three runs, alternating with the row above | 910 | 44–53% | 21–27% | 3.1–3.2 ms | 1.0–1.2 ms |
+| 1 ms gap from 2 served, one run | 894 | 39% | 21% | 3.0 ms | 1.5 ms |
+| 2 ms gap from 3 served, one run | 452 | 35% | 19% | 5.3 ms | 3.0 ms |
+
+One client alone is never paced: 1.0–1.4 ms a put and 0.1–0.4 ms a read in every row.
+
+I had guessed that writes were the cost. They are paced by their own sync. Reads finish in a few hundred microseconds, so their rounds rarely overlapped and ran unpaced. The last version starts pacing at three, sends a read's heartbeats only to the two followers who answered first last time, and lets the next append carry news of a commit. It buys a third of the thread for 0.7 ms. Pacing from two is cheaper still, but would hold two closed-loop clients to one round a millisecond.
+
+Not built: confirming reads by the commit of the next entry. It needs no heartbeats at all, but puts a sync in every read's path, and time to ready is the number that matters.
+
+## What raft-rs does that had to be worked around
+
+- It answers every heartbeat reply with an append, and widens a full window by one message. With a thousand read rounds a second, that doubles the messages and defeats flow control. My first fix allowed this once per periodic heartbeat, which is still 10 MB/s for ever to a link that may carry less. The check is now an empty append.
+- Its window counts messages. The core sets that count from the bytes in flight.
+- Its `Ready` cycle hands out entries only once they are synced locally. A committed entry is durable on a majority, so the core drives `Raft` directly and applies at once. A leader with a stalled disk then keeps serving until it has handed over: in the scenario no write takes 50 ms.
+- It counts a late pre-vote for an earlier term.
+
+## Elections
+
+With timeouts drawn from 1 to 2 s, the first of four followers stands after 1.5 s in one failover of sixteen, before any split vote. That is arithmetic; I did not build it. Voters take turns instead, 50 ms apart, starting after the dead leader. On a simulated 1 ms network writes resume in under 1.1 s, and under 0.4 s when the leader's connections reset. Trusting a reset is safe because a pre-vote still needs a majority that has lost the leader too.
