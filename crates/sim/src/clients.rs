@@ -27,6 +27,7 @@ pub const SLACK: Duration = Duration::from_millis(150);
 #[derive(Default)]
 pub struct Clients {
     stopped: bool,
+    ballast_due: bool,
     requests: u64,
     sessions: [Session; SESSIONS],
     /// The last holder of the lock that a fenced write has proved: its revision and token.
@@ -115,6 +116,7 @@ fn put_if(key: Bytes, target: CompareTarget, value: TargetUnion, put: pb::PutReq
 
 impl World {
     pub fn start_clients(&mut self) {
+        self.clients.ballast_due = self.dice.one_in(2);
         self.schedule(Duration::ZERO, Event::Client);
         (0..SESSIONS).for_each(|session| self.schedule(Duration::ZERO, Event::Renew(session)));
     }
@@ -139,6 +141,16 @@ impl World {
         let seen = self.oracle.seen();
         let old = Revision((seen.0 - self.dice.size(1..=200) as i64).max(1));
         match self.dice.below(100) {
+            // Data that stays as it is makes checkpoints deltas rather than whole ones.
+            _ if std::mem::take(&mut self.clients.ballast_due) => {
+                let value = vec![0; self.dice.size(4000..=40_000) as usize].into();
+                let put = pb::PutRequest {
+                    key: "ballast".into(),
+                    value,
+                    ..Default::default()
+                };
+                self.write(machine, proposal([Op::Put(put)]), Intent::Other);
+            }
             0 => (0..self.dice.size(8..=64)).for_each(|_| self.put(machine)),
             1 => self.compact(machine, old),
             2..6 => {

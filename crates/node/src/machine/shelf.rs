@@ -154,8 +154,8 @@ impl Shelf {
             changes = Delta::from_chunks(chunks).map_err(|error| explain(delta, error))?;
             base.note_deletions(
                 changes
-                    .tombstones()
-                    .map(|gone| (gone.clone(), revision))
+                    .tombstones(revision)
+                    .map(|gone| (gone, revision))
                     .collect(),
             );
             base = base.with_delta(delta.size());

@@ -76,6 +76,29 @@ async fn deletions_stay_deleted_through_deltas_and_restarts() {
 }
 
 #[tokio::test]
+async fn a_key_made_again_before_a_restart_can_still_be_deleted() {
+    let mut cluster = Cluster::start(1).await;
+    let bulk = (0..5000).map(|n| put_op(&format!("key{n}")));
+    cluster.node(0).write(proposal(bulk)).await.unwrap();
+    let delete = || {
+        Op::DeleteRange(pb::DeleteRangeRequest {
+            key: "key7".into(),
+            ..Default::default()
+        })
+    };
+    for ops in [vec![], vec![delete(), put_op("key7")], vec![delete()]] {
+        cluster.node(0).write(proposal(ops)).await.unwrap();
+
+        cluster.fill("other", 5).await;
+        let hash = cluster.node(0).state().hash();
+        cluster.members[0].stop().await;
+        cluster.members[0].start();
+        cluster.converge().await;
+        assert_eq!(cluster.node(0).state().hash(), hash);
+    }
+}
+
+#[tokio::test]
 async fn a_member_that_was_long_away_gets_a_snapshot_and_the_history() {
     let cluster = with_last_stopped().await;
     cluster.fill("missed", KEYS).await;

@@ -64,9 +64,14 @@ impl Delta {
         Ok(delta)
     }
 
-    /// The deleted keys, which the next delta on the same base must name again.
-    pub fn tombstones(&self) -> impl Iterator<Item = &Record> {
-        self.records.iter().filter(|record| record.is_tombstone())
+    /// A tombstone for each key that may have been deleted since the base at revision `base`, which
+    /// later deltas must name again. A key that was deleted and made again looks like a new one.
+    pub fn tombstones(&self, base: Revision) -> impl Iterator<Item = Record> {
+        let deleted = self
+            .records
+            .iter()
+            .filter(move |record| record.is_tombstone() || record.create_revision() > base);
+        deleted.map(|record| Record::tombstone(record.key(), record.mod_revision()))
     }
 
     /// The positions of the records from the key `first` to the key `last`.
