@@ -45,6 +45,18 @@ checkpoint from twice its length to once, and opening the log got faster), and t
 differed, so only the direction is sure. Throughput fell: with uniform random keys at this rate a
 delta saves little, and there are more of them.
 
+The drill's `blackout` on the same shared machine, with 6,000 instances and the five nodes killed
+10 s after 2 GB had been loaded, had them serving 4.4 s after the restart (one run, warm page cache).
+On the node whose log I read, 1.2 s went on loading and about 3 s on replay and the election.
+
+## A bug that the design invited
+
+I kept tombstones only for keys created before the base, and rebuilt that set at start-up from the
+delta's tombstones. A key of the base that was deleted and made again has no tombstone in the delta,
+and a later creation revision. Deleted once more after a restart, it was missing from the next delta.
+My test restarted between deletions but never made a key again. The simulator found it, through the
+hash that every load checks.
+
 ## What is still wrong
 
 While a base is being written there are no deltas. Under a sustained flood, a power cut at the end of
