@@ -80,7 +80,7 @@ pub struct Recovered {
     pub state: HardState,
     /// The last entry that the loaded checkpoint includes; zero if there is none.
     pub applied: Position,
-    /// The checkpoint's membership, or else the configured or fetched one.
+    /// The newest membership known. A member that it leaves out has been removed.
     pub membership: Membership,
     /// The first entry that can be read from the log. Ignored if `terms` is empty.
     pub first: LogIndex,

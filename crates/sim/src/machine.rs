@@ -81,6 +81,8 @@ pub struct Machine {
     pub sync_sabotaged: bool,
     /// Removed from the cluster.
     pub retired: bool,
+    /// It has said so itself, and is not started again.
+    departed: bool,
     /// When the last write that it acknowledged was sent.
     pub wrote_at: Duration,
     pub clock: Clock,
@@ -124,6 +126,7 @@ impl Machine {
             damaged: false,
             sync_sabotaged: false,
             retired: false,
+            departed: false,
             wrote_at: Duration::ZERO,
             clock: Clock::new(dice),
         }
@@ -172,7 +175,7 @@ impl World {
         if machine.wakes[task as usize]
             .take_if(|planned| *planned == self.now)
             .is_none()
-            || machine.retired && machine.process.is_none()
+            || machine.departed
             || machine.process.is_some() == (task == Task::Start)
         {
             return;
@@ -230,7 +233,10 @@ impl World {
             {
                 self.count("node: stopped on finding damage");
             }
-            Fatal::Removed(_) if machine.retired => self.count("node: stopped once removed"),
+            Fatal::Removed(_) if machine.retired => {
+                machine.departed = true;
+                self.count("node: stopped once removed");
+            }
             fatal => panic!("machine {index} stopped in {task:?}: {fatal}"),
         }
         let down_for = self.dice.time(20 * MS..=SECOND);

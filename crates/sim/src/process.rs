@@ -26,6 +26,9 @@ use crate::world::{Event, Settings, World};
 /// The election timeout, in heartbeats, as in etcd's defaults.
 pub const ELECTION_HEARTBEATS: u32 = 10;
 
+/// How long a removed node stays up, as in the real runtime.
+const REMOVAL_GRACE: Duration = SECOND;
+
 /// What waits for the consensus thread.
 pub enum Input {
     Message(NodeId, Bytes),
@@ -58,6 +61,7 @@ pub struct Process {
     /// The highest revision that any client had seen when the process started.
     pub seen_at_start: Revision,
     voted_in: Term,
+    removed_at: Option<Duration>,
     inputs: VecDeque<Input>,
     log: Log,
     log_jobs: Vec<LogJob>,
@@ -103,6 +107,7 @@ impl Process {
             hub: Hub::new(store.history.head()),
             seen_at_start: seen,
             voted_in: Term(0),
+            removed_at: None,
             inputs: VecDeque::new(),
             log,
             log_jobs: Vec::new(),
@@ -174,7 +179,14 @@ impl World {
         let mut outputs = Vec::new();
         self.process(machine).core.poll(now, &mut outputs);
         for output in outputs {
-            self.act(machine, output)?;
+            self.act(machine, output);
+        }
+        if self
+            .process(machine)
+            .removed_at
+            .is_some_and(|at| self.now > at + REMOVAL_GRACE)
+        {
+            return Err(Fatal::Removed(self.process(machine).store.id));
         }
         let deadline = self.process(machine).core.next_deadline();
         self.wake(
@@ -226,7 +238,7 @@ impl World {
         }
     }
 
-    fn act(&mut self, machine: usize, output: Output) -> Result<(), Fatal> {
+    fn act(&mut self, machine: usize, output: Output) {
         let process = self.process(machine);
         let id = process.store.id;
         match output {
@@ -283,12 +295,14 @@ impl World {
                         self.tempt_nemesis(machine);
                     }
                     Role::Foreign => panic!("a node took its own cluster for another"),
-                    Role::Removed => return Err(Fatal::Removed(id)),
+                    Role::Removed => {
+                        let now = self.now;
+                        self.process(machine).removed_at.get_or_insert(now);
+                    }
                     _ => {}
                 }
             }
         }
-        Ok(())
     }
 
     fn send(&mut self, machine: usize, from: NodeId, to: NodeId, message: &Message) {

@@ -24,6 +24,7 @@ pub struct Durability {
     /// What the next write must do.
     reset: Option<Position>,
     unwritten_from: Option<LogIndex>,
+    commit_matters: bool,
     written: HardState,
     last_write: WriteId,
     /// The write that ends recovery.
@@ -53,6 +54,7 @@ impl Durability {
             lost: on_disk.lost,
             reset: None,
             unwritten_from: None,
+            commit_matters: false,
             written: on_disk,
             last_write: WriteId(0),
             recovered_by: WriteId(0),
@@ -91,6 +93,11 @@ impl Durability {
 
     pub fn has_synced_term(&self, term: Term) -> bool {
         self.synced_term >= term
+    }
+
+    /// A node that forgot that a change of membership had committed would wait for the old voters.
+    pub fn write_commit(&mut self) {
+        self.commit_matters = true;
     }
 
     pub fn note_recovered(&mut self) {
@@ -212,8 +219,9 @@ impl Core {
         };
         let durability = &mut self.durability;
         let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
-        // A new commit index alone is not worth a sync.
-        if reset.is_none()
+        // A new commit index alone is rarely worth a sync.
+        if !std::mem::take(&mut durability.commit_matters)
+            && reset.is_none()
             && from.is_none()
             && state
                 == (HardState {

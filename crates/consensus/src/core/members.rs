@@ -4,11 +4,12 @@
 //! proves that the first is committed, which keeps a candidate from standing two changes behind.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use rand::RngExt;
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::proto::{self, Body};
@@ -18,6 +19,9 @@ use crate::{Committed, Content, Entry, Event, MemberChange, Membership, Message,
 pub struct Members {
     pub current: Membership,
     pub removed: bool,
+    /// Once removed: the voters who are known to have heard of it, and when to tell them again.
+    informed: BTreeSet<NodeId>,
+    next_farewell: Duration,
     /// The voters whose last message was of another lineage.
     foreign: BTreeSet<NodeId>,
     /// Changes in the log that are not known to be committed.
@@ -39,6 +43,11 @@ impl Members {
 
     pub fn is_outnumbered(&self) -> bool {
         self.foreign.len() >= self.current.majority()
+    }
+
+    /// Voters who have not heard that the removal committed may still need this node for a majority.
+    pub fn may_leave(&self) -> bool {
+        self.removed && self.informed.len() >= self.current.majority()
     }
 
     pub fn forget_logged(&mut self) {
@@ -116,6 +125,7 @@ impl Core {
                 self.announce_commit();
             }
             if let Some((_, membership)) = self.members.logged.pop_front() {
+                self.durability.write_commit();
                 self.adopt_members(membership);
             }
         }
@@ -146,14 +156,31 @@ impl Core {
         }
     }
 
+    pub(super) fn poll_farewell(&mut self) {
+        if self.members.removed
+            && !self.members.may_leave()
+            && self.is_due(self.members.next_farewell)
+        {
+            self.members.next_farewell = self.now + self.config.heartbeat;
+            self.ask_for_members();
+            self.send_surveys(Term(0));
+        }
+    }
+
+    pub(super) fn handle_after_removal(&mut self, from: NodeId, body: Body) {
+        if let Body::Answer(answer) = body
+            && self.members.current.is_voter(from)
+            && answer.membership.version >= self.members.current.version
+        {
+            self.members.informed.insert(from);
+        }
+    }
+
     pub(super) fn adopt_members(&mut self, membership: Membership) {
         if membership.version <= self.members.current.version {
             return;
         }
-        let id = self.config.id;
-        // A node that replays changes from before it joined was never in those.
-        let removed =
-            self.members.current.members.contains_key(&id) && !membership.members.contains_key(&id);
+        let removed = self.is_left_out_of(&membership);
         if removed && let Some(successor) = self.best_follower() {
             self.raft.send_timeout_now(successor.0);
         }
@@ -165,12 +192,18 @@ impl Core {
         if removed || standing {
             self.become_follower(self.term());
         }
-        self.members.removed |= removed;
+
         self.count(Event::MembersChanged);
         self.set_members(membership);
     }
 
+    /// A member starts with a membership that includes it, and never adopts an older one.
+    fn is_left_out_of(&self, membership: &Membership) -> bool {
+        !self.config.replica && !membership.members.contains_key(&self.config.id)
+    }
+
     pub(super) fn set_members(&mut self, membership: Membership) {
+        self.members.removed = self.is_left_out_of(&membership);
         let old = std::mem::replace(&mut self.members.current, membership.clone());
         let learners = membership
             .members

@@ -158,6 +158,7 @@ impl Core {
         self.poll_delivery();
         self.poll_upstream();
         self.poll_leader();
+        self.poll_farewell();
         self.poll_reads();
         self.poll_feeds();
         self.poll_durability();
@@ -176,11 +177,14 @@ impl Core {
 
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Duration) {
         self.observe(now);
-        if from == self.config.id || self.members.removed {
+        if from == self.config.id {
             return;
         }
         if !self.admits(from, &message) {
             return;
+        }
+        if self.members.removed {
+            return self.handle_after_removal(from, message.body);
         }
         match message.body {
             Body::Raft(message) => self.handle_raft(from, message),
@@ -283,7 +287,7 @@ impl Core {
         let role = match self.raft.state {
             _ if self.members.is_outnumbered() => Role::Foreign,
             _ if self.config.replica => Role::Replica,
-            _ if self.members.removed => Role::Removed,
+            _ if self.members.may_leave() => Role::Removed,
             StateRole::Leader => Role::Leader,
             StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
             StateRole::Follower if self.raft.promotable() => Role::Follower,

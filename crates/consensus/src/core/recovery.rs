@@ -92,16 +92,7 @@ impl Core {
         }
         if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
             recovery.next_survey = self.now + self.config.heartbeat;
-            let fence = recovery.gate.fence().unwrap_or_default().0;
-            for peer in self.other_voters() {
-                self.send(
-                    peer,
-                    Body::Survey(Survey {
-                        incarnation: self.config.incarnation,
-                        fence,
-                    }),
-                );
-            }
+            self.send_surveys(recovery.gate.fence().unwrap_or_default());
         }
         if self.now >= recovery.next_reminder {
             recovery.next_reminder = self.now + REMINDER;
@@ -109,6 +100,16 @@ impl Core {
                 disk_empty_or_damaged = lost,
                 "waiting for more members before voting"
             );
+        }
+    }
+
+    pub(super) fn send_surveys(&mut self, fence: Term) {
+        let survey = Survey {
+            incarnation: self.config.incarnation,
+            fence: fence.0,
+        };
+        for peer in self.other_voters() {
+            self.send(peer, Body::Survey(survey));
         }
     }
 

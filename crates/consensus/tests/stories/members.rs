@@ -93,8 +93,8 @@ fn ids_and_urls_are_unique_and_the_last_voter_stays() {
 fn a_leader_that_removes_itself_hands_over() {
     let mut cluster = Cluster::new(3);
     change(&mut cluster, 1, MemberChange::Remove { id: NodeId(1) }).unwrap();
-    assert_eq!(cluster.status(1).role, Role::Removed);
     assert!(cluster.write(2, "a") < 100 * MS);
+    assert_eq!(cluster.status(1).role, Role::Removed);
 }
 
 #[test]
@@ -107,6 +107,8 @@ fn a_member_removed_while_away_finds_out_and_disturbs_nobody() {
         cluster.status(3).role == Role::Removed
     });
     assert_eq!(cluster.status(2).term.0, 1);
+    cluster.start(3);
+    cluster.within(SECOND, |cluster| cluster.status(3).role == Role::Removed);
 }
 
 #[test]
@@ -148,4 +150,37 @@ fn a_log_with_two_changes_proves_the_first_committed() {
     cluster.run(MS);
     assert!(cluster.membership.members.contains_key(&NodeId(4)));
     assert!(!cluster.membership.members.contains_key(&NodeId(5)));
+}
+
+#[test]
+fn a_removed_leader_stays_until_the_others_know() {
+    let mut cluster = Cluster::new(2);
+    cluster
+        .core(1)
+        .propose_change(MemberChange::Remove { id: NodeId(1) })
+        .unwrap();
+    cluster.run(2 * MS);
+    cluster.cut.insert((1, 2));
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.membership.members.len(), 1);
+    assert_ne!(
+        cluster.status(1).role,
+        Role::Removed,
+        "node 2 still needs its vote"
+    );
+    cluster.cut.clear();
+    cluster.within(SECOND, |cluster| cluster.status(1).role == Role::Removed);
+    cluster.stop(1);
+    cluster.write(2, "a");
+}
+
+#[test]
+fn the_commit_of_a_change_is_synced_at_once() {
+    let mut cluster = Cluster::new(3);
+    change(&mut cluster, 2, MemberChange::Remove { id: NodeId(3) }).unwrap();
+    cluster.run(2 * MS);
+    assert_eq!(
+        cluster.disks[&2].state.commit,
+        cluster.nodes[&2].core.committed()
+    );
 }
