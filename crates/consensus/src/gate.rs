@@ -16,7 +16,7 @@
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
 //! later term no longer acknowledge that leader. `docs/guarantees.md` has the whole argument.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_wire::{NodeId, Term};
@@ -84,6 +84,18 @@ impl Gate {
         self.fence
     }
 
+    /// A change that may have committed and that allows majorities which the usual number of
+    /// witnesses could miss. Only one that starts from an even number of voters does.
+    fn awkward_change(&self, membership: &Membership) -> Option<Membership> {
+        let answers = self.answers.values().map(|(answer, _)| answer);
+        let next = answers
+            .max_by_key(|answer| Position::from(answer.last))?
+            .changing_to
+            .clone()?;
+        let even = membership.voters().count().is_multiple_of(2);
+        (even && next.version > membership.version).then(|| next.into())
+    }
+
     /// Any answers given since the start will do, but old ones are dropped: a floor that only a
     /// dead node's log reaches would keep this node from ever voting.
     pub fn judge(&mut self, asker: &Asker, now: Duration) -> Option<Pass> {
@@ -91,11 +103,18 @@ impl Gate {
             config, membership, ..
         } = *asker;
         self.answers
-            .retain(|id, (_, at)| membership.is_voter(*id) && now < *at + config.election_timeout);
-        let answers: Vec<_> = self.answers.values().map(|(answer, _)| answer).collect();
-        let own_vote = usize::from(membership.is_voter(config.id));
-        let voters = membership.voters().count();
-        let everyone = answers.len() + own_vote == voters;
+            .retain(|_, (_, at)| now < *at + config.election_timeout);
+        let change = self.awkward_change(membership);
+        let electorate: BTreeSet<_> = membership
+            .voters()
+            .chain(change.iter().flat_map(Membership::voters))
+            .collect();
+        let answers: Vec<_> = electorate
+            .iter()
+            .filter_map(|id| Some(&self.answers.get(id)?.0))
+            .collect();
+        let own_vote = usize::from(electorate.contains(&config.id));
+        let everyone = answers.len() + own_vote == electorate.len();
         let count =
             |test: &dyn Fn(&Answer) -> bool| answers.iter().filter(|answer| test(answer)).count();
 
@@ -131,11 +150,9 @@ impl Gate {
             };
         }
 
-        // This many meet every majority. A change that adds to or takes from an even number of
-        // voters allows majorities that one more is needed to meet.
-        let changing = voters.is_multiple_of(2)
-            && count(&|answer| answer.changing_to > membership.version) > 0;
-        let witnesses = voters - membership.majority() + 1 + usize::from(changing);
+        // This many meet every majority.
+        let witnesses =
+            membership.voters().count() - membership.majority() + 1 + usize::from(change.is_some());
         let intact =
             count(&|a| a.standing() != Standing::Lost) + if asker.lost { 0 } else { own_vote };
         if everyone && intact >= witnesses.min(membership.majority()) {

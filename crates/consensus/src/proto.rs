@@ -245,9 +245,9 @@ pub struct Answer {
     pub acknowledged: u64,
     #[prost(message, required, tag = "8")]
     pub membership: Membership,
-    /// The version of the last membership in the log, if that is not known to be committed.
-    #[prost(uint64, tag = "9")]
-    pub changing_to: u64,
+    /// The last membership in the log, if that is not known to be committed.
+    #[prost(message, optional, tag = "10")]
+    pub changing_to: Option<Membership>,
 }
 
 /// A replica asks for the committed entries after `after`, and acknowledges those before.

@@ -339,16 +339,6 @@ impl Core {
         body
     }
 
-    fn other_members(&self) -> Vec<NodeId> {
-        self.members
-            .current
-            .members
-            .keys()
-            .copied()
-            .filter(|id| *id != self.config.id)
-            .collect()
-    }
-
     /// Sends each follower the entries that it lacks.
     fn replicate(&mut self) {
         for id in self.other_members() {

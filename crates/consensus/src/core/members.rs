@@ -54,12 +54,22 @@ impl Members {
         self.logged.clear();
     }
 
-    pub fn changing_to(&self) -> Option<u64> {
-        self.logged.back().map(|(_, membership)| membership.version)
+    pub fn changing_to(&self) -> Option<&Membership> {
+        self.logged.back().map(|(_, membership)| membership)
     }
 }
 
 impl Core {
+    pub(super) fn other_members(&self) -> Vec<NodeId> {
+        self.members
+            .current
+            .members
+            .keys()
+            .copied()
+            .filter(|id| *id != self.config.id)
+            .collect()
+    }
+
     pub(super) fn other_voters(&self) -> Vec<NodeId> {
         self.members
             .current

@@ -108,7 +108,7 @@ impl Core {
             incarnation: self.config.incarnation,
             fence: fence.0,
         };
-        for peer in self.other_voters() {
+        for peer in self.other_members() {
             self.send(peer, Body::Survey(survey));
         }
     }
@@ -159,7 +159,7 @@ impl Core {
                 0
             },
             membership: (&self.members.current).into(),
-            changing_to: self.members.changing_to().unwrap_or(0),
+            changing_to: self.members.changing_to().map(Into::into),
         };
         // Only the term is a promise. Waiting for more would let one stalled disk block a start.
         if self.durability.has_synced_term(self.term()) {

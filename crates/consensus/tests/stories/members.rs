@@ -184,3 +184,21 @@ fn the_commit_of_a_change_is_synced_at_once() {
         cluster.nodes[&2].core.committed()
     );
 }
+
+#[test]
+fn a_learner_whose_promotion_is_under_way_counts_as_a_witness() {
+    let mut cluster = Cluster::new(1);
+    change(&mut cluster, 1, add(2, true)).unwrap();
+    cluster.start(2);
+    cluster.within(SECOND, Cluster::all_serve);
+    // The promotion is logged, but cannot commit until the second voter has started.
+    cluster.core(1).propose_change(add(3, false)).unwrap();
+    cluster
+        .core(1)
+        .propose_change(MemberChange::Promote { id: NodeId(2) })
+        .unwrap();
+    cluster.run(5 * SECOND);
+    cluster.start(3);
+    cluster.within(5 * SECOND, Cluster::all_serve);
+    assert!(cluster.membership.is_voter(NodeId(2)));
+}
