@@ -33,6 +33,7 @@ mod checkpoint;
 mod command;
 mod keys;
 mod lease;
+mod listings;
 mod past;
 mod range;
 mod record;
@@ -51,6 +52,7 @@ pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
 };
 pub use lease::{MAX_TTL, MIN_TTL};
+pub use listings::Listings;
 pub use past::Past;
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_wire::{KeyRange, Revision, Status};
 
-use crate::Record;
+use crate::{Listings, Record};
 
 /// Retained history. An old view is the live keys with the later changes undone.
 pub trait Past {
@@ -15,4 +15,9 @@ pub trait Past {
         after: Revision,
         through: Revision,
     ) -> Result<Vec<(Bytes, Option<Record>)>, Status>;
+
+    /// Where old ranges may be kept from one page to the next.
+    fn listings(&self) -> Option<&Listings> {
+        None
+    }
 }

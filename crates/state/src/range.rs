@@ -3,7 +3,7 @@
 //! A read that touches few keys is answered at once. Any other takes a snapshot of the tree and
 //! is finished later, so that no read holds up apply for longer than [`Budget`] allows.
 
-use std::{cmp::Ordering, iter, ops::RangeInclusive};
+use std::{cmp::Ordering, iter, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_wire::{
@@ -15,8 +15,9 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Past, Record, Reply,
+    Body, Listings, Past, Record, Reply,
     body::RecordField,
+    listings::Listing,
     reply::Content,
     tree::{Span, Tree},
 };
@@ -119,12 +120,39 @@ impl DeferredRange {
         if self.wanted == self.current {
             return Ok(query.read_live(keys, budget).expect("no limit on keys"));
         }
+        let listings = past.listings();
+        if let Some(listings) = listings
+            && let Some(listing) = listings.find(&query.range, self.wanted)
+        {
+            let records = listing.within(&query.range);
+            if records.len() <= query.limit && query.range.end() == listing.range.end() {
+                // The last page.
+                listings.forget(&listing);
+            }
+            return Ok(query.select(records.iter(), records.len(), budget));
+        }
         let undone = past.undo(&query.range, self.wanted, self.current)?;
         let span = keys.span(&query.range);
         let restored = undone.iter().filter(|(_, old)| old.is_some()).count();
         let replaced = undone.iter().filter(|(key, _)| keys.get(key).is_some());
         let count = span.len() + restored - replaced.count();
-        Ok(query.select(overlay(keys.records(span), &undone), count, budget))
+        let records = overlay(keys.records(span), &undone);
+        let wanted = |all: &&Listings| {
+            count / 2 > query.limit && all.wants(&query.range, count, undone.len())
+        };
+        let Some(listings) = listings.filter(wanted) else {
+            return Ok(query.select(records, count, budget));
+        };
+        let old = undone.iter().filter_map(|(_, old)| old.as_ref());
+        let old_bytes: usize = old.map(|old| old.wire().len()).sum();
+        let listing = Arc::new(Listing {
+            range: query.range.clone(),
+            revision: self.wanted,
+            records: records.cloned().collect(),
+            bytes: count * size_of::<Record>() + old_bytes,
+        });
+        listings.keep(Arc::clone(&listing));
+        Ok(query.select(listing.records.iter(), count, budget))
     }
 }
 
@@ -212,27 +240,47 @@ impl Query {
         let mut chosen = Vec::with_capacity(needed.min(count));
         chosen.extend(records.filter(passes).take(needed));
         let more = chosen.len() > self.limit;
-        if more && !in_order {
-            chosen.select_nth_unstable_by(self.limit, |a, b| self.order(a, b));
+        if !in_order && chosen.len() > 1 {
+            chosen = self.sort(&chosen);
         }
         chosen.truncate(self.limit);
-        if !in_order {
-            chosen.sort_by(|a, b| self.order(a, b));
-        }
         self.encode(&chosen, more, count, budget)
     }
 
-    /// Ties go by rising key in both directions.
-    fn order(&self, a: &Record, b: &Record) -> Ordering {
-        let (low, high) = if self.descending { (b, a) } else { (a, b) };
-        match self.target {
-            SortTarget::Key => low.key().cmp(high.key()),
-            SortTarget::Version => low.version().cmp(&high.version()),
-            SortTarget::Create => low.create_revision().cmp(&high.create_revision()),
-            SortTarget::Mod => low.mod_revision().cmp(&high.mod_revision()),
-            SortTarget::Value => low.value().cmp(high.value()),
+    /// The first `limit` of `records` in the order asked for. Ties stay in key order, in both
+    /// directions. It sorts ranks that lie side by side: following two pointers in each comparison
+    /// takes several times as long.
+    fn sort<'a>(&self, records: &[&'a Record]) -> Vec<&'a Record> {
+        let shared = match self.target {
+            SortTarget::Value => shared_value_bytes(records),
+            _ => 0,
+        };
+        let rank = |(place, record): (usize, &&Record)| {
+            let rank = match self.target {
+                SortTarget::Key => place as u64,
+                SortTarget::Version => record.version() as u64,
+                SortTarget::Create => record.create_revision().0 as u64,
+                SortTarget::Mod => record.mod_revision().0 as u64,
+                SortTarget::Value => leading_bytes(&record.value()[shared..]),
+            };
+            (rank, place)
+        };
+        let order = |a: &(u64, usize), b: &(u64, usize)| {
+            let (low, high) = if self.descending { (b, a) } else { (a, b) };
+            let by_whole_value = || match self.target {
+                SortTarget::Value => records[low.1].value().cmp(records[high.1].value()),
+                _ => Ordering::Equal,
+            };
+            let by_rank = low.0.cmp(&high.0);
+            by_rank.then_with(by_whole_value).then(a.1.cmp(&b.1))
+        };
+        let mut ranked: Vec<_> = records.iter().enumerate().map(rank).collect();
+        if ranked.len() > self.limit {
+            ranked.select_nth_unstable_by(self.limit, order);
+            ranked.truncate(self.limit);
         }
-        .then_with(|| a.key().cmp(b.key()))
+        ranked.sort_unstable_by(order);
+        ranked.iter().map(|&(_, place)| records[place]).collect()
     }
 
     fn encode(&self, records: &[&Record], more: bool, count: usize, budget: &mut Budget) -> Body {
@@ -249,6 +297,26 @@ impl Query {
         });
         body
     }
+}
+
+/// How many bytes all the values start with. Values in one format may share many.
+fn shared_value_bytes(records: &[&Record]) -> usize {
+    let mut shared = records[0].value();
+    for record in records {
+        if !record.value().starts_with(shared) {
+            let same = iter::zip(shared, record.value()).take_while(|(a, b)| a == b);
+            shared = &shared[..same.count()];
+        }
+    }
+    shared.len()
+}
+
+/// A number that orders byte strings as far as their first eight bytes do.
+fn leading_bytes(bytes: &[u8]) -> u64 {
+    let mut padded = [0; 8];
+    let len = bytes.len().min(padded.len());
+    padded[..len].copy_from_slice(&bytes[..len]);
+    u64::from_be_bytes(padded)
 }
 
 impl From<&pb::RangeRequest> for Query {

@@ -6,5 +6,6 @@ mod encodings;
 mod leases;
 mod limits;
 mod model;
+mod paging;
 mod rebuilding;
 mod store;

@@ -36,7 +36,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidewater_state::Change;
+use tidewater_state::{Change, Listings};
 use tidewater_wire::Revision;
 
 use self::{
@@ -57,6 +57,8 @@ use crate::{Disk, error::Result};
 const EMPTY_STORE: Revision = Revision(1);
 /// This many segments' worth of unsealed changes means that the disk is not keeping up.
 const BACKLOG_SEGMENTS: u64 = 4;
+/// A revision with more than this many chunks' worth of changes is vast: 65,536 by default.
+const VAST_CHUNKS: usize = 1024;
 
 /// The store's changes. Any thread may call any method.
 pub struct History {
@@ -75,6 +77,7 @@ pub struct History {
     /// Damaged or replaced, and no longer read. Each file goes once its span is not a gap.
     condemned: Mutex<Vec<Segment>>,
     timeline: Mutex<Timeline>,
+    listings: Listings,
     shelf: Shelf,
     options: HistoryOptions,
 }
@@ -148,6 +151,7 @@ impl History {
             upkeep: Mutex::new(upkeep),
             condemned: Mutex::new(condemned),
             timeline,
+            listings: Listings::default(),
             shelf,
             options,
         })
@@ -182,9 +186,17 @@ impl History {
                 *chunk = Arc::new(Chunk::new(chunk.next_number(), head, weight, capacity));
                 self.update(|view| view.tail.loose.push(chunk.clone()));
             }
+            let mut deleted_weight = 0;
             for change in changes.by_ref().take(count) {
-                weight += tail::weight(&change);
+                let added = tail::weight(&change);
+                weight += added;
+                if change.record.is_tombstone() {
+                    deleted_weight += added;
+                }
                 chunk.push(change);
+            }
+            if self.is_vast(count) {
+                chunk.mark_vast(deleted_weight);
             }
             head = next;
         }
@@ -220,8 +232,17 @@ impl History {
 
     /// Whether sealing is so far behind that the caller must stop taking writes, which is what
     /// bounds the tail when the disk is slow or full.
+    ///
+    /// A vast deletion does not count. What it holds was in memory before, and waiting for
+    /// gigabytes to be sealed would keep renewals unanswered until clients gave their sessions up.
     pub fn is_backlogged(&self) -> bool {
-        self.unsealed_weight() > BACKLOG_SEGMENTS * self.options.segment_bytes
+        let limit = BACKLOG_SEGMENTS * self.options.segment_bytes;
+        let unsealed = self.unsealed_weight();
+        unsealed > limit && unsealed > limit + self.unsealed_vast_deletions()
+    }
+
+    fn is_vast(&self, changes: usize) -> bool {
+        changes > VAST_CHUNKS * self.options.chunk_changes
     }
 
     fn appended_weight(&self) -> u64 {

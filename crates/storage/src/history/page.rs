@@ -39,6 +39,7 @@ pub(super) struct Pager<'a> {
     changes: Vec<Change>,
     bytes: usize,
     effort: usize,
+    is_hurried: bool,
 }
 
 impl<'a> Pager<'a> {
@@ -51,7 +52,24 @@ impl<'a> Pager<'a> {
             changes: Vec::new(),
             bytes: 0,
             effort: 0,
+            is_hurried: false,
         }
+    }
+
+    /// For a thread that has other work. Its page may end without having advanced.
+    pub fn hurried(query: &'a Query, head: Revision) -> Self {
+        Self {
+            is_hurried: true,
+            ..Self::new(query, head)
+        }
+    }
+
+    /// Says that the revision just reached is slow to read. False if the page ends before it.
+    pub fn may_take_long(&mut self) -> bool {
+        if self.is_hurried {
+            self.stop_at(self.reached.previous());
+        }
+        !self.is_hurried
     }
 
     pub fn after(&self) -> Revision {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_state::{Change, Past, Record};
+use tidewater_state::{Change, Listings, Past, Record};
 use tidewater_wire::{Code, KeyRange, Revision, Status, errors};
 
 use super::{
@@ -44,7 +44,7 @@ impl From<HistoryError> for Status {
 impl History {
     /// The change feed: adds whole revisions later than `after` to `out`, until it has added
     /// `max` changes or more, and returns the last revision covered. `None` if `after` has left
-    /// memory or history has jumped past it.
+    /// memory, history has jumped past it, or the next revision is too large to hand out whole.
     pub fn feed(&self, after: Revision, max: usize, out: &mut Vec<Change>) -> Option<Revision> {
         let head = self.head();
         if after >= head {
@@ -54,30 +54,40 @@ impl History {
         if after < view.tail.after() {
             return None;
         }
-        let mut reached = after;
-        for (added, change) in view.tail.changes_after(after).enumerate() {
+        let (mut reached, first) = (after, out.len());
+        let mut revision_start = first;
+        for change in view.tail.changes_after(after) {
             let next = revision(change);
             if next > head {
                 break;
             }
-            if next > reached && added >= max.max(1) {
-                return Some(reached);
+            if next > reached {
+                if out.len() - first >= max.max(1) {
+                    return Some(reached);
+                }
+                (reached, revision_start) = (next, out.len());
             }
-            reached = next;
             out.push(change.clone());
+            if self.is_vast(out.len() - revision_start) {
+                out.truncate(revision_start);
+                return (revision_start > first).then(|| reached.previous());
+            }
         }
         Some(head)
     }
 
-    /// Like [`read`](Self::read), but `None` if it would need the disk. It takes no lock.
+    /// Like [`read`](Self::read), but `None` if it would need the disk or take long. It takes no lock.
     pub fn read_recent(&self, query: &Query) -> Option<Page> {
-        let mut pager = Pager::new(query, self.head());
+        let mut pager = Pager::hurried(query, self.head());
         if query.after < pager.through() {
             let view = self.view.load();
             if query.after.max(EMPTY_STORE) < view.tail.after() {
                 return None;
             }
             view.tail.read(&mut pager);
+            if pager.through() <= query.after {
+                return None;
+            }
         }
         Some(pager.finish())
     }
@@ -193,6 +203,10 @@ impl Past for History {
             Ok(found)
         })?;
         Ok(found.into_iter().collect())
+    }
+
+    fn listings(&self) -> Option<&Listings> {
+        Some(&self.listings)
     }
 }
 

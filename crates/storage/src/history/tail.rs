@@ -16,8 +16,8 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use tidewater_state::Change;
-use tidewater_wire::Revision;
+use tidewater_state::{Change, Record};
+use tidewater_wire::{KeyRange, Revision};
 
 use super::{
     key_index::KeyIndex,
@@ -45,6 +45,24 @@ pub(super) struct Chunk {
     pub weight_before: u64,
     slots: Box<[OnceLock<Change>]>,
     len: AtomicUsize,
+    /// Set before the revision is published, if the chunk is one vast revision.
+    vast: OnceLock<Vast>,
+}
+
+/// A revision with so many changes, such as a large deletion, that reading through it takes long.
+/// A page cannot end within a revision, so no limit on effort would cut that short.
+struct Vast {
+    lowest: Record,
+    highest: Record,
+    /// The part of its weight that is deletions.
+    deleted_weight: u64,
+}
+
+impl Vast {
+    fn may_touch(&self, range: &KeyRange) -> bool {
+        let (lowest, highest) = (self.lowest.key(), self.highest.key());
+        range.contains(lowest) || (lowest..=highest).contains(&range.start())
+    }
 }
 
 impl Chunk {
@@ -55,6 +73,7 @@ impl Chunk {
             weight_before,
             slots: (0..capacity).map(|_| OnceLock::new()).collect(),
             len: AtomicUsize::new(0),
+            vast: OnceLock::new(),
         }
     }
 
@@ -71,6 +90,25 @@ impl Chunk {
         let len = self.len.load(Ordering::Relaxed);
         assert!(self.slots[len].set(change).is_ok(), "two writers");
         self.len.store(len + 1, Ordering::Release);
+    }
+
+    /// Notes that the chunk holds one vast revision, of which `deleted_weight` is deletions.
+    pub fn mark_vast(&self, deleted_weight: u64) {
+        let mut records = self.slots.iter().map(|slot| &filled(slot).record);
+        let first = records.next().expect("a revision has a change");
+        let (mut lowest, mut highest) = (first, first);
+        for record in records {
+            if record.key() > highest.key() {
+                highest = record;
+            } else if record.key() < lowest.key() {
+                lowest = record;
+            }
+        }
+        self.vast.get_or_init(|| Vast {
+            lowest: lowest.clone(),
+            highest: highest.clone(),
+            deleted_weight,
+        });
     }
 
     fn changes_after(&self, after: Revision) -> impl Iterator<Item = &Change> {
@@ -97,6 +135,15 @@ fn chunks_after(chunks: &[Arc<Chunk>], after: Revision) -> &[Arc<Chunk>] {
 fn scan(chunks: &[Arc<Chunk>], pager: &mut Pager) {
     let after = pager.after();
     for chunk in chunks_after(chunks, after) {
+        if let Some(vast) = chunk.vast.get() {
+            let revision = vast.lowest.mod_revision();
+            if revision <= after || !vast.may_touch(&pager.query.range) {
+                continue;
+            }
+            if !pager.reach(revision) || !pager.may_take_long() {
+                return;
+            }
+        }
         for change in chunk.changes_after(after) {
             if !pager.reach(revision(change)) {
                 return;
@@ -235,6 +282,14 @@ impl Tail {
             .next()
             .expect("a chunk")
             .weight_before
+    }
+
+    /// The weight of the deletions in vast revisions later than `after`.
+    pub fn vast_deletions_after(&self, after: Revision) -> u64 {
+        let vast = self
+            .chunks_after(after)
+            .filter_map(|chunk| chunk.vast.get());
+        vast.map(|vast| vast.deleted_weight).sum()
     }
 
     /// The first chunk boundary by which `weight` had been appended.

@@ -93,6 +93,7 @@ impl History {
     pub fn maintain(&self, now: Duration) -> Result<()> {
         self.timeline.lock().record(now, self.head());
         self.index_tail();
+        self.listings.expire(now);
         // Whoever has the lock is writing a segment, and indexing must not wait for that.
         let Some(mut upkeep) = self.upkeep.try_lock() else {
             return Ok(());
@@ -162,6 +163,11 @@ impl History {
             let sealed_weight = view.tail.weight_through(span.after);
             self.appended_weight().saturating_sub(sealed_weight)
         })
+    }
+
+    pub(super) fn unsealed_vast_deletions(&self) -> u64 {
+        let (head, view) = (self.head(), self.view.load());
+        unsealed(&view, head).map_or(0, |span| view.tail.vast_deletions_after(span.after))
     }
 
     /// Writes the oldest unsealed changes up to `through`. False if there are none.

@@ -38,7 +38,7 @@ impl<T> Hub<T> {
         }
         let mut changes = Vec::new();
         let Some(through) = history.feed(self.head, FEED_SLICE, &mut changes) else {
-            // The feed has moved on, or a snapshot has replaced it.
+            // The feed has moved on, a snapshot has replaced it, or the next revision is vast.
             self.skip_to(newest);
             return false;
         };

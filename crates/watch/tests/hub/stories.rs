@@ -180,3 +180,49 @@ fn a_change_that_matches_too_many_ranges_reaches_them_from_history() {
     }
     assert_eq!(rig.hub.lagging(rig.hub.head()), 0);
 }
+
+#[test]
+fn a_vast_deletion_is_read_by_a_worker_and_only_for_the_watches_that_it_may_touch() {
+    const KEYS: usize = 5000;
+    let keys: Vec<_> = (0..KEYS).map(|number| format!("k{number:04}")).collect();
+    for is_indexed in [false, true] {
+        let mut rig = Rig::new();
+        rig.write(keys.iter().map(|key| (key.as_str(), 1)));
+        assert!(rig.history.is_backlogged());
+        rig.maintain();
+        rig.follow();
+        let streams = [
+            (watch("a", "k0000", 0), vec![3, 5]),
+            (watch("k4999\0", "\0", 0), vec![3, 5]),
+            (watch("a", "k0001", 0), vec![3, 4, 5]),
+            (watch("k4999", "", 0), vec![4]),
+            (watch("k2500", "k2502", 0), vec![4, 4]),
+            (watch("k", "l", 0), vec![4; KEYS]),
+        ];
+        let streams = streams.map(|(request, expected)| {
+            let stream = rig.hub.open(0);
+            rig.create(stream, &request);
+            rig.drain(stream);
+            (stream, expected)
+        });
+        rig.write([("a", 1), ("z", 1)]);
+        let (before, after) = keys.split_at(KEYS / 2);
+        rig.write(after.iter().chain(before).map(|key| (key.as_str(), 0)));
+        rig.write([("a", 1), ("z", 1)]);
+        assert!(!rig.history.is_backlogged());
+        rig.follow();
+        if is_indexed {
+            rig.maintain();
+        }
+        for (stream, expected) in streams {
+            let mut sent = responses(|out| while rig.hub.fill(stream, &rig.history, out) {});
+            if !is_indexed {
+                let early = revisions(&sent);
+                assert!(!early.contains(&4));
+                assert_eq!(early == expected, !expected.contains(&4));
+            }
+            sent.extend(rig.drain(stream));
+            assert_eq!(revisions(&sent), expected);
+        }
+    }
+}

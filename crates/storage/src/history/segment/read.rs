@@ -3,7 +3,12 @@
 //! The footer knows how many changes each leaf has, so the choice needs no I/O. Either way the
 //! cost is within a constant of what is delivered, plus one probe.
 
-use std::{cell::OnceCell, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use tidewater_state::{Change, Record};
@@ -95,6 +100,16 @@ impl Footer {
         start..partition_point(start..self.leaf_count(), reaches)
     }
 
+    /// Whether these leaves have so many of the changes that a scan beats the index.
+    fn is_dense(&self, leaves: &Range<usize>) -> bool {
+        // The leaves at either end may hold mostly other keys.
+        let matches = match leaves.len() {
+            ..=2 => 0,
+            _ => self.changes_in(&(leaves.start + 1..leaves.end - 1)),
+        };
+        matches.saturating_mul(SCAN_RATIO) > self.changes_in(&(0..self.leaf_count()))
+    }
+
     fn changes_in(&self, leaves: &Range<usize>) -> u64 {
         self.edges[leaves.end].changes_before - self.edges[leaves.start].changes_before
     }
@@ -134,14 +149,17 @@ impl<'a> SegmentReader<'a> {
         }
         let (after, through) = (pager.after(), pager.through());
         let window = self.window(&footer, Gap { after, through })?;
-        // The leaves at either end may hold mostly other keys.
-        let matches = match leaves.len() {
-            ..=2 => 0,
-            _ => footer.changes_in(&(leaves.start + 1..leaves.end - 1)),
-        };
-        let all = footer.changes_in(&(0..footer.leaf_count()));
-        if matches.saturating_mul(SCAN_RATIO) > all {
-            return self.scan(&footer, window, pager);
+        if footer.is_dense(&leaves) {
+            return self.scan(&footer, window, |item| {
+                if !pager.reach(item.revision) {
+                    return Ok(false);
+                }
+                pager.spend(SCANNED_ITEM_EFFORT);
+                if item.revision > after && query.range.contains(item.key) {
+                    self.push(pager, item.record(), item.prev)?;
+                }
+                Ok(true)
+            });
         }
 
         let mut extents = Vec::new();
@@ -173,6 +191,18 @@ impl<'a> SegmentReader<'a> {
     ) -> Result<()> {
         let footer = self.footer()?;
         let window = self.window(&footer, span)?;
+        if footer.is_dense(&footer.leaves(range)) {
+            return self.scan(&footer, window, |item| {
+                let is_due = span.after < item.revision && item.revision <= span.through;
+                if is_due
+                    && range.contains(item.key)
+                    && let Entry::Vacant(entry) = found.entry(Bytes::copy_from_slice(item.key))
+                {
+                    entry.insert(self.prev(item.prev)?);
+                }
+                Ok(item.revision <= span.through)
+            });
+        }
         self.visit_keys(&footer, range, |key, items| {
             if found.contains_key(key) {
                 return Ok(());
@@ -219,24 +249,20 @@ impl<'a> SegmentReader<'a> {
         Ok(())
     }
 
-    fn scan(&self, footer: &Footer, window: Range<u64>, pager: &mut Pager) -> Result<()> {
+    /// Visits the changes in `window`, until `visit` returns false.
+    fn scan(
+        &self,
+        footer: &Footer,
+        window: Range<u64>,
+        mut visit: impl FnMut(Item) -> Result<bool>,
+    ) -> Result<()> {
         let marks = self.marks(footer)?;
         let mut mark = marks.partition_point(|mark| mark.1 < window.start);
         let (mut start, mut stretches) = (window.start, 1);
         while start < window.end {
             mark += stretches;
             let end = marks.get(mark).map_or(window.end, |mark| mark.1);
-            let wants_more = self.visit_items(start..end, |item| {
-                if !pager.reach(item.revision) {
-                    return Ok(false);
-                }
-                pager.spend(SCANNED_ITEM_EFFORT);
-                if item.revision > pager.after() && pager.query.range.contains(item.key) {
-                    self.push(pager, item.record(), item.prev)?;
-                }
-                Ok(true)
-            })?;
-            if !wants_more {
+            if !self.visit_items(start..end, &mut visit)? {
                 break;
             }
             (start, stretches) = (end, MAX_STRETCHES_PER_READ.min(stretches * 2));
