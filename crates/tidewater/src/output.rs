@@ -63,6 +63,11 @@ impl Printer {
 }
 
 pub fn escape(bytes: &[u8]) -> String {
+    // Without an early exit this is vectorized, and most text needs nothing more.
+    let is_plain = |plain, byte: &u8| plain & matches!(byte, b' '..=b'[' | b']'..=b'~');
+    if bytes.iter().fold(true, is_plain) {
+        return String::from_utf8_lossy(bytes).into_owned();
+    }
     let mut text = String::with_capacity(bytes.len());
     for chunk in bytes.utf8_chunks() {
         for character in chunk.valid().chars() {

@@ -1,7 +1,8 @@
 //! The gateway's paths, and its translation between JSON and protobuf.
 
-use std::sync::LazyLock;
+use std::{io::Write, sync::LazyLock};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use prost::{
     DecodeError, Message,
@@ -11,10 +12,10 @@ use prost_reflect::{
     DescriptorPool, DeserializeOptions, DynamicMessage, Kind, MessageDescriptor, MethodDescriptor,
     SerializeOptions,
 };
-use tidewater_wire::{Code, DESCRIPTOR_SET, Method, Status};
+use tidewater_wire::{Code, DESCRIPTOR_SET, Method, Status, mvccpb::KeyValue};
 
 /// The longest message that is decoded in one piece.
-const WHOLE_BYTES: usize = 64 << 10;
+const WHOLE_BYTES: usize = 1 << 10;
 
 /// In the order of [`Method::ALL`].
 static METHODS: LazyLock<Vec<MethodDescriptor>> = LazyLock::new(|| {
@@ -112,8 +113,11 @@ fn write_message(
     message: Bytes,
     out: &mut Vec<u8>,
 ) -> Result<(), Status> {
-    if message.len() <= WHOLE_BYTES {
-        return write_whole(kind, message, out);
+    match kind.name() {
+        "KeyValue" => return write_record(message, out),
+        "Event" => {}
+        _ if message.len() <= WHOLE_BYTES => return write_whole(kind, message, out),
+        _ => {}
     }
     let mut rest = message;
     out.push(b'{');
@@ -122,7 +126,7 @@ fn write_message(
         let field = kind.get_field(number);
         match field.as_ref().map(|field| (field, field.kind())) {
             Some((field, Kind::Message(inner))) => {
-                out.extend(format!("\"{}\":", field.name()).as_bytes());
+                write_name(field.name(), out);
                 out.extend(field.is_list().then_some(b'['));
                 while !rest.is_empty() && next_number(&rest)? == number {
                     let (_, wire_type) = decode_key(&mut rest)?;
@@ -157,6 +161,45 @@ fn write_message(
     Ok(())
 }
 
+/// Records are most of any long reply, and reflection takes several times as long over each.
+fn write_record(message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
+    let record = KeyValue::decode(message)?;
+    out.push(b'{');
+    write_bytes("key", &record.key, out);
+    write_number("create_revision", record.create_revision, out);
+    write_number("mod_revision", record.mod_revision, out);
+    write_number("version", record.version, out);
+    write_bytes("value", &record.value, out);
+    write_number("lease", record.lease, out);
+    out.pop_if(|last| *last == b',');
+    out.push(b'}');
+    Ok(())
+}
+
+fn write_bytes(name: &str, bytes: &[u8], out: &mut Vec<u8>) {
+    if !bytes.is_empty() {
+        write_name(name, out);
+        out.push(b'"');
+        let start = out.len();
+        out.resize(start + bytes.len().div_ceil(3) * 4, 0);
+        (BASE64_STANDARD.encode_slice(bytes, &mut out[start..])).expect("there is room");
+        out.extend(b"\",");
+    }
+}
+
+fn write_number(name: &str, number: i64, out: &mut Vec<u8>) {
+    if number != 0 {
+        write_name(name, out);
+        write!(out, "\"{number}\",").expect("a vector grows");
+    }
+}
+
+fn write_name(name: &str, out: &mut Vec<u8>) {
+    out.push(b'"');
+    out.extend(name.as_bytes());
+    out.extend(b"\":");
+}
+
 fn write_whole(kind: &MessageDescriptor, message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
     let options = SerializeOptions::new().use_proto_field_name(true);
     DynamicMessage::decode(kind.clone(), message)?
@@ -181,7 +224,7 @@ fn split_fields(fields: &mut Bytes, number: u32) -> Result<Bytes, DecodeError> {
 #[cfg(test)]
 mod tests {
     use tidewater_wire::{
-        mvccpb::KeyValue,
+        mvccpb::Event,
         pb::{self, response_op::Response},
     };
 
@@ -218,10 +261,34 @@ mod tests {
                 })
                 .into(),
         };
+        assert_same_either_way(Method::Txn, &reply);
+
+        let full = KeyValue {
+            create_revision: 2,
+            mod_revision: 3,
+            lease: i64::MIN,
+            ..key(2)
+        };
+        let events = [(0, key(0), None), (1, KeyValue::default(), Some(full))];
+        let events = events.map(|(r#type, kv, prev_kv)| Event {
+            r#type,
+            kv: Some(kv),
+            prev_kv,
+        });
+        let reply = pb::WatchResponse {
+            header,
+            watch_id: 4,
+            events: vec![events; 100].concat(),
+            ..Default::default()
+        };
+        assert_same_either_way(Method::Watch, &reply);
+    }
+
+    fn assert_same_either_way(method: Method, reply: &impl Message) {
         let encoded = Bytes::from(reply.encode_to_vec());
         let (mut in_parts, mut whole) = (Vec::new(), Vec::new());
-        response_to_json(Method::Txn, encoded.clone(), &mut in_parts).unwrap();
-        write_whole(&METHODS[Method::Txn as usize].output(), encoded, &mut whole).unwrap();
+        response_to_json(method, encoded.clone(), &mut in_parts).unwrap();
+        write_whole(&METHODS[method as usize].output(), encoded, &mut whole).unwrap();
         assert!(in_parts == whole);
     }
 }
