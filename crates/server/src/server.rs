@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use crate::{
     auth::Passwords,
+    call::Scans,
     config::Config,
     front::{admission::Seats, load::Load, workers::Workers},
     metrics::Metrics,
@@ -56,6 +57,7 @@ pub(crate) struct Server {
     pub seats: Seats,
     pub load: Load,
     pub workers: Workers,
+    pub scans: Scans,
     pub stopping: watch::Sender<bool>,
 }
 
@@ -72,6 +74,7 @@ impl Server {
             seats: Seats::within_descriptor_limit(),
             load: Load::new(shards),
             workers: Workers::start(shards)?,
+            scans: Scans::default(),
             stopping: watch::Sender::new(false),
         })
     }

@@ -3,6 +3,7 @@
 mod backlog;
 mod inbound;
 mod outbound;
+mod scans;
 
 use std::{
     cell::{Cell, OnceCell},
@@ -18,6 +19,7 @@ use tidewater_wire::{Method, Revision, Status, errors, pb};
 pub(crate) use backlog::{Backlogs, Chunk};
 pub(crate) use inbound::Inbound;
 pub(crate) use outbound::{Answer, Outbound, reject};
+pub(crate) use scans::Scans;
 
 use crate::{
     front::{connection::Connection, rounds::Fresh, shard::Shard, workers::Length},
@@ -174,6 +176,8 @@ impl Call {
             Op::Txn(txn) => self.keys_compared(txn),
             _ => 0,
         };
+        let places = &self.connection.heavy_reads;
+        self.server().scans.turn(compared, places).await?;
         let bytes = op.encoded_len() + BYTES_PER_COMPARED_KEY * compared;
         self.has_proposed.set(true);
         self.connection.write(Command { caller, op }, bytes).await
