@@ -106,3 +106,11 @@ func TestKnown21FollowerCatchesUpOverSlowLink(t *testing.T) {
 	})
 	s.Note("%v has caught up", laggard)
 }
+
+// Each life starts from the checkpoints of the last and adds its own, under every workload.
+func TestCheckpointsSurviveRepeatedBlackouts(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Flags: frequentCheckpoints})
+	s.Load.Mix(pause/3, 30)
+	s.deal(sized(12, 100), "blackout")
+}

@@ -55,14 +55,16 @@ type Trial struct {
 	// Voters and Replicas are the present members.
 	Voters, Replicas []*cluster.Node
 
-	config Config
-	disks  map[*cluster.Node]*disk.Disk
-	copies int
+	config  Config
+	disks   map[*cluster.Node]*disk.Disk
+	copies  int
+	repairs repairs
 }
 
 // Start starts the cluster and the log, but no workload.
 func Start(config Config) (*Trial, error) {
 	t := &Trial{config: config, Random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[*cluster.Node]*disk.Disk{}}
+	t.repairs.read = map[*cluster.Node]int{}
 	library, err := disk.Build(config.Dir)
 	if err != nil {
 		return nil, err
@@ -187,7 +189,8 @@ func (t *Trial) crashes(except ...*cluster.Node) error {
 	return errors.Join(errs...)
 }
 
-// Mend ends every fault and waits for recovery. It fails if a member has exited unasked.
+// Mend ends every fault and waits for recovery. It fails if a member has exited unasked, or has
+// found damage that the test did not cause.
 func (t *Trial) Mend() error {
 	t.Heal()
 	errs := []error{t.crashes()}
@@ -195,7 +198,7 @@ func (t *Trial) Mend() error {
 		node.Resume()
 		errs = append(errs, t.SetDisk(disk.State{}, node), node.Start())
 	}
-	return errors.Join(append(errs, t.AwaitHealthy())...)
+	return errors.Join(append(errs, t.AwaitHealthy(), t.repairs.unprovoked(t.Members()))...)
 }
 
 // SetDisk sets the state of the nodes' disks.
@@ -227,6 +230,7 @@ func (t *Trial) CutPower(nodes ...*cluster.Node) error {
 // Damage kills the node and spoils one of its files.
 func (t *Trial) Damage(node *cluster.Node) error {
 	node.Kill()
+	t.repairs.provoked = append(t.repairs.provoked, node)
 	how, err := t.disks[node].Damage(rand.New(rand.NewPCG(t.Random.Uint64(), 0)))
 	t.Note("damage %v: %s", node, how)
 	return err
