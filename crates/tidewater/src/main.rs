@@ -19,6 +19,12 @@ use commands::{backup, dev, found, keys, lock, service, status, watch};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Gigabytes of keys and thousands of connections are touched at random, so with small pages
+/// nearly every access also misses the TLB.
+#[allow(unsafe_code, reason = "jemalloc finds its options by this name")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 29] = b"thp:always,metadata_thp:auto\0";
+
 /// A replicated coordination store that speaks etcd's v3 API.
 #[derive(Parser)]
 #[command(name = "tidewater", version)]

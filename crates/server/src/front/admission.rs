@@ -5,7 +5,7 @@
 //! | Limit | Protects | When it is reached |
 //! |---|---|---|
 //! | [`Seats`] | Descriptors for the disk and the peers | Silent and idle connections are shed; then new ones are closed |
-//! | [`open_door`], [`Turnstile`] | Instances that are part-way up | New clients wait their turn |
+//! | [`open_door`], the shard's `entrance` | Instances that are part-way up | New clients wait their turn |
 //! | [`Intake`] | Other connections, and memory | The connection is not read until some of its calls finish |
 //! | A lane's queue | Latency, and memory | The request is refused before it is proposed: see [`refuse`] |
 //! | [`reply_permit`] | Memory | A read is refused while too many replies wait for their clients |
@@ -20,7 +20,7 @@ use std::{
 
 use rustix::process::{Resource, getrlimit};
 use tidewater_wire::{Status, errors};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 
 use super::{
     connection::{self, Connection},
@@ -36,9 +36,6 @@ const CROWDED_RATIO: usize = 50;
 
 /// Handshakes started between two passes over a shard's other work.
 const HANDSHAKES_PER_PASS: usize = 8;
-/// A client that has waited this long goes through even if the shard is busy. Stock clients give
-/// their first call about 5 s.
-const TURNSTILE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Calls and request bytes that one connection may have in progress.
 const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
@@ -102,35 +99,6 @@ pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival
             tokio::task::spawn_local(connection::serve(Rc::clone(&shard), arrival));
         }
         tokio::task::yield_now().await;
-    }
-}
-
-/// Lets one client through for each pass that the shard makes over its other work. The more that
-/// work is, the more slowly they come.
-///
-/// New clients wait at one, so finishing instances beats starting them. It stands after the
-/// handshake, so that their pings and health checks are answered. Otherwise they would take the node
-/// for dead, and join the back of another queue.
-///
-/// Connections that have ended wait at another, since clearing away thousands at once would hold up
-/// the clients that replace them.
-#[derive(Default)]
-pub(crate) struct Turnstile {
-    turn: Mutex<()>,
-    /// Each waiting client holds a clone.
-    waiting: Rc<()>,
-}
-
-impl Turnstile {
-    pub async fn pass(&self) {
-        let _counted = Rc::clone(&self.waiting);
-        if let Ok(_turn) = tokio::time::timeout(TURNSTILE_PATIENCE, self.turn.lock()).await {
-            tokio::task::yield_now().await;
-        }
-    }
-
-    pub(super) fn waiting(&self) -> usize {
-        Rc::strong_count(&self.waiting) - 1
     }
 }
 

@@ -1,7 +1,7 @@
 //! Decides when each watch stream sends what it is owed.
 //!
 //! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
-//! writes. A shard has an allowance of them, on which its replies draw too. While it lasts,
+//! writes. A shard has an allowance of them, on which its requests draw too. While it lasts,
 //! streams are served at once. After that a stream waits until its first event is [`LONGEST_HOLD`] old, and one write carries all that
 //! have come by then. Either way the shard turns to its requests every few streams.
 
@@ -20,10 +20,12 @@ use tokio::{
 
 use super::{shard::Shard, subscription::rules_version};
 
-/// About a third of a core.
-const WRITES_PER_SECOND: f64 = 10_000.0;
+/// About half a core.
+const WRITES_PER_SECOND: f64 = 16_000.0;
+/// What reading a socket, doing what it asks and replying costs, in writes.
+const WRITES_PER_READ: f64 = 3.5;
 /// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
-const SAVED_WRITES: f64 = 5_000.0;
+const SAVED_WRITES: f64 = 6_000.0;
 const LONGEST_HOLD: Duration = Duration::from_millis(160);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);
@@ -35,7 +37,7 @@ const SLICE: usize = 3;
 /// for each of these in the last pass. That is about a third of the shard's time.
 const PASS_PER_STREAM: Duration = Duration::from_micros(100);
 /// The same while new clients wait to start, since they need the store more than a late event does.
-const PASS_PER_STREAM_IN_A_RUSH: Duration = Duration::from_micros(400);
+const PASS_PER_STREAM_IN_A_RUSH: Duration = Duration::from_micros(800);
 const RUSH_NEWCOMERS: usize = 16;
 
 /// When the streams in the hub's [`Lane::FanOut`] joined it.
@@ -113,7 +115,7 @@ async fn serve_streams(shard: Rc<Shard>) {
         };
         let now = Instant::now();
         let earned = (now - counted_at).as_secs_f64() * WRITES_PER_SECOND;
-        let spent = f64::from(shard.socket_writes.take());
+        let spent = f64::from(shard.socket_reads.take()) * WRITES_PER_READ;
         (allowance, counted_at) = ((allowance + earned - spent).clamp(0.0, SAVED_WRITES), now);
         shard
             .load()
@@ -122,12 +124,13 @@ async fn serve_streams(shard: Rc<Shard>) {
         let mut served = 0;
         while served < slice
             && let Some(since) = schedule.oldest()
-            && (allowance > served as f64 || now - since >= LONGEST_HOLD)
+            && (allowance >= 1.0 || now - since >= LONGEST_HOLD)
         {
             schedule.pop();
             if let Some(due) = shard.hub.borrow_mut().take_due(Lane::FanOut) {
                 due.notify_one();
                 served += 1;
+                allowance -= 1.0;
             }
         }
         if served < slice && schedule.oldest().is_some() {

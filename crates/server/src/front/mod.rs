@@ -15,6 +15,7 @@ pub(crate) mod rounds;
 pub(crate) mod shard;
 pub(crate) mod socket;
 pub(crate) mod subscription;
+mod turnstile;
 pub(crate) mod workers;
 
 use std::{io, sync::Arc, time::Duration};

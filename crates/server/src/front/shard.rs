@@ -20,12 +20,13 @@ use tokio::{
 };
 
 use super::{
-    admission::{self, Turnstile, Usage},
+    admission::{self, Usage},
     connection::{CHECK_EVERY, Connection},
     fan_out::{self, Schedule},
     listener::Arrival,
     load::{BEAT, ShardLoad},
     rounds::Rounds,
+    turnstile::Turnstile,
 };
 use crate::server::Server;
 
@@ -46,8 +47,12 @@ pub(crate) struct Shard {
     pub(super) hub: RefCell<Hub<Rc<Notify>>>,
     pub(super) schedule: Schedule,
     /// Since the fan-out last looked.
-    pub(super) socket_writes: Cell<u32>,
+    pub(super) socket_reads: Cell<u32>,
+    /// New clients wait here, so that finishing instances beats starting them. It stands after the
+    /// handshake, where their health checks are answered: they would take a silent node for dead.
     pub entrance: Turnstile,
+    /// Ended connections wait here, since clearing away thousands at once would hold up the clients
+    /// that replace them.
     pub(super) exit: Turnstile,
     pub(super) connections: RefCell<Slab<Rc<Connection>>>,
     pub(super) usage: Rc<Cell<Usage>>,
@@ -85,6 +90,9 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             spawn_local(Rc::clone(&shard).beat());
             spawn_local(Rc::clone(&shard).count_lagging_watches());
             spawn_local(Rc::clone(&shard).check_connections());
+            let (entering, leaving) = (Rc::clone(&shard), Rc::clone(&shard));
+            spawn_local(async move { entering.entrance.turn().await });
+            spawn_local(async move { leaving.exit.turn().await });
             shard.follow_health().await;
             std::future::pending::<()>().await;
         });
@@ -115,7 +123,7 @@ impl Shard {
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             schedule: Schedule::default(),
-            socket_writes: Cell::new(0),
+            socket_reads: Cell::new(0),
             entrance: Turnstile::default(),
             exit: Turnstile::default(),
             connections: RefCell::default(),

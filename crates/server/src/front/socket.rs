@@ -100,7 +100,9 @@ impl AsyncRead for Socket {
         outcome?;
         self.read_in_turn = read_in_turn + read;
         self.connection.heard();
-        self.connection.shard.load().bytes_received.add(read as u64);
+        let shard = &self.connection.shard;
+        shard.load().bytes_received.add(read as u64);
+        shard.socket_reads.update(|reads| reads.saturating_add(1));
         Poll::Ready(Ok(()))
     }
 }
@@ -112,11 +114,7 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.io).poll_write(cx, bytes))?;
-        let shard = &self.connection.shard;
-        shard.load().bytes_sent.add(written as u64);
-        shard
-            .socket_writes
-            .update(|writes| writes.saturating_add(1));
+        self.connection.shard.load().bytes_sent.add(written as u64);
         Poll::Ready(Ok(written))
     }
 

@@ -1,0 +1,82 @@
+//! Lets waiting clients through at the pace at which a shard finishes its other work.
+//!
+//! One goes through for each pass that the shard makes over that work, so the more there is, the
+//! more slowly they come. There is no time limit: letting in everyone who has waited long would
+//! make passes last seconds, and renewals wait for a pass too.
+
+use std::{
+    cell::RefCell,
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tokio::sync::{Notify, oneshot};
+
+/// However long passes are, one client goes through for each of these, so none waits for ever.
+const SLOWEST_PACE: Duration = Duration::from_millis(20);
+
+/// Each connection waits at most once at a time, which bounds the queue.
+#[derive(Default)]
+pub(crate) struct Turnstile {
+    queue: RefCell<VecDeque<oneshot::Sender<()>>>,
+    filled: Notify,
+}
+
+impl Turnstile {
+    pub async fn pass(&self) {
+        let (open, opened) = oneshot::channel();
+        {
+            let mut queue = self.queue.borrow_mut();
+            if queue.len() == queue.capacity() {
+                queue.retain(|waiter| !waiter.is_closed());
+                let live = queue.len();
+                queue.reserve(live);
+            }
+            queue.push_back(open);
+        }
+        self.filled.notify_one();
+        let _ = opened.await;
+    }
+
+    pub(super) fn waiting(&self) -> usize {
+        self.queue.borrow().len()
+    }
+
+    pub(super) async fn turn(&self) {
+        let mut quota = 1;
+        loop {
+            while self.waiting() == 0 {
+                self.filled.notified().await;
+            }
+            while quota > 0
+                && let Some(waiter) = self.queue.borrow_mut().pop_front()
+            {
+                quota -= usize::from(waiter.send(()).is_ok());
+            }
+            let started = Instant::now();
+            tokio::task::yield_now().await;
+            quota = 1 + started.elapsed().div_duration_f64(SLOWEST_PACE) as usize;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_pass_lets_through_the_first_client_that_is_still_there() {
+        let turnstile = Turnstile::default();
+        let [gone, first, second] = [(); 3].map(|()| {
+            let mut waiter = Box::pin(turnstile.pass());
+            assert_eq!((&mut waiter).now_or_never(), None);
+            waiter
+        });
+        drop(gone);
+        assert_eq!(turnstile.turn().now_or_never(), None);
+        assert_eq!(first.now_or_never(), Some(()));
+        assert_eq!(second.now_or_never(), None);
+    }
+}
