@@ -25,6 +25,7 @@ A model that had written none of it went through the server, watches, the state 
 | After authentication was switched on, anonymous watches stayed open until the next write. They were sent no event. | Enabling does not raise the rules' revision, so nobody was woken. | Yes | `switching_authentication_on_ends_an_anonymous_watch` |
 | `lagging_watches` was the length of the workers' queue. | It now counts watches that are owed an event from a second ago or more. | Yes | `a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_lagging` |
 | On a full disk, Resign, a cancelled Lock's withdrawal and Kubernetes' deletes were refused. | Every transaction counted as growth. Now only one that may put does. | No | `a_transaction_that_only_deletes_does_not_count_as_growth` |
+| One rejected transaction could keep every other wide comparison off a node for hours. | The pause after a scan was reckoned from all the keys named, though apply stops at the limit. | No | `a_transaction_that_compares_too_much_is_rejected_and_does_not_shut_out_the_next` |
 | The wiped first node of a grown cluster, protected by passwords alone, refused to start. | Its flags name only itself, so it was taken for a new cluster. That is now assumed only if its peer port is on loopback. | No | None |
 
 Every other path to `REFUSED` or `no leader` was traced, and proposes nothing first. The one exception is harmless: a Lock call without a lease may leave an empty 60 s lease behind when its put is refused.

@@ -73,6 +73,11 @@ impl<'a> Plan<'a> {
 }
 
 impl State {
+    /// The most keys that one transaction's comparisons and reads may cover.
+    pub fn max_reach(&self) -> usize {
+        2 * self.key_count() + SPARE_REACH
+    }
+
     /// Answers a transaction for which [`crate::is_read_only`] holds.
     pub fn read_txn(&self, caller: &Caller, txn: &pb::TxnRequest) -> Result<Reply, Status> {
         self.read_plan(&self.plan(caller, txn)?, &mut Budget::default())
@@ -109,7 +114,7 @@ impl State {
             self.auth.require_valid_token(caller)?;
             self.authorize_txn(caller, txn)?;
         }
-        let left = 2 * self.key_count() + SPARE_REACH;
+        let left = self.max_reach();
         self.choose(txn, &mut Reach { left, puts: 0 })
     }
 

@@ -165,7 +165,9 @@ impl Call {
             return 0;
         }
         let state = self.node().state();
-        ranges.iter().map(|range| state.count(range)).sum()
+        let keys: usize = ranges.iter().map(|range| state.count(range)).sum();
+        // Apply stops there. Counting on would let one request hold the turn to scan for hours.
+        keys.min(state.max_reach())
     }
 
     /// Checks, commits and applies `op` on the caller's behalf.

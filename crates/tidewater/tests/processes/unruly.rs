@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tidewater_client::{
-    Operation, Txn,
+    Client, Condition, Operation, Txn,
     transport::{Connection, Metadata, Options, Receiver, Sender},
     wire::{Code, Method, errors, frame, pb},
 };
@@ -45,6 +45,13 @@ fn put_request(key: impl Into<Bytes>, bytes: usize) -> Bytes {
         value: vec![b'v'; bytes].into(),
         ..Default::default()
     })
+}
+
+async fn fill_with_8192_keys(client: &Client) {
+    for batch in 0..64 {
+        let puts = (0..128).map(|number| Operation::put(format!("k{batch}/{number}"), ""));
+        client.txn(puts.fold(Txn::new(), Txn::then)).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -237,11 +244,7 @@ async fn a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_laggin
 #[tokio::test]
 async fn unread_replies_are_bounded_and_a_write_among_them_is_not_called_refused() {
     let cluster = TestCluster::start(1).await;
-    let client = cluster.client();
-    for batch in 0..64 {
-        let puts = (0..128).map(|number| Operation::put(format!("k{batch}/{number}"), ""));
-        client.txn(puts.fold(Txn::new(), Txn::then)).await.unwrap();
-    }
+    fill_with_8192_keys(&cluster.client()).await;
     // Each reply lists 8,192 keys 127 times, and so holds 8 MiB.
     let lists = (0..127)
         .map(|_| Operation::get(prefix("k")))
@@ -285,4 +288,38 @@ async fn switching_authentication_on_ends_an_anonymous_watch() {
     let (_sender, mut events) = watch(&cluster.connection(0).await, "key").await;
     crate::shortcuts::enable_auth(&cluster.client()).await;
     assert!(next_response(&mut events).await.canceled);
+}
+
+#[tokio::test]
+async fn a_transaction_that_compares_too_much_is_rejected_and_does_not_shut_out_the_next() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    fill_with_8192_keys(&client).await;
+    let mut over_all = Condition::absent("k");
+    over_all.0.range_end = "l".into();
+    let comparing = |times| {
+        (0..times)
+            .map(|_| over_all.clone())
+            .fold(Txn::new(), Txn::when)
+    };
+    let nested = |inner: Txn, times| {
+        (0..times)
+            .map(|_| Operation::txn(inner.clone()))
+            .fold(Txn::new(), Txn::then)
+    };
+    let write = || Operation::put("written", "");
+
+    let vast = nested(nested(comparing(40), 40), 40).then(write());
+    let rejection = client.txn(vast).await.unwrap_err();
+    assert!(
+        rejection.to_string().contains("too many keys"),
+        "{rejection}"
+    );
+    assert!(
+        !client
+            .txn(comparing(8).then(write()))
+            .await
+            .unwrap()
+            .succeeded
+    );
 }
