@@ -24,6 +24,8 @@ use crate::{
 
 /// How long a call waits for a node that is catching up, before its client is sent elsewhere.
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(400);
+/// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
+const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
 
 /// Not "no leader", which would end a Go client's watches for good.
 const NOT_CURRENT: Status = Status::constant(
@@ -96,7 +98,7 @@ async fn admit(call: &Call) -> Result<(), Status> {
     } else if !started.initialized() {
         Box::pin(started.get_or_init(|| shard.entrance.pass())).await;
     }
-    if shard.service() == Service::NotCurrent {
+    if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);
         let _ = Box::pin(tokio::time::timeout(CATCH_UP_PATIENCE, settled)).await;
     }

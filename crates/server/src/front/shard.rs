@@ -6,6 +6,7 @@ use std::{
     rc::Rc,
     sync::Arc,
     time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -57,6 +58,7 @@ pub(crate) struct Shard {
     pub(super) connections: RefCell<Slab<Rc<Connection>>>,
     pub(super) usage: Rc<Cell<Usage>>,
     service: watch::Sender<Service>,
+    service_since: Cell<Instant>,
     index: usize,
 }
 
@@ -129,6 +131,7 @@ impl Shard {
             connections: RefCell::default(),
             usage: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
+            service_since: Cell::new(Instant::now()),
             index,
             server,
         }
@@ -156,6 +159,11 @@ impl Shard {
         *self.service.borrow()
     }
 
+    /// How long the service has been what it is.
+    pub fn service_age(&self) -> Duration {
+        self.service_since.get().elapsed()
+    }
+
     pub async fn service_becomes(&self, wanted: impl Fn(Service) -> bool) -> Service {
         let mut service = self.service.subscribe();
         let reached = service.wait_for(|&service| wanted(service)).await;
@@ -171,8 +179,10 @@ impl Shard {
                 true => Service::Open,
                 false => Service::NotCurrent,
             };
-            self.service
-                .send_if_modified(|service| std::mem::replace(service, now) != now);
+            if self.service() != now {
+                self.service.send_replace(now);
+                self.service_since.set(Instant::now());
+            }
             tokio::select! {
                 Ok(()) = health.changed() => {}
                 _ = stopping.wait_for(|&stopping| stopping) => break,
