@@ -6,7 +6,7 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 |---|---|---|---|
 | The simulator, seed 9120 at `34a8958` | A cluster growing from one voter to two waited for ever after a power cut. | The first voter had forgotten that the change was committed and reported it as under way, so the second wanted one more witness than existed. Answers now give the change itself. | `a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed` |
 | The simulator, seed 8937 at `34a8958` | Three of five nodes ended up lost, and waited for ever. | A wiped node reported itself recovered before its disk said so. Another was wiped on the strength of that, and the first then lost power. | `a_node_is_recovering_until_its_disk_says_that_it_is_not` |
-| The simulator, seed 3967 at `fae818e` | A lone node could not start: its checkpoint did not match its own hash. With peers it would have fetched a snapshot. | A key was deleted and made again between a base checkpoint and a delta, the node restarted, and the key was deleted again. The restart forgot the first deletion, so the next delta let the base's copy come back. It took 4,000 seeds because the simulated state was too small for deltas to last; half the seeds now carry ballast. | `a_key_made_again_before_a_restart_can_still_be_deleted`, in `crates/node` |
+| The simulator, seed 3967 at `fae818e` | A lone node could not start: its checkpoint did not match its own hash. With peers it repaired itself, unnoticed until seed 44329; a loss that no fault explains now fails the run. | A key was deleted and made again between a base checkpoint and a delta, the node restarted, and the key was deleted again. The restart forgot the first deletion, so the next delta let the base's copy come back. It took 4,000 seeds because the simulated state was too small for deltas to last; half the seeds now carry ballast. | `a_key_made_again_before_a_restart_can_still_be_deleted`, in `crates/node` |
 | The simulator, seeds 19673 and 23329 at `fae818e` | After a removal, the others waited for ever for the removed member, with one of their own empty. | Only the removed leader knew that the change had committed, or the others forgot in a power cut. A removed node now stays until a majority knows, and the commit of a change is synced at once. | `a_removed_leader_stays_until_the_others_know`, `the_commit_of_a_change_is_synced_at_once` |
 | The simulator, seed 32903 at `fae818e` | A new second voter waited for ever. | A learner's promotion was logged behind its addition, so it wanted a witness for the larger cluster, but asked only the present voters. | `a_learner_whose_promotion_is_under_way_counts_as_a_witness` |
 | The fault test | A folder from an earlier cluster with the same flags served that cluster's data as linearizable, and its acknowledgements later made a follower panic. | Every id came from the flags. See `old-disks.md`. | `a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out` |

@@ -261,6 +261,12 @@ impl World {
             Err(error) => panic!("machine {index} cannot start: {error}"),
         };
         tracing::info!(id = %recovery.store.id, state = ?recovery.recovered.state, terms = ?recovery.recovered.terms, "started");
+        // Repair from peers would otherwise hide a bug that spoils a node's own files.
+        let excused = machine.loss.is_some() || machine.damaged || machine.is_replica();
+        assert!(
+            excused || !recovery.recovered.state.lost,
+            "P1: machine {index} lost data that no fault took"
+        );
         self.oracle.note_start(&recovery);
         self.network.0.lock().listen(index, recovery.store.clone());
         let machine = &mut self.machines[index];
