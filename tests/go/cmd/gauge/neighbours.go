@@ -39,17 +39,20 @@ var anySize = grpc.MaxCallRecvMsgSize(math.MaxInt32)
 func (b *bench) greedyClients() []job {
 	wholeStore := []clientv3.Cmp{clientv3.Compare(clientv3.Version(dataPrefix), ">", 0).WithPrefix()}
 	someKeys := []clientv3.Cmp{clientv3.Compare(clientv3.Version(dataPrefix), ">", 0).WithRange(key(dataPrefix, 30_000))}
+	ownKey := func(i int) string { return key(dataPrefix, i) }
 	return []job{
 		{"Nothing", func(context.Context) error { time.Sleep(floodTime); return nil }},
 		{"4,000 small puts at a time", flood(floodCalls, b.put("/flood", "v"))},
 		{"4,000 small gets at a time", flood(floodCalls, b.list(key(dataPrefix, 0), 1))},
 		{"1,000 lists of 1,000 keys at a time", flood(1000, b.list(dataPrefix, 1000, clientv3.WithLimit(1000)))},
 		{"200 puts of 1 MiB, all at once", together(200, b.put("/flood", largeValue))},
-		{"A million watches, each on its own key", b.openWatches(func(i int) string { return key(dataPrefix, i) })},
-		{"A million watches on the bystander's key", b.openWatches(func(int) string { return bystanderKey })},
+		{"A million watches on one connection", b.openWatches(1, ownKey)},
+		{"A million watches on 8 connections", b.openWatches(8, ownKey)},
+		{"The same, all on the bystander's key", b.openWatches(8, func(int) string { return bystanderKey })},
 		{"List all", b.list(dataPrefix, *keys)},
 		{"RangeStream of all", b.streamAll},
 		{"64 sorts of all at a time", flood(64, b.list(dataPrefix, 1, byValue, clientv3.WithLimit(1)))},
+		{"64 pages at a time at an early revision", flood(64, b.list(dataPrefix, 1, clientv3.WithRev(b.loaded/2), clientv3.WithLimit(1)))},
 		{"Watch all from the start", b.replay},
 		{"64 read-only compares of all at a time", flood(64, b.txn(wholeStore))},
 		{"64 writes at a time that compare all", flood(64, b.txn(wholeStore, clientv3.OpPut("/flood", "v")))},
@@ -81,41 +84,56 @@ type outcome string
 
 func (o outcome) Error() string { return string(o) }
 
-// openWatches asks for all the watches without waiting for answers, and reads what comes back.
-func (b *bench) openWatches(keyOf func(int) string) func(context.Context) error {
+// openWatches shares the watches between new connections, which it holds until the job is over.
+func (b *bench) openWatches(connections int, keyOf func(int) string) func(context.Context) error {
 	return func(ctx context.Context) error {
-		group, ctx := errgroup.WithContext(ctx)
-		stream, err := pb.NewWatchClient(b.ActiveConnection()).Watch(ctx, anySize)
+		var granted atomic.Int64
+		var group errgroup.Group
+		share := manyWatches / connections
+		for number := range connections {
+			group.Go(func() error {
+				client, err := b.node.Client()
+				if err != nil {
+					return err
+				}
+				context.AfterFunc(ctx, func() { client.Close() })
+				return watchMany(ctx, client, share, func(i int) string { return keyOf(number*share + i) }, &granted)
+			})
+		}
+		if err := group.Wait(); err != nil && ctx.Err() == nil {
+			return err
+		}
+		return outcome(fmt.Sprint(granted.Load(), " granted"))
+	}
+}
+
+// watchMany asks for all its watches without waiting, and reads until each has been answered.
+func watchMany(ctx context.Context, client *clientv3.Client, count int, keyOf func(int) string, granted *atomic.Int64) error {
+	stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(ctx, anySize)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for i := range count {
+			create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(keyOf(i))}}
+			if stream.Send(&pb.WatchRequest{RequestUnion: create}) != nil {
+				return // Recv says why.
+			}
+		}
+	}()
+	for answered := 0; answered < count; {
+		response, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		group.Go(func() error {
-			for i := range manyWatches {
-				create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(keyOf(i))}}
-				if stream.Send(&pb.WatchRequest{RequestUnion: create}) != nil {
-					break // Recv fails too.
-				}
+		if response.Created {
+			answered++
+			if !response.Canceled {
+				granted.Add(1)
 			}
-			return nil
-		})
-		group.Go(func() error {
-			granted, answered := 0, 0
-			for answered < manyWatches {
-				response, err := stream.Recv()
-				if err != nil {
-					break
-				}
-				if response.Created {
-					answered++
-					if !response.Canceled {
-						granted++
-					}
-				}
-			}
-			return outcome(fmt.Sprintf("%d granted of %d answered", granted, answered))
-		})
-		return group.Wait()
+		}
 	}
+	return nil
 }
 
 // beside runs a job next to a bystander. That is a process of its own, or it would also wait for

@@ -149,6 +149,11 @@ func (f *fleet) summary(expired time.Time) string {
 	row("Sessions lost", "%d; %d instances registered at the end", f.lost, f.registered)
 	row("Put", "%s", &f.puts)
 	row("Generator lag", "%s", &f.lateness)
+	var used time.Duration
+	for _, cmd := range f.workers {
+		used += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	row("Clients' CPU", "%.0f s", used.Seconds())
 	for message, count := range f.retries {
 		row("Failed calls", "%d: %s", count, message)
 	}

@@ -83,7 +83,7 @@ func blip(ctx context.Context, c *cluster.Cluster) error {
 	if err := loadConfig(ctx, client); err != nil {
 		return err
 	}
-	termBefore, err := term(ctx, c)
+	first, err := read(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -96,11 +96,12 @@ func blip(ctx context.Context, c *cluster.Cluster) error {
 		return err
 	}
 	oldErr := old.live(ctx, client, p.Start.Add(*ramp+lingerTime))
+	before, readErr := read(ctx, c)
 	// Some instance renewed in the last millisecond or so, and its service must wait for it.
 	expired := time.Now().Add(session)
 	old.kill()
 	log.Printf("Before the blip\n%s", old.summary(time.Time{}))
-	if err := errors.Join(oldErr, old.verdict()); err != nil {
+	if err := errors.Join(oldErr, readErr, old.verdict()); err != nil {
 		return err
 	}
 
@@ -110,24 +111,33 @@ func blip(ctx context.Context, c *cluster.Cluster) error {
 		return err
 	}
 	freshErr := fresh.live(ctx, client, p.Start.Add(*ramp+session+lingerTime))
-	termAfter, termErr := term(ctx, c)
-	if termErr == nil && termAfter != termBefore {
-		termErr = fmt.Errorf("the cluster held an election: term %d became %d", termBefore, termAfter)
-	}
+	after, readErr := read(ctx, c)
 	fresh.kill()
-	log.Printf("After the blip\n%s", fresh.summary(expired))
-	return errors.Join(freshErr, fresh.verdict(), termErr)
+	log.Printf("After the blip\n%s  Nodes' CPU      %.0f s", fresh.summary(expired), (after.cpu - before.cpu).Seconds())
+	err = errors.Join(freshErr, readErr, fresh.verdict())
+	if readErr == nil && after.term != first.term {
+		return errors.Join(err, fmt.Errorf("the cluster held an election: term %d became %d", first.term, after.term))
+	}
+	return err
 }
 
-// term returns the highest Raft term of any node, and fails if one has crashed.
-func term(ctx context.Context, c *cluster.Cluster) (uint64, error) {
-	var highest uint64
+// reading is what a cluster has been through so far.
+type reading struct {
+	// term is the highest of any node.
+	term uint64
+	cpu  time.Duration
+}
+
+// read fails if a node has crashed.
+func read(ctx context.Context, c *cluster.Cluster) (reading, error) {
+	var r reading
 	for _, node := range c.Nodes() {
-		status, err := node.Status(ctx)
-		if err != nil {
-			return 0, errors.Join(fmt.Errorf("status of %s: %w", node, err), node.Crashed())
+		status, statusErr := node.Status(ctx)
+		cpu, cpuErr := node.CPUTime()
+		if err := errors.Join(statusErr, cpuErr); err != nil {
+			return r, errors.Join(fmt.Errorf("%s: %w", node, err), node.Crashed())
 		}
-		highest = max(highest, status.RaftTerm)
+		r = reading{term: max(r.term, status.RaftTerm), cpu: r.cpu + cpu}
 	}
-	return highest, nil
+	return r, nil
 }

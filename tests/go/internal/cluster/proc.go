@@ -25,6 +25,19 @@ func (n *Node) ResidentBytes() (int64, error) {
 	return pages * int64(os.Getpagesize()), err
 }
 
+// CPUTime returns the processor time that the node's process has used.
+func (n *Node) CPUTime() (time.Duration, error) {
+	const tick = 10 * time.Millisecond
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID()))
+	if err != nil {
+		return 0, err
+	}
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	user, userErr := strconv.Atoi(fields[11])
+	system, systemErr := strconv.Atoi(fields[12])
+	return time.Duration(user+system) * tick, errors.Join(userErr, systemErr)
+}
+
 // OpenFiles returns the number of descriptors that the node's process holds.
 func (n *Node) OpenFiles() (int, error) {
 	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID()))
