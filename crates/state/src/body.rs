@@ -111,10 +111,14 @@ impl Body {
             return None;
         }
         let mut chunk = Self::default();
+        let mut taken = Vec::new();
         while chunk.len < max && records.len() > 1 {
-            field.encode(&records.next()?, &mut chunk.tail);
-            chunk.len = chunk.tail.len();
+            let record = records.next()?;
+            chunk.len += field.len(&record);
+            taken.push(record);
         }
+        let piece = Piece::Records(*field, taken.into_iter());
+        chunk.pieces.push_back(piece);
         self.len -= chunk.len;
         Some(chunk)
     }
