@@ -5,9 +5,11 @@
 | `clock-steps`, first run | History's age came from the wall clock. A leader whose clock jumped hours ahead compacted away, on every node, revisions written seconds before, and watches got "compacted". Age now counts monotonic time only. | The `clock-steps` round of `TestPromisesHoldUnderEveryFault` |
 | A folder left from an earlier cluster with the same flags | The cluster id came from the flags, so the stranger was accepted. It had the later term and longer log, declared itself caught up, and served linearizable reads from the other cluster's data (revision 3000 where the cluster was at 160). Wiped afterwards, it aborted inside raft-rs. It is now recognised, and stops with a message. | `TestAnotherClustersFolderDoesNoHarm` |
 | 3,000 writers of 64 KiB on disks with a 200 ms fsync | Small writes on other connections queued behind the flood and timed out at 4 s. The write queue is now fair between connections. | `TestOverloadBringsOnlyDelayAndRefusals` |
+| Real power cuts on five machines, all at once every 5 s | Nodes rejected their own checkpoint as not matching its hash, seven times in all. When three did so at one restart, the cluster stayed down although two nodes were intact. A key that was deleted, made again and, after a restart, deleted again left no tombstone in the next delta. The simulator found and 75ffb76 fixed the same bug within the same minutes. | `TestCheckpointsSurviveRepeatedBlackouts`, which fails on 04ea741 in its second round |
 
 ## Mistakes of the test itself
 
+- Half an hour of local runs missed the checkpoint bug, for two reasons. The store held little besides the churning keys, so deltas hardly ever formed chains; runs now start with unchanging ballast. And repair from peers would have hidden it from clients; an unprovoked repair now fails the run.
 - The disk-growth test ran its phases in 2 s each, but compacted history stays for 15 s. Each phase now outlasts that, and writes twice as much.
 - When the overload test first failed, I took the late replies for permitted delay and judged commits by the log alone. That was too lenient: the delay was hitting innocent connections. The test now demands both.
 - etcd's Go client 3.7.5 panics ("send on closed channel") if a requested progress notice arrives on a stream where a watch is being cancelled. The load now keeps the two on separate streams.

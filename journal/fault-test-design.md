@@ -41,3 +41,14 @@ Against Tidewater's planted bugs, with seed 1 and 40 s for each:
 | `early-expiry` | `kill,pause,move-leader` | P7 |
 | `dropped-event` | `kill` | P2, P5 and others |
 | `rolled-back-vote` | `old-disk-votes` | P1, P2, P4, P9 and others, in the first round |
+
+## On separate machines
+
+Five one-core servers and a two-core client, at 04ea741, with `--snapshot-count 1000`. Power cuts there drop what the kernel had not synced.
+
+| Run | Faults | Calls | Result |
+|---|---|---|---|
+| 250 s | 7 power cuts of all five and 3 of one; disks capped at 100 IOPS; links with 5% loss, reordering and duplicates; a two-way and a one-way partition; a wipe; a pause | 204,850 | Passed. The longest time without an acknowledged write was 4.8 s. |
+| 140 s, on the same data | 24 power cuts of all five, one node wiped in 9 of them; disks at 300 IOPS | 92,077 | Failed: the cluster stayed down after the 19th cut. See the checkpoint bug in [bugs-fault-test.md](bugs-fault-test.md). |
+
+The fix was confirmed with simulated power cuts on one machine, not on separate ones.

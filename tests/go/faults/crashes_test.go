@@ -110,7 +110,8 @@ func TestKnown21FollowerCatchesUpOverSlowLink(t *testing.T) {
 // Each life starts from the checkpoints of the last and adds its own, under every workload.
 func TestCheckpointsSurviveRepeatedBlackouts(t *testing.T) {
 	t.Parallel()
-	s := start(t, trial.Config{Flags: frequentCheckpoints})
+	s := start(t, trial.Config{BallastMiB: 20, Flags: frequentCheckpoints})
 	s.Load.Mix(pause/3, 30)
+	s.Load.Compactions()
 	s.deal(sized(12, 100), "blackout")
 }

@@ -25,8 +25,9 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	for part := range clusters {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
 			t.Parallel()
-			s := start(t, trial.Config{Replicas: 1, Flags: frequentCheckpoints})
+			s := start(t, trial.Config{Replicas: 1, BallastMiB: 8 * part, Flags: frequentCheckpoints})
 			s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
+			s.Load.Compactions()
 			for i := part; i < len(nemesis.Catalogue); i += clusters {
 				s.deal(1, nemesis.Catalogue[i].Name)
 			}

@@ -27,9 +27,11 @@ var (
 	flags     = flag.String("server-flags", "--snapshot-count=500", "`flags` for every node, split at spaces")
 	voters    = flag.Int("voters", 5, "number of voters, at least 3")
 	replicas  = flag.Int("replicas", 0, "number of non-voting replicas")
+	ballast   = flag.Int("ballast", 10, "`MiB` of unchanging data in a cluster that this command starts")
+	compact   = flag.Bool("compact", true, "compact the whole cluster's history every few seconds")
 	seed      = flag.Uint64("seed", 1, "fixes the choice of faults")
 	faults    = flag.String("faults", "", fmt.Sprint("comma-separated `names` of the faults to deal (default all): ", nemesis.Catalogue))
-	endpoints = flag.String("endpoints", "", "drive these comma-separated `URLs` and deal no faults; this compacts the cluster's history")
+	endpoints = flag.String("endpoints", "", "drive these comma-separated `URLs` and deal no faults")
 	saved     = flag.String("check", "", "only check this saved `record`")
 	duration  = flag.Duration("duration", 5*time.Minute, "how long the load runs")
 	pause     = flag.Duration("pause", 10*time.Millisecond, "mean rest of each reader and writer between calls")
@@ -76,6 +78,13 @@ func run() error {
 	return os.RemoveAll(dir)
 }
 
+func startWorkloads(l *load.Load) {
+	l.Mix(*pause, *instances)
+	if *compact {
+		l.Compactions()
+	}
+}
+
 func disturbOwnCluster(dir string) (*history.Record, error) {
 	chosen := nemesis.Catalogue
 	if *faults != "" {
@@ -86,12 +95,12 @@ func disturbOwnCluster(dir string) (*history.Record, error) {
 	}
 	t, err := trial.Start(trial.Config{
 		Command: cluster.Command(*server), Dir: dir, Flags: strings.Fields(*flags),
-		Voters: *voters, Replicas: *replicas, Seed: *seed, Logf: log.Printf,
+		Voters: *voters, Replicas: *replicas, BallastMiB: *ballast, Seed: *seed, Logf: log.Printf,
 	})
 	if err != nil {
 		return nil, err
 	}
-	t.Load.Mix(*pause, *instances)
+	startWorkloads(t.Load)
 	rounds := nemesis.Run(t, chosen, *duration)
 	if rounds != nil {
 		log.Print("a round failed; checking the record so far")
@@ -107,7 +116,7 @@ func driveEndpoints(dir string) (*history.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.Mix(*pause, *instances)
+	startWorkloads(l)
 	const reportEvery = 5 * time.Second
 	for l.Now() < *duration {
 		time.Sleep(min(reportEvery, *duration-l.Now()))

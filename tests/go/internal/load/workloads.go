@@ -32,7 +32,14 @@ func chance(oneIn int) bool { return rand.IntN(oneIn) == 0 }
 
 func (l *Load) register() string { return l.Key("registers/%d", rand.IntN(registerCount)) }
 
-func (l *Load) pastRevision() int64 { return max(l.Log.Watch().Start, l.Head()-rand.Int64N(lookBack)) }
+// pastRevision is usually recent, and sometimes from any time in the run.
+func (l *Load) pastRevision() int64 {
+	reach := int64(lookBack)
+	if chance(10) {
+		reach = l.Head()
+	}
+	return max(l.Log.Watch().Start, l.Head()-rand.Int64N(reach))
+}
 
 // someRange returns a key or a prefix, quiet or busy.
 func (l *Load) someRange() history.Range {
@@ -43,13 +50,24 @@ func (l *Load) someRange() history.Range {
 	return ranges[rand.IntN(len(ranges))]
 }
 
-// Mix starts every workload. Each worker rests for about pause between calls.
+// Mix starts every workload but compaction. Each worker rests for about pause between calls.
 func (l *Load) Mix(pause time.Duration, instances int) {
 	l.Registers(pause)
 	l.Leases()
 	l.Watches()
-	l.Compactions()
 	l.Fleet(Fleet{Instances: instances, TTL: 4 * time.Second, Wave: 15 * time.Second})
+}
+
+// Ballast stores data that never changes. Beside it the other workloads change little, as in a
+// real store, so a node that saves only changes builds long chains of them.
+func (l *Load) Ballast(ctx context.Context, mebibytes int) error {
+	const valueBytes = 64 << 10
+	for i := range mebibytes << 20 / valueBytes {
+		if _, err := Insist(ctx, func() history.Op { return l.Any().Put(ctx, l.Key("ballast/%d", i), valueBytes, 0) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Registers reads and writes on every node. Each kind of call has its own workers, so that a

@@ -39,6 +39,8 @@ type Config struct {
 	Voters   int
 	Replicas int
 	Flags    []string
+	// BallastMiB is how much unchanging data the store starts with.
+	BallastMiB int
 	// PlainDisks leaves out the faulty disks, whose journal slows large writes.
 	PlainDisks bool
 	// Seed fixes the choice of faults. Timing still differs between runs.
@@ -107,7 +109,12 @@ func (t *Trial) startReplicasAndLoad() error {
 	ctx, cancel := Deadline()
 	defer cancel()
 	var err error
-	t.Load, err = load.Start(ctx, cluster.Endpoints(t.Members()))
+	if t.Load, err = load.Start(ctx, cluster.Endpoints(t.Members())); err != nil {
+		return err
+	}
+	if err = t.Load.Ballast(ctx, t.config.BallastMiB); err != nil {
+		t.Load.Close()
+	}
 	return err
 }
 
