@@ -5,7 +5,6 @@ use std::{
     io,
     rc::Rc,
     sync::Arc,
-    time::Duration,
     time::{Duration, Instant},
 };
 
