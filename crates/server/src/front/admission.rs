@@ -35,7 +35,7 @@ const MAX_SEATS: u64 = 1 << 20;
 const CROWDED_RATIO: usize = 50;
 
 /// Handshakes started between two passes over a shard's other work.
-const HANDSHAKES_PER_PASS: usize = 8;
+const HANDSHAKES_PER_PASS: usize = 32;
 
 /// Calls and request bytes that one connection may have in progress.
 const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
