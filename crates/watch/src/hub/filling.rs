@@ -15,6 +15,9 @@ const FILL_BYTES: usize = 64 << 10;
 const FILL_WATCHES: usize = 256;
 /// The size of one read from the disk, far below the 4 MiB that stock clients accept.
 const FETCH_BYTES: usize = 256 << 10;
+/// First reads share a queue with every short job. At full size, a thousand clients that resume
+/// together would hold it for seconds.
+const FIRST_FETCH_BYTES: usize = 4 << 10;
 
 /// A read from the disk that one of a stream's watches waits for.
 #[derive(Debug)]
@@ -56,10 +59,14 @@ impl<T> Hub<T> {
         let stream = &mut self.streams[stream.0];
         let slot = *stream.behind.front().filter(|_| !stream.fetching)?;
         stream.fetching = true;
-        Some(Fetch {
-            query: self.query(slot, FETCH_BYTES),
-            first: !std::mem::replace(&mut self.watches[slot].fetched, true),
-        })
+        let first = !std::mem::replace(&mut self.watches[slot].fetched, true);
+        let max_bytes = if first {
+            FIRST_FETCH_BYTES
+        } else {
+            FETCH_BYTES
+        };
+        let query = self.query(slot, max_bytes);
+        Some(Fetch { query, first })
     }
 
     /// Takes the answer to a [`Fetch`]: the page, or the oldest start that compaction has left.
