@@ -5,10 +5,14 @@
 //!
 //! The queue is fair by bytes. Each request takes a place just after its [`Flow`]'s last one, or at
 //! the front if that flow has nothing waiting. A flood therefore queues behind itself.
+//!
+//! Past the lane a request waits first come, first served, and cannot be taken back. So rounds
+//! shrink while they are slow, and the queue stands here.
 
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -22,7 +26,10 @@ pub(super) struct LaneLimits {
     /// The least time from one round's start to the next.
     pub spacing: Duration,
     pub round_items: usize,
+    /// What a round may hold while rounds are quick.
     pub round_bytes: usize,
+    /// What it may hold however slow they are.
+    pub slow_round_bytes: usize,
     /// Past this, the request with the last place is refused.
     pub queued_bytes: usize,
     /// A request that has waited this long is refused when its turn comes.
@@ -31,6 +38,19 @@ pub(super) struct LaneLimits {
 
 /// What a waiting request costs beyond its own bytes, its call and stream included.
 const WAITER_BYTES: usize = 2 << 10;
+/// Several times what a commit takes on a healthy cluster, even across regions.
+const SLOW_ROUND: Duration = Duration::from_millis(250);
+
+impl LaneLimits {
+    /// The size for the next rounds, now that one has taken `took`.
+    fn resize(&self, round_bytes: usize, took: Duration) -> usize {
+        let wanted = match took > SLOW_ROUND {
+            true => round_bytes / 2,
+            false => round_bytes.saturating_add(round_bytes / 8),
+        };
+        wanted.max(self.slow_round_bytes).min(self.round_bytes)
+    }
+}
 
 pub(super) struct Lane<I, O> {
     limits: LaneLimits,
@@ -133,16 +153,19 @@ impl<I, O: 'static> Lane<I, O> {
         R: IntoIterator<Item = Result<O, Status>>,
     {
         let slots = Arc::new(Semaphore::new(self.limits.rounds_out));
+        let limits = self.limits;
+        let round_bytes = Rc::new(Cell::new(limits.round_bytes));
         loop {
             let slot = Arc::clone(&slots).acquire_owned().await;
             while self.queue.borrow().waiters.is_empty() {
                 self.filled.notified().await;
             }
-            let (items, replies) = self.take_round();
+            let (items, replies) = self.take_round(round_bytes.get());
             if items.is_empty() {
                 continue;
             }
-            let outcome = round(items);
+            let (started, outcome) = (Instant::now(), round(items));
+            let round_bytes = Rc::clone(&round_bytes);
             tokio::task::spawn_local(async move {
                 // A send fails only if that caller has gone.
                 match outcome.await {
@@ -152,6 +175,7 @@ impl<I, O: 'static> Lane<I, O> {
                         .into_iter()
                         .for_each(|reply| drop(reply.send(Err(status.clone())))),
                 }
+                round_bytes.update(|bytes| limits.resize(bytes, started.elapsed()));
                 drop(slot);
             });
             if !self.limits.spacing.is_zero() {
@@ -160,13 +184,13 @@ impl<I, O: 'static> Lane<I, O> {
         }
     }
 
-    fn take_round(&self) -> (Vec<I>, Vec<Reply<O>>) {
+    fn take_round(&self, round_bytes: usize) -> (Vec<I>, Vec<Reply<O>>) {
         let queue = &mut *self.queue.borrow_mut();
         let size = queue.waiters.len().min(self.limits.round_items);
         let (mut items, mut replies) = (Vec::with_capacity(size), Vec::with_capacity(size));
         let (now, mut bytes) = (Instant::now(), 0);
         while items.len() < size
-            && bytes < self.limits.round_bytes
+            && bytes < round_bytes
             && let Some(((end, _), waiter)) = queue.waiters.pop_first()
         {
             queue.bytes -= waiter.cost();
@@ -195,6 +219,7 @@ mod tests {
         spacing: Duration::ZERO,
         round_items: 2,
         round_bytes: usize::MAX,
+        slow_round_bytes: ITEM_BYTES,
         queued_bytes: 4 * (ITEM_BYTES + WAITER_BYTES),
         queued_for: Duration::MAX,
     };
@@ -219,8 +244,19 @@ mod tests {
             ['a', 'b', 'c', 'd'].map(|item| queued(&lane, &flood, item, ITEM_BYTES));
         let _small = queued(&lane, &bystander, 'x', 10);
         assert_eq!(last.now_or_never(), Some(Err(errors::REFUSED)));
-        assert_eq!(lane.take_round().0, ['x', 'a']);
-        assert_eq!(lane.take_round().0, ['b', 'c']);
+        assert_eq!(lane.take_round(usize::MAX).0, ['x', 'a']);
+        assert_eq!(lane.take_round(usize::MAX).0, ['b', 'c']);
+    }
+
+    #[test]
+    fn rounds_shrink_while_slow_and_grow_back() {
+        let limits = LaneLimits {
+            round_bytes: 16 * ITEM_BYTES,
+            ..LIMITS
+        };
+        let after = |bytes, took| (0..30).fold(bytes, |bytes, _| limits.resize(bytes, took));
+        assert_eq!(after(limits.round_bytes, 2 * SLOW_ROUND), ITEM_BYTES);
+        assert_eq!(after(ITEM_BYTES, SLOW_ROUND / 2), limits.round_bytes);
     }
 
     #[test]
@@ -228,7 +264,7 @@ mod tests {
         let flow = Flow::default();
         let lane = Lane::new(LIMITS);
         drop(queued(&lane, &flow, 'a', 1));
-        assert_eq!(lane.take_round().0, []);
+        assert_eq!(lane.take_round(usize::MAX).0, []);
 
         let lane = Lane::new(LaneLimits {
             queued_for: Duration::ZERO,
@@ -236,7 +272,7 @@ mod tests {
         });
         let overdue = queued(&lane, &flow, 'b', 1);
         std::thread::sleep(Duration::from_millis(1));
-        assert_eq!(lane.take_round().0, []);
+        assert_eq!(lane.take_round(usize::MAX).0, []);
         assert_eq!(overdue.now_or_never(), Some(Err(errors::REFUSED)));
     }
 }

@@ -26,8 +26,9 @@ const WRITES: LaneLimits = LaneLimits {
     rounds_out: 4,
     spacing: Duration::ZERO,
     round_items: 1024,
-    // For the whole node. Past the lane a write waits first come, first served, so little may be there.
+    // These two are for the whole node.
     round_bytes: 1 << 20,
+    slow_round_bytes: 64 << 10,
     queued_bytes: 64 << 20,
     // Longer than an election, which clients should feel only as a delay.
     queued_for: Duration::from_secs(2),
@@ -42,6 +43,7 @@ const RENEWALS: LaneLimits = LaneLimits {
     rounds_out: 8,
     spacing: Duration::from_millis(15),
     round_items: 65_536,
+    slow_round_bytes: WRITES.round_bytes,
     queued_bytes: 256 << 20,
     queued_for: Duration::MAX,
     ..WRITES
@@ -76,10 +78,10 @@ pub(crate) struct Window {
 
 impl Rounds {
     pub(super) fn new(shards: usize) -> Self {
-        let round_bytes = WRITES.round_bytes / shards;
         Self {
             writes: Lane::new(LaneLimits {
-                round_bytes,
+                round_bytes: WRITES.round_bytes / shards,
+                slow_round_bytes: WRITES.slow_round_bytes / shards,
                 ..WRITES
             }),
             renewals: Lane::new(RENEWALS),
