@@ -16,6 +16,8 @@ use crate::{
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// The most that a log sync can find queued ahead of it from one file being written.
 const SYNC_STEP_BYTES: usize = 1 << 20;
+/// The same, from a file that writes are waiting for.
+const HURRIED_STEP_BYTES: usize = 8 << 20;
 const SHRINK_STEP_BYTES: u64 = 16 << 20;
 /// A footer's length, as a block.
 const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
@@ -65,6 +67,7 @@ pub(crate) struct NewFile {
     name: String,
     file: Arc<dyn DiskFile>,
     synced: u64,
+    step: usize,
     buffer: Vec<u8>,
     /// Set while a flush is under way, and for good if it fails.
     broken: bool,
@@ -78,10 +81,16 @@ impl NewFile {
             name: name.to_owned(),
             file: disk.create(&temporary(name))?,
             synced: 0,
+            step: SYNC_STEP_BYTES,
             buffer: format.preamble(),
             broken: false,
             installed: false,
         })
+    }
+
+    /// Syncs less often from now on, at some cost to the log's syncs.
+    pub fn hurry(&mut self) {
+        self.step = HURRIED_STEP_BYTES;
     }
 
     pub fn len(&self) -> u64 {
@@ -91,8 +100,8 @@ impl NewFile {
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(SYNC_STEP_BYTES) {
             self.buffer.extend_from_slice(piece);
-            if self.buffer.len() >= SYNC_STEP_BYTES {
-                self.flush(SYNC_STEP_BYTES)?;
+            if self.buffer.len() >= self.step {
+                self.flush(self.step)?;
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
     Input, Shared, apply, log,
+    pace::Pace,
     waiters::{RETRY_AFTER, reply},
 };
 use crate::{
@@ -42,6 +43,7 @@ pub struct Driver {
     mesh: Mesh,
     queues: Queues,
     trimmer: Trimmer,
+    pace: Pace,
     outputs: Vec<Output>,
     status: consensus::Status,
     /// As last reported to the core.
@@ -60,6 +62,7 @@ impl Driver {
             mesh,
             queues,
             trimmer: Trimmer::default(),
+            pace: Pace::default(),
             outputs: Vec::new(),
             status: consensus::Status::default(),
             applied: None,
@@ -73,9 +76,13 @@ impl Driver {
         self.dial(&self.shared.store.membership());
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         while !self.shared.is_stopping() {
-            self.round()?;
-            let deadline =
-                (self.shared.started + self.core.next_deadline().min(self.next_sweep)).into();
+            let now = self.shared.now();
+            self.round(now)?;
+            let mut deadline = self.core.next_deadline().min(self.next_sweep);
+            if self.pace.next_write() > now {
+                deadline = deadline.min(self.pace.next_write());
+            }
+            let deadline = (self.shared.started + deadline).into();
             // Waking early does no harm, and most deadlines are put off before they come.
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
@@ -148,8 +155,7 @@ impl Driver {
         }
     }
 
-    fn round(&mut self) -> Result<(), Fatal> {
-        let now = self.shared.now();
+    fn round(&mut self, now: Duration) -> Result<(), Fatal> {
         let (applied, needs_ticks) = {
             let mut progress = self.shared.progress.lock();
             let behind = self.core.committed().0.saturating_sub(progress.applied.0);
@@ -162,10 +168,14 @@ impl Driver {
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.core.report_front_end(lag, has_clients);
         }
+        self.pace
+            .observe(now, || self.shared.store.history.backlog());
         self.shared
             .waiters
             .lock()
-            .admit(|payload| self.core.propose(payload).ok());
+            .admit(&mut self.pace, now, |payload| {
+                self.core.propose(payload).ok()
+            });
 
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
@@ -246,6 +256,7 @@ impl Driver {
     }
 
     fn dial(&mut self, membership: &Membership) {
+        self.pace.members = membership.members.len();
         let members = membership.members.iter().map(|(id, member)| {
             let urls = member.peer_urls.iter().filter_map(|url| url.parse().ok());
             (*id, urls.collect())

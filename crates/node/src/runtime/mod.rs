@@ -18,7 +18,7 @@
 //! | writes proposed and not applied | 2 MiB | the next ones wait; renewals pass |
 //! | reads | one for each caller, and 7 s | timed out |
 //! | entries to sync, entries to apply | 32 MiB each, counted by consensus | it holds them back |
-//! | history not yet on disk | set by storage | apply waits |
+//! | history not yet on disk | set by storage | writes are paced; then apply waits |
 //! | messages from peers, and to each | 256, and 64 MiB | sockets are not read; dropped |
 
 mod apply;
@@ -26,6 +26,7 @@ mod background;
 mod consensus;
 mod discovery;
 mod log;
+mod pace;
 mod start;
 mod waiters;
 

@@ -13,6 +13,7 @@ use tidewater_consensus::{Seq, Ticket};
 use tidewater_wire::{LogIndex, Status, errors};
 use tokio::sync::oneshot;
 
+use super::pace::Pace;
 use crate::Applied;
 
 /// How long a read waits for a leader and for apply. It is etcd's figure.
@@ -79,11 +80,18 @@ impl Waiters {
         }
     }
 
-    /// Proposes as much of the backlog as the window has room for.
-    pub fn admit(&mut self, mut propose: impl FnMut(Bytes) -> Option<Seq>) {
+    /// Proposes as much of the backlog as the window has room for, and the pace allows.
+    pub fn admit(
+        &mut self,
+        pace: &mut Pace,
+        now: Duration,
+        mut propose: impl FnMut(Bytes) -> Option<Seq>,
+    ) {
         while self.proposed_weight < WINDOW_WEIGHT
+            && now >= pace.next_write()
             && let Some(write) = self.backlog.pop_front()
         {
+            pace.charge(now, Write::weight(&write.payload, write.commands));
             self.propose(write, &mut propose);
         }
     }
@@ -210,7 +218,7 @@ mod tests {
         for write in [first, second] {
             waiters.add_write(write, |_| unreachable!("only renewals skip the backlog"));
         }
-        waiters.admit(|_| Some(Seq(1)));
+        waiters.admit(&mut Pace::default(), Duration::ZERO, |_| Some(Seq(1)));
         assert!(waiters.has_backlog());
 
         waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT);

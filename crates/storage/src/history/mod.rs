@@ -88,6 +88,30 @@ struct View {
     tail: Tail,
 }
 
+/// The weight of history that is only in memory, and of one segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    pub unsealed: u64,
+    pub segment: u64,
+}
+
+impl Backlog {
+    /// Whether there is a segment to seal.
+    pub fn is_due(self) -> bool {
+        self.unsealed >= self.segment
+    }
+
+    /// Whether half of the next one has come too.
+    pub fn is_behind(self) -> bool {
+        self.unsealed > self.segment + self.segment / 2
+    }
+
+    /// What may still be appended before [`History::is_backlogged`].
+    pub fn room(self) -> u64 {
+        (BACKLOG_SEGMENTS * self.segment).saturating_sub(self.unsealed)
+    }
+}
+
 /// The revisions `(after, through]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap {
@@ -236,9 +260,19 @@ impl History {
     /// A vast deletion does not count. What it holds was in memory before, and waiting for
     /// gigabytes to be sealed would keep renewals unanswered until clients gave their sessions up.
     pub fn is_backlogged(&self) -> bool {
-        let limit = BACKLOG_SEGMENTS * self.options.segment_bytes;
-        let unsealed = self.unsealed_weight();
-        unsealed > limit && unsealed > limit + self.unsealed_vast_deletions()
+        self.backlog().room() == 0
+    }
+
+    /// How far sealing is behind. Vast deletions are looked for only when they could matter.
+    pub fn backlog(&self) -> Backlog {
+        let mut backlog = Backlog {
+            unsealed: self.unsealed_weight(),
+            segment: self.options.segment_bytes,
+        };
+        if backlog.is_behind() {
+            backlog.unsealed = (backlog.unsealed).saturating_sub(self.unsealed_vast_deletions());
+        }
+        backlog
     }
 
     fn is_vast(&self, changes: usize) -> bool {

@@ -205,7 +205,10 @@ impl History {
             bytes: 0,
         };
         upkeep.next_serial += 1;
-        let pause = || self.index_tail();
+        let pause = || {
+            self.index_tail();
+            self.backlog().is_behind()
+        };
         let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
         self.condemn(replaced, Some(segment));
         Ok(())

@@ -17,14 +17,16 @@ use crate::{
 const LEAF_BYTES: usize = 2048;
 /// A read that starts inside a segment passes over at most this much.
 const MARK_EVERY_BYTES: u64 = 16 << 10;
+const PAUSE_EVERY_BYTES: u64 = 512 << 10;
 
 /// Makes `segment` durable with these changes, which are in revision order, and returns it with
 /// its size. Calls `pause` after each few changes, for work that cannot wait for the whole file.
+/// It answers whether to hurry.
 pub(in crate::history) fn write_segment(
     disk: &Arc<dyn Disk>,
     segment: Segment,
     changes: &[&Change],
-    pause: &dyn Fn(),
+    pause: &dyn Fn() -> bool,
 ) -> Result<Segment> {
     let keys = changes.iter().map(|change| change.record.key());
     let index = KeyIndex::build(keys.zip(0..));
@@ -33,7 +35,7 @@ pub(in crate::history) fn write_segment(
         seed: segment.seed(),
         encoder: ItemEncoder::default(),
         footer: Vec::new(),
-        items_written: 0,
+        next_pause: PAUSE_EVERY_BYTES,
         pause,
     };
     let (extents, marks) = writer.write_items(changes, &index)?;
@@ -53,8 +55,9 @@ struct Writer<'a> {
     seed: u64,
     encoder: ItemEncoder,
     footer: Vec<u8>,
-    items_written: usize,
-    pause: &'a dyn Fn(),
+    /// The file's length at which to pause next.
+    next_pause: u64,
+    pause: &'a dyn Fn() -> bool,
 }
 
 impl Writer<'_> {
@@ -97,12 +100,13 @@ impl Writer<'_> {
     }
 
     fn write_item(&mut self, record: &Record, prev: Option<Extent>) -> Result<Extent> {
-        const ITEMS_PER_PAUSE: usize = 4096;
-        self.items_written += 1;
-        if self.items_written.is_multiple_of(ITEMS_PER_PAUSE) {
-            (self.pause)();
-        }
         let offset = self.file.len();
+        if offset >= self.next_pause {
+            self.next_pause = offset + PAUSE_EVERY_BYTES;
+            if (self.pause)() {
+                self.file.hurry();
+            }
+        }
         let item = self.encoder.encode(record, prev, offset, self.seed);
         self.file.write(item)?;
         let len = item.len() as u64;
