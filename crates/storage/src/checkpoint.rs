@@ -24,6 +24,7 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const SUFFIX: &str = ".checkpoint";
+const SET_ASIDE_SUFFIX: &str = ".damaged";
 
 /// The checkpoints in one folder.
 pub struct Checkpoints {
@@ -66,6 +67,23 @@ impl Checkpoints {
             index,
             lengths: Vec::new(),
         })
+    }
+
+    /// Hides every checkpoint under another name. One that cannot be loaded may still be the only
+    /// copy, if the cause is a bug that every node has.
+    pub fn set_aside(&self) -> Result<()> {
+        for name in self.indexes()?.into_iter().map(name) {
+            self.disk
+                .rename(&name, &format!("{name}{SET_ASIDE_SUFFIX}"))?;
+        }
+        self.disk.sync_folder()
+    }
+
+    /// Removes what was set aside.
+    pub fn remove_set_aside(&self) -> Result<()> {
+        let names = self.disk.list()?;
+        let mut set_aside = names.iter().filter(|name| name.ends_with(SET_ASIDE_SUFFIX));
+        set_aside.try_for_each(|name| files::remove_gently(&*self.disk, name))
     }
 
     /// Removes the checkpoints before `index`. One that is open, say for a transfer, is left for

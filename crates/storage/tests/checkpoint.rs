@@ -109,6 +109,19 @@ fn a_checkpoint_being_read_outlives_its_successor_being_written() {
 }
 
 #[test]
+fn a_checkpoint_set_aside_is_not_loaded_and_not_lost() {
+    let (disk, checkpoints) = holding(&sample(9, 100));
+    let (name, size) = disk.files().remove(0);
+    checkpoints.set_aside().unwrap();
+    disk.power_loss(0);
+    let checkpoints = Checkpoints::open(disk.disk()).unwrap();
+    assert!(checkpoints.newest().unwrap().is_none());
+    assert_eq!(disk.files(), [(name + ".damaged", size)]);
+    checkpoints.remove_set_aside().unwrap();
+    assert_eq!(disk.files(), []);
+}
+
+#[test]
 fn a_small_file_is_replaced_atomically_and_checked() {
     let sim = MemDisk::new();
     assert_eq!(read_small_file(&sim.disk(), "id").unwrap(), None);

@@ -8,7 +8,7 @@
 //! | A torn last write | Drops it | Drops it | storage's own tests |
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | A damaged log | Keeps what comes before; catches up before it votes | Stops | `a_damaged_log_is_repaired` |
-//! | A damaged or missing checkpoint | Replays, or fetches a snapshot before it votes | Stops | `a_damaged_checkpoint_is_repaired` |
+//! | A damaged or missing checkpoint | Sets it aside; replays, or fetches a snapshot before it votes | Stops | `a_damaged_checkpoint_is_repaired` |
 //! | Damaged or missing history | Fetches it in the background | Stops | `lost_history_is_fetched_from_peers` |
 //! | A damaged identity | Asks who it is | Stops | `a_damaged_identity_is_asked_for_again` |
 //! | A mark that it diverged | Drops its state and history, and fetches both | - | `a_diverged_member_stops_and_is_repaired` |
@@ -77,7 +77,7 @@ pub fn recover(
     let mut identity = saved.clone().map_or_else(choose, Ok)?;
     if identity.diverged {
         tracing::warn!("dropping the diverged state and its history");
-        shelf.clear()?;
+        shelf.set_aside()?;
         for name in history_folder.list()? {
             history_folder.remove(&name)?;
         }
@@ -184,7 +184,7 @@ fn load_state(
         Ok(None) => {}
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
             tolerate(identity, damage)?;
-            shelf.clear()?;
+            shelf.set_aside()?;
         }
         Err(error) => return Err(error.into()),
     }

@@ -110,15 +110,19 @@ impl Shelf {
     /// Removes what a base at `index` has made needless.
     pub fn keep_base(&self, index: LogIndex) -> Result<(), StorageError> {
         self.deltas.remove_before(EVERY_INDEX)?;
-        self.bases.remove_before(index)
+        self.bases.remove_before(index)?;
+        self.deltas.remove_set_aside()?;
+        self.bases.remove_set_aside()
     }
 
     pub fn keep_delta(&self, index: LogIndex) -> Result<(), StorageError> {
         self.deltas.remove_before(index)
     }
 
-    pub fn clear(&self) -> Result<(), StorageError> {
-        self.keep_base(EVERY_INDEX)
+    /// Empties the shelf, and keeps the files until a new base is in place.
+    pub fn set_aside(&self) -> Result<(), StorageError> {
+        self.deltas.set_aside()?;
+        self.bases.set_aside()
     }
 
     /// The newest state on the shelf, decoded on this thread and `threads - 1` others.

@@ -132,7 +132,13 @@ async fn a_damaged_log_is_repaired() {
 #[tokio::test]
 async fn a_damaged_checkpoint_is_repaired() {
     let cluster = with_last_stopped().await;
-    cluster.members[2].damage("checkpoints/");
+    let member = &cluster.members[2];
+    member.damage("checkpoints/");
+    let copy = member.disk.image();
+    let disks = Disks::new(copy.disk()).unwrap();
+    machine::recover(disks, Tuning::default(), || unreachable!()).unwrap();
+    let is_set_aside = |(name, _): &(String, u64)| name.ends_with(".checkpoint.damaged");
+    assert!(copy.files().iter().any(is_set_aside));
     assert_last_recovers(cluster).await;
 }
 
