@@ -30,6 +30,8 @@ pub struct Clients {
     ballast_due: bool,
     requests: u64,
     sessions: [Session; SESSIONS],
+    /// The machine that each session is connected to.
+    homes: [Option<usize>; SESSIONS],
     /// The last holder of the lock that a fenced write has proved: its revision and token.
     last_fenced: (Revision, Revision),
     lost_sessions: u64,
@@ -270,7 +272,11 @@ impl World {
         }
         let pause = self.dice.time(TTL / 8..=TTL / 3);
         self.schedule(self.now + pause, Event::Renew(index));
-        let Some(machine) = self.pick_server() else {
+        // Like a real client, it stays with a node that is paused or cut off, and so puts its lease at risk.
+        let home = self.clients.homes[index]
+            .filter(|home| self.machines[*home].is_serving() && !self.dice.one_in(16));
+        self.clients.homes[index] = home.or_else(|| self.pick_server());
+        let Some(machine) = self.clients.homes[index] else {
             return;
         };
         let session = self.clients.sessions[index];

@@ -25,6 +25,8 @@ enum Fault {
     /// The power fails in the middle of a sync, checkpoint, snapshot, compaction or recovery.
     Ambush,
     Pause,
+    /// The leader is paused until it has been replaced, and wakes while still cut off.
+    Depose,
     Isolate,
     Partition,
     OneWay,
@@ -51,7 +53,7 @@ enum Fault {
     RollBackAWitness,
 }
 
-const FAULTS: [Fault; 26] = {
+const FAULTS: [Fault; 27] = {
     use Fault::*;
     [
         Kill,
@@ -59,6 +61,7 @@ const FAULTS: [Fault; 26] = {
         Blackout,
         Ambush,
         Pause,
+        Depose,
         Isolate,
         Partition,
         OneWay,
@@ -277,6 +280,13 @@ impl World {
                 }
             }
             Fault::Pause => network.0.lock().paused_until[victim] = until,
+            Fault::Depose => {
+                let Some(leader) = self.leader() else { return };
+                let wakes_at = self.now + self.dice.time(2 * SECOND..=6 * SECOND);
+                let mut wires = network.0.lock();
+                wires.paused_until[leader] = wakes_at;
+                wires.separate(&[leader], &all, wakes_at + time);
+            }
             Fault::Isolate => network.0.lock().separate(&[victim], &all, until),
             Fault::Partition => network.0.lock().separate(left, right, until),
             Fault::OneWay => {
