@@ -2,8 +2,9 @@
 //!
 //! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
 //! writes. A shard has an allowance of them, on which its requests draw too. While it lasts,
-//! streams are served at once. After that a stream waits until its first event is [`LONGEST_HOLD`] old, and one write carries all that
-//! have come by then. Either way the shard turns to its requests every few streams.
+//! streams are served at once. After that a stream waits until its first event is [`LONGEST_HOLD`]
+//! old, and one write carries all that have come by then. Either way the shard turns to its
+//! requests every few streams.
 
 use std::{
     cell::{Cell, RefCell},
