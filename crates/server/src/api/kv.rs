@@ -16,8 +16,9 @@ use crate::{
     front::admission,
 };
 
-/// Well below the 4 MiB that stock clients accept in one message.
-const STREAM_CHUNK_BYTES: usize = 1 << 20;
+/// A chunk ends with the record that passes this, and should stay under 1 MiB. For anything longer
+/// Go's client takes whichever large buffer it used last, however vast, and clears all of it.
+const STREAM_CHUNK_BYTES: usize = 896 << 10;
 /// A read-only transaction that compares more keys than this runs on a worker.
 const QUICK_COMPARISON_KEYS: usize = 1024;
 /// `RangeStreamResponse.range_response`.
