@@ -9,6 +9,7 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 | The simulator, seed 3967 at `fae818e` | A lone node could not start: its checkpoint did not match its own hash. With peers it repaired itself, unnoticed until seed 44329; a loss that no fault explains now fails the run. | A key was deleted and made again between a base checkpoint and a delta, the node restarted, and the key was deleted again. The restart forgot the first deletion, so the next delta let the base's copy come back. It took 4,000 seeds because the simulated state was too small for deltas to last; half the seeds now carry ballast. | `a_key_made_again_before_a_restart_can_still_be_deleted`, in `crates/node` |
 | The simulator, seeds 19673 and 23329 at `fae818e` | After a removal, the others waited for ever for the removed member, with one of their own empty. | Only the removed leader knew that the change had committed, or the others forgot in a power cut. A removed node now stays until a majority knows, and the commit of a change is synced at once. | `a_removed_leader_stays_until_the_others_know`, `the_commit_of_a_change_is_synced_at_once` |
 | The simulator, seed 32903 at `fae818e` | A new second voter waited for ever. | A learner's promotion was logged behind its addition, so it wanted a witness for the larger cluster, but asked only the present voters. | `a_learner_whose_promotion_is_under_way_counts_as_a_witness` |
+| The simulator, seed 44030 at `af0df84` | Two restarted voters waited for ever. | The fix above made them take a learner's longer log as their floor. Only a node that has lost data counts that witness now. | `voters_do_not_wait_for_a_log_that_only_a_learner_has` |
 | The fault test | A folder from an earlier cluster with the same flags served that cluster's data as linearizable, and its acknowledgements later made a follower panic. | Every id came from the flags. See `old-disks.md`. | `a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out` |
 | A scenario, written because no seed needed the rule | A restarted node could stand two changes of membership behind. | It noticed that its log proved a change committed only after its first Raft step. | `a_log_with_two_changes_proves_the_first_committed` |
 | Rereading | A slow follower was sent 10 MB/s beyond its window. | See `rounds.md`. | `a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window` |

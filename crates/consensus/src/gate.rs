@@ -105,10 +105,13 @@ impl Gate {
         self.answers
             .retain(|_, (_, at)| now < *at + config.election_timeout);
         let change = self.awkward_change(membership);
-        let electorate: BTreeSet<_> = membership
-            .voters()
-            .chain(change.iter().flat_map(Membership::voters))
-            .collect();
+        // The voter that it adds may be the only witness to be had. A node that can do without does not
+        // count it: it may be a learner still, with a log that could never be elected.
+        let added = change
+            .iter()
+            .filter(|_| asker.lost)
+            .flat_map(Membership::voters);
+        let electorate: BTreeSet<_> = membership.voters().chain(added).collect();
         let answers: Vec<_> = electorate
             .iter()
             .filter_map(|id| Some(&self.answers.get(id)?.0))

@@ -40,6 +40,7 @@ pub struct Clients {
 #[derive(Clone, Copy, Default)]
 struct Session {
     lease: Option<LeaseId>,
+    renewing: bool,
     /// Its fencing token, once it has been told that it holds the lock.
     token: Option<Revision>,
 }
@@ -306,6 +307,10 @@ impl World {
             },
             Intent::Renew(index, lease),
         );
+        // It does nothing else until its renewals are answered again.
+        if std::mem::replace(&mut self.clients.sessions[index].renewing, true) {
+            return;
+        }
         match (self.dice.below(16), session.token) {
             (0, _) => self.clients.sessions[index] = Session::default(),
             (1..3, _) => {
@@ -388,11 +393,12 @@ impl World {
                 self.oracle.note_promise(lease, promise);
                 self.clients.sessions[session] = Session {
                     lease: Some(lease),
-                    token: None,
+                    ..Session::default()
                 };
             }
-            Intent::Renew(_, lease) if applied.ttls[0] > 0 => {
-                self.oracle.note_promise(lease, promise)
+            Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
+                self.oracle.note_promise(lease, promise);
+                self.clients.sessions[session].renewing = false;
             }
             Intent::Renew(session, lease)
                 if self.clients.sessions[session].lease == Some(lease) =>

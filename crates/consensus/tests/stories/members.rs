@@ -202,3 +202,19 @@ fn a_learner_whose_promotion_is_under_way_counts_as_a_witness() {
     cluster.within(5 * SECOND, Cluster::all_serve);
     assert!(cluster.membership.is_voter(NodeId(2)));
 }
+
+#[test]
+fn voters_do_not_wait_for_a_log_that_only_a_learner_has() {
+    let mut cluster = Cluster::new(2);
+    change(&mut cluster, 1, add(3, true)).unwrap();
+    cluster.start(3);
+    cluster.within(SECOND, Cluster::all_serve);
+    (1..=2).for_each(|id| cluster.node(id).disk_stalled = true);
+    cluster
+        .core(1)
+        .propose_change(MemberChange::Promote { id: NodeId(3) })
+        .unwrap();
+    cluster.run(10 * MS);
+    (1..=2).for_each(|id| cluster.start(id));
+    cluster.write(1, "a");
+}
