@@ -2,7 +2,7 @@
 //!
 //! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
 //! writes. A shard has an allowance of them, on which its requests draw too. While it lasts,
-//! streams are served at once. After that a stream waits until its first event is [`LONGEST_HOLD`]
+//! streams are served at once. After that a stream waits until its first event is [`USUAL_HOLD`]
 //! old, and one write carries all that have come by then. Either way the shard turns to its
 //! requests every few streams.
 
@@ -27,7 +27,11 @@ const WRITES_PER_SECOND: f64 = 16_000.0;
 const WRITES_PER_READ: f64 = 3.5;
 /// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
 const SAVED_WRITES: f64 = 6_000.0;
-const LONGEST_HOLD: Duration = Duration::from_millis(160);
+const USUAL_HOLD: Duration = Duration::from_millis(160);
+/// While renewals are slow, the hold grows by this many times their extra delay, and the allowance
+/// shrinks in the square of that proportion.
+const CONGESTION_FACTOR: u32 = 4;
+const CONGESTED_HOLD: Duration = Duration::from_secs(2);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);
 
@@ -115,7 +119,9 @@ async fn serve_streams(shard: Rc<Shard>) {
             continue;
         };
         let now = Instant::now();
-        let earned = (now - counted_at).as_secs_f64() * WRITES_PER_SECOND;
+        let hold = CONGESTED_HOLD.min(USUAL_HOLD + shard.rounds.congestion() * CONGESTION_FACTOR);
+        let rate = WRITES_PER_SECOND * USUAL_HOLD.div_duration_f64(hold).powi(2);
+        let earned = (now - counted_at).as_secs_f64() * rate;
         let spent = f64::from(shard.socket_reads.take()) * WRITES_PER_READ;
         (allowance, counted_at) = ((allowance + earned - spent).clamp(0.0, SAVED_WRITES), now);
         shard
@@ -125,7 +131,7 @@ async fn serve_streams(shard: Rc<Shard>) {
         let mut served = 0;
         while served < slice
             && let Some(since) = schedule.oldest()
-            && (allowance >= 1.0 || now - since >= LONGEST_HOLD)
+            && (allowance >= 1.0 || now - since >= hold)
         {
             schedule.pop();
             if let Some(due) = shard.hub.borrow_mut().take_due(Lane::FanOut) {

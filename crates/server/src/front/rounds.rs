@@ -119,6 +119,12 @@ impl Rounds {
         age <= window.slack
     }
 
+    /// How much longer than usual renewals have lately taken. A saturated network shows only here:
+    /// the shard itself has time to spare, and would go on filling the link that renewals need.
+    pub(super) fn congestion(&self) -> Duration {
+        self.recent_slowness().saturating_sub(LEAST_SLACK / 2)
+    }
+
     fn recent_slowness(&self) -> Duration {
         let recent = self
             .slowest

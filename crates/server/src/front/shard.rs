@@ -32,6 +32,8 @@ use crate::server::Server;
 
 /// Accepted connections that may wait for one shard.
 const DOOR_CAPACITY: usize = 65_536;
+/// While renewals are slow, new clients start this fraction of the extra delay apart.
+const CONGESTION_PER_PAUSE: u32 = 16;
 /// Connections shed in one check while descriptors are short.
 const SHED_PER_CHECK: usize = 256;
 /// Connections checked between two passes over the shard's other work.
@@ -92,8 +94,13 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             spawn_local(Rc::clone(&shard).count_lagging_watches());
             spawn_local(Rc::clone(&shard).check_connections());
             let (entering, leaving) = (Rc::clone(&shard), Rc::clone(&shard));
-            spawn_local(async move { entering.entrance.turn().await });
-            spawn_local(async move { leaving.exit.turn().await });
+            spawn_local(async move {
+                entering
+                    .entrance
+                    .turn(|| entering.rounds.congestion() / CONGESTION_PER_PAUSE)
+                    .await
+            });
+            spawn_local(async move { leaving.exit.turn(Duration::default).await });
             shard.follow_health().await;
             std::future::pending::<()>().await;
         });

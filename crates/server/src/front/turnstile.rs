@@ -42,7 +42,8 @@ impl Turnstile {
         self.queue.borrow().len()
     }
 
-    pub(super) async fn turn(&self) {
+    /// `pause` is how long to wait between clients, besides a pass.
+    pub(super) async fn turn(&self, pause: impl Fn() -> Duration) {
         let mut quota = 1;
         loop {
             while self.waiting() == 0 {
@@ -54,8 +55,11 @@ impl Turnstile {
                 quota -= usize::from(waiter.send(()).is_ok());
             }
             let started = Instant::now();
-            tokio::task::yield_now().await;
-            quota = 1 + started.elapsed().div_duration_f64(SLOWEST_PACE) as usize;
+            match pause().min(SLOWEST_PACE) {
+                Duration::ZERO => tokio::task::yield_now().await,
+                pause => tokio::time::sleep(pause).await,
+            }
+            quota = 1.max(started.elapsed().div_duration_f64(SLOWEST_PACE).round() as usize);
         }
     }
 }
@@ -75,7 +79,7 @@ mod tests {
             waiter
         });
         drop(gone);
-        assert_eq!(turnstile.turn().now_or_never(), None);
+        assert_eq!(turnstile.turn(Duration::default).now_or_never(), None);
         assert_eq!(first.now_or_never(), Some(()));
         assert_eq!(second.now_or_never(), None);
     }
