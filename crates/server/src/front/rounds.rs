@@ -52,15 +52,25 @@ const RENEWALS: LaneLimits = LaneLimits {
 /// Every lease lasts this much longer than its TTL, which is what a dead holder's successor waits.
 const LEAST_SLACK: Duration = Duration::from_millis(150);
 const MOST_SLACK: Duration = Duration::from_secs(5);
-/// How long a slow round raises the slack of later ones.
+/// How long a slow round is remembered.
 const SLOWNESS_MEMORY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Rounds {
     writes: Lane<Command, Fresh<Reply>>,
     renewals: Lane<LeaseId, Fresh<i64>>,
     reads: Lane<(), ()>,
-    /// The longest that an acknowledgement has lately taken, and when.
-    slowest: Cell<Option<(Duration, Instant)>>,
+    /// The longest that an acknowledgement has lately taken.
+    slowest: Delay,
+    /// Unlike `slowest`, a client that is slow to read cannot raise this.
+    last_renewal_round: Delay,
+}
+
+/// A delay, and when it was seen.
+type Delay = Cell<Option<(Duration, Instant)>>;
+
+fn recent(delay: &Delay) -> Duration {
+    let recent = delay.get().filter(|(_, at)| at.elapsed() < SLOWNESS_MEMORY);
+    recent.map_or(Duration::ZERO, |(delay, _)| delay)
 }
 
 /// An outcome, with the time for which a lease that it granted or renewed may be acknowledged.
@@ -87,6 +97,7 @@ impl Rounds {
             renewals: Lane::new(RENEWALS),
             reads: Lane::new(READS),
             slowest: Cell::new(None),
+            last_renewal_round: Cell::new(None),
         }
     }
 
@@ -113,7 +124,7 @@ impl Rounds {
     /// renewed again, and that round will ask for enough slack.
     pub fn is_fresh(&self, window: Window) -> bool {
         let age = window.proposed.elapsed();
-        if age > window.slack / 2 && age > self.recent_slowness() {
+        if age > window.slack / 2 && age > recent(&self.slowest) {
             self.slowest.set(Some((age, Instant::now())));
         }
         age <= window.slack
@@ -122,21 +133,13 @@ impl Rounds {
     /// How much longer than usual renewals have lately taken. A saturated network shows only here:
     /// the shard itself has time to spare, and would go on filling the link that renewals need.
     pub(super) fn congestion(&self) -> Duration {
-        self.recent_slowness().saturating_sub(LEAST_SLACK / 2)
-    }
-
-    fn recent_slowness(&self) -> Duration {
-        let recent = self
-            .slowest
-            .get()
-            .filter(|(_, at)| at.elapsed() < SLOWNESS_MEMORY);
-        recent.map_or(Duration::ZERO, |(slowness, _)| slowness)
+        recent(&self.last_renewal_round).saturating_sub(LEAST_SLACK / 2)
     }
 
     fn open_window(&self) -> Window {
         Window {
             proposed: Instant::now(),
-            slack: (2 * self.recent_slowness()).clamp(LEAST_SLACK, MOST_SLACK),
+            slack: (2 * recent(&self.slowest)).clamp(LEAST_SLACK, MOST_SLACK),
         }
     }
 }
@@ -200,8 +203,12 @@ async fn renewal_round(
         ..Proposal::default()
     };
     let ttls = shard.node().write(proposal).await?.ttls;
-    let delay_ms = window.proposed.elapsed().as_millis() as u64;
-    shard.load().renewal_delay_ms.set(delay_ms);
+    let delay = window.proposed.elapsed();
+    shard
+        .rounds
+        .last_renewal_round
+        .set(Some((delay, Instant::now())));
+    shard.load().renewal_delay_ms.set(delay.as_millis() as u64);
     Ok(leases.into_iter().map(move |lease| {
         let value = ttls[distinct.partition_point(|&other| other < lease)];
         Ok(Fresh { value, window })
