@@ -43,4 +43,4 @@ An unprotected client port on a cluster of several cannot be refused before the 
 |---|---|---|
 | 5aa7a7b: no `prev_kv` for events at the compaction point, in the simulator and the hub's model | Yes. Kubernetes' `RunTestWatchFromZero` watches from exactly that point and requires an error, which etcd gives it by lacking `prev_kv`. | Yes. Both still compare every byte, and require `prev_kv` to be absent there and present later. The differential test lost an exemption. |
 | 9fc8ed4: the disk-growth test sleeps between compactions and writes twice as much | Yes. Compacted history stays for 15 s by design, so phases shorter than that could not level off. | Yes, in proportion: growth must stay under half a phase, and a node that reclaims nothing grows by a whole one. |
-| 5175b0b: the overload test judges commits by the log | **No.** It had found a real fault: a flood starved other connections' writes, which 24991a3 fixed. | It was not: the flood's own commits satisfied it, and the full-size limit went from 1 s to 3 s. A later commit requires every bystander's write to succeed. The author was asked to restore the limit too. |
+| 5175b0b: the overload test judges commits by the log | **No.** It had found a real fault: a flood starved other connections' writes, which 24991a3 fixed. | It was not: the flood's own commits satisfied it, and the full-size limit went from 1 s to 3 s. The old check and limit have been restored, and every bystander's write must now succeed too. |
