@@ -71,8 +71,7 @@ func TestKnown20WipedMemberRejoinsSafely(t *testing.T) {
 	leader, followers := s.roles()
 	s.must(s.Wipe(followers[0]))
 	s.must(followers[0].Start())
-	s.Note("kill the leader, %v", leader)
-	leader.Kill()
+	s.Kill(leader)
 	s.must(s.AwaitCommit(followers[0]))
 	s.must(s.Mend())
 	s.deal(sized(1, 5), "empty-disk-votes")
@@ -86,7 +85,7 @@ func TestKnown21FollowerCatchesUpOverSlowLink(t *testing.T) {
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true, Flags: sized(frequentCheckpoints, []string{"--snapshot-count=10000"})})
 	leader, followers := s.roles()
 	laggard := followers[0]
-	laggard.Kill()
+	s.Kill(laggard)
 	s.fill([]*cluster.Node{leader}, dataBytes/valueBytes, dataBytes/valueBytes, valueBytes)
 	s.compact(leader)
 	for i := range writers {

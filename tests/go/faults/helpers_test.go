@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -83,6 +84,9 @@ func start(t *testing.T, config trial.Config) scene {
 		defer cancel()
 		record, err := running.Finish()
 		t.Log(load.Summary(record))
+		if err == nil && t.Failed() { // Finish saves the record only if its own checks fail.
+			err = record.Save(filepath.Join(config.Dir, trial.RecordFile))
+		}
 		if err != nil {
 			t.Error(err)
 		}

@@ -56,8 +56,7 @@ func TestKnown02AbandonedLeaseExpiresDespiteElections(t *testing.T) {
 		}
 		require.Less(t, kills, 6, "the lease has had a leader for twice its TTL")
 		leader, _ := s.roles()
-		s.Note("kill the leader, %v", leader)
-		leader.Kill()
+		s.Kill(leader)
 		s.must(s.Mend())
 	}
 }

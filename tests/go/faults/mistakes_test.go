@@ -15,7 +15,21 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// The tests here make an operator's mistakes with data folders.
+// The tests here make an operator's mistakes.
+
+func TestRemovalThatWouldLoseTheMajorityIsRefused(t *testing.T) {
+	s := busy(t, 3)
+	leader, followers := s.roles()
+	needed, err := followers[1].Status(s.ctx)
+	s.must(err)
+	s.Kill(followers[0])
+	time.Sleep(3 * time.Second) // Until the leader has noticed.
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	_, err = s.On(leader).Etcd.MemberRemove(ctx, needed.Header.MemberId)
+	require.Error(t, err)
+	s.must(s.AwaitCommit(followers[1]))
+}
 
 func TestSecondProcessOnAFolderIsRefused(t *testing.T) {
 	s := busy(t, 3)

@@ -94,12 +94,17 @@ func TestSessionsSurviveFailoversAndRollingRestarts(t *testing.T) {
 		s.session(c, sessionTTL)
 	}
 	s.deal(1, "rolling-restart")
-	leader, _ := s.roles()
+	survivors, from := s.Voters, s.Load.Now()
 	for range 2 {
-		s.Note("kill the leader, %v", leader)
-		leader.Kill()
+		leader, _ := s.roles()
+		s.Kill(leader)
+		survivors = cluster.Except(survivors, leader)
 		time.Sleep(sessionTTL + time.Second)
-		leader, _ = s.roles()
+	}
+	for _, op := range s.Load.Ops() {
+		if op.Writes() && op.Call > from && slices.Contains(cluster.Endpoints(survivors), op.Node) {
+			require.Equal(t, history.OK, op.Outcome, "a failover was more than a delay: %v", op)
+		}
 	}
 	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 }

@@ -173,12 +173,13 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"the holder is fenced off", fencesHold, func(st *story) { st.ops["fenced"].Failed = true }},
 
 		{"a lease expires early", leasesLastTheirTTL, func(st *story) { st.move("renew", 19*s) }},
+		{"a lease gets no slack", leasesLastTheirTTL, func(st *story) { st.move("renew", 18*s) }},
 		{"a dead lease is renewed", leasesLastTheirTTL, func(st *story) { st.move("renew", 40*s) }},
 		{"a live lease is reported gone", leasesLastTheirTTL, func(st *story) { st.move("gone", 20*s) }},
 		{"a lease leaves a key behind", leasesEndAtOnce, func(st *story) { st.log[8].Events = st.log[8].Events[1:] }},
 		{"an uncommitted expiry is reported", leasesEndAtOnce, func(st *story) { st.log = st.log[:8] }},
 
-		{"a rolled-back node answers", amnesiacsCatchUpFirst, func(st *story) { st.faults = []h.Fault{{At: 4*s + 1, Amnesiac: "n1"}} }},
+		{"a rolled-back node answers", amnesiacsCatchUpFirst, func(st *story) { st.faults = []h.Fault{{At: 4*s + 1, Stopped: []string{"n1"}}} }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			st := newStory()

@@ -154,17 +154,17 @@ func revisionsFollowRealTime(m *model, report reporter) {
 	}
 }
 
-// amnesiacsCatchUpFirst checks that a node which lost data answers nothing, not even a call that
-// may be stale, until it has all that was committed before it came back.
+// amnesiacsCatchUpFirst checks that a restarted node, which may have lost data, answers nothing,
+// not even a call that may be stale, until it has all that was committed before it came back.
 func amnesiacsCatchUpFirst(m *model, report reporter) {
 	for _, fault := range m.Faults {
-		if fault.Amnesiac == "" {
+		if len(fault.Stopped) == 0 {
 			continue
 		}
 		known := m.floor.before(fault.At)
 		for _, op := range m.Ops {
 			answered := op.Outcome == history.OK && (op.Kind == history.Get || op.Kind == history.WatchNow)
-			if answered && op.Node == fault.Amnesiac && op.Call > fault.At && op.Revision < known {
+			if answered && op.Call > fault.At && op.Revision < known && slices.Contains(fault.Stopped, op.Node) {
 				report("revision %d was committed before %q at %v, yet the node answered %v", known, fault.What, fault.At, op)
 			}
 		}

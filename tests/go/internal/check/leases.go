@@ -2,9 +2,14 @@ package check
 
 import (
 	"fmt"
+	"time"
 
 	"tidewater/tests/internal/history"
 )
+
+// renewalSlack is how much longer than its TTL a lease must last after a renewal was sent. It makes
+// the TTL hold from the reply's arrival too, if the reply took no longer than this.
+const renewalSlack = 150 * time.Millisecond
 
 // ending is the first sign that a lease was gone.
 type ending struct {
@@ -61,15 +66,19 @@ func leasesLastTheirTTL(m *model, report reporter) {
 		if op.Kind != history.Grant && op.Kind != history.Renew || op.Outcome != history.OK {
 			continue
 		}
+		due := op.Call + op.TTL
+		if op.Kind == history.Renew {
+			due += renewalSlack
+		}
 		end, ended := endings[op.Lease]
-		if !ended || end.at >= op.Call+op.TTL {
+		if !ended || end.at >= due {
 			continue
 		}
 		// A revocation excuses an early end, but not a renewal acknowledged after the end.
 		if revocation, asked := revoked[op.Lease]; asked && revocation < end.at && op.Call < end.at {
 			continue
 		}
-		report("a lease was gone %v early, at %v (%s), despite %v", op.Call+op.TTL-end.at, end.at, end.sign, op)
+		report("a lease was gone %v early, at %v (%s), despite %v", due-end.at, end.at, end.sign, op)
 	}
 }
 

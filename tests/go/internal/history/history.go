@@ -192,8 +192,8 @@ type Event struct {
 type Fault struct {
 	At   Time
 	What string
-	// Amnesiac is the endpoint of a stopped node whose disk was just wiped or rolled back.
-	Amnesiac string `json:",omitempty"`
+	// Stopped holds the endpoints of the nodes that the fault left dead.
+	Stopped []string `json:",omitempty"`
 }
 
 // Save writes the record as gzipped JSON.

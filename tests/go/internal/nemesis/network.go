@@ -112,10 +112,9 @@ func forgetfulVoter(t *trial.Trial, prepare func(*cluster.Node) (forget func() e
 	if err := t.AwaitCommit(leader); err != nil {
 		return err
 	}
-	t.Note("kill %v (and %v: %v)", leader, witnesses, witnessesDie)
-	cluster.Kill(leader, amnesiac)
+	t.Kill(leader, amnesiac)
 	if witnessesDie {
-		cluster.Kill(witnesses...)
+		t.Kill(witnesses...)
 	}
 	for _, laggard := range laggards {
 		t.ResetConnections(laggard) // Or the held bytes would bring it up to date.

@@ -65,8 +65,7 @@ func maybeRestart(t *trial.Trial, node *cluster.Node) error {
 }
 
 func kill(t *trial.Trial, node *cluster.Node) error {
-	t.Note("kill %v", node)
-	node.Kill()
+	t.Kill(node)
 	return maybeRestart(t, node)
 }
 
@@ -216,8 +215,7 @@ func bareMajorityRestarts(t *trial.Trial) error {
 }
 
 func killAll(t *trial.Trial) error {
-	t.Note("kill all")
-	cluster.Kill(t.Members()...)
+	t.Kill(t.Members()...)
 	linger(t, 0, 3*time.Second)
 	if coin(t) {
 		return bareMajorityRestarts(t)

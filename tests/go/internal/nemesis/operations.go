@@ -34,7 +34,7 @@ func rollingRestart(t *trial.Trial) error {
 
 func moveLeader(t *trial.Trial) error {
 	for range 4 {
-		if err := MoveLeader(t); err != nil {
+		if err := handOver(t); err != nil {
 			return err
 		}
 		linger(t, 0, time.Second)
@@ -42,8 +42,8 @@ func moveLeader(t *trial.Trial) error {
 	return nil
 }
 
-// MoveLeader hands leadership to a random follower.
-func MoveLeader(t *trial.Trial) error {
+// handOver moves leadership to a random follower.
+func handOver(t *trial.Trial) error {
 	return insist(func(ctx context.Context) error {
 		leader, followers, err := t.Roles()
 		if err != nil {

@@ -130,13 +130,19 @@ func (t *Trial) Members() []*cluster.Node { return slices.Concat(t.Voters, t.Rep
 func (t *Trial) On(node *cluster.Node) *load.Client { return t.Load.On(node.ClientURL) }
 
 // Note records and reports a fault.
-func (t *Trial) Note(format string, args ...any) {
-	t.note(history.Fault{What: fmt.Sprintf(format, args...)})
+func (t *Trial) Note(format string, args ...any) { t.noteStop(nil, format, args...) }
+
+// noteStop notes a fault that left nodes dead, which must catch up before they answer again.
+func (t *Trial) noteStop(nodes []*cluster.Node, format string, args ...any) {
+	what := fmt.Sprintf(format, args...)
+	t.Load.AddFault(history.Fault{What: what, Stopped: cluster.Endpoints(nodes)})
+	t.config.Logf("%7.2fs %s  %s", t.Load.Now().Seconds(), time.Now().UTC().Format("15:04:05.000"), what)
 }
 
-func (t *Trial) note(fault history.Fault) {
-	t.Load.AddFault(fault)
-	t.config.Logf("%7.2fs %s  %s", t.Load.Now().Seconds(), time.Now().UTC().Format("15:04:05.000"), fault.What)
+// Kill kills the nodes together.
+func (t *Trial) Kill(nodes ...*cluster.Node) {
+	cluster.Kill(nodes...)
+	t.noteStop(nodes, "kill %v", nodes)
 }
 
 // Roles returns the leader and, in random order, the other voters.
@@ -230,7 +236,7 @@ func (t *Trial) CutPower(nodes ...*cluster.Node) error {
 		}
 		atRisk += writes
 	}
-	t.Note("cut the power of %v with %d writes unsynced (torn: %v)", nodes, atRisk, torn)
+	t.noteStop(nodes, "cut the power of %v with %d writes unsynced (torn: %v)", nodes, atRisk, torn)
 	return t.SetDisk(disk.State{}, nodes...)
 }
 
@@ -239,14 +245,14 @@ func (t *Trial) Damage(node *cluster.Node) error {
 	node.Kill()
 	t.repairs.provoked = append(t.repairs.provoked, node)
 	how, err := t.disks[node].Damage(rand.New(rand.NewPCG(t.Random.Uint64(), 0)))
-	t.Note("damage %v: %s", node, how)
+	t.noteStop([]*cluster.Node{node}, "damage %v: %s", node, how)
 	return err
 }
 
 // Wipe kills the node and empties its disk.
 func (t *Trial) Wipe(node *cluster.Node) error {
 	err := errors.Join(node.Wipe(), t.disks[node].Settle())
-	t.note(history.Fault{What: fmt.Sprint("wipe ", node), Amnesiac: node.ClientURL})
+	t.noteStop([]*cluster.Node{node}, "wipe %v", node)
 	return err
 }
 
@@ -256,7 +262,7 @@ func (t *Trial) Image(node *cluster.Node) (rollBack func() error, err error) {
 	image, taken := fmt.Sprintf("%s.image%d", node.DataDir, t.copies), t.Load.Now()
 	return func() error {
 		err := errors.Join(node.RollBack(image), t.disks[node].Settle(), os.RemoveAll(image))
-		t.note(history.Fault{What: fmt.Sprintf("roll %v back to %.2fs", node, taken.Seconds()), Amnesiac: node.ClientURL})
+		t.noteStop([]*cluster.Node{node}, "roll %v back to %.2fs", node, taken.Seconds())
 		return err
 	}, node.SaveData(image)
 }
