@@ -216,7 +216,7 @@ fn reason(status: &Status) -> String {
 
 async fn read_history(shard: Rc<Shard>, fetch: Fetch) -> Result<Fetched, Status> {
     let length = if fetch.first {
-        Length::Short
+        Length::Unknown
     } else {
         Length::Long
     };

@@ -10,13 +10,16 @@ use tokio::sync::oneshot;
 
 /// Each stream and each read has one job at a time, so this is that many clients catching up.
 const MAX_QUEUED: usize = 262_144;
-/// One job in this many is a long one, if any is waiting.
+/// One job in this many is a long one, and one of unknown length, if any is waiting.
 const LONG_TURN: usize = 4;
 
 /// Short jobs go ahead of long ones. A long catch-up is many jobs, each at the back of the queue.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Length {
     Short,
+    /// A catch-up's first read, which may be its only one. Thousands can come at once, so they
+    /// have their own queue.
+    Unknown,
     Long,
 }
 
@@ -26,7 +29,7 @@ pub(crate) struct Workers(Arc<Queues>);
 
 #[derive(Default)]
 struct Queues {
-    jobs: Mutex<[VecDeque<Job>; 2]>,
+    jobs: Mutex<[VecDeque<Job>; 3]>,
     filled: Condvar,
 }
 
@@ -76,13 +79,14 @@ impl Queues {
         for turn in (0..LONG_TURN).cycle() {
             let mut jobs = self.jobs.lock();
             let job = loop {
-                let [short, long] = &mut *jobs;
-                let (first, second) = if turn == 0 {
-                    (long, short)
-                } else {
-                    (short, long)
+                let [short, unknown, long] = &mut *jobs;
+                let order = match turn {
+                    0 => [long, short, unknown],
+                    1 => [unknown, short, long],
+                    _ => [short, unknown, long],
                 };
-                match first.pop_front().or_else(|| second.pop_front()) {
+                let next = order.into_iter().find_map(VecDeque::pop_front);
+                match next {
                     Some(job) => break job,
                     None => self.filled.wait(&mut jobs),
                 }

@@ -15,8 +15,8 @@ const FILL_BYTES: usize = 64 << 10;
 const FILL_WATCHES: usize = 256;
 /// The size of one read from the disk, far below the 4 MiB that stock clients accept.
 const FETCH_BYTES: usize = 256 << 10;
-/// First reads share a queue with every short job. At full size, a thousand clients that resume
-/// together would hold it for seconds.
+/// First reads go ahead of later ones. At full size, those of busy ranges would hold up the quiet
+/// ranges that need only one.
 const FIRST_FETCH_BYTES: usize = 4 << 10;
 
 /// A read from the disk that one of a stream's watches waits for.
