@@ -84,8 +84,8 @@ impl Gate {
         self.fence
     }
 
-    /// A change that may have committed and that allows majorities which the usual number of
-    /// witnesses could miss. Only one that starts from an even number of voters does.
+    /// A change that may have committed, from an even number of voters. Only then is a voter that
+    /// it adds as good a witness as any other.
     fn awkward_change(&self, membership: &Membership) -> Option<Membership> {
         let answers = self.answers.values().map(|(answer, _)| answer);
         let next = answers
@@ -153,12 +153,14 @@ impl Gate {
             };
         }
 
-        // This many meet every majority.
-        let witnesses =
-            membership.voters().count() - membership.majority() + 1 + usize::from(change.is_some());
+        // This many meet every majority of these voters, and of those before and after a change.
+        // With an even number of voters one fewer would meet the first kind only.
+        let witnesses = membership.majority();
         let intact =
             count(&|a| a.standing() != Standing::Lost) + if asker.lost { 0 } else { own_vote };
-        if everyone && intact >= witnesses.min(membership.majority()) {
+        // The second of two voters joins empty, and there is only one other to ask.
+        let is_a_pair = membership.voters().count() == 2 && change.is_none();
+        if everyone && intact + usize::from(is_a_pair) >= witnesses {
             return pass(Grounds::Everyone);
         }
 

@@ -1,4 +1,4 @@
-use tidewater_consensus::{Event, Grounds, Role};
+use tidewater_consensus::{Event, Grounds, MemberChange, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
@@ -247,4 +247,23 @@ fn a_forgotten_vote_for_an_unheard_candidate_is_not_cast_again() {
         (2, Some(NodeId(3))),
         "it abstains in term 2"
     );
+}
+
+#[test]
+fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
+    let mut cluster = Cluster::new(5);
+    let old = write_on_a_bare_majority(&mut cluster);
+    cluster
+        .core(1)
+        .propose_change(MemberChange::Remove { id: NodeId(2) })
+        .unwrap();
+    cluster.within(10 * MS, |cluster| cluster.status(2).role != Role::Follower);
+    // Of the four voters that are left, only node 1 still has the write.
+    cluster.restart_with(3, old);
+    cluster.cut.clear();
+    cluster.separate(&[1], &[2, 3, 4, 5]);
+    cluster.run(2500 * MS);
+    assert_eq!(cluster.leader(), None);
+    cluster.cut.clear();
+    cluster.within(3 * SECOND, |cluster| cluster.payloads(4) == ["a"]);
 }
