@@ -139,6 +139,8 @@ async fn take_part(assignment: Assignment) -> anyhow::Result<()> {
         }
     };
 
+    // If the first fleet never came up there was no blip, and the second has nothing to answer for.
+    let second = second.filter(|_| world.origin.get().is_some());
     let instances: Vec<_> = first
         .instances
         .iter()
