@@ -90,3 +90,55 @@ few indexed runs.
 
 The background's cost, about 2 µs a change, was more than expected. A profile showed cache misses in
 comparing keys that live in separate records, so the sort now works on copies that lie side by side.
+
+## Under a server
+
+All on a 32-core machine that other work kept at a load of 50 to 400, single runs. Sizes and memory
+can be trusted. Times are upper bounds, and tail latencies mostly measure the neighbours.
+
+**Catch-up.** Five nodes' worth of 32 million revisions did not fit the free disk, so one node of
+three cores took a fifth of the fleet and of the resuming clients:
+`tidewater drill catch-up --nodes 1 --instances 8000 --data-keys 2000000 --put-rate 3000 --history N`.
+
+| History | Events, all checked | All caught up | Put p99 | Peak resident |
+|---|---|---|---|---|
+| 10.8 million, on disk | 728,536 | 2.3 s | 65 ms | 3,414 MiB |
+| 32.4 million, on tmpfs | 2,169,767 | 7.8 s | 346 ms | 2,881 MiB |
+
+Both miss the 25 ms for puts. In shorter runs with as many events it was 13 to 147 ms, and always
+worst in the second in which the 1,000 clients connect. In one of them the server's own histogram
+showed no put above 32 ms while the drill's p99 for that second was 70 ms, so part of the delay is
+before the handler or in the drill. I did not find which.
+
+Sampling that histogram exposed another fault: `/metrics` itself hung for 4.5 to 5.7 s. It is a short
+job on the reader threads, and so was every catch-up's first page. Making first pages small left 1.3
+to 3 s. Giving them a queue of their own left 0.1 s.
+
+A profile had half of the readers' time in the cache of decoded records. Admitting records only for
+a range that was read twice made unshared prefixes about a fifth faster in isolation, and changed
+nothing under the server (3.7 s of CPU against about 3.8 s for 2 million events). It was dropped.
+
+**Start-up**, from the process starting to its first linearizable read, on three cores:
+
+| Live keys | History | Warm cache | Resident |
+|---|---|---|---|
+| 2 million, mostly 100 B by then | 20.9 million revisions, 7.1 GiB | 1.7 s | 1,049 MiB |
+| The same | 32.5 million revisions, 9.4 GiB | 1.5 s | 825 MiB |
+| 2 million of 1 KiB, three nodes at once | 2.1 GiB | 1.8 s; cold 4.8 s on one shared disk | 2,656 MiB |
+| 10 million of 1 KiB, on tmpfs | 0.9 GiB | 9.5 and 11.4 s | 12,640 MiB |
+
+**A wiped node**, one of three, with 2 GB and 3,000 puts a second on the other two, served after
+9.4 s and had all 2.1 GiB of history after 23.7 s. The put p99 for each second was 6 to 72 ms before
+and 9 to 84 ms meanwhile.
+
+**Checkpoints.** One node with 2 GB and `--snapshot-count 30000` wrote eight in a minute, one of them
+taking 6 s. The put p99 for each second had a median of 6.5 ms and a maximum of 10.6 ms in seconds
+with a checkpoint, and 5.1 and 16.8 ms in the others.
+
+**Two 30-minute soaks** ran five nodes, 2,000 instances and 3,000 puts a second with
+`--auto-compaction-retention=2m`. Memory and disk were flat: no node passed 396 MiB, each ended near
+280 MiB, and the five folders settled at 1.7 GB. **Both runs failed the drill's checks**: 673 and
+10,694 sessions were lost, some final views were short, and in the second 27,223 puts went
+unacknowledged. The generator itself was frozen for up to 3.6 s and 8.2 s by other work, against a
+TTL of 8 s, which is the likely cause and is not proof. They say nothing about latency. The soak has
+still to be run on a quiet machine.
