@@ -122,6 +122,9 @@ impl Connection {
     {
         let (requests, connection) = h2::client::Builder::new()
             .enable_push(false)
+            // Late replies to calls that have timed out count as errors, and h2 would close the
+            // connection after a thousand of them.
+            .max_local_error_reset_streams(None)
             .initial_window_size(options.stream_window_bytes)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             // A slow reader of small events must not lose its connection. The stream window

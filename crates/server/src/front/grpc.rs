@@ -25,6 +25,9 @@ const REQUIRE_LEADER: HeaderName = HeaderName::from_static("hasleader");
 
 /// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
 const MAX_STREAMS: u32 = 16_384;
+/// Frames for calls that have already been refused or ended, over a connection's whole life. At
+/// h2's default of 1,024, an overload would close the connections of well-behaved clients.
+const MAX_LATE_FRAMES: usize = 65_536;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 const STREAM_WINDOW: u32 = 512 << 10;
 /// Several streams' worth, so that one that is not being read cannot stop the renewals beside it.
@@ -40,6 +43,7 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(max_streams.unwrap_or(MAX_STREAMS))
         .max_pending_accept_reset_streams(MAX_STREAMS as usize)
+        .max_local_error_reset_streams(Some(MAX_LATE_FRAMES))
         .max_header_list_size(MAX_HEADER_BYTES)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
