@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use tidewater_consensus::{
     self as consensus, Core, Fate, Membership, Message, Output, TransferError,
 };
@@ -13,7 +14,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
     Input, Shared, apply, log,
-    pace::Pace,
+    pace::{Pace, Price},
     waiters::{RETRY_AFTER, reply},
 };
 use crate::{
@@ -108,10 +109,7 @@ impl Driver {
 
     fn handle_arrival(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Message(peer, bytes) => match Message::decode(bytes) {
-                Ok(message) => self.core.handle_message(peer, message, self.shared.now()),
-                Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
-            },
+            Arrival::Message(peer, bytes) => self.handle_message(peer, bytes),
             Arrival::Up(peer) => tracing::info!(%peer, "connected to a peer"),
             Arrival::Down(peer) => {
                 tracing::warn!(%peer, "lost the connection to a peer");
@@ -122,6 +120,21 @@ impl Driver {
                 self.sources.push(peer);
                 self.core.set_sources(self.sources.clone());
             }
+        }
+    }
+
+    fn handle_message(&mut self, peer: NodeId, bytes: Bytes) {
+        let now = self.shared.now();
+        if let Some(price) = Price::decode(&bytes) {
+            // A learner or a replica that falls behind holds up nobody else.
+            if self.pace.voters.contains(&peer) {
+                self.pace.handle_plea(now, price);
+            }
+            return;
+        }
+        match Message::decode(bytes) {
+            Ok(message) => self.core.handle_message(peer, message, now),
+            Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
         }
     }
 
@@ -168,8 +181,13 @@ impl Driver {
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.core.report_front_end(lag, has_clients);
         }
-        self.pace
-            .observe(now, || self.shared.store.history.backlog());
+        let history = &self.shared.store.history;
+        if let Some(price) = self.pace.observe(now, || history.backlog()) {
+            for &voter in &self.pace.voters {
+                self.mesh
+                    .send(voter, Lane::Control, |out| price.encode(out));
+            }
+        }
         self.shared
             .waiters
             .lock()
@@ -256,7 +274,11 @@ impl Driver {
     }
 
     fn dial(&mut self, membership: &Membership) {
-        self.pace.members = membership.members.len();
+        let voters = membership
+            .members
+            .iter()
+            .filter(|(_, member)| !member.learner);
+        self.pace.voters = voters.map(|(id, _)| *id).collect();
         let members = membership.members.iter().map(|(id, member)| {
             let urls = member.peer_urls.iter().filter_map(|url| url.parse().ok());
             (*id, urls.collect())
