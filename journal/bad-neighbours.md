@@ -33,9 +33,9 @@ etcd 3.7.5 with 1,000,000 keys of 100 B gave the bystander's put a p99 of 28 ms 
 the puts, 69 ms beside the gets, 401 ms beside the list and 5,398 ms beside the sorts. With 64 writes
 that compare everything, the case had not ended when the run was stopped after 100 s.
 
-## Two things hurt, and were fixed
+## Three things hurt, and were fixed
 
-These "before" figures are with values of 100 B.
+The table is from after the first two fixes. Their "before" figures are with values of 100 B.
 
 **Deleting everything stopped the node for 4.3 s**, though the delete itself answered in 0.8 s. The
 deleted records count towards the history that awaits sealing, and apply stops while that is over
@@ -55,12 +55,14 @@ each million keys. The bystander's median is back to normal, and it waits for on
 I tried to shorten the scan with a tight loop for each kind of comparison. It stayed at about 120 ms:
 the cost is one cache miss for each record. The change was dropped.
 
+**Dropping a million watches held the shards for 0.2 s**, as the table shows, since each stream's
+watches were freed in one step. They now go 2,048 at a time. In two pairs of runs with a small store,
+the bystander's put went from a p99 of 166 and 133 ms to 16 and 17 ms.
+
 ## What still hurts
 
 - One command is atomic on the one apply thread: about 0.4 µs for each key deleted, and 50 ns for each
   key compared. Shards block on the state's lock meanwhile, so they do nothing else either.
-- A million watches opened within 2 s on 8 connections, and then dropped at once, held the bystander
-  for 0.2 s. I did not profile it. A shard frees a stream's watches in one step.
 - Watches are limited for each connection, to about 50 MiB, and not for the node.
 - By the code, not by a run: a read from before a large deletion loads every deleted value of its
   range, once for each worker at worst, and a stream that does watch such a deletion sizes its message on the

@@ -132,6 +132,17 @@ impl<T> Hub<T> {
         }
     }
 
+    /// Ends up to `count` watches of a stream whose client has gone. Returns whether any are left.
+    pub fn shed(&mut self, stream: StreamId, count: usize) -> bool {
+        for _ in 0..count {
+            let Some((_, slot)) = self.streams[stream.0].by_id.pop_first() else {
+                return false;
+            };
+            self.end(slot);
+        }
+        !self.streams[stream.0].by_id.is_empty()
+    }
+
     pub fn owners(&self) -> impl Iterator<Item = &T> {
         self.streams.iter().map(|(_, stream)| &stream.owner)
     }

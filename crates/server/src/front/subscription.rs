@@ -21,6 +21,8 @@ use super::{connection::Connection, shard::Shard, workers::Length};
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
 /// One on very long keys counts as several.
 const MAX_WATCHES: usize = 131_072;
+/// Watches ended between two passes over the shard's other work, when a stream closes.
+const CLOSE_SLICE: usize = 2048;
 /// How long a cursor waits for history that this node is still getting from its peers, before its
 /// client is sent to another node.
 const GAP_PATIENCE: Duration = Duration::from_secs(2);
@@ -196,8 +198,20 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.shard().hub.borrow_mut().close(self.id);
-        self.connection.watches.update(|total| total - self.counted);
+        let (connection, id, counted) = (Rc::clone(&self.connection), self.id, self.counted);
+        let close = move |connection: &Connection| {
+            connection.shard.hub.borrow_mut().close(id);
+            connection.watches.update(|total| total - counted);
+        };
+        if counted <= CLOSE_SLICE {
+            return close(&connection);
+        }
+        tokio::task::spawn_local(async move {
+            while connection.shard.hub.borrow_mut().shed(id, CLOSE_SLICE) {
+                tokio::task::yield_now().await;
+            }
+            close(&connection);
+        });
     }
 }
 

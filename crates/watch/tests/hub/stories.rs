@@ -226,3 +226,21 @@ fn a_vast_deletion_is_read_by_a_worker_and_only_for_the_watches_that_it_may_touc
         }
     }
 }
+
+#[test]
+fn a_stream_closed_in_slices_leaves_nothing_and_disturbs_no_other() {
+    let mut rig = Rig::new();
+    let (gone, staying) = (rig.hub.open(0), rig.hub.open(1));
+    for stream in [gone, gone, staying, gone, gone, gone] {
+        rig.create(stream, &watch("k", "", 0));
+        rig.drain(stream);
+    }
+    assert!(rig.hub.shed(gone, 2));
+    rig.write([("k", 1)]);
+    rig.follow();
+    assert!(rig.hub.shed(gone, 2));
+    assert!(!rig.hub.shed(gone, 2));
+    rig.hub.close(gone);
+    assert_eq!(rig.hub.total_watches(), 1);
+    assert_eq!(revisions(&rig.drain(staying)), [2]);
+}
