@@ -97,9 +97,11 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     auditor.catch_up(run).await?;
     let store = auditor.compare_with_store(run).await?;
     let elections = check::elections(&run.pool.elections(), election_window(run, origin), origin);
+    // The record is held first. Ending the generators cancels their Campaign calls, and the keys
+    // that those withdraw would pass for early expiries.
+    let record = auditor.record.lock();
     drop(crew);
 
-    let record = auditor.record.lock();
     let clock_error = 2 * evidence
         .iter()
         .map(|part| part.clock_error)
