@@ -37,8 +37,12 @@ func (c *cursor) owed(through int64) (history.KeyValue, bool) {
 }
 
 func (m *model) follow(watch *history.Watch) error {
-	first := sort.Search(len(m.events), func(i int) bool { return m.events[i].Mod >= watch.Start })
-	c := &cursor{watch.Range, m.events[first:]}
+	events := m.events
+	if watch.End == "" { // Thousands of watches on one key each must not all walk the whole log.
+		events = m.versions[watch.Key]
+	}
+	first := sort.Search(len(events), func(i int) bool { return events[i].Mod >= watch.Start })
+	c := &cursor{watch.Range, events[first:]}
 	covered := watch.Start - 1
 	for _, reply := range watch.Replies {
 		where := fmt.Sprintf("at %v on %q", reply.At, reply.Node)
