@@ -11,6 +11,7 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 | The simulator, seed 32903 at `fae818e` | A new second voter waited for ever. | A learner's promotion was logged behind its addition, so it wanted a witness for the larger cluster, but asked only the present voters. | `a_learner_whose_promotion_is_under_way_counts_as_a_witness` |
 | The simulator, seed 44030 at `af0df84` | Two restarted voters waited for ever. | The fix above made them take a learner's longer log as their floor. Only a node that has lost data counts that witness now. | `voters_do_not_wait_for_a_log_that_only_a_learner_has` |
 | The simulator, seed 52392 at `af0df84` | **A committed entry was lost.** | Five voters committed a removal on the leader, the removed node and a third, which was then rolled back. It learned the new membership and asked two of the four, enough to meet their majorities but not the one that had made the change. I had argued that a change carries earlier entries over to the new voters, but it commits on the old ones. Witnesses are now always a majority. | `witnesses_also_meet_the_majority_that_committed_the_last_change` |
+| The simulator, seed 21045 at `4a25029` | A new second voter that restarted before it had caught up waited for ever. | A change of URL in the first voter's log was treated like a change of voters. | `a_change_that_leaves_the_voters_alone_does_not_keep_a_second_voter_out` |
 | The fault test | A folder from an earlier cluster with the same flags served that cluster's data as linearizable, and its acknowledgements later made a follower panic. | Every id came from the flags. See `old-disks.md`. | `a_disk_from_an_earlier_cluster_with_the_same_ids_is_kept_out` |
 | A scenario, written because no seed needed the rule | A restarted node could stand two changes of membership behind. | It noticed that its log proved a change committed only after its first Raft step. | `a_log_with_two_changes_proves_the_first_committed` |
 | Rereading | A slow follower was sent 10 MB/s beyond its window. | See `rounds.md`. | `a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window` |

@@ -84,8 +84,8 @@ impl Gate {
         self.fence
     }
 
-    /// A change that may have committed, from an even number of voters. Only then is a voter that
-    /// it adds as good a witness as any other.
+    /// A change of voters that may have committed, from an even number of them. Only then is a
+    /// voter that it adds as good a witness as any other.
     fn awkward_change(&self, membership: &Membership) -> Option<Membership> {
         let answers = self.answers.values().map(|(answer, _)| answer);
         let next = answers
@@ -93,7 +93,9 @@ impl Gate {
             .changing_to
             .clone()?;
         let even = membership.voters().count().is_multiple_of(2);
-        (even && next.version > membership.version).then(|| next.into())
+        let next = Membership::from(next);
+        (even && next.version > membership.version && next.voters().ne(membership.voters()))
+            .then_some(next)
     }
 
     /// Any answers given since the start will do, but old ones are dropped: a floor that only a

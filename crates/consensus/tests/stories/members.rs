@@ -218,3 +218,16 @@ fn voters_do_not_wait_for_a_log_that_only_a_learner_has() {
     (1..=2).for_each(|id| cluster.start(id));
     cluster.write(1, "a");
 }
+
+#[test]
+fn a_change_that_leaves_the_voters_alone_does_not_keep_a_second_voter_out() {
+    let mut cluster = Cluster::new(1);
+    change(&mut cluster, 1, add(2, false)).unwrap();
+    cluster.start(2);
+    cluster.within(3 * SECOND, Cluster::all_serve);
+    cluster.node(2).disk_stalled = true;
+    cluster.core(1).propose_change(add(3, true)).unwrap();
+    cluster.run(10 * MS);
+    cluster.restart_with(2, Disk::empty());
+    cluster.write(2, "a");
+}
