@@ -14,19 +14,13 @@ use crate::{
 };
 
 const HISTORY_INTERVAL: Duration = Duration::from_millis(20);
-const SEALING_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
-    let (history, mut interval) = (&shared.store.history, HISTORY_INTERVAL);
-    while shared.pause(interval) {
-        unless_full(history.maintain(shared.now()))?;
-        interval = match history.backlog().is_due() {
-            true => SEALING_INTERVAL,
-            false => HISTORY_INTERVAL,
-        };
+    while shared.pause(HISTORY_INTERVAL) {
+        unless_full(shared.store.history.maintain(shared.now()))?;
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ const WRITES: LaneLimits = LaneLimits {
     round_items: 1024,
     // These two are for the whole node.
     round_bytes: 1 << 20,
-    slow_round_bytes: 256 << 10,
+    slow_round_bytes: 64 << 10,
     queued_bytes: 64 << 20,
     // Longer than an election, which clients should feel only as a delay.
     queued_for: Duration::from_secs(2),

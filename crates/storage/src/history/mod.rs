@@ -101,14 +101,9 @@ impl Backlog {
         self.unsealed >= self.segment
     }
 
-    /// Whether the next one is filling so fast that this one should be hurried.
-    fn is_pressing(self) -> bool {
-        self.unsealed > self.segment + self.segment / 4
-    }
-
-    /// Whether the next one is full too.
+    /// Whether half of the next one has come too.
     pub fn is_behind(self) -> bool {
-        self.unsealed > 2 * self.segment
+        self.unsealed > self.segment + self.segment / 2
     }
 
     /// What may still be appended before [`History::is_backlogged`].
@@ -274,7 +269,7 @@ impl History {
             unsealed: self.unsealed_weight(),
             segment: self.options.segment_bytes,
         };
-        if backlog.is_pressing() {
+        if backlog.is_behind() {
             backlog.unsealed = (backlog.unsealed).saturating_sub(self.unsealed_vast_deletions());
         }
         backlog

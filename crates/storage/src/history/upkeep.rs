@@ -207,7 +207,7 @@ impl History {
         upkeep.next_serial += 1;
         let pause = || {
             self.index_tail();
-            self.backlog().is_pressing()
+            self.backlog().is_behind()
         };
         let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
         self.condemn(replaced, Some(segment));
