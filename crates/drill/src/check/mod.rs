@@ -13,6 +13,7 @@ use serde::Serialize;
 use crate::clock::Moment;
 use crate::evidence::{Chain, InstanceEvidence, Session, View, Win, Write};
 use crate::keys::Topic;
+use record::Candidacy;
 pub use record::Record;
 
 /// The outcome of one check.
@@ -183,15 +184,15 @@ impl Case<'_> {
     }
 
     fn single_holders(&self) -> Check {
-        let safe_until: HashMap<_, _> = self
+        let sessions: HashMap<_, _> = self
             .sessions()
-            .map(|(_, session)| (session.lease, session.safe_until))
+            .map(|(_, session)| (session.lease, session))
             .collect();
         let wins = self
             .sessions()
             .filter_map(|(instance, session)| Some((instance, session.lease, session.win?)));
         Check::new("one leader at a time", "wins").judging(wins.map(|(instance, lease, win)| {
-            let problem = self.flaw_in_win(instance.service, lease, win, &safe_until)?;
+            let problem = self.flaw_in_win(instance.service, lease, win, &sessions)?;
             Some(format!(
                 "{} won service {} with token {}, but {problem}",
                 instance.name(),
@@ -206,24 +207,39 @@ impl Case<'_> {
         service: u32,
         lease: i64,
         win: Win,
-        safe_until: &HashMap<i64, Moment>,
+        sessions: &HashMap<i64, &Session>,
     ) -> Option<String> {
-        let entered = self.record.lease(lease).and_then(|lease| lease.entered);
-        if entered.map(|sighting| sighting.revision) != Some(win.token) {
+        let candidates = self
+            .record
+            .candidates
+            .get(&service)
+            .map_or(&[][..], Vec::as_slice);
+        let own = |candidate: &Candidacy| (candidate.lease, candidate.token) == (lease, win.token);
+        let Some(place) = candidates.iter().position(own) else {
             return Some("its key was not created at that revision".into());
-        }
-        let candidates = self.record.candidates.get(&service).into_iter().flatten();
-        let mut older = candidates.take_while(|&&candidate| candidate != lease);
-        let rival = older.find(|&&rival| {
-            let expired = self.record.lease(rival).and_then(|lease| lease.expired);
-            let gone_by_revision = expired
-                .is_some_and(|expired| win.revision.is_none_or(|told| expired.revision <= told));
-            let may_still_act = safe_until
-                .get(&rival)
-                .is_some_and(|&safe| win.at + self.clock_error < safe);
+        };
+        let rival = candidates[..place].iter().find(|rival| {
+            let gone_by_revision = rival
+                .left
+                .is_some_and(|left| win.revision.is_none_or(|told| left <= told));
+            let expired = self
+                .record
+                .lease(rival.lease)
+                .and_then(|lease| lease.expired);
+            let withdrawn = rival.left != expired.map(|expired| expired.revision);
+            let may_still_act = sessions.get(&rival.lease).is_some_and(|session| {
+                // A waiter whose call was cut off cannot think that it leads. A winner can.
+                let won = session.win.is_some_and(|won| won.token == rival.token);
+                (won || !withdrawn) && win.at + self.clock_error < session.safe_until
+            });
             !gone_by_revision || may_still_act
         });
-        rival.map(|rival| format!("the older candidate with lease {rival:x} still stood"))
+        rival.map(|rival| {
+            format!(
+                "the older candidate with lease {:x} still stood",
+                rival.lease
+            )
+        })
     }
 
     fn lists(&self) -> Check {

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use super::Check;
 use crate::clock::Moment;
 use crate::evidence::{Chain, Write};
-use crate::fleet::Fleet;
+use crate::fleet::{Campaign, Fleet};
 use crate::keys::Topic;
 use crate::scan::Entry;
 
@@ -23,8 +23,10 @@ pub struct Record {
     pub topics: HashMap<Topic, Vec<Point>>,
     pub writes: HashSet<Write>,
     pub leases: HashMap<i64, LeaseState>,
-    /// Each service's candidates' leases, oldest first.
-    pub candidates: HashMap<u32, Vec<i64>>,
+    /// Each service's candidates, oldest first.
+    pub candidates: HashMap<u32, Vec<Candidacy>>,
+    /// A server takes a candidate's key away when its Campaign call is cut off, as etcd does.
+    may_withdraw: bool,
     /// Live keys with a lease.
     pub leased_keys: u64,
     pub coherence: Check,
@@ -48,10 +50,18 @@ pub struct Point {
 
 #[derive(Clone, Copy, Default)]
 pub struct LeaseState {
-    /// The creation of its election key.
+    /// The first creation of its election key.
     pub entered: Option<Sighting>,
     /// The deletion of its keys.
     pub expired: Option<Sighting>,
+}
+
+/// One election key, from its creation to its deletion.
+#[derive(Clone, Copy)]
+pub struct Candidacy {
+    pub lease: i64,
+    pub token: i64,
+    pub left: Option<i64>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +89,7 @@ impl Record {
             writes: HashSet::default(),
             leases: HashMap::default(),
             candidates: HashMap::default(),
+            may_withdraw: matches!(fleet.shape.campaign, Campaign::Call),
             leased_keys: 0,
             coherence: Check::new("the audited history is coherent", "events"),
         }
@@ -103,12 +114,12 @@ impl Record {
         self.revision = self.revision.max(event.revision);
         self.leased_keys =
             self.leased_keys + u64::from(after.lease != 0) - u64::from(before.lease != 0);
+        let topic = self.topic_of(event.key);
         if event.deleted {
-            self.leases
-                .entry(before.lease)
-                .or_default()
-                .expired
-                .get_or_insert(sighting);
+            let lease = self.leases.entry(before.lease).or_default();
+            if !(self.may_withdraw && matches!(topic, Some(Topic::Election(_)))) {
+                lease.expired.get_or_insert(sighting);
+            }
         } else {
             self.writes.insert(Write {
                 revision: event.revision,
@@ -117,7 +128,7 @@ impl Record {
             self.leases.entry(event.lease).or_default();
         }
 
-        let Some(topic) = self.topic_of(event.key) else {
+        let Some(topic) = topic else {
             return;
         };
         let points = self.topics.entry(topic).or_default();
@@ -129,12 +140,28 @@ impl Record {
             .wrapping_add(after.digest.unwrap_or(0));
         point.events.push(digest);
         points.push(point);
-        if let (Topic::Election(service), None, false) = (topic, before.digest, event.deleted) {
-            self.candidates
-                .entry(service)
+        let Topic::Election(service) = topic else {
+            return;
+        };
+        let candidates = self.candidates.entry(service).or_default();
+        if event.deleted {
+            if let Some(last) = candidates
+                .iter_mut()
+                .rfind(|other| other.lease == before.lease)
+            {
+                last.left = Some(event.revision);
+            }
+        } else if before.digest.is_none() {
+            candidates.push(Candidacy {
+                lease: event.lease,
+                token: event.revision,
+                left: None,
+            });
+            self.leases
+                .entry(event.lease)
                 .or_default()
-                .push(event.lease);
-            self.leases.entry(event.lease).or_default().entered = Some(sighting);
+                .entered
+                .get_or_insert(sighting);
         }
     }
 

@@ -33,6 +33,7 @@ struct Story {
     history: Vec<(Entry<'static>, Moment)>,
     a: InstanceEvidence,
     b: InstanceEvidence,
+    campaign: &'static str,
 }
 
 impl Story {
@@ -83,7 +84,12 @@ impl Story {
             10_000,
         );
         b.writes = vec![history[2].0.into(), history[3].0.into()];
-        let mut story = Self { history, a, b };
+        let mut story = Self {
+            history,
+            a,
+            b,
+            campaign: "recipe",
+        };
         story.deliver_to_b(&[2, 5]);
         story
     }
@@ -101,7 +107,8 @@ impl Story {
     }
 
     fn failed_checks(self) -> Vec<&'static str> {
-        let mut record = Record::new(&fleet("--instances 1 --config-keys 1"), 1);
+        let flags = format!("--instances 1 --config-keys 1 --campaign {}", self.campaign);
+        let mut record = Record::new(&fleet(&flags), 1);
         self.history
             .iter()
             .for_each(|(event, at)| record.apply(event, *at));
@@ -203,6 +210,23 @@ fn a_win_before_the_older_candidate_is_gone_is_caught() {
     for spoil in [by_revision, by_time, by_token] {
         assert_eq!(failures_after(spoil), ["one leader at a time"]);
     }
+}
+
+#[test]
+fn only_a_waiter_in_a_campaign_call_may_lose_its_key_before_its_lease() {
+    let withdrawal = |campaign, a_won: bool| {
+        failures_after(|story| {
+            story.campaign = campaign;
+            story.history[4].1 = at_ms(1500);
+            story.history[5].0.revision = 7;
+            story.deliver_to_b(&[2, 5]);
+            story.a.sessions[0].win.take_if(|_| !a_won);
+            story.b_win().at = at_ms(1600);
+        })
+    };
+    assert!(withdrawal("call", false).is_empty());
+    assert_eq!(withdrawal("call", true), ["one leader at a time"]);
+    assert!(withdrawal("recipe", false).contains(&"no lease expired early"));
 }
 
 #[test]
