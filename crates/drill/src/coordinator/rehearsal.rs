@@ -14,11 +14,11 @@ use super::background::Background;
 use super::catch_up::History;
 use super::crew::Crew;
 use super::{Run, dataset, overload, wait_for};
-use crate::check::{self, Case};
+use crate::check::{self, Case, Check};
 use crate::clock::Moment;
 use crate::evidence::{Evidence, Stage};
-use crate::fleet::{Campaign, Generation};
-use crate::meeting::Cue;
+use crate::fleet::{Campaign, Generation, Shape};
+use crate::meeting::{Cue, Progress};
 use crate::report::{Findings, Meters, Observations, Report};
 use crate::workload::{Fault, Workload};
 
@@ -76,9 +76,19 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
             never = meter(run, origin, &mut meters) => match never {},
         }
     } else {
+        let progress = describe(crew.progress(Generation::First)?, shape);
+        let leased_keys = auditor.record.lock().leased_keys;
+        let problem =
+            format!("the workload never began: {progress}, {leased_keys} leased keys audited");
+        // Stragglers may be ready by the time that evidence is taken, and pass every other check.
+        let check =
+            Check::new("the first fleet came up in time", "fleets").judging([Some(problem)]);
         (
             clock.now(),
-            Findings::note("The first fleet never came up, so the workload did not begin."),
+            Findings {
+                checks: vec![check],
+                ..Findings::default()
+            },
         )
     };
 
@@ -177,14 +187,7 @@ async fn wait_for_fleet(
     let shape = &run.fleet.shape;
     wait_for(ramp.max(shape.ttl) + run.args.timing.give_up, async || {
         let progress = crew.progress(generation)?;
-        run.status.show(format!(
-            "{} of {} ready, {} of {} services led, {} sessions lost",
-            progress.ready,
-            shape.instances,
-            progress.leaders,
-            shape.services,
-            progress.sessions_lost
-        ));
+        run.status.show(describe(progress, shape));
         let only_the_living =
             auditor.record.lock().leased_keys == u64::from(shape.instances) * KEYS_PER_INSTANCE;
         Ok(progress.ready == shape.instances
@@ -192,6 +195,18 @@ async fn wait_for_fleet(
             && only_the_living)
     })
     .await
+}
+
+fn describe(progress: Progress, shape: &Shape) -> String {
+    let Progress {
+        ready,
+        leaders,
+        sessions_lost,
+    } = progress;
+    let (instances, services) = (shape.instances, shape.services);
+    format!(
+        "{ready} of {instances} ready, {leaders} of {services} services led, {sessions_lost} sessions lost"
+    )
 }
 
 /// The part of the run that is measured.
