@@ -30,7 +30,7 @@ const SAVED_WRITES: f64 = 6_000.0;
 const USUAL_HOLD: Duration = Duration::from_millis(160);
 /// While renewals are slow, the hold grows by this many times their extra delay, and the allowance
 /// shrinks in the square of that proportion.
-const CONGESTION_FACTOR: u32 = 4;
+const CONGESTION_FACTOR: u32 = 8;
 const CONGESTED_HOLD: Duration = Duration::from_secs(2);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);

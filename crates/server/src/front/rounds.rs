@@ -54,6 +54,8 @@ const LEAST_SLACK: Duration = Duration::from_millis(150);
 const MOST_SLACK: Duration = Duration::from_secs(5);
 /// How long a slow round is remembered.
 const SLOWNESS_MEMORY: Duration = Duration::from_millis(500);
+/// A slower one is remembered for as long as it took, since the next may take that long to tell.
+const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Rounds {
     writes: Lane<Command, Fresh<Reply>>,
@@ -69,7 +71,9 @@ pub(crate) struct Rounds {
 type Delay = Cell<Option<(Duration, Instant)>>;
 
 fn recent(delay: &Delay) -> Duration {
-    let recent = delay.get().filter(|(_, at)| at.elapsed() < SLOWNESS_MEMORY);
+    let recent = delay
+        .get()
+        .filter(|&(delay, at)| at.elapsed() < SLOWNESS_MEMORY.max(delay.min(LONGEST_MEMORY)));
     recent.map_or(Duration::ZERO, |(delay, _)| delay)
 }
 

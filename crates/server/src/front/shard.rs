@@ -32,8 +32,9 @@ use crate::server::Server;
 
 /// Accepted connections that may wait for one shard.
 const DOOR_CAPACITY: usize = 65_536;
-/// While renewals are slow, new clients start this fraction of the extra delay apart.
-const CONGESTION_PER_PAUSE: u32 = 16;
+/// Renewals that are this much slower than usual hold new clients back.
+const CONGESTED: Duration = Duration::from_millis(50);
+const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
 /// Connections shed in one check while descriptors are short.
 const SHED_PER_CHECK: usize = 256;
 /// Connections checked between two passes over the shard's other work.
@@ -97,10 +98,10 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             spawn_local(async move {
                 entering
                     .entrance
-                    .turn(|| entering.rounds.congestion() / CONGESTION_PER_PAUSE)
+                    .turn(async || entering.wait_out_congestion().await)
                     .await
             });
-            spawn_local(async move { leaving.exit.turn(Duration::default).await });
+            spawn_local(async move { leaving.exit.turn(async || {}).await });
             shard.follow_health().await;
             std::future::pending::<()>().await;
         });
@@ -197,6 +198,15 @@ impl Shard {
         self.service.send_replace(Service::Stopping);
         for (_, connection) in self.connections.borrow().iter() {
             connection.wind_down();
+        }
+    }
+
+    /// While renewals are slow, new clients start one for each round trip to a majority. If the disk
+    /// is what is slow, that costs them little. If it is the network, more clients than it can
+    /// carry would cost those already up their sessions.
+    async fn wait_out_congestion(&self) {
+        if self.rounds.congestion() > CONGESTED {
+            let _ = tokio::time::timeout(LONGEST_CONGESTION_WAIT, self.confirm()).await;
         }
     }
 

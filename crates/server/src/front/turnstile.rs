@@ -12,7 +12,7 @@ use std::{
 
 use tokio::sync::{Notify, oneshot};
 
-/// However long passes are, one client goes through for each of these, so none waits for ever.
+/// However long a pass is, it lets one client through for each of these.
 const SLOWEST_PACE: Duration = Duration::from_millis(20);
 
 /// Each connection waits at most once at a time, which bounds the queue.
@@ -42,23 +42,21 @@ impl Turnstile {
         self.queue.borrow().len()
     }
 
-    /// `pause` is how long to wait between clients, besides a pass.
-    pub(super) async fn turn(&self, pause: impl Fn() -> Duration) {
+    /// `before_each` may wait for a reason of its own, which earns no extra clients.
+    pub(super) async fn turn(&self, before_each: impl AsyncFn()) {
         let mut quota = 1;
         loop {
             while self.waiting() == 0 {
                 self.filled.notified().await;
             }
+            before_each().await;
             while quota > 0
                 && let Some(waiter) = self.queue.borrow_mut().pop_front()
             {
                 quota -= usize::from(waiter.send(()).is_ok());
             }
             let started = Instant::now();
-            match pause().min(SLOWEST_PACE) {
-                Duration::ZERO => tokio::task::yield_now().await,
-                pause => tokio::time::sleep(pause).await,
-            }
+            tokio::task::yield_now().await;
             quota = 1.max(started.elapsed().div_duration_f64(SLOWEST_PACE).round() as usize);
         }
     }
@@ -79,7 +77,7 @@ mod tests {
             waiter
         });
         drop(gone);
-        assert_eq!(turnstile.turn(Duration::default).now_or_never(), None);
+        assert_eq!(turnstile.turn(async || {}).now_or_never(), None);
         assert_eq!(first.now_or_never(), Some(()));
         assert_eq!(second.now_or_never(), None);
     }
