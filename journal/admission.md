@@ -31,9 +31,9 @@ That guess was at best half right. The test kept failing, now by elections, alth
 |---|---|---|---|---|
 | Fixed at 1 MiB | 0 of 1, on a loaded machine | 3 of 3 | 2,099–2,384 | 81–85, 2.2–3.3 s |
 | 256 KiB (`4f26d48`) | | 3 of 5; events stalled in two | 1,059–1,466 | 113–121, 2.2–2.7 s |
-| 64 KiB, kept | 4 of 9 | 7 of 7 | 681–806 | 110–118, 1.9–3.0 s |
+| 64 KiB, kept | 4 of 15 | 11 of 12; events stalled in one | 681–896 | 110–153, 1.6–3.0 s |
 
-So shrinking gives bystanders a third more writes, and costs a flood of large values two thirds of its throughput on such a disk. The samples are small, and I did not find why events stalled in the middle row.
+So shrinking gives bystanders a third more writes, and costs a flood of large values two thirds of its throughput on such a disk. The samples are small, most runs were five to ten at a time on two cores each, and I did not find why events stalled.
 
 ## Renewals under a flood of small puts
 
@@ -41,7 +41,7 @@ The `overload` drill lost a third of its peak, and renewals took 2.5 s. Sampling
 
 Now a late segment syncs every 8 MiB, and writes may use the remaining room only so fast that it lasts three seals. My first version paced each node by its own backlog (`a2f4ffa`). The slowest node still reached the bound, because the others' writes fill its history too. So it now tells them its pace. A node whose seals take over 2 s says nothing, so a faulty minority cannot slow the rest for long.
 
-One 10 s run each. All but the first of the 40,000 rows shared the machine with builds, at load averages of 70 to 220, so peaks are not comparable.
+One 10 s run each. All but the quiet one shared the machine with builds, at load averages of 70 to 220, so peaks are not comparable.
 
 | Version | Instances | Peak puts/s | Useful | Renewal p99 | Normal again | Apply lag seen |
 |---|---|---|---|---|---|---|
@@ -49,11 +49,13 @@ One 10 s run each. All but the first of the 40,000 rows shared the machine with 
 | Own backlog only | 4,000 | 229,000 | 92% | 0.89 s | 1.8 s | 0.4 s |
 | No pacing, quiet machine | 40,000 | 288,000 | 67% | 2.5 s | 2.2 s | not sampled |
 | Shared pace from 1.5 segments, kept | 40,000 | 172,000 | 94% | 0.62 s | 2.0 s | none |
+| The same, with later front-end changes | 40,000 | 150,000 | 95% | 2.1 s | 4.6 s | none |
 | From 2 segments, and 256 KiB rounds (`4f26d48`) | 40,000 | 148,000 | 86% | 2.6 s | 3.5 s | none |
 
-The share of the peak improves partly because the peak falls. The drill measures it over 4 s, which used to borrow from the backlog. Pacing from 1.5 segments also idles the sealer at times: the unit test's model, with one faulty disk, writes 51 segments of a possible 60. I tried the last row to win that back. Apply kept up, but shards took over half a second to answer, and renewals waited there.
+The share of the peak improves partly because the peak falls. The drill measures it over 4 s, which used to borrow from the backlog. Pacing from 1.5 segments also idles the sealer at times: the unit test's model, with one faulty disk, writes 51 segments of a possible 60. I tried the last row to win that back. Apply kept up, but shards took over half a second to answer, and renewals probably waited there. I blamed the settings and went back; the next run was nearly as slow, so one run cannot tell them apart.
 
 ## Still open
 
 - The fleet's background puts take 10 s at p99 during the flood. They are 600 a second on each of five connections, and a fair share is under 300.
-- A shard that a flood saturates reads renewals late. Only the shrinking of rounds limits that.
+- Renewals are not yet reliably prompt. Apply no longer holds them up, but a shard that a flood saturates seems to read them late. Untried: smaller reads on a busy shard, where one 32 KiB turn admits about 100 small puts against a share of 32.
+- The fault test usually fails on two cores while its proxy shares a process with the flood.
