@@ -21,6 +21,14 @@ Work waits where it is cheapest to hold and can still be dropped.
 | After it, for 3 s at most | The limit's expiry let everyone in at once. Passes lasted seconds, and on a host short of CPU five live sessions were lost. |
 | After it, with no limit but a slowest pace of one in 20 ms | Kept. |
 
+That measures only the shard's own CPU. On separate machines the network filled first, with the
+servers at 1.3 cores of 4. The turnstile stayed open, renewals took seconds, and 1,114 live sessions
+expired ([separate-machines.md](separate-machines.md)). Holding events longer and spacing new clients up
+to 20 ms apart while renewals are slow was not enough: 20 shards at that pace still admit 1,000 a
+second, and 2,450 sessions expired. Now, while a round of renewals takes over 125 ms, each new client
+waits for a round trip to a majority. A pause reckoned from the renewals' delay would have done too,
+but would also throttle a cluster whose only fault is a slow disk.
+
 ## Bystanders on slow disks
 
 The first write queue was first come, first served. The fault test (200 ms syncs, 3,000 writers of 64 KiB, two cores) showed other connections' small writes starving, so the lane became fair (`24991a3`). The test still failed. We blamed the fixed windows behind the lane, and made rounds shrink (`679a6c6`).
@@ -57,5 +65,5 @@ The share of the peak improves partly because the peak falls. The drill measures
 ## Still open
 
 - The fleet's background puts take 10 s at p99 during the flood. They are 600 a second on each of five connections, and a fair share is under 300.
-- Renewals are not yet reliably prompt. Apply no longer holds them up, but a shard that a flood saturates seems to read them late. Untried: smaller reads on a busy shard, where one 32 KiB turn admits about 100 small puts against a share of 32.
+- Renewals are not yet reliably prompt. Apply no longer holds them up, but a shard that a flood saturates seems to read them late. One 32 KiB turn admitted about 100 small puts against a share of 32, so a turn on a busy shard is now 4 KiB. The runs above are from before that.
 - The fault test usually fails on two cores while its proxy shares a process with the flood.

@@ -42,6 +42,8 @@ const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
 /// Past this much on the shard, a connection gets only `BUSY_SHARE`.
 const BUSY_SHARD: Usage = Usage::new(4096, 32 << 20);
 const BUSY_SHARE: Usage = Usage::new(32, 64 << 10);
+const TURN_BYTES: usize = 32 << 10;
+const BUSY_TURN_BYTES: usize = 4 << 10;
 
 /// Memory that replies may hold while they wait for their clients.
 pub(super) const CONNECTION_REPLY_BYTES: usize = 64 << 20;
@@ -195,13 +197,26 @@ impl Intake {
     }
 
     pub(super) fn is_open(&self) -> bool {
-        let idle_shard = self.shard.get().is_below(BUSY_SHARD);
-        let share = if idle_shard {
-            CONNECTION_SHARE
-        } else {
+        let share = if self.shard_is_busy() {
             BUSY_SHARE
+        } else {
+            CONNECTION_SHARE
         };
         self.own.get().is_below(share)
+    }
+
+    /// A connection that has been read this much lets the others have a turn. Calls count only once
+    /// they start, so this is also how far past its share it can get.
+    pub(super) fn turn_bytes(&self) -> usize {
+        if self.shard_is_busy() {
+            BUSY_TURN_BYTES
+        } else {
+            TURN_BYTES
+        }
+    }
+
+    fn shard_is_busy(&self) -> bool {
+        !self.shard.get().is_below(BUSY_SHARD)
     }
 }
 

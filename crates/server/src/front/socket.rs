@@ -21,8 +21,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::connection::Connection;
 
-/// A connection that has been read this much lets the others have a turn.
-const TURN_BYTES: usize = 32 << 10;
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
 
@@ -78,7 +76,7 @@ impl AsyncRead for Socket {
             };
         }
         let read_in_turn = std::mem::take(&mut self.read_in_turn);
-        if read_in_turn >= TURN_BYTES {
+        if read_in_turn >= self.connection.intake.turn_bytes() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
