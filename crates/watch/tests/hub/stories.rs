@@ -140,7 +140,7 @@ fn periodic_progress_goes_only_to_idle_watches_that_asked() {
 }
 
 #[test]
-fn a_change_that_many_watch_waits_for_a_sweep() {
+fn a_change_that_many_watch_may_be_held_back() {
     let mut rig = Rig::new();
     for (number, key) in ["popular", "popular", "popular", "own"]
         .into_iter()
