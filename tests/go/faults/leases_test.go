@@ -139,7 +139,7 @@ func (h *herd) end() {
 
 // etcd 9360, 12105: a few hundred expiries a second caused time-outs and a long backlog.
 func TestKnown03MassExpiryIsPrompt(t *testing.T) {
-	s := start(t, trial.Config{PlainDisks: true})
+	s := start(t, trial.Config{Direct: true, PlainDisks: true})
 	h := s.herd(s.Voters, sessionTTL/8)
 	h.grow(sized(10_000, 40_000))
 	s.undisturbed(func() {
@@ -150,7 +150,7 @@ func TestKnown03MassExpiryIsPrompt(t *testing.T) {
 
 // etcd 11886: tens of thousands of leases lapsed although they were being renewed.
 func TestKnown04RenewedLeasesSurviveARamp(t *testing.T) {
-	s := start(t, trial.Config{PlainDisks: true})
+	s := start(t, trial.Config{Direct: true, PlainDisks: true})
 	s.undisturbed(func() {
 		h := s.herd(s.Voters, sessionTTL/3)
 		for range 10 {
@@ -164,7 +164,7 @@ func TestKnown04RenewedLeasesSurviveARamp(t *testing.T) {
 // etcd 9911: renewals through followers piled requests and connections onto the leader.
 func TestKnown05RenewalsThroughFollowersSpareTheLeader(t *testing.T) {
 	const slackBytes, slackFiles = 64 << 20, 20
-	s := start(t, trial.Config{PlainDisks: true})
+	s := start(t, trial.Config{Direct: true, PlainDisks: true})
 	leader, followers := s.roles()
 	s.undisturbed(func() {
 		filesBefore, err := leader.OpenFiles()

@@ -44,7 +44,7 @@ func logIn(ctx context.Context, node *cluster.Node) (*clientv3.Client, error) {
 // etcd 9615, 5840: password hashing limited mass reconnection and starved the leader's heartbeats.
 // Each client leaves once it is in, since one process cannot hold 40,000 connections.
 func TestKnown25LoginStormCostsNoSession(t *testing.T) {
-	c := cluster.StartT(t, cluster.Config{Size: 5, Dir: keptDir(t)})
+	c := cluster.StartT(t, cluster.Config{Size: 5, Direct: true, Dir: keptDir(t)})
 	nodes := c.Nodes()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()

@@ -38,7 +38,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 // P8: whole fleets die and start together, and nothing else happens.
 func TestStormCostsNoElectionAndNoSession(t *testing.T) {
 	const wave = 10 * time.Second
-	s := start(t, trial.Config{Replicas: 1, PlainDisks: true})
+	s := start(t, trial.Config{Direct: true, Replicas: 1, PlainDisks: true})
 	s.undisturbed(func() {
 		s.Load.Fleet(load.Fleet{Instances: sized(200, 2000), TTL: sessionTTL, Wave: wave})
 		time.Sleep(2*wave + wave/2)
@@ -48,7 +48,7 @@ func TestStormCostsNoElectionAndNoSession(t *testing.T) {
 // P8: far more writes than slow disks can take, from clients that never back off.
 func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 	const valueBytes, writersPerConnection = 64 << 10, 50
-	s := start(t, trial.Config{Voters: 3})
+	s := start(t, trial.Config{Direct: true, Voters: 3})
 	s.must(s.SetDisk(disk.Slow(200*time.Millisecond), s.Voters...))
 	var connections []*load.Client
 	for i := range sized(60, 300) {
@@ -85,7 +85,7 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 // Sessions that may use any node outlive the loss of a minority, and a planned restart of all.
 func TestSessionsSurviveFailoversAndRollingRestarts(t *testing.T) {
 	t.Parallel()
-	s := start(t, trial.Config{Flags: frequentCheckpoints})
+	s := start(t, trial.Config{Direct: true, Flags: frequentCheckpoints})
 	s.Load.Registers(pause)
 	for range sized(50, 1000) {
 		c, err := load.Dial(s.Load.Recorder, s.Endpoints()...)

@@ -55,7 +55,7 @@ func TestKnown24DiskUseLevelsOffUnderChurn(t *testing.T) {
 	// Compacted history stays on disk for this long, so a shorter phase could not level off.
 	const reclaimDelay = 16 * time.Second
 	phaseBytes := sized(256<<20, 1<<30)
-	s := start(t, trial.Config{Voters: 3, PlainDisks: true, Flags: frequentCheckpoints})
+	s := start(t, trial.Config{Direct: true, Voters: 3, PlainDisks: true, Flags: frequentCheckpoints})
 	churn := func() {
 		for range compactions {
 			s.fill(s.Voters, phaseBytes/compactions/valueBytes, liveKeys, valueBytes)

@@ -107,7 +107,7 @@ func TestKnown12WatchGetsChangesInsideSnapshot(t *testing.T) { watchAcrossSnapsh
 
 // etcd 22264, 13156: a watcher far behind blocked writes, and lock keys were lost.
 func TestKnown13LongCatchUpsDoNotBlockWrites(t *testing.T) {
-	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	s := start(t, trial.Config{Direct: true, Voters: 3, PlainDisks: true})
 	from, watches := s.Load.Head()+1, sized(500, 5000)
 	s.fill(s.Voters, sized(50_000, 1_000_000), watches, 100)
 	s.undisturbed(func() {
@@ -123,7 +123,7 @@ func TestKnown13LongCatchUpsDoNotBlockWrites(t *testing.T) {
 // etcd 16839: watchers that could not keep up drove memory use to many gigabytes.
 func TestKnown14UnreadStreamsCostBoundedMemory(t *testing.T) {
 	const valueBytes = 256 << 10
-	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	s := start(t, trial.Config{Direct: true, Voters: 3, PlainDisks: true})
 	node, puts := s.Voters[0], sized(400, 2000)
 	write := func() { s.fill(s.Voters, puts, 10, valueBytes) }
 	healthy := s.follow(node, allBulk, s.Load.Head()+1)
@@ -168,7 +168,7 @@ func TestKnown15WatchOnCutOffNodeFails(t *testing.T) {
 func TestKnown26WatchChurnDoesNotSlowWrites(t *testing.T) {
 	const openers = 20
 	period, perSecond := sized(4*time.Second, 30*time.Second), sized(1000, 5000)
-	s := start(t, trial.Config{PlainDisks: true, Flags: frequentCheckpoints})
+	s := start(t, trial.Config{Direct: true, PlainDisks: true, Flags: frequentCheckpoints})
 	s.undisturbed(func() {
 		from := s.Load.Now()
 		ctx, cancel := context.WithTimeout(s.ctx, 3*period)

@@ -41,6 +41,9 @@ type Config struct {
 	Flags    []string
 	// BallastMiB is how much unchanging data the store starts with.
 	BallastMiB int
+	// Direct leaves out the peers' proxies, so no link can be cut. They run in this process, and
+	// when its own load starves them they hold up heartbeats: a fault that nobody asked for.
+	Direct bool
 	// PlainDisks leaves out the faulty disks, whose journal slows large writes.
 	PlainDisks bool
 	// Seed fixes the choice of faults. Timing still differs between runs.
@@ -72,7 +75,7 @@ func Start(config Config) (*Trial, error) {
 		return nil, err
 	}
 	t.Cluster, err = cluster.Start(cluster.Config{
-		Command: config.Command, Size: cmp.Or(config.Voters, 5), Dir: config.Dir, Flags: config.Flags,
+		Command: config.Command, Size: cmp.Or(config.Voters, 5), Dir: config.Dir, Flags: config.Flags, Direct: config.Direct,
 		Prepare: func(node *cluster.Node) (err error) {
 			if t.disks[node], err = disk.New(library, node.DataDir); err == nil && !config.PlainDisks {
 				node.Env = t.disks[node].Env()
