@@ -52,3 +52,20 @@ Five one-core servers and a two-core client, at 04ea741, with `--snapshot-count 
 | 140 s, on the same data | 24 power cuts of all five, one node wiped in 9 of them; disks at 300 IOPS | 92,077 | Failed: the cluster stayed down after the 19th cut. See the checkpoint bug in [bugs-fault-test.md](bugs-fault-test.md). |
 
 The fix was confirmed with simulated power cuts on one machine, not on separate ones.
+
+## At full size
+
+Known faults 3, 4, 9 and 25 (at 10ef4bc) and 5, 10, 13 and 14 (at 3c611bf) passed with `-full`, once each, on the shared 32-core machine. The others have run only at the small size.
+
+| Test | Size | Seen |
+|---|---|---|
+| 3 | 40,000 leases abandoned together | All gone 8.1 s after renewals stopped; put p99 10 ms |
+| 4 | 60,000 renewed leases | None lost; put p99 18 ms |
+| 5 | 40,000 leases renewed twice a second | Leader at 213, then 226 MiB |
+| 13 | 5,001 watches from a million revisions back | All current in 3.3 s; put p99 13 ms |
+| 14 | 1,000 unread streams, 2 GB written | 660, then 702 MiB |
+| 25 | 40,000 clients logging in, 500 at a time | All in after 7.2 s |
+
+## A second look at a change to the drill's checker
+
+1c9a035 stops taking a withdrawn Campaign key for an expiry. I read the diff and did not run it. It is as strict for single holders and early expiry: the recipe is judged as before, a session's other leased keys still show an early expiry, and a winner whose key vanishes still counts as a rival until its lease could have ended. It is looser in one way. With the Campaign call it excuses every early deletion of an election key, without evidence that the call was cut off, so a key wrongly taken from a waiter, or from a winner that nobody succeeds, now passes. The fault test's P7 check covers the winner's case, and nothing here covers the waiter's.
