@@ -13,6 +13,7 @@
 - The disk-growth test ran its phases in 2 s each, but compacted history stays for 15 s. Each phase now outlasts that, and writes twice as much.
 - When the overload test first failed, I took the late replies for permitted delay and judged commits by the log alone. That was too lenient: the delay was hitting innocent connections. The test now demands both.
 - The peers' proxies run in the test's own process. On two cores, 3,000 writers starved them, and they held heartbeats for 1 to 2 s, so a test of "load alone" had a link fault in it. The overload test passed 4 of 9 runs with the proxies and 7 of 7 without. Tests that require no election or no lost session now let peers dial each other directly; no limit changed.
+- The overload test measured event stalls on the log's watch, which gives up its stream after 0.5 s of silence and catches up again elsewhere. On two cores it kept doing so, and showed 3.8 s without events while 151 writes were acknowledged. The same 3 s limit now applies to a watch that stays on one node, on the bystanders' keys. On two cores the test has little margin: a bystander's write has taken 3.95 s of its 4.
 - Once, on a crowded machine, `TestSessionsSurviveFailoversAndRollingRestarts` lost 7 of 50 sessions. Commits had nearly stopped 7 s before the leader was killed, and another cluster in the same test process stalled at the same time. The proxies or the shared disk would explain both, but I proved neither. The next three runs passed.
 - etcd's Go client 3.7.5 panics ("send on closed channel") if a requested progress notice arrives on a stream where a watch is being cancelled. The load now keeps the two on separate streams.
 - Raw streams did not ask for `prev_kv` although their record said so. The checker reported it at once.

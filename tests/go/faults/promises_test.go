@@ -57,6 +57,8 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 		defer c.Close()
 		connections = append(connections, c)
 	}
+	// Not the log's watch, which carries the whole flood and starts over elsewhere when it lags.
+	watcher := s.follow(s.Voters[0], history.Prefixed(s.Load.Key("registers/")), s.Load.Head()+1)
 	from, until := s.undisturbed(func() {
 		writers, end := len(connections)*writersPerConnection, time.Now().Add(sized(sessionTTL+2*time.Second, time.Minute))
 		memory := s.peak(s.Voters, (*cluster.Node).ResidentBytes, func() {
@@ -70,7 +72,7 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 		t.Logf("the fullest node held %d MiB", memory>>20)
 		require.Less(t, memory, int64(4<<30))
 	})
-	require.Less(t, check.LongestSilence(s.Load.Log.Watch(), from, until), maxStall(), "events stalled")
+	require.Less(t, check.LongestSilence(watcher.Watch(), from, until), maxStall(), "events stalled")
 	s.must(s.AwaitCommit(s.Voters...))
 	bystanders := slices.DeleteFunc(slices.Clone(s.Load.Ops()), func(op history.Op) bool {
 		return !op.Writes() || strings.HasPrefix(op.Key, s.Load.Key("flood/"))
