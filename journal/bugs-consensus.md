@@ -17,6 +17,8 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 | Rereading | A slow follower was sent 10 MB/s beyond its window. | See `rounds.md`. | `a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window` |
 | Rereading | A replica that was fetching a snapshot changed source every 2 s, to one that had not kept the log for it. | A source had to make the replica current, rather than make progress. | `a_replica_stays_with_its_source_through_a_long_transfer` |
 
+Still open: seeds 40865 and 58127 at `376b6f8`. See `simulator.md`.
+
 ## Faults in the simulator itself
 
 Each made a run fail to make progress. None weakened a check on safety, except as the second row says.
