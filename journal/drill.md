@@ -77,5 +77,6 @@ back-off, as they would be towards a host without power.
 The first full-size `blip --campaign call` failed three checks: 78,331 leases "ended early". The
 record took any deletion of a leased key for its lease's end. But when a waiting Campaign call loses
 its connection, the server deletes that one key, as etcd does, and a blip cuts off 39,200 of them. The
-check was wrong. With `--campaign call` the record now tells the two apart. A candidate that was told
-it had won must still keep its key for its whole lease, and the lease's other keys still show its end.
+check was wrong. With `--campaign call` the record now tells the two apart. The first version excused any
+early deletion of a candidate's key, which an independent review found looser than the old check. Now
+the candidate must not have won, and must have died or left a connection.

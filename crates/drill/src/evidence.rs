@@ -130,6 +130,8 @@ pub struct InstanceEvidence {
     /// When it died in the blip, or gave its evidence.
     pub alive_until: Moment,
     pub killed: bool,
+    /// It has given up on a connection, and so on the calls that were open on it.
+    pub moved: bool,
     /// More than one only if a session was lost.
     pub sessions: Vec<Session>,
     pub writes: Vec<Write>,
@@ -150,6 +152,7 @@ impl InstanceEvidence {
             stages: Default::default(),
             alive_until: due,
             killed: false,
+            moved: false,
             sessions: Vec::new(),
             writes: Vec::new(),
             views: Vec::new(),

@@ -163,6 +163,12 @@ impl Case<'_> {
     fn early_expiry(&self) -> Check {
         Check::new("no lease expired early", "sessions").judging(self.sessions().map(
             |(instance, session)| {
+                if self.dropped_from_line(instance, session) {
+                    return Some(format!(
+                        "the candidate's key of {} went before its lease",
+                        instance.name()
+                    ));
+                }
                 let early = session.safe_until - self.end_of(session)?;
                 (early > self.clock_error).then(|| {
                     format!(
@@ -173,6 +179,28 @@ impl Case<'_> {
                 })
             },
         ))
+    }
+
+    /// A candidate's key may go before its lease only if it had not won and its call was cut off.
+    fn dropped_from_line(&self, instance: &InstanceEvidence, session: &Session) -> bool {
+        let expired = self
+            .record
+            .lease(session.lease)
+            .and_then(|lease| lease.expired);
+        let line = self
+            .record
+            .candidates
+            .get(&instance.service)
+            .into_iter()
+            .flatten();
+        line.filter(|own| own.lease == session.lease).any(|own| {
+            own.left.is_some_and(|left| {
+                let withdrawn = expired.is_none_or(|expired| expired.revision != left.revision);
+                let won = session.win.is_some_and(|win| win.token == own.token);
+                let dead = instance.killed && left.at + self.clock_error >= instance.alive_until;
+                withdrawn && (won || !(dead || instance.moved))
+            })
+        })
     }
 
     fn dead_sessions(&self) -> Check {
@@ -221,12 +249,13 @@ impl Case<'_> {
         let rival = candidates[..place].iter().find(|rival| {
             let gone_by_revision = rival
                 .left
-                .is_some_and(|left| win.revision.is_none_or(|told| left <= told));
+                .is_some_and(|left| win.revision.is_none_or(|told| left.revision <= told));
             let expired = self
                 .record
                 .lease(rival.lease)
                 .and_then(|lease| lease.expired);
-            let withdrawn = rival.left != expired.map(|expired| expired.revision);
+            let withdrawn =
+                rival.left.map(|left| left.revision) != expired.map(|expired| expired.revision);
             let may_still_act = sessions.get(&rival.lease).is_some_and(|session| {
                 // A waiter whose call was cut off cannot think that it leads. A winner can.
                 let won = session.win.is_some_and(|won| won.token == rival.token);

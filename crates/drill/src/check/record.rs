@@ -61,7 +61,7 @@ pub struct LeaseState {
 pub struct Candidacy {
     pub lease: i64,
     pub token: i64,
-    pub left: Option<i64>,
+    pub left: Option<Sighting>,
 }
 
 #[derive(Clone, Copy)]
@@ -149,7 +149,7 @@ impl Record {
                 .iter_mut()
                 .rfind(|other| other.lease == before.lease)
             {
-                last.left = Some(event.revision);
+                last.left = Some(sighting);
             }
         } else if before.digest.is_none() {
             candidates.push(Candidacy {

@@ -214,19 +214,24 @@ fn a_win_before_the_older_candidate_is_gone_is_caught() {
 
 #[test]
 fn only_a_waiter_in_a_campaign_call_may_lose_its_key_before_its_lease() {
-    let withdrawal = |campaign, a_won: bool| {
+    let withdrawal = |campaign, a_won: bool, a_died_at_ms| {
         failures_after(|story| {
             story.campaign = campaign;
             story.history[4].1 = at_ms(1500);
             story.history[5].0.revision = 7;
             story.deliver_to_b(&[2, 5]);
             story.a.sessions[0].win.take_if(|_| !a_won);
+            story.a.alive_until = at_ms(a_died_at_ms);
             story.b_win().at = at_ms(1600);
         })
     };
-    assert!(withdrawal("call", false).is_empty());
-    assert_eq!(withdrawal("call", true), ["one leader at a time"]);
-    assert!(withdrawal("recipe", false).contains(&"no lease expired early"));
+    assert!(withdrawal("call", false, 500).is_empty());
+    assert_eq!(withdrawal("call", false, 2000), ["no lease expired early"]);
+    assert_eq!(
+        withdrawal("call", true, 500),
+        ["no lease expired early", "one leader at a time"]
+    );
+    assert!(withdrawal("recipe", false, 500).contains(&"no lease expired early"));
 }
 
 #[test]

@@ -81,6 +81,7 @@ impl Instance {
         loop {
             let Err(failure) = self.work_at(endpoint).await;
             self.socket.take();
+            self.evidence.borrow_mut().moved = true;
             self.world.measures.borrow_mut().failures.note(&failure);
             if failure.is(&errors::LEASE_NOT_FOUND) {
                 self.lose_session();
