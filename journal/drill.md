@@ -69,6 +69,12 @@ back-off, as they would be towards a host without power.
   kernel takes 42%, and most of the rest is the chain of wake-ups from socket to `h2` to instance.
   The generator's cost follows the number of writes that the server makes, not the number of events.
   Decoding with prost was never timed, so the scanner's gain is unmeasured.
+- The drill is cheaper than the servers, but not by as much as it should be: 6.2 cores against their
+  11.2 in the first full blip, and 1.5 against 4.4 at 4,000 instances, both on a busy machine.
+- I gave each generator 2,500 instances. With a short ramp its timers then ran 135 ms late, because a
+  lightly loaded cluster sends every event in its own packet. It is now 500 where cores allow.
+- A run whose first fleet came up too late could pass every check if the stragglers got ready while
+  evidence was being taken. That is now a failure of its own.
 - The first run hung before it started: the progress bar's `suspend` holds a lock that its `elapsed`
   takes too.
 

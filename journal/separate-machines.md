@@ -1,15 +1,15 @@
 # Separate machines, and how far from ten times the fleet
 
 The goals were ready p99 of 100 ms for 40,000 instances on five voters, and 250 ms for 400,000 with
-replicas. **Neither was met.** The largest blip that passed every check was 40,000 on 20 replicas, at
-3.5 s. No size met 100 ms; the largest under 250 ms was 5,000. The passing runs are tabulated in
+replicas. **Neither was met.** The largest blip that passed every check was 40,000: at 3.5 s on 20
+replicas, and at 13 s on the five voters. No size met 100 ms; the largest under 250 ms was 5,000. The passing runs are tabulated in
 `docs/scaling.md`. This is the rest, failures included. Every figure is a single run.
 
 ## The machines
 
 Requests for 206 and then 31 machines were refused. Eight started, and 105 of 120 more: five voters
 of 4 cores, a coordinator of 8, 87 one-core generators, 18 replicas of 4 cores and two of 8. That left
-about 35 minutes, so from the third run on the data was 200,000 keys rather than 2,000,000.
+about 35 minutes, so all but the first two runs and the last had 200,000 data keys, not 2,000,000.
 
 Their network is a tunnel, with one thread on each machine. On a loaded node, everything but the
 server used 1.2 to 1.9 cores and the server 1.0 to 1.3. Nodes topped out at 80,000 to 160,000 packets
@@ -30,7 +30,8 @@ a second, in and out together.
 | `03800d7` | 40,000 on the voters, in 30 s | Failed before the blip. 2,450 sessions lost, 5,448 never ready, 53,357 background puts unanswered |
 | `03800d7` | 10,000 on the voters: `blip`, `burst`, two voters cut off, power loss | Passed |
 | etcd 3.7.5 | 10,000 on the same voters | The first fleet came up. The second had not settled 15 s after its ramp, and I stopped the checks 55 s later, so there are no figures. Not tried with 8 cores |
-LASTRUN
+| `75213a4` | 40,000 on the voters, in 30 s | Passed, no session lost. Ready p50 2,015 ms, p99 9,634 ms, lag 0.88 s, put p99 3,064 ms |
+| `75213a4` | The same with 2 GB | Passed, no session lost. Ready p50 2,245 ms, p99 13,369 ms, lag 1.44 s, put p99 3,916 ms |
 
 In no run was an event, list or write wrong, a lease ended early, or a leader elected without a fault.
 In the failed runs on the voters, many watches were still behind at the end.
@@ -53,6 +54,13 @@ while renewals are slow, and did not save the next run. Renewal delay stood at 0
 at that delay clients give up on their node, and each move costs a handshake and 20 resumed watches.
 The drill's clients move sooner than a stock Go client would, so they may make it worse. Either way,
 "load alone costs no live session" did not hold when the load saturated the network.
+
+What worked was never entering that state. With `488730e`, a node whose renewals are slow admits one
+new client for each round of read confirmation, so admission slows with the network itself. Renewal
+delay then mostly stayed at or under 0.3 s, and both later runs kept every session, with the fleet 9
+and 11 s late. They were given longer to come up than the failed ones (60 and 75 s past the ramp), and
+needed 10. Whether a node can leave the collapsed state once in it was not tested, and the runs with
+replicas were not repeated on this commit.
 
 **Two voters cut off** cost 8.5 s of leadership lag, against 2.7 s for a killed leader. A dead node
 refuses a connection at once, but a cut-off one costs each client a time-out of 2.5 s, and there were
