@@ -133,6 +133,7 @@ impl Loads {
         let mut sum = Load {
             has_clients: now < self.has_clients_until,
             lagging: now < self.lagging_until,
+            recovering: false,
         };
         for (load, at) in self.below.values() {
             sum.has_clients |= load.has_clients;

@@ -72,6 +72,9 @@ pub enum Refusal {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Condition {
     Down,
+    /// In touch, but no witness for a node that restarts. A majority that needed it could be left
+    /// waiting for ever.
+    Recovering,
     Behind,
     Current,
 }
@@ -150,7 +153,7 @@ impl Membership {
         }
         let up = next
             .voters()
-            .filter(|id| condition(*id) != Condition::Down)
+            .filter(|id| matches!(condition(*id), Condition::Behind | Condition::Current))
             .count();
         if up < next.majority() {
             return Err(Refusal::WouldLoseQuorum);

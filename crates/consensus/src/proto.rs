@@ -205,6 +205,9 @@ pub struct Load {
     /// Renewals may be held up on the way to the log.
     #[prost(bool, tag = "2")]
     pub lagging: bool,
+    /// The sender itself could not yet vouch for the log.
+    #[prost(bool, tag = "3")]
+    pub recovering: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

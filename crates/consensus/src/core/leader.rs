@@ -49,6 +49,7 @@ struct Follower {
     told_commit: LogIndex,
     /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
     check_due: bool,
+    recovering: bool,
 }
 
 struct Handover {
@@ -135,6 +136,12 @@ impl Core {
         self.lead().followers.entry(id).or_default()
     }
 
+    pub(super) fn note_recovering(&mut self, id: NodeId, recovering: bool) {
+        if self.leading.is_some() && self.members.current.members.contains_key(&id) {
+            self.follower(id).recovering = recovering;
+        }
+    }
+
     fn hears_follower(&self, id: NodeId) -> bool {
         let heard_at = self
             .leading
@@ -158,6 +165,12 @@ impl Core {
             Condition::Current
         } else if !self.hears_follower(id) {
             Condition::Down
+        } else if self
+            .leading
+            .as_ref()
+            .is_some_and(|leading| leading.followers[&id].recovering)
+        {
+            Condition::Recovering
         } else if acknowledged == 0 || acknowledged + CAUGHT_UP_ENTRIES < self.committed().0 {
             Condition::Behind
         } else {

@@ -198,7 +198,10 @@ impl Core {
             Body::Trimmed(base) => self.handle_trimmed(from, base.into()),
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
-            Body::Load(load) => self.loads.report(self.now, from, load),
+            Body::Load(load) => {
+                self.note_recovering(from, load.recovering);
+                self.loads.report(self.now, from, load);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use tidewater_wire::{NodeId, Term};
 use super::Core;
 use crate::batches::Pending;
 use crate::flow::Pacer;
-use crate::proto::{Body, Content, Forward, Run};
+use crate::proto::{Body, Content, Forward, Load, Run};
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
 /// Ends a batch's travels if replicas have chosen each other as sources.
@@ -29,6 +29,7 @@ pub struct Upstream {
     pacer: Pacer,
     peer: Option<NodeId>,
     next_report: Duration,
+    reported_recovering: bool,
 }
 
 impl Upstream {
@@ -40,6 +41,7 @@ impl Upstream {
             pacer: Pacer::default(),
             peer: None,
             next_report: Duration::ZERO,
+            reported_recovering: false,
         }
     }
 }
@@ -125,9 +127,15 @@ impl Core {
             return;
         };
         self.forward(peer);
-        if moved || now >= self.upstream.next_report {
+        let recovering = self.recovery.is_some();
+        let changed =
+            std::mem::replace(&mut self.upstream.reported_recovering, recovering) != recovering;
+        if moved || changed || now >= self.upstream.next_report {
             self.upstream.next_report = now + self.config.heartbeat;
-            let load = self.loads.sum(now);
+            let load = Load {
+                recovering,
+                ..self.loads.sum(now)
+            };
             self.send(peer, Body::Load(load));
         }
     }

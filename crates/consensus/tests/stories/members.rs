@@ -69,6 +69,25 @@ fn a_change_that_would_lose_the_quorum_is_refused() {
 }
 
 #[test]
+fn a_voter_that_is_still_recovering_does_not_count_towards_the_quorum() {
+    let mut cluster = Cluster::new(3);
+    cluster.write(1, "a");
+    cluster.restart_with(3, Disk::empty());
+    cluster.within(SECOND, |cluster| cluster.status(3).leader.is_some());
+    cluster.node(3).disk_stalled = true;
+    cluster.run(SECOND / 2);
+    let remove = || MemberChange::Remove { id: NodeId(2) };
+    assert_eq!(
+        change(&mut cluster, 1, remove()),
+        Err(Refusal::WouldLoseQuorum)
+    );
+
+    cluster.node(3).disk_stalled = false;
+    cluster.run(SECOND);
+    change(&mut cluster, 1, remove()).unwrap();
+}
+
+#[test]
 fn ids_and_urls_are_unique_and_the_last_voter_stays() {
     let mut cluster = Cluster::new(1);
     assert_eq!(
