@@ -1,0 +1,44 @@
+# The baseline, and the runs behind the published figures
+
+The baseline is commit cf7f7e2. Its first full `blip` passed all 15 checks: all ready 30.2 s, leadership
+lag 0.32 s, ready p50 74 ms and p99 2,900 ms, put p99 272 ms, delivery p99 283 ms, global key 1,839 ms,
+12.0 cores, 3,474 MiB. In `burst` the fleet was not ready after 18 s.
+
+The machine and commands are in [docs/performance.md](../docs/performance.md). "Withheld" is the time that
+the host withheld the virtual CPUs. Latencies are in ms. No run is left out.
+
+## Each workload once
+
+At 1791c43: `burst`, `failover`, `failover-pause`, `blackout`, `renewal-storm` and `two-down`, in that order on
+one data folder, then `blip-secure` (ready p99 12,517, 265 s withheld) and `blip-password`. At 1941d96:
+`steady`, `blip-silent` and `slow-watchers` on one data folder, then `raw` and the other fleets.
+
+`--campaign call` failed 3 of 15 checks at 1941d96 (seed 1442502883). The checker took a withdrawn
+candidacy for an expiry; 1c9a035 and 0371b93 correct it.
+
+## Beside etcd 3.7.5, at 376b6f8
+
+In the order run. The unmeasured first fleet started over "warm-up" seconds.
+
+| Server | Instances | Warm-up | Ready p50 | p99 | Lag, s | Put p99 | Delivery p99 | Global key | Cores | MiB | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| etcd (a) | 8,000 | 20 | | | | | | | | | 1.9 |
+| Tidewater | 4,000 | 5 | 15.1 | 26.9 | 0.17 | 5.3 | 12.9 | 18.6 | 3.28 | 482 | 0.4 |
+| etcd | 4,000 | 20 | 28.3 | 1,368 | 5.94 | 212 | 193 | 192 | 7.60 | 359 | 2.2 |
+| Tidewater | 4,000 | 5 | 15.4 | 27.9 | 0.17 | 5.4 | 13.8 | 20.4 | 3.24 | 469 | 0.4 |
+| etcd | 4,000 | 20 | 24.1 | 1,376 | 4.60 | 228 | 219 | 288 | 7.16 | 350 | 1.2 |
+| Tidewater | 4,000 | 5 | 17.2 | 30.0 | 0.17 | 6.2 | 14.1 | 19.7 | 3.51 | 474 | 1.3 |
+| etcd | 2,000 | 10 | 18.9 | 428 | 1.35 | 62 | 56 | 56 | 4.40 | 227 | 0.6 |
+| Tidewater | 30,000 | 12 | 27.1 | 87 | 0.19 | 20.7 | 171 | 226 | 10.0 | 2,740 | 8.6 |
+| etcd (b) | 12,000 | 30 | | | | | | | | | 11.1 |
+| etcd (c) | 40,000 | 30 | | | | | | | | | 1.4 |
+| Tidewater | 50,000 | 17 | 54.0 | 496 | 0.24 | 96.8 | 249 | 314 | 12.3 | 3,835 | 14.8 |
+
+Every run with figures passed all 15 checks. etcd's `raw` ran between (b) and (c). We had guessed that
+etcd would carry 8,000, which cost one of its three runs at 4,000.
+
+- (a) The drill gave up waiting 60 s after the blip, and was still checking at the run's limit of 130 s.
+  With more patience it might have given figures.
+- (b) The run ended after 113 s with a Go stack trace from etcd. Only its last lines were kept, so the
+  cause is unknown.
+- (c) The drill gave up on the first fleet, and ended with etcd's "too many requests" at the limit of 110 s.
