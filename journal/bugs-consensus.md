@@ -16,8 +16,7 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 | A scenario, written because no seed needed the rule | A restarted node could stand two changes of membership behind. | It noticed that its log proved a change committed only after its first Raft step. | `a_log_with_two_changes_proves_the_first_committed` |
 | Rereading | A slow follower was sent 10 MB/s beyond its window. | See `rounds.md`. | `a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window` |
 | Rereading | A replica that was fetching a snapshot changed source every 2 s, to one that had not kept the log for it. | A source had to make the replica current, rather than make progress. | `a_replica_stays_with_its_source_through_a_long_transfer` |
-
-Still open: seeds 40865 and 58127 at `376b6f8`. See `simulator.md`.
+| The simulator, seeds 40865 and 58127 at `376b6f8` | A change of members left too few sound nodes, and they waited for ever. | The leader counted a recovering voter as up. See `simulator.md`. | `a_voter_that_is_still_recovering_does_not_count_towards_the_quorum` |
 
 ## Faults in the simulator itself
 

@@ -26,14 +26,14 @@ The last is still thin, so its test searches up to 3,000 seeds. The worst real b
 
 ## The long run
 
-Seeds 0 to 99,999 at `376b6f8`: 478 simulated hours, in 10 min 41 s on 8 threads of a shared machine. **99,998 passed. No seed broke a promise of safety. Two failed to make progress, and are not fixed.** Earlier long runs were stopped at their first few failures, each of which was fixed.
+Seeds 0 to 99,999 at `376b6f8`: 478 simulated hours, in 10 min 41 s on 8 threads of a shared machine. **99,998 passed. No seed broke a promise of safety. Two failed to make progress.** Earlier long runs were stopped at their first few failures, each of which was fixed.
 
-Both have one cause. When it judges a change of membership, the leader counts as up any voter that it has lately heard, even one that has lost its disk or has not yet caught up.
+Both have one cause. When it judges a change of membership, the leader counted as up any voter that it had lately heard, even one that has lost its disk or has not yet caught up.
 
 - Seed 40865: four voters, one just emptied. An addition and a removal, asked for earlier, left two empty nodes among four. They wait for three sound witnesses for ever.
 - Seed 58127: a second voter restarted before it had caught up, with the addition of a third logged behind it.
 
-The nodes wait rather than guess, so nothing is lost, but the cluster stays down until it is rebuilt from a survivor's folder. The likely fix is for followers to say in their load reports whether they are sound, and for the leader to count only those. It came too late to test against the membership tests and a fresh long run.
+The nodes waited rather than guess, so nothing was lost, but the cluster stayed down. Followers now say in their load reports whether they are still recovering, and the leader does not count those (`3b30d54`). With that, **seeds 0 to 99,999 all passed**. The extra reports change what each seed does, so the scenario test is the evidence that this cause is gone. The table is from the run at `376b6f8`.
 
 | What happened, in the seeds that passed | Seeds | Times |
 |---|---|---|
