@@ -51,7 +51,7 @@ Five one-core servers and a two-core client, at 04ea741, with `--snapshot-count 
 | 250 s | 7 power cuts of all five and 3 of one; disks capped at 100 IOPS; links with 5% loss, reordering and duplicates; a two-way and a one-way partition; a wipe; a pause | 204,850 | Passed. The longest time without an acknowledged write was 4.8 s. |
 | 140 s, on the same data | 24 power cuts of all five, one node wiped in 9 of them; disks at 300 IOPS | 92,077 | Failed: the cluster stayed down after the 19th cut. See the checkpoint bug in [bugs-fault-test.md](bugs-fault-test.md). |
 
-The fix was confirmed with simulated power cuts on one machine, not on separate ones.
+The fix was confirmed with simulated power cuts on one machine, not on separate ones: none could be had for a second try.
 
 ## At full size
 
@@ -69,3 +69,23 @@ Known faults 3, 4, 9 and 25 (at 10ef4bc) and 5, 10, 13 and 14 (at 3c611bf) passe
 ## A second look at a change to the drill's checker
 
 1c9a035 stops taking a withdrawn Campaign key for an expiry. I read the diff and did not run it. It is as strict for single holders and early expiry: the recipe is judged as before, a session's other leased keys still show an early expiry, and a winner whose key vanishes still counts as a rival until its lease could have ended. It is looser in one way. With the Campaign call it excuses every early deletion of an election key, without evidence that the call was cut off, so a key wrongly taken from a waiter, or from a winner that nobody succeeds, now passes. The fault test's P7 check covers the winner's case, and nothing here covers the waiter's.
+
+## A second look at the simulator's corrections
+
+I read the last table of [bugs-consensus.md](bugs-consensus.md), not the code. The first and third rows change what the simulated operator does and no check, though the first means that a replica whose flags name only removed members is no longer tried. The second loosens the check on expiry by 200 ms for each forward jump of a monotonic clock. That is the bound which `docs/guarantees.md` states, for a fault that was not dealt before, and runs without a jump are judged as before.
+
+## The last check
+
+At a05c1e7, with the five runs below sharing one busy machine:
+
+| Run | Result |
+|---|---|
+| The 26 known faults, small size | All passed |
+| The other 9 tests, including every kind of fault once | 8 passed. `TestAnotherMembersFolderDoesNoHarm` failed; see [bugs-fault-test.md](bugs-fault-test.md). |
+| Seed 51, 4 minutes, 5 voters and 2 replicas | 38 rounds, 225,535 calls, passed |
+| Seed 52, 4 minutes, blackouts, wipes and crash loops | 45 rounds, 182,915 calls, passed |
+| Seed 53, 4 minutes, 3 voters and a replica, no compaction | 36 rounds, 148,458 calls, passed |
+
+All 35 tests had passed at 88cd450 a few minutes earlier.
+
+Promised but not checked from outside: that a diverged node stops (seen only under a planted bug), the retry hint on refusals, the bound on late expiry under a slow replica, the times to elect, and anything with TLS.
