@@ -6,7 +6,7 @@
 | A folder left from an earlier cluster with the same flags | The cluster id came from the flags, so the stranger was accepted. It had the later term and longer log, declared itself caught up, and served linearizable reads from the other cluster's data (revision 3000 where the cluster was at 160). Wiped afterwards, it aborted inside raft-rs. It is now recognised, and stops with a message. | `TestAnotherClustersFolderDoesNoHarm` |
 | 3,000 writers of 64 KiB on disks with a 200 ms fsync | Small writes on other connections queued behind the flood and timed out at 4 s. The write queue is now fair between connections. | `TestOverloadBringsOnlyDelayAndRefusals` |
 | Real power cuts on five machines, all at once every 5 s | Nodes rejected their own checkpoint as not matching its hash, seven times in all. When three did so at one restart, the cluster stayed down although two nodes were intact. A key that was deleted, made again and, after a restart, deleted again left no tombstone in the next delta. The simulator found and 75ffb76 fixed the same bug within the same minutes. | `TestCheckpointsSurviveRepeatedBlackouts`, which fails on 04ea741 in its second round |
-| A copy of another member's folder, at a05c1e7, in one run of five | The node took the other member's id although its `--name` and URLs differed, and peers accepted its connections. After a change of leader it took part and served, while the real member stayed cut off. No wrong answer was seen, but two processes could vote under one id. Not fixed at a05c1e7. | `TestAnotherMembersFolderDoesNoHarm`, which fails only when the copy wins the race to connect |
+| A copy of another member's folder, at a05c1e7, in one run of five | The node took the other member's id although its `--name` and URLs differed, and peers accepted its connections. After a change of leader it took part and served, while the real member stayed cut off. No wrong answer was seen, but two processes could vote under one id. The folder now records its member's name, and a node refuses one whose name and peer URLs are another member's. | `TestAnotherMembersFolderDoesNoHarm`, which fails only when the copy wins the race to connect |
 
 ## Mistakes of the test itself
 

@@ -22,6 +22,8 @@ const FILE: &str = "identity";
 pub struct Identity {
     pub cluster: ClusterId,
     pub id: NodeId,
+    /// The `--name` that the folder was made for.
+    pub name: String,
     /// A hash of the cluster token.
     pub token: u64,
     /// The newest membership heard of.
@@ -49,6 +51,8 @@ struct Encoded {
     founder: bool,
     #[prost(bool, tag = "7")]
     diverged: bool,
+    #[prost(string, tag = "8")]
+    name: String,
 }
 
 impl Identity {
@@ -121,6 +125,7 @@ impl Identity {
         Ok(Self {
             cluster: ClusterId(xxh3_64_with_seed(&ids, lineage).max(1)),
             id,
+            name: config.name.clone(),
             token,
             membership,
             replica: false,
@@ -144,11 +149,29 @@ impl Identity {
         };
         Ok(Self {
             id,
+            name: config.name.clone(),
             replica,
             founder: false,
             diverged: false,
             ..self
         })
+    }
+
+    /// Refuses a copy of another member's folder, with which two processes would vote under one id.
+    /// A member may change its name or its peer URLs, but not both at once, unless it is alone.
+    pub fn check_owner(&self, config: &NodeConfig) -> Result<(), StartError> {
+        let addressed = self.find(config);
+        let is_own = addressed.map_or(self.name == config.name, |id| id == self.id);
+        if is_own || self.replica || self.is_alone() {
+            return Ok(());
+        }
+        Err(StartError::Config(format!(
+            "{} belongs to another member, {:?} ({}): correct --name and \
+             --initial-advertise-peer-urls, or start with an empty folder",
+            config.data_dir.display(),
+            self.name,
+            self.id
+        )))
     }
 
     /// The member that has the configured peer URLs.
@@ -181,6 +204,7 @@ impl Identity {
             replica: self.replica,
             founder: self.founder,
             diverged: self.diverged,
+            name: self.name.clone(),
         };
         encoded.encode_to_vec()
     }
@@ -196,6 +220,7 @@ impl Identity {
             replica: encoded.replica,
             founder: encoded.founder,
             diverged: encoded.diverged,
+            name: encoded.name,
         })
     }
 }

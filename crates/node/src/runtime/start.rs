@@ -91,6 +91,7 @@ pub fn start(
             "{folder} belongs to a {is}: {fix} --replica-of, or use another folder"
         )));
     }
+    store.identity().check_owner(&config)?;
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
