@@ -140,5 +140,8 @@ with a checkpoint, and 5.1 and 16.8 ms in the others.
 280 MiB, and the five folders settled at 1.7 GB. **Both runs failed the drill's checks**: 673 and
 10,694 sessions were lost, some final views were short, and in the second 27,223 puts went
 unacknowledged. The generator itself was frozen for up to 3.6 s and 8.2 s by other work, against a
-TTL of 8 s, which is the likely cause and is not proof. They say nothing about latency. The soak has
-still to be run on a quiet machine.
+TTL of 8 s, which is the likely cause and is not proof. They say nothing about latency.
+
+**A third soak**, at `10ef4bc`, ran at a raised priority, so that the generator was never more than
+2 ms late at p99. It passed all 15 checks. The median of each second's put p99 was 10.9, 6.8, 6.2, 6.5,
+7.7 and 5.5 ms in its six five-minute parts, and followed the machine's other load.
