@@ -42,3 +42,27 @@ etcd would carry 8,000, which cost one of its three runs at 4,000.
 - (b) The run ended after 113 s with a Go stack trace from etcd. Only its last lines were kept, so the
   cause is unknown.
 - (c) The drill gave up on the first fleet, and ended with etcd's "too many requests" at the limit of 110 s.
+
+## The baseline against 3b30d54
+
+The full `blip`, both driven by 3b30d54's drill through `--server`, in the order run. All passed all 15 checks.
+The host was oversubscribed throughout, so the sizes of the differences are rough. The ranges of ready p99
+and put p99 do not overlap; the others do. To save time, the warm-up was 15 s for 3b30d54 and 30 s for the baseline.
+
+| Commit | Ready p50 | p99 | All ready, s | Lag, s | Put p99 | Delivery p99 | Global key | Cores | MiB | Withheld, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| cf7f7e2 | 1,286 | 9,306 | 33.9 | 0.74 | 602 | 643 | 2,264 | 12.1 | 3,556 | 108 |
+| 3b30d54 | 53.5 | 1,425 | 30.8 | 0.40 | 181 | 532 | 697 | 12.1 | 3,590 | 117 |
+| cf7f7e2 | 1,016 | 3,883 | 32.7 | 0.32 | 489 | 696 | 2,100 | 11.7 | 3,529 | 209 |
+| 3b30d54 | 1,245 | 2,589 | 30.9 | 0.48 | 446 | 1,229 | 1,663 | 11.8 | 3,602 | 362 |
+| cf7f7e2 | 113 | 3,293 | 30.4 | 0.38 | 684 | 399 | 798 | 11.8 | 3,509 | 216 |
+| 3b30d54 | 47.4 | 293 | 30.1 | 0.23 | 55.6 | 204 | 367 | 10.9 | 3,607 | 96 |
+
+Then, at 3b30d54:
+
+| Run | Result | Withheld, s |
+|---|---|---|
+| `overload --data-keys 200000`, seed 895884415 | **Failed** 1 of 16 checks: 51,902 of 298,111 background puts unacknowledged. 92,009 calls got no answer. Useful 83.3%, sent 86.3% and refused 1.45% of a peak of 259,308/s; normal after 4.6 s. Not yet diagnosed | 126 |
+| `catch-up --history 2000000` | Passed. 686,718 events owed, caught up in 0.82 s, put p99 214 | 60 |
+| `blip --campaign call --data-keys 200000` | Passed. Ready p50 103, p99 434 | 102 |
+| `blip-secure` | No result: loading took 35 s, and our limit of 90 s stopped it 18 s into the blip | 224 |
