@@ -18,3 +18,5 @@
 - Once, on a crowded machine, `TestSessionsSurviveFailoversAndRollingRestarts` lost 7 of 50 sessions. Commits had nearly stopped 7 s before the leader was killed, and another cluster in the same test process stalled at the same time. The proxies or the shared disk would explain both, but I proved neither. The next three runs passed.
 - etcd's Go client 3.7.5 panics ("send on closed channel") if a requested progress notice arrives on a stream where a watch is being cancelled. The load now keeps the two on separate streams.
 - Raw streams did not ask for `prev_kv` although their record said so. The checker reported it at once.
+
+After the fix for a copied folder, at `4a0e7d4`, all of these tests were run again once, at the small size, and passed.
