@@ -66,3 +66,17 @@ Then, at 3b30d54:
 | `catch-up --history 2000000` | Passed. 686,718 events owed, caught up in 0.82 s, put p99 214 | 60 |
 | `blip --campaign call --data-keys 200000` | Passed. Ready p50 103, p99 434 | 102 |
 | `blip-secure` | No result: loading took 35 s, and our limit of 90 s stopped it 18 s into the blip | 224 |
+
+## On a quiet machine, at 4a0e7d4
+
+No sitting above had a quiet host for the plain blip, so it was run on a second machine of the same size
+once nothing else was running there: `drill blip blip blip --instances 40000 --warm-up 15`, 1.3 s withheld
+in all. These were not alternated with the baseline. Each passed all 15 checks.
+
+| Seed | Ready p50 | p99 | Lag, s | Put p99 | Delivery p99 | Global key | Cores | MiB |
+|---|---|---|---|---|---|---|---|---|
+| 1417317035 | 23.4 | 110 | 0.19 | 17.3 | 185 | 219 | 10.3 | 3,598 |
+| 1520157162 | 22.3 | 75.3 | 0.19 | 12.8 | 180 | 229 | 9.57 | 3,542 |
+| 3339333270 | 22.8 | 117 | 0.34 | 16.6 | 183 | 223 | 9.82 | 3,569 |
+
+Then, with 200,000 keys, `blip-secure` had a ready p99 of 1,303 ms on 13.3 cores, and `blip-password` 56.6 ms.
