@@ -6,7 +6,8 @@
 //! real time, which delays expiry, but it cannot run ahead.
 //!
 //! It is held on purpose when renewals may be stuck: after an election, and while a node lags or
-//! has just fallen silent. Holds draw on a budget, so no node can put off expiry for ever.
+//! has just fallen silent. Holds draw on a budget, so no node can put off expiry for ever. Only
+//! when nobody at all can renew, because nothing commits or no voter serves, is there no limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,7 +43,7 @@ pub struct Stamper {
 pub enum Renewals {
     Flowing,
     Lagging,
-    /// Nothing is committing, so nothing can be renewed. This costs no budget.
+    /// Nothing commits or no voter serves, so nothing can be renewed. This costs no budget.
     Stalled,
 }
 
@@ -133,7 +134,7 @@ impl Loads {
         let mut sum = Load {
             has_clients: now < self.has_clients_until,
             lagging: now < self.lagging_until,
-            recovering: false,
+            ..Load::default()
         };
         for (load, at) in self.below.values() {
             sum.has_clients |= load.has_clients;

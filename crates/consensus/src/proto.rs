@@ -208,6 +208,9 @@ pub struct Load {
     /// The sender itself could not yet vouch for the log.
     #[prost(bool, tag = "3")]
     pub recovering: bool,
+    /// The sender itself answers no clients, and so takes no renewals.
+    #[prost(bool, tag = "4")]
+    pub not_serving: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -42,14 +42,17 @@ pub struct Leading {
     next_give_way: Duration,
 }
 
+/// What a leader knows about one other member.
 #[derive(Default)]
-struct Follower {
+pub struct Follower {
     heard_at: Option<Duration>,
     in_flight: Window,
     told_commit: LogIndex,
     /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
     check_due: bool,
-    recovering: bool,
+    /// These two are as it last reported.
+    pub recovering: bool,
+    pub not_serving: bool,
 }
 
 struct Handover {
@@ -136,10 +139,10 @@ impl Core {
         self.lead().followers.entry(id).or_default()
     }
 
-    pub(super) fn note_recovering(&mut self, id: NodeId, recovering: bool) {
-        if self.leading.is_some() && self.members.current.members.contains_key(&id) {
-            self.follower(id).recovering = recovering;
-        }
+    /// `None` unless this node leads and `id` is a member.
+    pub(super) fn led_member(&mut self, id: NodeId) -> Option<&mut Follower> {
+        (self.leading.is_some() && self.members.current.members.contains_key(&id))
+            .then(|| self.follower(id))
     }
 
     fn hears_follower(&self, id: NodeId) -> bool {
@@ -260,12 +263,14 @@ impl Core {
         let unfinished = committed < self.last_index();
         let needs_lineage = self.members.current.lineage == 0 && self.may_change_members();
         let stall_limit = self.config.election_timeout / 2;
+        // With apply stuck everywhere the log still commits, but every renewal is turned away.
+        let nobody_serves = !self.some_voter_serves();
         let leading = self.lead();
         leading.uncommitted.release(committed);
         if committed > leading.progress.0 || !unfinished {
             leading.progress = (committed, now);
         }
-        let stalled = now >= leading.progress.1 + stall_limit;
+        let stalled = nobody_serves || now >= leading.progress.1 + stall_limit;
         let start_at = if needs_lineage {
             now
         } else if leading.intake.front().is_some() {
@@ -309,16 +314,23 @@ impl Core {
                 leading.pacer.start_round(now, body.batches.len());
             }
             if leading.intake.bytes() < limits.message {
-                let more = leading.intake.front().is_some();
-                let next_round = leading.pacer.next_round(true);
-                self.deadline = if more {
-                    self.deadline.min(next_round)
-                } else {
-                    self.deadline
-                };
+                if leading.intake.front().is_some() {
+                    let next_round = leading.pacer.next_round(true);
+                    self.deadline = self.deadline.min(next_round);
+                }
                 return;
             }
         }
+    }
+
+    fn some_voter_serves(&self) -> bool {
+        let mut followers = self.leading.iter().flat_map(|leading| &leading.followers);
+        self.is_current()
+            || followers.any(|(id, follower)| {
+                !follower.not_serving
+                    && self.members.current.is_voter(*id)
+                    && self.hears_follower(*id)
+            })
     }
 
     /// Whether the followers, the disk and the state machine are all keeping up.

@@ -199,7 +199,10 @@ impl Core {
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Load(load) => {
-                self.note_recovering(from, load.recovering);
+                if let Some(follower) = self.led_member(from) {
+                    follower.recovering = load.recovering;
+                    follower.not_serving = load.not_serving;
+                }
                 self.loads.report(self.now, from, load);
             }
         }

@@ -72,6 +72,14 @@ impl Core {
             .is_some_and(|at| self.now < at + self.config.election_timeout * CURRENT_TIMEOUTS)
     }
 
+    /// How long apply has kept this node's clients waiting. Zero once they have been sent elsewhere.
+    pub(super) fn apply_lag(&self) -> Duration {
+        let oldest = self.reads.unapplied_probes.front();
+        oldest
+            .filter(|_| self.is_current())
+            .map_or(Duration::ZERO, |(_, confirmed_at)| self.now - *confirmed_at)
+    }
+
     pub(super) fn handle_read(&mut self, from: NodeId, request: Read) {
         if self.reads.relayed.len() == MAX_RELAYED_READS {
             self.reads.relayed.pop_front();

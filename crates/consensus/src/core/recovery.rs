@@ -136,7 +136,9 @@ impl Core {
         }
         // If it was the leader, it has restarted since.
         self.doubt_leader(from);
-        self.note_recovering(from, true);
+        if let Some(follower) = self.led_member(from) {
+            (follower.recovering, follower.not_serving) = (true, true);
+        }
         if survey.fence > self.raft.term && !self.is_in_touch_with_leader() {
             self.count(Event::Fenced);
             self.become_follower(Term(survey.fence));

@@ -116,8 +116,9 @@ impl Core {
         {
             self.upstream.pending.send_again();
         }
-        self.loads
-            .report_own(now, self.upstream.pending.lag(now), false);
+        // A renewal is acknowledged only once it is applied, and many clients send no other before.
+        let lag = self.upstream.pending.lag(now).max(self.apply_lag());
+        self.loads.report_own(now, lag, false);
         let Some(peer) = peer else {
             (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
             while self.leading.is_some() && self.upstream.pending.can_send(term) {
@@ -134,6 +135,7 @@ impl Core {
             self.upstream.next_report = now + self.config.heartbeat;
             let load = Load {
                 recovering,
+                not_serving: !self.is_current(),
                 ..self.loads.sum(now)
             };
             self.send(peer, Body::Load(load));

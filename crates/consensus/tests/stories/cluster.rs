@@ -36,12 +36,23 @@ impl Disk {
 pub struct Node {
     pub core: Core,
     pub disk_stalled: bool,
+    /// Entries are still delivered, but the core is not told that they have been applied.
+    pub apply_stalled: bool,
     unsynced: Vec<Write>,
     pub applied: Vec<Committed>,
     pub confirmed: (Ticket, LogIndex),
     pub abandoned: Vec<(Seq, Fate)>,
     pub bytes_sent: usize,
     pub messages_sent: usize,
+}
+
+impl Node {
+    pub fn report_applied(&mut self) {
+        if !self.apply_stalled {
+            self.core
+                .handle_applied(LogIndex(self.applied.len() as u64), true);
+        }
+    }
 }
 
 pub struct Cluster {
@@ -152,6 +163,7 @@ impl Cluster {
         let node = Node {
             core: Core::new(config, recovered, self.now),
             disk_stalled: false,
+            apply_stalled: false,
             unsynced: Vec::new(),
             applied,
             confirmed: Default::default(),
@@ -316,8 +328,7 @@ impl Cluster {
             Output::Write(write) => node.unsynced.push(write),
             Output::Apply(entries) => {
                 node.applied.extend(entries);
-                node.core
-                    .handle_applied(LogIndex(node.applied.len() as u64), true);
+                node.report_applied();
             }
             Output::ReadReady { through, index } => node.confirmed = (through, index),
             Output::Abandoned { seq, fate } => node.abandoned.push((seq, fate)),

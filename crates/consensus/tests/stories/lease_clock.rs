@@ -75,3 +75,30 @@ fn it_stops_while_nothing_commits() {
     });
     assert!(lost > 4200 * MS, "{lost:?}");
 }
+
+/// The log goes on committing, but no node can acknowledge a renewal, and after 3 s none takes one.
+#[test]
+fn it_stops_while_no_voter_applies() {
+    let mut cluster = settled();
+    (1..=5).for_each(|id| cluster.node(id).apply_stalled = true);
+    let lost = lost_in(&mut cluster, 30 * SECOND, |_| {});
+    assert!(lost > 29 * SECOND, "{lost:?}");
+
+    for id in 1..=5 {
+        cluster.node(id).apply_stalled = false;
+        cluster.node(id).report_applied();
+    }
+    assert!(lost_in(&mut cluster, 10 * SECOND, |_| {}) < SECOND);
+}
+
+#[test]
+fn voters_that_do_not_apply_hold_it_only_until_their_clients_are_sent_elsewhere() {
+    for stalled in [&[2][..], &[1], &[1, 2, 4, 5]] {
+        let mut cluster = settled();
+        for &id in stalled {
+            cluster.node(id).apply_stalled = true;
+        }
+        let lost = lost_in(&mut cluster, 30 * SECOND, |_| {});
+        assert!((2 * SECOND..3 * SECOND).contains(&lost), "{lost:?}");
+    }
+}
