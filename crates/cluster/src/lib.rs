@@ -286,9 +286,14 @@ impl Cluster {
 
     /// Asks the node to stop with SIGTERM and waits until it has.
     pub fn terminate(&mut self, node: usize) -> Result<ExitStatus, Error> {
-        self.signal(node, Signal::TERM)?;
-        let process = self.processes[node].take().expect("it was just signalled");
+        let process = self.ask_to_stop(node)?;
         process.wait().map_err(cannot("wait for a node"))
+    }
+
+    /// Sends the node SIGTERM, and leaves the waiting to the caller.
+    pub fn ask_to_stop(&mut self, node: usize) -> Result<Process, Error> {
+        self.signal(node, Signal::TERM)?;
+        Ok(self.processes[node].take().expect("it was just signalled"))
     }
 
     /// Freezes the node. Its sockets stay open and the kernel still acknowledges packets.

@@ -40,6 +40,9 @@ pub struct DrillArgs {
     /// Write the reports as one self-contained page
     #[arg(long, value_name = "FILE")]
     pub(crate) html: Option<PathBuf>,
+    /// backup: the command, split at spaces, to which --endpoints and a file are added [default: tidewater backup]
+    #[arg(long, value_name = "COMMAND")]
+    pub(crate) backup_with: Option<String>,
     #[command(flatten)]
     pub(crate) fleet: FleetArgs,
     #[command(flatten)]
@@ -117,7 +120,7 @@ pub(crate) struct TimingArgs {
     /// The first fleet starts over this long
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     warm_up: Duration,
-    /// Length of steady (120), renewal-storm (30), catch-up (10), overload (60), a slow watcher's stall (60) or each raw test (5)
+    /// Length of steady (120), renewal-storm (30), catch-up (10), overload, backup, rolling-restart (60), a slow watcher's stall (60) or each raw test (5)
     #[arg(long, value_name = "SECONDS", value_parser = nonzero_seconds)]
     duration: Option<Duration>,
     /// When the leader fails [default: 3/4 of a TTL after the blip, amid the expiries]

@@ -127,12 +127,20 @@ impl Series {
     }
 
     pub fn total_outside(&self, excluded: Range<usize>) -> Latencies {
+        self.total_of(|second| !excluded.contains(second))
+    }
+
+    pub fn total_within(&self, included: Range<usize>) -> Latencies {
+        self.total_of(|second| included.contains(second))
+    }
+
+    fn total_of(&self, counts: impl Fn(&usize) -> bool) -> Latencies {
         let mut total = Latencies::default();
         let included = self
             .seconds
             .iter()
             .enumerate()
-            .filter(|(second, _)| !excluded.contains(second));
+            .filter(|(second, _)| counts(second));
         included.for_each(|(_, latencies)| total.merge(latencies));
         total
     }
@@ -153,5 +161,6 @@ mod tests {
         assert_eq!(merged.total().count(), 2);
         assert!((50.0..50.5).contains(&merged.total().p99_ms().unwrap()));
         assert_eq!(merged.total_outside(2..3).p99_ms(), Some(0.1));
+        assert_eq!(merged.total_within(0..2).p99_ms(), Some(0.1));
     }
 }

@@ -33,6 +33,10 @@ pub enum Workload {
     Tenfold,
     /// The fleet runs, through compactions
     Steady,
+    /// Under a running fleet, a backup is saved from the leader
+    Backup,
+    /// Under a running fleet, every node in turn gets SIGTERM and starts again
+    RollingRestart,
     /// All renew in the same instant every 500 ms, and the leader is killed
     RenewalStorm,
     /// Under a running fleet, clients resume watches from hours back while history is compacted
@@ -63,7 +67,13 @@ impl Workload {
     pub fn has_blip(self) -> bool {
         !matches!(
             self,
-            Self::Steady | Self::RenewalStorm | Self::CatchUp | Self::Overload | Self::Raw
+            Self::Steady
+                | Self::Backup
+                | Self::RollingRestart
+                | Self::RenewalStorm
+                | Self::CatchUp
+                | Self::Overload
+                | Self::Raw
         )
     }
 

@@ -398,11 +398,17 @@ pub struct Election {
     pub at: Moment,
 }
 
-/// A fault excuses the first election within `excused`. Any other was caused by load alone.
-pub fn elections(seen: &[Election], mut excused: Option<Range<Moment>>, origin: Moment) -> Check {
+/// Each of the `excused` times excuses its first election. Any other was caused by load alone.
+pub fn elections(
+    seen: &[Election],
+    excused: impl IntoIterator<Item = Range<Moment>>,
+    origin: Moment,
+) -> Check {
+    let mut excused: Vec<_> = excused.into_iter().collect();
     Check::new("load caused no election", "elections").judging(seen.iter().map(|election| {
         let unexcused = excused
-            .take_if(|window| window.contains(&election.at))
+            .extract_if(.., |window| window.contains(&election.at))
+            .next()
             .is_none();
         unexcused.then(|| {
             format!(

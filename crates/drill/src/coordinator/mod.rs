@@ -12,6 +12,7 @@ mod raw;
 mod rehearsal;
 mod security;
 mod site;
+mod upkeep;
 
 use std::fs::File;
 use std::io::Write;

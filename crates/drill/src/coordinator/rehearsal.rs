@@ -13,7 +13,7 @@ use super::auditor::Auditor;
 use super::background::Background;
 use super::catch_up::History;
 use super::crew::Crew;
-use super::{Run, dataset, overload, wait_for};
+use super::{Run, dataset, overload, upkeep, wait_for};
 use crate::check::{self, Case, Check};
 use crate::clock::Moment;
 use crate::evidence::{Evidence, Stage};
@@ -106,7 +106,12 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     let mut evidence = crew.evidence().await?;
     auditor.catch_up(run).await?;
     let store = auditor.compare_with_store(run).await?;
-    let elections = check::elections(&run.pool.elections(), election_window(run, origin), origin);
+    let excused = findings
+        .handovers
+        .iter()
+        .cloned()
+        .chain(election_window(run, origin));
+    let elections = check::elections(&run.pool.elections(), excused, origin);
     // The record is held first. Ending the generators cancels their Campaign calls, and the keys
     // that those withdraw would pass for early expiries.
     let record = auditor.record.lock();
@@ -227,6 +232,8 @@ async fn play(
     }
     match shape.workload {
         Workload::Overload => return overload::run(run).await,
+        Workload::Backup => return upkeep::back_up(run, origin).await,
+        Workload::RollingRestart => return upkeep::restart_in_turn(run, origin).await,
         Workload::Steady => return compact_regularly(run, auditor, origin).await,
         Workload::RenewalStorm => clock.sleep_until(origin + shape.duration).await,
         workload => {

@@ -2,10 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::OsString;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tidewater_cluster::{Cluster, Spec, Usage};
 use tokio::task::JoinSet;
@@ -20,8 +22,9 @@ use crate::clock::Clock;
 use crate::workload::{Fault, Security, Workload};
 
 /// A node may have gigabytes to load.
-const OWN_START_LIMIT: Duration = Duration::from_secs(180);
+pub const OWN_START_LIMIT: Duration = Duration::from_secs(180);
 const GIVEN_START_LIMIT: Duration = Duration::from_secs(10);
+const STOP_LIMIT: Duration = Duration::from_secs(30);
 const LIFE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Site {
@@ -33,6 +36,7 @@ pub struct Site {
     keep_data: bool,
     patience: Duration,
     kind: Kind,
+    litter: RefCell<Vec<TempDir>>,
 }
 
 enum Kind {
@@ -65,6 +69,7 @@ impl Site {
             claimed: Cell::new(false),
             keep_data: own || args.given.keep_data,
             patience: args.timing.patience,
+            litter: RefCell::default(),
             kind: if own {
                 Kind::Own {
                     spec: Box::new(own_spec(args, machine)?),
@@ -89,6 +94,10 @@ impl Site {
             self.may_compact || workload != Workload::CatchUp,
             "catch-up compacts the whole cluster: pass --allow-compaction if that is acceptable"
         );
+        ensure!(
+            self.is_own() || workload != Workload::RollingRestart,
+            "{workload} needs a cluster that the drill starts: run steady, and restart the nodes yourself"
+        );
         match &self.kind {
             Kind::Given(access) => match workload.security() {
                 Security::Plain => {}
@@ -102,10 +111,11 @@ impl Site {
                 ),
             },
             Kind::Own { .. } => {
-                let loses_a_voter = workload == Workload::TwoDown
-                    || workload
-                        .fault()
-                        .is_some_and(|fault| fault != Fault::KillAll);
+                let loses_a_voter =
+                    matches!(workload, Workload::TwoDown | Workload::RollingRestart)
+                        || workload
+                            .fault()
+                            .is_some_and(|fault| fault != Fault::KillAll);
                 ensure!(
                     args.own.nodes >= 3 || !loses_a_voter,
                     "{workload} needs at least 3 nodes"
@@ -244,6 +254,29 @@ impl Site {
                 .collect();
             Ok(cluster.kill_together(&spare)?)
         })
+    }
+
+    /// Sends one of the drill's own nodes SIGTERM, and returns its name once it has exited cleanly.
+    pub async fn stop(&self, node: usize) -> anyhow::Result<String> {
+        let (name, process) = self
+            .with_running(|Running { cluster, .. }| (cluster.name(node), cluster.ask_to_stop(node)))
+            .context("the cluster is not the drill's own")?;
+        let mut process = process?;
+        let exited = wait_for(STOP_LIMIT, async || Ok(process.exit_status()?.is_some()));
+        ensure!(
+            exited.await?,
+            "{name} still runs {STOP_LIMIT:?} after SIGTERM"
+        );
+        let status = process.wait()?;
+        // etcd ends by sending itself the signal.
+        let is_clean = status.success() || status.signal() == Some(Signal::TERM.as_raw());
+        ensure!(is_clean, "{name} stopped with {status}");
+        Ok(name)
+    }
+
+    /// Keeps a folder until the drill ends.
+    pub fn delete_later(&self, folder: TempDir) {
+        self.litter.borrow_mut().push(folder);
     }
 
     /// Wakes and restarts whatever a fault took down.

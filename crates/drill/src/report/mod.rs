@@ -7,6 +7,7 @@ mod put_log;
 mod targets;
 mod text;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -64,6 +65,10 @@ pub struct Findings {
     pub failures: Failures,
     /// From when the time to normal latency is counted.
     pub overload_ended: Option<Moment>,
+    /// When a backup or the restarts went on.
+    pub upkeep: Option<Range<Moment>>,
+    /// When a leader was told to stop. Each excuses one election.
+    pub handovers: Vec<Range<Moment>>,
 }
 
 impl Findings {

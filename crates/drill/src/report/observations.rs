@@ -1,5 +1,6 @@
 //! Turns what a fleet's run measured into figures, and holds them against the targets.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::meters::mean;
@@ -71,6 +72,9 @@ impl Observations<'_> {
             ]);
         }
         figures.extend(self.service_figures(&puts));
+        if let Some(upkeep) = &findings.upkeep {
+            figures.extend(self.upkeep_figures(upkeep, &puts));
+        }
         if let Some(ended) = findings.overload_ended {
             figures.push(Figure::new(
                 RECOVERY,
@@ -273,6 +277,39 @@ impl Observations<'_> {
             }
         });
         figures
+    }
+
+    /// Sets the seconds that a backup or the restarts touched beside the others.
+    fn upkeep_figures(&self, upkeep: &Range<Moment>, puts: &Series) -> Vec<Figure> {
+        let second = |at: Moment| (at - self.origin).as_secs() as usize;
+        let touched = second(upkeep.start)..second(upkeep.end) + 1;
+        let compare = |(name, series): (&str, &Series)| {
+            let (alone, meanwhile) = (
+                series.total_outside(touched.clone()),
+                series.total_within(touched.clone()),
+            );
+            [
+                Figure::new(
+                    format!("{name}, left alone"),
+                    alone.p99_ms(),
+                    Unit::Milliseconds,
+                ),
+                Figure::new(
+                    format!("{name}, meanwhile"),
+                    meanwhile.p99_ms(),
+                    Unit::Milliseconds,
+                ),
+            ]
+        };
+        [
+            (RENEWAL_P99, &self.measures.renewal),
+            (DELIVERY_P99, &self.measures.delivery),
+            (PUT_P99, puts),
+        ]
+        .into_iter()
+        .flat_map(compare)
+        .map(Figure::headline)
+        .collect()
     }
 
     fn drill_figures(&self, timeline: &[Second], notes: &mut Vec<String>) -> Vec<Figure> {

@@ -41,6 +41,6 @@ pub fn targets(workload: Workload) -> Vec<(&'static str, f64)> {
         Workload::RenewalStorm => vec![(RENEWAL_P99, 250.0)],
         Workload::CatchUp => vec![(PUT_P99, 25.0), (RESIDENT, 4096.0)],
         Workload::Overload => vec![(RECOVERY, 2.0)],
-        Workload::Raw => Vec::new(),
+        Workload::Backup | Workload::RollingRestart | Workload::Raw => Vec::new(),
     }
 }

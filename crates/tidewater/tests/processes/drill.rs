@@ -56,6 +56,13 @@ fn a_fleet_runs_through_compaction_and_catch_up() {
 }
 
 #[test]
+fn a_fleet_runs_through_a_backup_and_a_restart_of_every_node() {
+    let report = succeed(&mut drill("backup rolling-restart --nodes 3"));
+    assert_eq!(report.matches("\nPASSED ").count(), 2, "{report}");
+    assert_eq!(report.matches("put p99, meanwhile").count(), 2, "{report}");
+}
+
+#[test]
 fn certificates_are_issued_for_a_secure_blip() {
     assert_eq!(passes("blip-secure --nodes 1 --key-style uuid"), 1);
 }
