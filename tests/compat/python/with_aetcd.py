@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from contextlib import AsyncExitStack, suppress
 from urllib.parse import urlparse
 
 import aetcd
@@ -33,19 +34,29 @@ async def exercise(client: aetcd.Client, prefix: bytes) -> None:
     assert len([member async for member in client.members()]) == 5
 
 
+def connect(endpoint: str) -> aetcd.Client:
+    url = urlparse(endpoint)
+    return aetcd.Client(url.hostname, url.port)
+
+
 async def main() -> None:
-    url = urlparse(sys.argv[2])
-    async with aetcd.Client(url.hostname, url.port) as client:
+    async with AsyncExitStack() as clients:
+        client = await clients.enter_async_context(connect(sys.argv[2]))
         await exercise(client, b"before/")
         lease = await client.lease(30)
-        await client.put(b"session", b"alive", lease=lease)
+        seen = (await client.put(b"session", b"alive", lease=lease)).header.revision
         watch = await client.watch(b"signal")
 
         print("kill the leader", flush=True)
-        await asyncio.to_thread(input)
+        if endpoint := await asyncio.to_thread(input):
+            with suppress(aetcd.ConnectionFailedError):
+                await anext(aiter(watch))
+                raise AssertionError("an event came from a dead node")
+            client = await clients.enter_async_context(connect(endpoint))
+            watch = await client.watch(b"signal", start_revision=seen + 1)
 
         assert (await anext(aiter(watch))).kv.value == b"killed"
-        assert (await lease.refresh()).TTL == 30
+        assert (await client.refresh_lease(lease.id)).TTL == 30
         assert (await client.get(b"session")).lease == lease.id
         await exercise(client, b"after/")
 

@@ -1,6 +1,7 @@
 """etcd3gw across a leader kill. See tests/go/compat/programs_test.go for the protocol."""
 
 import sys
+from contextlib import suppress
 from urllib.parse import urlparse
 
 import etcd3gw
@@ -32,16 +33,28 @@ def exercise(client: etcd3gw.Etcd3Client, prefix: str) -> None:
     assert len(client.members()) == 5
 
 
+def connect(endpoint: str) -> etcd3gw.Etcd3Client:
+    url = urlparse(endpoint)
+    return etcd3gw.client(url.hostname, url.port)
+
+
 def main() -> None:
-    url = urlparse(sys.argv[2])
-    client = etcd3gw.client(url.hostname, url.port)
+    client = connect(sys.argv[2])
     exercise(client, "before/")
     lease = client.lease(30)
     client.put("session", "alive", lease=lease)
+    [(_, session)] = client.get("session", metadata=True)
     events, cancel = client.watch("signal")
 
     print("kill the leader", flush=True)
-    input()
+    if endpoint := input():
+        # This client's watches never report an error, so a renewal has to.
+        with suppress(etcd3gw.exceptions.ConnectionFailedError):
+            lease.refresh()
+            raise AssertionError("a dead node answered")
+        client = connect(endpoint)
+        lease = etcd3gw.Lease(lease.id, client)
+        events, cancel = client.watch("signal", start_revision=int(session["mod_revision"]) + 1)
 
     assert next(events)["kv"]["value"] == b"killed"
     cancel()

@@ -7,6 +7,8 @@ package compat
 // In mode "kill" a program exercises its client, sets up a lease and a watch on "signal", prints
 // "kill the leader" and waits for a line. By then the leader is dead and "signal" is "killed". It
 // checks that the lease and the watch survived, exercises the client again, and exits with 0.
+// If the line names an endpoint, the program's only node has died. Once its client reports that, it
+// connects there and takes its lease and its watch up again.
 //
 // In mode "catch-up" it watches "history/" from revision 2 and prints each event's revision.
 
@@ -31,21 +33,28 @@ func (p program) start(r *rig, mode string, endpoints ...string) *process {
 	return r.start(r.command(p[0], slices.Concat(p[1:], []string{mode}, endpoints)...))
 }
 
-func (p program) survivesKill(r *rig, endpoints ...string) {
+func (p program) survivesKill(r *rig, moveTo string, endpoints ...string) {
 	running := p.start(r, "kill", endpoints...)
 	running.expect("kill the leader")
 	_, err := r.dial(r.killLeader()[0].ClientURL).Put(r.ctx, "signal", "killed")
 	require.NoError(r.t, err)
-	_, err = fmt.Fprintln(running.stdin)
+	_, err = fmt.Fprintln(running.stdin, moveTo)
 	require.NoError(r.t, err)
 	require.NoError(r.t, running.Wait())
 }
 
-// onFollower is for clients that never move to another node.
-func (p program) onFollower(t *testing.T) {
-	r := newRig(t)
-	_, followers := r.leaderAndFollowers()
-	p.survivesKill(r, followers[0].ClientURL)
+// onOneNode is for clients that never move to another node by themselves.
+func (p program) onOneNode(t *testing.T) {
+	t.Run("follower", func(t *testing.T) {
+		r := newRig(t)
+		_, followers := r.leaderAndFollowers()
+		p.survivesKill(r, "", followers[0].ClientURL)
+	})
+	t.Run("leader", func(t *testing.T) {
+		r := newRig(t)
+		leader, followers := r.leaderAndFollowers()
+		p.survivesKill(r, followers[0].ClientURL, leader.ClientURL)
+	})
 }
 
 // onAllNodes puts the leader first, so that a client that starts there has to move.
@@ -56,7 +65,7 @@ func (p program) onAllNodes(t *testing.T) {
 	for _, node := range followers {
 		endpoints = append(endpoints, node.ClientURL)
 	}
-	p.survivesKill(r, endpoints...)
+	p.survivesKill(r, "", endpoints...)
 }
 
 func (p program) catchesUpWithoutGap(t *testing.T) {
@@ -69,7 +78,7 @@ func (p program) catchesUpWithoutGap(t *testing.T) {
 
 func TestPython(t *testing.T) {
 	for _, client := range []string{"aetcd", "etcd3gw"} {
-		t.Run(client, program{tool("python/bin/python"), "../../compat/python/with_" + client + ".py"}.onFollower)
+		t.Run(client, program{tool("python/bin/python"), "../../compat/python/with_" + client + ".py"}.onOneNode)
 	}
 }
 
@@ -86,5 +95,5 @@ func TestJava(t *testing.T) {
 }
 
 func TestRust(t *testing.T) {
-	program{tool("rust/target/debug/with-etcd-client")}.onFollower(t)
+	program{tool("rust/target/debug/with-etcd-client")}.onOneNode(t)
 }

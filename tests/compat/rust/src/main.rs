@@ -60,10 +60,18 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let lease = client.lease_grant(30, None).await?.id();
     let (mut keeper, mut renewals) = client.lease_keep_alive(lease).await?;
     let from_the_start = WatchOptions::new().with_start_revision(1);
-    let mut watch = client.watch("signal", Some(from_the_start)).await?;
+    let mut watch = client.watch("signal", Some(from_the_start.clone())).await?;
 
     println!("kill the leader");
-    std::io::stdin().read_line(&mut String::new())?;
+    let endpoint = std::io::stdin().lines().next().expect("a line")?;
+    if !endpoint.is_empty() {
+        while let Ok(reply) = watch.message().await {
+            assert!(reply.expect("an error, not a clean end").created());
+        }
+        client = Client::connect([endpoint], None).await?;
+        (keeper, renewals) = client.lease_keep_alive(lease).await?;
+        watch = client.watch("signal", Some(from_the_start)).await?;
+    }
 
     loop {
         if let [event] = watch.message().await?.expect("an open stream").events() {
