@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use strum::VariantArray;
 use tidewater_node::machine::{Disks, Identity, Peers, Tuning, describe, recover};
 use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, StorageError};
@@ -16,7 +17,7 @@ use crate::world::{Event, World};
 pub const MAX_MACHINES: usize = 10;
 
 /// What the threads of a real node do. The simulator interleaves their steps at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Task {
     Start,
     Consensus,
@@ -29,17 +30,6 @@ pub enum Task {
 }
 
 impl Task {
-    pub const ALL: [Self; 8] = [
-        Self::Start,
-        Self::Consensus,
-        Self::Log,
-        Self::Fetch,
-        Self::Apply,
-        Self::Checkpoint,
-        Self::History,
-        Self::Chores,
-    ];
-
     pub fn uses_disk(self) -> bool {
         !matches!(self, Self::Consensus | Self::Apply)
     }
@@ -73,7 +63,7 @@ pub struct Machine {
     pub process: Option<Process>,
     /// As of its last start.
     pub id: Option<NodeId>,
-    wakes: [Option<Duration>; Task::ALL.len()],
+    wakes: [Option<Duration>; Task::VARIANTS.len()],
     pub ailments: Ailments,
     pub loss: Option<Loss>,
     /// Some file has been damaged, and nothing says when the node will notice.

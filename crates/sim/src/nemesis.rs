@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use strum::VariantArray;
 use tidewater_consensus::Role;
 use tidewater_storage::MemDisk;
 
@@ -17,7 +18,7 @@ use crate::world::{Event, World};
 
 const FOR_EVER: Duration = Duration::from_secs(1_000_000);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 enum Fault {
     Kill,
     PowerLoss,
@@ -52,39 +53,6 @@ enum Fault {
     /// A bare majority commits, and one of it is rolled back just as the leader is lost.
     RollBackAWitness,
 }
-
-const FAULTS: [Fault; 27] = {
-    use Fault::*;
-    [
-        Kill,
-        PowerLoss,
-        Blackout,
-        Ambush,
-        Pause,
-        Depose,
-        Isolate,
-        Partition,
-        OneWay,
-        Partial,
-        StallLinks,
-        Mute,
-        Chaos,
-        FalseReset,
-        StallDisk,
-        SlowDisk,
-        FullDisk,
-        FailSync,
-        StallApply,
-        StepClock,
-        LagFrontEnd,
-        MoveLeader,
-        ChangeMembership,
-        Wipe,
-        RollBack,
-        Damage,
-        RollBackAWitness,
-    ]
-};
 
 /// What may strike a machine in the middle of an election or a change of membership.
 const AIMED_FAULTS: [Fault; 7] = {
@@ -125,13 +93,13 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(dice: &mut Dice) -> Self {
-        let mut faults = FAULTS.to_vec();
+        let mut faults = Fault::VARIANTS.to_vec();
         dice.shuffle(&mut faults);
         let harmless = dice.one_in(50);
         faults.truncate(if harmless {
             0
         } else {
-            dice.size(2..=FAULTS.len() as u64) as usize
+            dice.size(2..=Fault::VARIANTS.len() as u64) as usize
         });
         let longest_gap = dice.time(500 * MS..=4 * SECOND);
         Self {
@@ -480,9 +448,9 @@ impl World {
         for index in 0..self.machines.len() {
             self.machines[index].ailments = Ailments::default();
             self.machines[index].clock.resume(self.now);
-            Task::ALL
-                .into_iter()
-                .for_each(|task| self.wake_within(index, task, 10 * MS));
+            Task::VARIANTS
+                .iter()
+                .for_each(|&task| self.wake_within(index, task, 10 * MS));
         }
     }
 
