@@ -109,11 +109,8 @@ impl Case<'_> {
 
     /// When the session was first known to be over.
     fn end_of(&self, session: &Session) -> Option<Moment> {
-        let expired = self
-            .record
-            .lease(session.lease)
-            .and_then(|lease| lease.expired);
-        expired
+        self.record
+            .expiry(session.lease)
             .map(|sighting| sighting.at)
             .into_iter()
             .chain(session.told_gone)
@@ -183,22 +180,12 @@ impl Case<'_> {
 
     /// A candidate's key may go before its lease only if it had not won and its call was cut off.
     fn dropped_from_line(&self, instance: &InstanceEvidence, session: &Session) -> bool {
-        let expired = self
-            .record
-            .lease(session.lease)
-            .and_then(|lease| lease.expired);
-        let line = self
-            .record
-            .candidates
-            .get(&instance.service)
-            .into_iter()
-            .flatten();
-        line.filter(|own| own.lease == session.lease).any(|own| {
-            own.left.is_some_and(|left| {
-                let withdrawn = expired.is_none_or(|expired| expired.revision != left.revision);
-                let won = session.win.is_some_and(|win| win.token == own.token);
+        let line = self.record.line(instance.service).iter();
+        let mut own = line.filter(|candidacy| candidacy.lease == session.lease);
+        own.any(|candidacy| {
+            self.record.withdrawal(candidacy).is_some_and(|left| {
                 let dead = instance.killed && left.at + self.clock_error >= instance.alive_until;
-                withdrawn && (won || !(dead || instance.moved))
+                candidacy.was_won_by(session) || !(dead || instance.moved)
             })
         })
     }
@@ -237,11 +224,7 @@ impl Case<'_> {
         win: Win,
         sessions: &HashMap<i64, &Session>,
     ) -> Option<String> {
-        let candidates = self
-            .record
-            .candidates
-            .get(&service)
-            .map_or(&[][..], Vec::as_slice);
+        let candidates = self.record.line(service);
         let own = |candidate: &Candidacy| (candidate.lease, candidate.token) == (lease, win.token);
         let Some(place) = candidates.iter().position(own) else {
             return Some("its key was not created at that revision".into());
@@ -250,16 +233,10 @@ impl Case<'_> {
             let gone_by_revision = rival
                 .left
                 .is_some_and(|left| win.revision.is_none_or(|told| left.revision <= told));
-            let expired = self
-                .record
-                .lease(rival.lease)
-                .and_then(|lease| lease.expired);
-            let withdrawn =
-                rival.left.map(|left| left.revision) != expired.map(|expired| expired.revision);
             let may_still_act = sessions.get(&rival.lease).is_some_and(|session| {
                 // A waiter whose call was cut off cannot think that it leads. A winner can.
-                let won = session.win.is_some_and(|won| won.token == rival.token);
-                (won || !withdrawn) && win.at + self.clock_error < session.safe_until
+                let gave_up = self.record.withdrawal(rival).is_some() && !rival.was_won_by(session);
+                !gave_up && win.at + self.clock_error < session.safe_until
             });
             !gone_by_revision || may_still_act
         });

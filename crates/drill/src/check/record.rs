@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::Check;
 use crate::clock::Moment;
-use crate::evidence::{Chain, Write};
+use crate::evidence::{Chain, Session, Write};
 use crate::fleet::{Campaign, Fleet};
 use crate::keys::Topic;
 use crate::scan::Entry;
@@ -24,7 +24,7 @@ pub struct Record {
     pub writes: HashSet<Write>,
     pub leases: HashMap<i64, LeaseState>,
     /// Each service's candidates, oldest first.
-    pub candidates: HashMap<u32, Vec<Candidacy>>,
+    candidates: HashMap<u32, Vec<Candidacy>>,
     /// A server takes a candidate's key away when its Campaign call is cut off, as etcd does.
     may_withdraw: bool,
     /// Live keys with a lease.
@@ -62,6 +62,13 @@ pub struct Candidacy {
     pub lease: i64,
     pub token: i64,
     pub left: Option<Sighting>,
+}
+
+impl Candidacy {
+    /// Whether the session was told that this very key had won.
+    pub fn was_won_by(&self, session: &Session) -> bool {
+        session.win.is_some_and(|win| win.token == self.token)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -166,17 +173,16 @@ impl Record {
     }
 
     fn check_coherence(&mut self, event: &Entry<'_>, before: KeyState) {
-        let expiry = |lease| self.leases.get(&lease).and_then(|lease| lease.expired);
         let problem = if event.revision < self.revision || event.revision <= before.revision {
             Some("came out of order")
         } else if !event.deleted {
-            expiry(event.lease)
+            self.expiry(event.lease)
                 .filter(|_| event.lease != 0)
                 .map(|_| "used a lease that had expired")
         } else if before.lease == 0 {
             Some("deleted a key that had no lease")
         } else {
-            expiry(before.lease)
+            self.expiry(before.lease)
                 .filter(|first| first.revision != event.revision)
                 .map(|_| "split an expiry over two revisions")
         };
@@ -211,6 +217,24 @@ impl Record {
 
     pub fn lease(&self, lease: i64) -> Option<LeaseState> {
         self.leases.get(&lease).copied()
+    }
+
+    /// The deletion of the lease's keys.
+    pub fn expiry(&self, lease: i64) -> Option<Sighting> {
+        self.lease(lease)?.expired
+    }
+
+    /// A service's candidates, oldest first.
+    pub fn line(&self, service: u32) -> &[Candidacy] {
+        self.candidates.get(&service).map_or(&[], Vec::as_slice)
+    }
+
+    /// The deletion of a candidate's key, if that was not the end of its lease.
+    pub fn withdrawal(&self, candidacy: &Candidacy) -> Option<Sighting> {
+        let expired_at = self.expiry(candidacy.lease).map(|end| end.revision);
+        candidacy
+            .left
+            .filter(|left| Some(left.revision) != expired_at)
     }
 
     /// The revision of each topic's last event.
