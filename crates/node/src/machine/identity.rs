@@ -157,20 +157,29 @@ impl Identity {
         })
     }
 
-    /// Refuses a copy of another member's folder, with which two processes would vote under one id.
+    /// Refuses a copy of another member's folder, with which two processes would vote under one id,
+    /// and a member's folder for a replica or the reverse.
     /// A member may change its name or its peer URLs, but not both at once, unless it is alone.
     pub fn check_owner(&self, config: &NodeConfig) -> Result<(), StartError> {
+        let folder = config.data_dir.display();
+        if self.replica == config.replica_of.is_empty() {
+            let (owner, fix) = match self.replica {
+                true => ("replica", "give"),
+                false => ("member", "leave out"),
+            };
+            return Err(StartError::Config(format!(
+                "{folder} belongs to a {owner}: {fix} --replica-of, or use another folder"
+            )));
+        }
         let addressed = self.find(config);
         let is_own = addressed.map_or(self.name == config.name, |id| id == self.id);
         if is_own || self.replica || self.is_alone() {
             return Ok(());
         }
         Err(StartError::Config(format!(
-            "{} belongs to another member, {:?} ({}): correct --name and \
+            "{folder} belongs to another member, {:?} ({}): correct --name and \
              --initial-advertise-peer-urls, or start with an empty folder",
-            config.data_dir.display(),
-            self.name,
-            self.id
+            self.name, self.id
         )))
     }
 

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
-    machine::{self, Applier, Checkpointer, Disks, Recovery, Session, Tuning},
+    machine::{self, Applier, Checkpointer, Disks, Identity, Recovery, Session, Tuning},
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
@@ -60,6 +60,11 @@ pub fn start(
     let locks = vec![disks.data.lock()?, disks.log.lock()?];
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
+    // Recovery may repair the folder, which must not happen to someone else's. It also deals with
+    // an identity that is missing or unreadable.
+    if let Ok(Some(identity)) = Identity::load(&disks.data) {
+        identity.check_owner(&config)?;
+    }
     let stranger = Credentials {
         url: config
             .advertise_peer_urls
@@ -79,19 +84,6 @@ pub fn start(
             std::thread::scope(|scope| scope.spawn(|| discover(&config, stranger.clone())).join());
         discovered.expect("discovery does not panic")
     })?;
-    let replica = store.identity().replica;
-    if replica == sources.is_empty() {
-        let (is, fix) = if replica {
-            ("replica", "give")
-        } else {
-            ("member", "leave out")
-        };
-        let folder = config.data_dir.display();
-        return Err(StartError::Config(format!(
-            "{folder} belongs to a {is}: {fix} --replica-of, or use another folder"
-        )));
-    }
-    store.identity().check_owner(&config)?;
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
@@ -106,7 +98,7 @@ pub fn start(
         incarnation: rand::random(),
         heartbeat: config.heartbeat,
         election_timeout: config.election_timeout,
-        replica,
+        replica: store.identity().replica,
         limits: Limits::default(),
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();

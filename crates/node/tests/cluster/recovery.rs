@@ -262,3 +262,20 @@ async fn a_second_node_on_the_folder_is_refused() {
     );
     put(cluster.node(0), "key").await;
 }
+
+#[tokio::test]
+async fn a_folder_that_is_not_the_nodes_own_is_refused_before_any_repair() {
+    let mut cluster = with_last_stopped().await;
+    let (stranger, member) = (cluster.members[0].config.clone(), &mut cluster.members[2]);
+    member.damage("checkpoints/");
+    let before = member.disk.files();
+    let mut replica = member.config.clone();
+    replica.replica_of = stranger.advertise_peer_urls.clone();
+
+    for (config, complaint) in [(stranger, "another member"), (replica, "--replica-of")] {
+        member.config = config;
+        let error = member.try_start().err().expect("it does not start");
+        assert!(error.to_string().contains(complaint), "{error}");
+        assert_eq!(member.disk.files(), before);
+    }
+}
