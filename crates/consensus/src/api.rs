@@ -186,7 +186,9 @@ pub enum Role {
     Follower,
     Candidate,
     Leader,
+    /// A member that does not vote yet.
     Learner,
+    /// Follows the log without being a member.
     Replica,
     /// No longer a member. The node should stop.
     Removed,

@@ -22,7 +22,8 @@ pub use founding::Founding;
 pub use machine::Applied;
 pub use node::Node;
 pub use priority::Priority;
-pub use status::{Health, NodeStatus, Role};
+pub use status::{Health, NodeStatus};
+pub use tidewater_consensus::Role;
 
 /// The parsers of what peers send, for the fuzzer.
 #[doc(hidden)]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_consensus::Role;
 use tidewater_wire::{LogIndex, NodeId, Revision, Term};
 
 /// The facts that the front end acts on. They change rarely.
@@ -12,18 +13,6 @@ pub struct Health {
     /// The node has caught up since it started, and has lately been in touch with a leader.
     /// While this is false the front end ends its streams and answers nothing from local state.
     pub serving: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Role {
-    #[default]
-    Follower,
-    Candidate,
-    Leader,
-    /// A member that does not vote yet.
-    Learner,
-    /// Follows the log without being a member.
-    Replica,
 }
 
 /// A node's positions and sizes at one moment.

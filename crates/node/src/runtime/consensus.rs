@@ -303,25 +303,15 @@ impl Driver {
             (true, false) => tracing::warn!("cannot stay current: answering no clients"),
             _ => {}
         }
-        let role = match status.role {
-            consensus::Role::Follower => Role::Follower,
-            consensus::Role::Candidate => Role::Candidate,
-            consensus::Role::Leader => Role::Leader,
-            consensus::Role::Learner => Role::Learner,
-            consensus::Role::Replica => Role::Replica,
-            consensus::Role::Foreign => {
-                self.shared.fail(Fatal::Foreign);
-                Role::Follower
-            }
-            consensus::Role::Removed => {
-                self.removed_at.get_or_insert(now);
-                Role::Follower
-            }
-        };
+        match status.role {
+            Role::Foreign => self.shared.fail(Fatal::Foreign),
+            Role::Removed => _ = self.removed_at.get_or_insert(now),
+            _ => {}
+        }
         self.shared.raise_term(term.0);
         self.shared.set_health(Health {
             leader,
-            role,
+            role: status.role,
             serving,
         });
     }
