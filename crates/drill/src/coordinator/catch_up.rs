@@ -14,6 +14,8 @@ use anyhow::Context;
 use futures_util::future::try_join_all;
 use rand::RngExt;
 use tidewater_wire::{KeyRange, Method, Status, errors, pb};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -43,6 +45,8 @@ const PUTS_PER_WRITER: usize = 32;
 const COMPACTION_DELAY: Duration = Duration::from_millis(250);
 /// As often as Kubernetes asks, since etcd ignores the question while a watch lags.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The resuming clients give way to the puts and the fleet, whose delays are measured in milliseconds.
+const CLIENT_NICENESS: i32 = 10;
 
 pub struct History {
     revisions: Range<i64>,
@@ -108,12 +112,13 @@ impl History {
             auditor.record.lock().revision,
         );
         let compact_at = self.revisions.start + (history_end - self.revisions.start) / 3;
+        let (runtime, _running) = start_client_runtime()?;
         let (started, limit) = (clock.now(), run.args.timing.give_up);
         let owed: usize = self.clients.iter().map(|client| client.owed.len()).sum();
         let mut tasks = JoinSet::new();
         for (number, client) in self.clients.into_iter().enumerate() {
             let (pool, fleet) = (run.pool.clone(), run.fleet.clone());
-            tasks.spawn(async move {
+            let course = async move {
                 let mut seen = Resumption {
                     from: client.from,
                     through: client.from - 1,
@@ -147,7 +152,8 @@ impl History {
                     seen.flaw(&client.owed, compact_at),
                     seen,
                 )
-            });
+            };
+            tasks.spawn_on(course, &runtime);
         }
         sleep(COMPACTION_DELAY).await;
         run.pool.compact(compact_at).await?;
@@ -178,6 +184,21 @@ impl History {
             ..Findings::default()
         })
     }
+}
+
+/// Threads for the resuming clients, which run until the sender is dropped. On the coordinator's
+/// own, the background puts would wait behind thousands of `connect` calls, and that wait would
+/// pass for the store's.
+fn start_client_runtime() -> anyhow::Result<(Handle, oneshot::Sender<()>)> {
+    let runtime = Builder::new_multi_thread()
+        .enable_all()
+        .thread_name("resuming")
+        .on_thread_start(|| _ = rustix::process::nice(CLIENT_NICENESS))
+        .build()?;
+    let (handle, (running, ended)) = (runtime.handle().clone(), oneshot::channel());
+    // A runtime cannot be dropped from within another.
+    std::thread::spawn(move || runtime.block_on(ended));
+    Ok((handle, running))
 }
 
 fn choose_keys(fleet: &Fleet, client: u32, rng: &mut impl RngExt) -> Range<u32> {
