@@ -75,7 +75,7 @@ async fn serve(
     let status = match outcome {
         Ok(()) => Status::OK,
         Err(status) if status.is(&errors::REFUSED) => {
-            Box::pin(admission::refuse(call.shard())).await
+            Box::pin(admission::refuse(&call.connection)).await
         }
         Err(status) => status,
     };

@@ -38,10 +38,14 @@ const CROWDED_RATIO: usize = 50;
 const HANDSHAKES_PER_PASS: usize = 32;
 
 /// Calls and request bytes that one connection may have in progress.
-const CONNECTION_SHARE: Usage = Usage::new(1024, 8 << 20);
-/// Past this much on the shard, a connection gets only `BUSY_SHARE`.
-const BUSY_SHARD: Usage = Usage::new(4096, 32 << 20);
-const BUSY_SHARE: Usage = Usage::new(32, 64 << 10);
+const CONNECTION_SHARE: Usage = Usage::new(4096, 8 << 20);
+/// Past this much on the shard, a connection gets only `LEAST_SHARE`. It is more than the lane of
+/// writes holds, so that a flood is read and refused rather than left to age in its sockets. A call
+/// takes about 3 KiB, so this is some 130 MiB.
+const FULL_SHARD: Usage = Usage::new(32_768, 32 << 20);
+const LEAST_SHARE: Usage = Usage::new(32, 64 << 10);
+/// Past this much on the shard, connections are read in shorter turns, so that renewals wait less.
+const BUSY_SHARD: Usage = Usage::new(4096, FULL_SHARD.bytes);
 const TURN_BYTES: usize = 32 << 10;
 const BUSY_TURN_BYTES: usize = 4 << 10;
 
@@ -56,6 +60,9 @@ const LARGE_REPLY_BYTES: usize = 64 << 20;
 
 /// Go's client retries a refusal at once, and gives up after 100 tries.
 const REFUSAL_HOLD_MS: std::ops::Range<u64> = 50..150;
+/// A refusal costs a good part of what a put does, so a busy shard that refused all that it could
+/// read would serve nothing. Held this long, a few thousand a second fill it.
+const BUSY_REFUSAL_HOLD_MS: std::ops::Range<u64> = 500..1500;
 const RETRY_HINT_MS: std::ops::Range<u64> = 100..1000;
 
 /// The number of client connections that the descriptor limit leaves room for.
@@ -104,10 +111,16 @@ pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival
     }
 }
 
-/// The answer to a request that was not proposed, and is safe to send again.
-pub(crate) async fn refuse(shard: &Shard) -> Status {
+/// The answer to a request that was not proposed, and is safe to send again. Until it is given, the
+/// call counts against its connection, which slows a client that retries without a pause.
+pub(crate) async fn refuse(connection: &Connection) -> Status {
+    let (shard, _admitted) = (&connection.shard, connection.intake.admit(0));
     shard.load().refusals.add(1);
-    tokio::time::sleep(Duration::from_millis(rand::random_range(REFUSAL_HOLD_MS))).await;
+    let hold_ms = match shard.usage.get().calls < BUSY_SHARD.calls {
+        true => REFUSAL_HOLD_MS,
+        false => BUSY_REFUSAL_HOLD_MS,
+    };
+    tokio::time::sleep(Duration::from_millis(rand::random_range(hold_ms))).await;
     errors::refused(Duration::from_millis(rand::random_range(RETRY_HINT_MS)))
 }
 
@@ -197,10 +210,10 @@ impl Intake {
     }
 
     pub(super) fn is_open(&self) -> bool {
-        let share = if self.shard_is_busy() {
-            BUSY_SHARE
-        } else {
+        let share = if self.shard.get().is_below(FULL_SHARD) {
             CONNECTION_SHARE
+        } else {
+            LEAST_SHARE
         };
         self.own.get().is_below(share)
     }
@@ -208,15 +221,11 @@ impl Intake {
     /// A connection that has been read this much lets the others have a turn. Calls count only once
     /// they start, so this is also how far past its share it can get.
     pub(super) fn turn_bytes(&self) -> usize {
-        if self.shard_is_busy() {
-            BUSY_TURN_BYTES
-        } else {
+        if self.shard.get().is_below(BUSY_SHARD) {
             TURN_BYTES
+        } else {
+            BUSY_TURN_BYTES
         }
-    }
-
-    fn shard_is_busy(&self) -> bool {
-        !self.shard.get().is_below(BUSY_SHARD)
     }
 }
 

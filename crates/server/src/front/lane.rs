@@ -3,15 +3,19 @@
 //! A request that finds the lane idle leaves at once. Those that arrive while the lane's rounds
 //! are out wait and leave together, so batches grow with the load.
 //!
-//! The queue is fair by bytes. Each request takes a place just after its [`Flow`]'s last one, or at
-//! the front if that flow has nothing waiting. A flood therefore queues behind itself.
+//! When more wait than a round holds, half of the round is shared fairly by bytes. Each request
+//! takes a place just after its [`Flow`]'s last one, or at the front if that flow has nothing
+//! waiting. A flood therefore queues behind itself, and a modest client passes it.
+//!
+//! The other half goes to those that have waited longest. Equal shares alone would hold a busy
+//! service to the rate of one of a thousand flooders, and its backlog would grow without end.
 //!
 //! Past the lane a request waits first come, first served, and cannot be taken back. So rounds
 //! shrink while they are slow, and the queue stands here.
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
@@ -32,7 +36,7 @@ pub(super) struct LaneLimits {
     pub slow_round_bytes: usize,
     /// Past this, the request with the last place is refused.
     pub queued_bytes: usize,
-    /// A request that has waited this long is refused when its turn comes.
+    /// A request that has waited this long is refused when the next round leaves.
     pub queued_for: Duration,
 }
 
@@ -63,9 +67,11 @@ pub(super) struct Lane<I, O> {
 pub(crate) struct Flow(Cell<u64>);
 
 struct Queue<I, O> {
-    /// By where each ends, and then by arrival.
-    waiters: BTreeMap<(u64, u64), Waiter<I, O>>,
-    /// Where the last request to leave began.
+    /// By the number of their arrival.
+    waiters: BTreeMap<u64, Waiter<I, O>>,
+    /// Where each ends in the fair order, and the number of its arrival.
+    places: BTreeSet<(u64, u64)>,
+    /// Where the last request to leave in the fair order began.
     front: u64,
     arrivals: u64,
     bytes: usize,
@@ -74,6 +80,7 @@ struct Queue<I, O> {
 struct Waiter<I, O> {
     item: I,
     bytes: usize,
+    end: u64,
     since: Instant,
     reply: Reply<O>,
 }
@@ -90,10 +97,35 @@ impl<I, O> Waiter<I, O> {
     }
 }
 
+impl<I, O> Queue<I, O> {
+    fn remove(&mut self, arrival: u64) -> Option<(u64, Waiter<I, O>)> {
+        let waiter = self.waiters.remove(&arrival)?;
+        self.places.remove(&(waiter.end, arrival));
+        self.bytes -= waiter.cost();
+        Some((arrival, waiter))
+    }
+
+    fn pop_first_place(&mut self) -> Option<(u64, Waiter<I, O>)> {
+        let (arrival, waiter) = self.remove(self.places.first()?.1)?;
+        self.front = self.front.max(waiter.end - waiter.cost() as u64);
+        Some((arrival, waiter))
+    }
+
+    fn pop_last_place(&mut self) -> Option<(u64, Waiter<I, O>)> {
+        self.remove(self.places.last()?.1)
+    }
+
+    fn pop_oldest_if(&mut self, due: impl Fn(Instant) -> bool) -> Option<(u64, Waiter<I, O>)> {
+        let (&arrival, oldest) = self.waiters.first_key_value()?;
+        due(oldest.since).then(|| self.remove(arrival))?
+    }
+}
+
 impl<I, O: 'static> Lane<I, O> {
     pub fn new(limits: LaneLimits) -> Self {
         let queue = Queue {
             waiters: BTreeMap::new(),
+            places: BTreeSet::new(),
             front: 0,
             arrivals: 0,
             bytes: 0,
@@ -109,20 +141,11 @@ impl<I, O: 'static> Lane<I, O> {
     /// future is dropped before its round starts is never sent.
     pub async fn submit(&self, flow: &Flow, item: I, bytes: usize) -> Result<O, Status> {
         let (reply, answer) = oneshot::channel();
-        let since = Instant::now();
-        self.enqueue(
-            flow,
-            Waiter {
-                item,
-                bytes,
-                since,
-                reply,
-            },
-        );
+        self.enqueue(flow, item, bytes, reply);
         answer.await.unwrap_or(Err(errors::TIMED_OUT))
     }
 
-    fn enqueue(&self, flow: &Flow, waiter: Waiter<I, O>) {
+    fn enqueue(&self, flow: &Flow, item: I, bytes: usize, reply: Reply<O>) {
         let queue = &mut *self.queue.borrow_mut();
         if queue.waiters.is_empty() {
             self.filled.notify_one();
@@ -133,15 +156,22 @@ impl<I, O: 'static> Lane<I, O> {
             .0
             .get()
             .clamp(queue.front, queue.front + queue.bytes as u64);
-        flow.0.set(start + waiter.cost() as u64);
+        let waiter = Waiter {
+            item,
+            bytes,
+            end: start + (bytes + WAITER_BYTES) as u64,
+            since: Instant::now(),
+            reply,
+        };
+        flow.0.set(waiter.end);
         queue.arrivals += 1;
         queue.bytes += waiter.cost();
-        queue.waiters.insert((flow.0.get(), queue.arrivals), waiter);
+        queue.places.insert((waiter.end, queue.arrivals));
+        queue.waiters.insert(queue.arrivals, waiter);
         while queue.bytes > self.limits.queued_bytes
             && queue.waiters.len() > 1
-            && let Some((_, last)) = queue.waiters.pop_last()
+            && let Some((_, last)) = queue.pop_last_place()
         {
-            queue.bytes -= last.cost();
             last.refuse();
         }
     }
@@ -186,24 +216,28 @@ impl<I, O: 'static> Lane<I, O> {
 
     fn take_round(&self, round_bytes: usize) -> (Vec<I>, Vec<Reply<O>>) {
         let queue = &mut *self.queue.borrow_mut();
-        let size = queue.waiters.len().min(self.limits.round_items);
-        let (mut items, mut replies) = (Vec::with_capacity(size), Vec::with_capacity(size));
-        let (now, mut bytes) = (Instant::now(), 0);
-        while items.len() < size
-            && bytes < round_bytes
-            && let Some(((end, _), waiter)) = queue.waiters.pop_first()
+        let (now, limits) = (Instant::now(), self.limits);
+        while let Some((_, overdue)) = queue.pop_oldest_if(|since| now - since > limits.queued_for)
         {
-            queue.bytes -= waiter.cost();
-            queue.front = queue.front.max(end - waiter.cost() as u64);
-            if now - waiter.since > self.limits.queued_for {
-                waiter.refuse();
-            } else if !waiter.reply.is_closed() {
+            overdue.refuse();
+        }
+        let mut round = Vec::with_capacity(queue.waiters.len().min(limits.round_items));
+        let mut bytes = 0;
+        while round.len() < limits.round_items && bytes < round_bytes {
+            let next = match round.len() < limits.round_items / 2 && bytes < round_bytes / 2 {
+                true => queue.pop_first_place(),
+                false => queue.pop_oldest_if(|_| true),
+            };
+            let Some((arrival, waiter)) = next else { break };
+            if !waiter.reply.is_closed() {
                 bytes += waiter.bytes;
-                items.push(waiter.item);
-                replies.push(waiter.reply);
+                round.push((arrival, waiter));
             }
         }
-        (items, replies)
+        // Requests that were read together are then answered together, in one socket write.
+        round.sort_by_cached_key(|&(arrival, _)| arrival);
+        let parts = round.into_iter().map(|(_, w)| (w.item, w.reply));
+        parts.unzip()
     }
 }
 
@@ -244,8 +278,18 @@ mod tests {
             ['a', 'b', 'c', 'd'].map(|item| queued(&lane, &flood, item, ITEM_BYTES));
         let _small = queued(&lane, &bystander, 'x', 10);
         assert_eq!(last.now_or_never(), Some(Err(errors::REFUSED)));
-        assert_eq!(lane.take_round(usize::MAX).0, ['x', 'a']);
+        assert_eq!(lane.take_round(usize::MAX).0, ['a', 'x']);
         assert_eq!(lane.take_round(usize::MAX).0, ['b', 'c']);
+    }
+
+    #[test]
+    fn a_busy_client_is_not_held_to_the_share_of_those_who_came_after_it() {
+        let (lane, busy) = (Lane::new(LIMITS), Flow::default());
+        let crowd = [(); 8].map(|()| Flow::default());
+        let _early = ['a', 'b', 'c', 'd'].map(|item| queued(&lane, &busy, item, 10));
+        let _late = crowd.each_ref().map(|flow| queued(&lane, flow, 'x', 10));
+        let rounds = [(); 3].map(|()| String::from_iter(lane.take_round(usize::MAX).0));
+        assert_eq!(rounds, ["ab", "cx", "dx"]);
     }
 
     #[test]
