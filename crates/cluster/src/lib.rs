@@ -28,6 +28,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::fs::{Advice, fadvise};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -105,6 +106,18 @@ pub enum Error {
         waited: Duration,
         log: String,
     },
+}
+
+fn evict(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| evict(&entry?.path()));
+    }
+    match File::open(path) {
+        Ok(file) => Ok(fadvise(file, 0, None, Advice::DontNeed)?),
+        // A running node has removed it since the listing.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 fn cannot(action: impl Into<String>) -> impl FnOnce(io::Error) -> Error {
@@ -310,6 +323,12 @@ impl Cluster {
         self.kill(node)?;
         let dir = self.data_dir(node);
         fs::remove_dir_all(&dir).map_err(cannot(format!("delete {}", dir.display())))
+    }
+
+    /// Drops the node's files from the page cache, so that it next reads them from the disk.
+    pub fn evict_files(&self, node: usize) -> Result<(), Error> {
+        let dir = self.data_dir(node);
+        evict(&dir).map_err(cannot(format!("evict {}", dir.display())))
     }
 
     /// Starts the node with its usual flags, first killing it if it runs.

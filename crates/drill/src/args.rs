@@ -103,7 +103,7 @@ pub(crate) struct FleetArgs {
     /// Start in this many waves of a second each, not evenly
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     waves: Option<u32>,
-    /// catch-up: revisions of history [default: 3 hours at the put rate]
+    /// Revisions of history to write first [default: catch-up: 3 hours at the put rate; rebuild: 1 hour]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(3..))]
     pub history: Option<u32>,
     /// raw, overload: connections that send the load
@@ -158,6 +158,9 @@ pub(crate) struct OwnClusterArgs {
     /// Keep the nodes' data and logs here, and reuse them next time [default: a temporary folder]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
+    /// blackout: drop the nodes' files from the page cache, as a power cut does
+    #[arg(long)]
+    pub cold_cache: bool,
 }
 
 #[derive(Args, Clone, Debug)]

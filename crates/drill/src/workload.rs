@@ -37,6 +37,8 @@ pub enum Workload {
     Backup,
     /// Under a running fleet, every node in turn gets SIGTERM and starts again
     RollingRestart,
+    /// Under a running fleet, a follower loses its disk, and clients then resume old watches on it
+    Rebuild,
     /// All renew in the same instant every 500 ms, and the leader is killed
     RenewalStorm,
     /// Under a running fleet, clients resume watches from hours back while history is compacted
@@ -70,6 +72,7 @@ impl Workload {
             Self::Steady
                 | Self::Backup
                 | Self::RollingRestart
+                | Self::Rebuild
                 | Self::RenewalStorm
                 | Self::CatchUp
                 | Self::Overload

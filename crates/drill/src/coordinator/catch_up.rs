@@ -28,11 +28,12 @@ use crate::evidence::{Chain, Write};
 use crate::fleet::{Fleet, Zipf};
 use crate::keys;
 use crate::latency::Latencies;
-use crate::report::{Figure, Findings, Unit};
+use crate::report::{ALL_CAUGHT_UP, Figure, Findings, Unit};
 use crate::requests::{self, STREAM_ENDED, revision_of};
 use crate::scan::{Entry, WatchReply};
+use crate::workload::Workload;
 
-const HISTORY_SECONDS: u32 = 3 * 3600;
+const HOUR_SECONDS: u32 = 3600;
 const VALUE_BYTES: u32 = 100;
 const INSTANCES_PER_CLIENT: u32 = 8;
 const MAX_CLIENTS: u32 = 5_000;
@@ -62,11 +63,15 @@ struct Client {
 impl History {
     pub async fn write(run: &Run<'_>) -> anyhow::Result<Self> {
         let (fleet, mut rng) = (&run.fleet, run.fleet.rng("catch-up"));
+        let hours = match fleet.shape.workload {
+            Workload::CatchUp => 3,
+            _ => 1,
+        };
         let length = run
             .args
             .fleet
             .history
-            .unwrap_or(fleet.shape.put_rate.saturating_mul(HISTORY_SECONDS));
+            .unwrap_or(fleet.shape.put_rate.saturating_mul(hours * HOUR_SECONDS));
         run.status
             .announce(format!("writing {length} revisions of history"));
         let ranges: Vec<_> = (0..fleet
@@ -101,17 +106,46 @@ impl History {
         })
     }
 
-    pub async fn resume_clients(
+    /// Resumes all clients at once on all nodes, and compacts the oldest third under them.
+    pub async fn resume_amid_compaction(
         self,
         run: &Run<'_>,
         auditor: &Auditor,
+    ) -> anyhow::Result<Findings> {
+        let compact_at = self.revisions.start + (self.revisions.end - self.revisions.start) / 3;
+        let compact = async {
+            sleep(COMPACTION_DELAY).await;
+            Ok(run.pool.compact(compact_at).await?)
+        };
+        let (findings, ()) =
+            tokio::try_join!(self.resume(run, auditor, None, compact_at), compact)?;
+        Ok(findings)
+    }
+
+    /// Resumes one node's share of the clients on that node. None may be told "compacted".
+    pub async fn resume_on(
+        mut self,
+        node: usize,
+        run: &Run<'_>,
+        auditor: &Auditor,
+    ) -> anyhow::Result<Findings> {
+        let nodes = run.pool.dialer.endpoints.len();
+        self.clients.truncate(self.clients.len().div_ceil(nodes));
+        self.resume(run, auditor, Some(node), 0).await
+    }
+
+    async fn resume(
+        self,
+        run: &Run<'_>,
+        auditor: &Auditor,
+        only_node: Option<usize>,
+        compact_at: i64,
     ) -> anyhow::Result<Findings> {
         let (clock, history_end, present) = (
             run.clock,
             self.revisions.end,
             auditor.record.lock().revision,
         );
-        let compact_at = self.revisions.start + (history_end - self.revisions.start) / 3;
         let (runtime, _running) = start_client_runtime()?;
         let (started, limit) = (clock.now(), run.args.timing.give_up);
         let owed: usize = self.clients.iter().map(|client| client.owed.len()).sum();
@@ -128,7 +162,7 @@ impl History {
                 };
                 let resume = async {
                     let mut backoff = Backoff::default();
-                    for endpoint in number.. {
+                    for endpoint in (number..).map(|next| only_node.unwrap_or(next)) {
                         let attempt = async {
                             client
                                 .resume(
@@ -155,8 +189,6 @@ impl History {
             };
             tasks.spawn_on(course, &runtime);
         }
-        sleep(COMPACTION_DELAY).await;
-        run.pool.compact(compact_at).await?;
         let outcomes = tasks.join_all().await;
 
         let times: Latencies = outcomes.iter().map(|&(took, ..)| took).collect();
@@ -175,7 +207,7 @@ impl History {
                 Figure::new("events caught up on", delivered as f64, Unit::Count),
                 Figure::new("clients told \"compacted\"", compacted as f64, Unit::Count),
                 Figure::new("caught up p50", seconds(0.5), Unit::Seconds),
-                Figure::new("all caught up", seconds(1.0), Unit::Seconds).at_most(10.0),
+                Figure::new(ALL_CAUGHT_UP, seconds(1.0), Unit::Seconds).headline(),
             ],
             checks: vec![
                 Check::new("resumed watches got their history", "clients")

@@ -72,6 +72,11 @@ pub async fn claim_prefix(run: &Run<'_>) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Makes the next [`load`] start afresh.
+pub async fn disown(run: &Run<'_>) -> anyhow::Result<()> {
+    set_label(run, Bytes::new()).await
+}
+
 /// Loads the data keys, unless an earlier run left the same ones.
 pub async fn load(run: &Run<'_>) -> anyhow::Result<()> {
     let shape = &run.fleet.shape;
@@ -91,7 +96,7 @@ pub async fn load(run: &Run<'_>) -> anyhow::Result<()> {
         "loading {} keys of {} bytes",
         shape.data_keys, shape.data_bytes
     ));
-    set_label(run, Bytes::new()).await?;
+    disown(run).await?;
     delete(&run.pool, run.fleet.keys.range(Topic::Data)).await?;
     put_all(run, shape.data_keys, shape.data_bytes, |fleet, number| {
         fleet.keys.data(number)

@@ -36,12 +36,7 @@ const COMPACTIONS: u32 = 4;
 
 pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyhow::Result<Report> {
     let (shape, clock) = (&run.fleet.shape, run.clock);
-    dataset::load(run).await?;
-    let history = if shape.workload == Workload::CatchUp {
-        Some(History::write(run).await?)
-    } else {
-        None
-    };
+    let history = fill_store(run).await?;
     let mut auditor = Auditor::start(run, dataset::wait_for_empty_fleet(run).await?);
     let config_writes = dataset::write_config(run).await?;
     let mut crew = Crew::gather(run, listener, generators).await?;
@@ -59,6 +54,8 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
 
     let mut meters = Meters::default();
     let (origin, findings) = if came_up {
+        // Most of it now, so that the outage is not spent on it.
+        empty_page_cache(run)?;
         let origin = choose_origin(run)?;
         clock.sleep_until(origin - CUE_LEAD).await;
         crew.cue(&Cue::Measure(origin)).await?;
@@ -166,6 +163,23 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     Ok(observations.report(checks, findings))
 }
 
+/// Loads the data, and writes history if the workload or the user asks for it.
+async fn fill_store(run: &Run<'_>) -> anyhow::Result<Option<History>> {
+    let workload = run.fleet.shape.workload;
+    if workload == Workload::CatchUp {
+        dataset::load(run).await?;
+        return Ok(Some(History::write(run).await?));
+    }
+    let mut history = None;
+    if workload == Workload::Rebuild || run.args.fleet.history.is_some() {
+        // History's values are small, so the data goes in afterwards to keep its size.
+        dataset::disown(run).await?;
+        history = Some(History::write(run).await?);
+    }
+    dataset::load(run).await?;
+    Ok(history)
+}
+
 /// Leaves the fleet one round of renewals in peace, or as long as `--blip-at` asks.
 fn choose_origin(run: &Run<'_>) -> anyhow::Result<Moment> {
     let now = run.clock.now();
@@ -225,10 +239,16 @@ async fn play(
     let (shape, clock) = (&run.fleet.shape, run.clock);
     clock.sleep_until(origin).await;
     run.status.announce(format!("{} begins", shape.workload));
-    if let Some(history) = history {
-        let findings = history.resume_clients(run, auditor).await;
-        clock.sleep_until(origin + shape.duration).await;
-        return findings;
+    match (shape.workload, history) {
+        (Workload::CatchUp, Some(history)) => {
+            let findings = history.resume_amid_compaction(run, auditor).await;
+            clock.sleep_until(origin + shape.duration).await;
+            return findings;
+        }
+        (Workload::Rebuild, Some(history)) => {
+            return upkeep::rebuild(run, auditor, history, origin).await;
+        }
+        _ => {}
     }
     match shape.workload {
         Workload::Overload => return overload::run(run).await,
@@ -323,8 +343,16 @@ async fn inflict(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
         Fault::KillAll => "killed every node".into(),
     });
     if fault == Fault::KillAll {
+        empty_page_cache(run)?;
         run.clock.sleep_until(at + run.fleet.shape.outage).await;
         run.site.mend()?;
+    }
+    Ok(())
+}
+
+fn empty_page_cache(run: &Run<'_>) -> anyhow::Result<()> {
+    if run.args.own.cold_cache && run.fleet.shape.workload == Workload::Blackout {
+        run.site.evict_files()?;
     }
     Ok(())
 }

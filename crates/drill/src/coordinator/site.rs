@@ -95,7 +95,7 @@ impl Site {
             "catch-up compacts the whole cluster: pass --allow-compaction if that is acceptable"
         );
         ensure!(
-            self.is_own() || workload != Workload::RollingRestart,
+            self.is_own() || !matches!(workload, Workload::RollingRestart | Workload::Rebuild),
             "{workload} needs a cluster that the drill starts: run steady, and restart the nodes yourself"
         );
         match &self.kind {
@@ -111,11 +111,12 @@ impl Site {
                 ),
             },
             Kind::Own { .. } => {
-                let loses_a_voter =
-                    matches!(workload, Workload::TwoDown | Workload::RollingRestart)
-                        || workload
-                            .fault()
-                            .is_some_and(|fault| fault != Fault::KillAll);
+                let loses_a_voter = matches!(
+                    workload,
+                    Workload::TwoDown | Workload::RollingRestart | Workload::Rebuild
+                ) || workload
+                    .fault()
+                    .is_some_and(|fault| fault != Fault::KillAll);
                 ensure!(
                     args.own.nodes >= 3 || !loses_a_voter,
                     "{workload} needs at least 3 nodes"
@@ -239,6 +240,28 @@ impl Site {
                 Ok(())
             },
         )
+    }
+
+    pub fn evict_files(&self) -> anyhow::Result<()> {
+        self.change(|Running { cluster, .. }| {
+            let mut nodes = cluster.nodes();
+            Ok(nodes.try_for_each(|node| cluster.evict_files(node))?)
+        })
+    }
+
+    /// Kills a follower and starts it with an empty folder. Returns its number.
+    pub fn wipe_follower(&self, pool: &Pool) -> anyhow::Result<usize> {
+        let leader = pool.leader().context("there is no leader")?;
+        let node = usize::from(leader == 0);
+        self.change(|Running { cluster, .. }| {
+            cluster.kill(node)?;
+            // Freeing gigabytes would stall the disk that the other nodes share.
+            let aside = TempDir::new_in(cluster.dir())?;
+            std::fs::rename(cluster.data_dir(node), aside.path().join("wiped"))?;
+            self.delete_later(aside);
+            Ok(cluster.restart(node)?)
+        })?;
+        Ok(node)
     }
 
     /// Kills as many followers as can be spared.

@@ -1,4 +1,5 @@
-//! What an operator does to a cluster under a running fleet: backups, and restarts in turn.
+//! What an operator does to a cluster under a running fleet: backups, restarts in turn, and
+//! replacing a disk.
 //!
 //! Each begins after a third of the duration, so that the report can set the latencies during
 //! the work beside those of the same fleet left alone.
@@ -11,6 +12,8 @@ use anyhow::{Context, ensure};
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use super::auditor::Auditor;
+use super::catch_up::History;
 use super::site::OWN_START_LIMIT;
 use super::{Run, wait_for};
 use crate::clock::Moment;
@@ -97,6 +100,35 @@ pub async fn restart_in_turn(run: &Run<'_>, origin: Moment) -> anyhow::Result<Fi
         seconds("slowest start", longest_start),
         seconds("all restarted in", ended - began).headline(),
     ];
+    findings.upkeep = Some(began..ended);
+    Ok(findings)
+}
+
+/// Wipes a follower. Once it serves again, clients resume their old watches on it alone.
+pub async fn rebuild(
+    run: &Run<'_>,
+    auditor: &Auditor,
+    history: History,
+    origin: Moment,
+) -> anyhow::Result<Findings> {
+    let (clock, nodes) = (run.clock, run.pool.dialer.endpoints.len());
+    let began = leave_alone(run, origin).await;
+    let node = run.site.wipe_follower(&run.pool)?;
+    run.status.announce("wiped a follower".into());
+    let serves = wait_for(OWN_START_LIMIT, async || {
+        Ok(run.pool.serving(&run.site.prefix).await == nodes)
+    });
+    ensure!(serves.await?, "the wiped node does not serve");
+    let served = clock.now().seconds_after(began);
+    run.status.announce("it serves again".into());
+    let mut findings = history.resume_on(node, run, auditor).await?;
+    let (ended, shape) = (clock.now(), &run.fleet.shape);
+    clock
+        .sleep_until((origin + shape.duration).max(ended + shape.ttl))
+        .await;
+
+    let served = Figure::new("serving after the wipe", served, Unit::Seconds);
+    findings.figures.push(served.headline());
     findings.upkeep = Some(began..ended);
     Ok(findings)
 }

@@ -20,6 +20,7 @@ pub use html::Page;
 pub use meters::{Meters, NodeUsage};
 pub use observations::Observations;
 pub use put_log::PutLog;
+pub use targets::ALL_CAUGHT_UP;
 
 const SECOND: Duration = Duration::from_secs(1);
 

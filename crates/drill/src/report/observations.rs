@@ -92,7 +92,8 @@ impl Observations<'_> {
             Some(&(_, limit)) => figure.at_most(limit),
             None => figure,
         };
-        findings.figures.splice(..0, figures.into_iter().map(aim));
+        figures.append(&mut findings.figures);
+        findings.figures = figures.into_iter().map(aim).collect();
 
         let mut answered = Check::new("background puts were acknowledged", "puts");
         (answered.examined, answered.failed) = (

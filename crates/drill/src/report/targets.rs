@@ -12,6 +12,7 @@ pub const RENEWAL_P99: &str = "renewal p99";
 pub const WRITES_RESUME: &str = "writes resumed";
 pub const SERVING: &str = "serving after the restart";
 pub const RECOVERY: &str = "normal latency after the overload";
+pub const ALL_CAUGHT_UP: &str = "all caught up";
 pub const RESIDENT: &str = "peak resident, largest node";
 pub const GROWTH: &str = "resident growth, largest";
 
@@ -39,8 +40,10 @@ pub fn targets(workload: Workload) -> Vec<(&'static str, f64)> {
         Workload::Tenfold => vec![(LEADERSHIP_LAG, 1.0), (READY_P99, 250.0)],
         Workload::Steady => vec![(PUT_P99, 10.0), (GLOBAL_KEY, 100.0), (RESIDENT, 4096.0)],
         Workload::RenewalStorm => vec![(RENEWAL_P99, 250.0)],
-        Workload::CatchUp => vec![(PUT_P99, 25.0), (RESIDENT, 4096.0)],
+        Workload::CatchUp => vec![(PUT_P99, 25.0), (RESIDENT, 4096.0), (ALL_CAUGHT_UP, 10.0)],
         Workload::Overload => vec![(RECOVERY, 2.0)],
-        Workload::Backup | Workload::RollingRestart | Workload::Raw => Vec::new(),
+        Workload::Backup | Workload::RollingRestart | Workload::Rebuild | Workload::Raw => {
+            Vec::new()
+        }
     }
 }

@@ -63,6 +63,12 @@ fn a_fleet_runs_through_a_backup_and_a_restart_of_every_node() {
 }
 
 #[test]
+fn clients_resume_on_a_wiped_node_and_a_fleet_outlives_a_cold_blackout() {
+    let options = "rebuild blackout --nodes 3 --history 3000 --cold-cache";
+    assert_eq!(passes(options), 2);
+}
+
+#[test]
 fn certificates_are_issued_for_a_secure_blip() {
     assert_eq!(passes("blip-secure --nodes 1 --key-style uuid"), 1);
 }
