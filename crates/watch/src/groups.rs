@@ -3,11 +3,11 @@
 use std::{collections::VecDeque, ops};
 
 use bytes::Bytes;
-use foldhash::HashMap;
-use rb_interval_map::{Interval, IntervalMap};
 use slab::Slab;
 use tidewater_state::Change;
 use tidewater_wire::{KeyRange, Revision};
+
+use crate::index::RangeIndex;
 
 /// What all groups of a hub may keep together. The oldest change goes first. At the peak of a
 /// restart of 40,000 instances this is several seconds' worth, and a cursor further back reads
@@ -24,7 +24,8 @@ pub(crate) struct Group {
     pub range: KeyRange,
     /// `latest` holds every change to the range after this revision.
     pub floor: Revision,
-    pub latest: VecDeque<Change>,
+    /// Each with its revision beside it, since the record is seldom still in the cache.
+    pub latest: VecDeque<(Revision, Change)>,
     /// The watches that are owed nothing. The next change empties this list, so a burst of changes
     /// touches each watch once.
     pub waiting: Vec<usize>,
@@ -34,41 +35,16 @@ pub(crate) struct Group {
 #[derive(Debug, Default)]
 pub(crate) struct Groups {
     groups: Slab<Group>,
-    keys: HashMap<Bytes, GroupId>,
-    spans: IntervalMap<Edge, GroupId>,
+    index: RangeIndex,
     /// The owner and the size of each kept change, oldest first.
     kept: VecDeque<(GroupId, usize)>,
     kept_bytes: usize,
 }
 
-/// One end of a span of keys.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Edge {
-    Before(Box<[u8]>),
-    End,
-}
-
-/// Where a range is indexed.
-enum Place<'a> {
-    Key(&'a Bytes),
-    Span(Interval<Edge>),
-}
-
-impl<'a> From<&'a KeyRange> for Place<'a> {
-    fn from(range: &'a KeyRange) -> Self {
-        let before = |key: &Bytes| Edge::Before(key[..].into());
-        match range {
-            KeyRange::Key(key) => Self::Key(key),
-            KeyRange::Between(start, end) => Self::Span(Interval::new(before(start), before(end))),
-            KeyRange::From(start) => Self::Span(Interval::new(before(start), Edge::End)),
-        }
-    }
-}
-
 impl Groups {
     /// Adds a member to the group of `range`, which starts at `head` if it is new.
     pub fn join(&mut self, range: &KeyRange, head: Revision) -> GroupId {
-        let mut create = || {
+        let create = || {
             self.groups.insert(Group {
                 range: range.clone(),
                 floor: head,
@@ -77,14 +53,7 @@ impl Groups {
                 members: 0,
             })
         };
-        let id = match range.into() {
-            Place::Key(key) => *self.keys.entry(key.clone()).or_insert_with(create),
-            Place::Span(span) => self.spans.get(&span).copied().unwrap_or_else(|| {
-                let id = create();
-                self.spans.insert(span, id);
-                id
-            }),
-        };
+        let id = self.index.get_or_insert(range, create);
         self.groups[id].members += 1;
         id
     }
@@ -93,10 +62,7 @@ impl Groups {
         let group = &mut self.groups[id];
         group.members -= 1;
         if group.members == 0 {
-            match (&group.range).into() {
-                Place::Key(key) => self.keys.remove(key),
-                Place::Span(span) => self.spans.remove(&span),
-            };
+            self.index.remove(&group.range);
             // The group may linger, and nobody would be charged for a long range.
             group.range = KeyRange::Key(Bytes::new());
             self.free_if_unused(id);
@@ -104,30 +70,19 @@ impl Groups {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.keys.is_empty() && self.spans.is_empty()
+        self.index.is_empty()
     }
 
     /// Appends the groups whose range holds `key`.
     pub fn matching(&self, key: &[u8], found: &mut Vec<GroupId>) {
-        found.extend(self.keys.get(key));
-        if !self.spans.is_empty() {
-            let point = Interval::new(
-                Edge::Before(key.into()),
-                Edge::Before([key, &[0]].concat().into()),
-            );
-            found.extend(
-                self.spans
-                    .find_all_overlap(&point)
-                    .into_iter()
-                    .map(|(_, id)| id),
-            );
-        }
+        self.index.matching(key, found);
     }
 
     pub fn keep(&mut self, id: GroupId, change: &Change) {
         let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire().len());
         let bytes = KEPT_OVERHEAD_BYTES + change.record.wire().len() + prev_len;
-        self.groups[id].latest.push_back(change.clone());
+        let revision = change.record.mod_revision();
+        self.groups[id].latest.push_back((revision, change.clone()));
         self.kept.push_back((id, bytes));
         self.kept_bytes += bytes;
         while self.kept_bytes > KEPT_BYTES && self.drop_oldest() {}
@@ -149,11 +104,10 @@ impl Groups {
         };
         self.kept_bytes -= bytes;
         let group = &mut self.groups[id];
-        let dropped = group
+        (group.floor, _) = group
             .latest
             .pop_front()
             .expect("each kept change is listed");
-        group.floor = dropped.record.mod_revision();
         if group.latest.len() < group.latest.capacity() / 4 {
             group.latest.shrink_to(group.latest.len() * 2);
         }

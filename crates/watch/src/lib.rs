@@ -24,6 +24,7 @@
 
 mod groups;
 mod hub;
+mod index;
 mod output;
 mod spec;
 

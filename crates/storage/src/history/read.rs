@@ -42,38 +42,45 @@ impl From<HistoryError> for Status {
 }
 
 impl History {
-    /// The change feed: adds whole revisions later than `after` to `out`, until it has added
-    /// `max` changes or more, and returns the last revision covered. `None` if `after` has left
-    /// memory, history has jumped past it, or the next revision is too large to hand out whole.
-    pub fn feed(&self, after: Revision, max: usize, out: &mut Vec<Change>) -> Option<Revision> {
+    /// The change feed: lends `read` whole revisions later than `after`, up to the one that makes
+    /// `max` changes or more, and the last revision covered. `None` if `after` has left memory,
+    /// history has jumped past it, or the next revision is too large to hand out whole.
+    ///
+    /// Every shard reads every change and keeps few, and a clone would have their cores fight over
+    /// its reference count.
+    pub fn feed<T>(
+        &self,
+        after: Revision,
+        max: usize,
+        read: impl FnOnce(&[&Change], Revision) -> T,
+    ) -> Option<T> {
         let head = self.head();
         if after >= head {
-            return Some(after);
+            return Some(read(&[], after));
         }
         let (after, view) = (after.max(EMPTY_STORE), self.view.load());
         if after < view.tail.after() {
             return None;
         }
-        let (mut reached, first) = (after, out.len());
-        let mut revision_start = first;
+        let (mut changes, mut reached, mut revision_start) = (Vec::new(), after, 0);
         for change in view.tail.changes_after(after) {
             let next = revision(change);
             if next > head {
                 break;
             }
             if next > reached {
-                if out.len() - first >= max.max(1) {
-                    return Some(reached);
+                if changes.len() >= max.max(1) {
+                    return Some(read(&changes, reached));
                 }
-                (reached, revision_start) = (next, out.len());
+                (reached, revision_start) = (next, changes.len());
             }
-            out.push(change.clone());
-            if self.is_vast(out.len() - revision_start) {
-                out.truncate(revision_start);
-                return (revision_start > first).then(|| reached.previous());
+            changes.push(change);
+            if self.is_vast(changes.len() - revision_start) {
+                let before = &changes[..revision_start];
+                return (!before.is_empty()).then(|| read(before, reached.previous()));
             }
         }
-        Some(head)
+        Some(read(&changes, head))
     }
 
     /// Like [`read`](Self::read), but `None` if it would need the disk or take long. It takes no lock.

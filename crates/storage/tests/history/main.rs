@@ -245,15 +245,15 @@ fn the_tail_leaves_memory_and_a_full_disk_shows_as_a_backlog() {
         Err(StorageError::Full(_))
     ));
     assert!(history.is_backlogged());
-    assert!(history.feed(START, 1, &mut Vec::new()).is_some());
+    assert!(history.feed(START, 1, |_, _| ()).is_some());
 
     disk.set_capacity(None);
     for now in 1..30 {
         history.maintain(seconds(now)).unwrap();
     }
     assert!(!history.is_backlogged());
-    assert_eq!(history.feed(Revision(500), 1, &mut Vec::new()), None);
-    assert!(history.feed(Revision(990), 1, &mut Vec::new()).is_some());
+    assert_eq!(history.feed(Revision(500), 1, |_, _| ()), None);
+    assert!(history.feed(Revision(990), 1, |_, _| ()).is_some());
     assert_complete(&history, &model);
 }
 
@@ -277,7 +277,7 @@ fn a_jump_leaves_a_gap_that_a_peer_fills() {
     let (after, through) = (left_at, model.head);
     grow(&history, &mut model, 300);
     assert_eq!(history.gaps(), [Gap { after, through }]);
-    assert_eq!(history.feed(Revision(510), 1, &mut Vec::new()), None);
+    assert_eq!(history.feed(Revision(510), 1, |_, _| ()), None);
     let read = read_all(&history, query(KeyRange::Key("none".into()), START));
     assert!(matches!(read, Err(HistoryError::Missing)));
 

@@ -170,8 +170,9 @@ impl Model {
         let undone = history.undo(&query.range, after, query.through).unwrap();
         assert_eq!(undone, Vec::from_iter(oldest_values));
 
-        let mut fed = Vec::new();
-        if let Some(through) = history.feed(after, self.rng.random_range(0..50), &mut fed) {
+        let copy =
+            |fed: &[&Change], through| (Vec::from_iter(fed.iter().copied().cloned()), through);
+        if let Some((fed, through)) = history.feed(after, self.rng.random_range(0..50), copy) {
             assert!(through > after || after == head);
             let range = all_keys();
             assert_eq!(

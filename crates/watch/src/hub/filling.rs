@@ -132,9 +132,8 @@ impl<T> Hub<T> {
     fn write_latest(&mut self, slot: usize, out: &mut Output) {
         let watch = &mut self.watches[slot];
         let latest = &self.groups[watch.group].latest;
-        let revision_at = |index: usize| latest[index].record.mod_revision();
-        // A cursor is nearly always within a few changes of the end, where a search from the
-        // middle would touch many records that are not in the cache.
+        let revision_at = |index: usize| latest[index].0;
+        // A cursor is nearly always within a few changes of the end, and the middle is not cached.
         let mut step = 1;
         while step < latest.len() && revision_at(latest.len() - step) > watch.sent {
             step *= 2;
@@ -151,10 +150,11 @@ impl<T> Hub<T> {
         let (mut end, mut bytes) = (start, 0);
         while end < latest.len() && (bytes < FILL_BYTES || revision_at(end) == revision_at(end - 1))
         {
-            bytes += event_len(&latest[end], watch.options);
+            bytes += event_len(&latest[end].1, watch.options);
             end += 1;
         }
-        watch.idle &= !out.events(watch.id, watch.options, latest.range(start..end));
+        let changes = latest.range(start..end).map(|(_, change)| change);
+        watch.idle &= !out.events(watch.id, watch.options, changes);
         watch.sent = if end < latest.len() {
             revision_at(end - 1)
         } else {

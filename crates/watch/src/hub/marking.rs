@@ -1,5 +1,6 @@
 //! Reads the change feed, and marks the watches and streams that are owed something.
 
+use tidewater_state::Change;
 use tidewater_storage::History;
 use tidewater_wire::{KeyRange, Revision};
 
@@ -36,18 +37,25 @@ impl<T> Hub<T> {
             self.head = newest;
             return false;
         }
-        let mut changes = Vec::new();
-        let Some(through) = history.feed(self.head, FEED_SLICE, &mut changes) else {
+        let matched = history.feed(self.head, FEED_SLICE, |changes, through| {
+            (self.match_all(changes), through)
+        });
+        match matched {
+            Some((true, through)) => self.head = through,
+            Some((false, through)) => self.skip_to(newest.max(through)),
             // The feed has moved on, a snapshot has replaced it, or the next revision is vast.
-            self.skip_to(newest);
-            return false;
-        };
+            None => self.skip_to(newest),
+        }
+        self.head < newest
+    }
+
+    /// Returns false if it gave up at [`MAX_MATCHES`].
+    fn match_all(&mut self, changes: &[&Change]) -> bool {
         let (mut matched, mut matches) = (Vec::new(), 0);
-        for change in &changes {
+        for change in changes {
             self.groups.matching(change.record.key(), &mut matched);
             matches += matched.len();
             if matches > MAX_MATCHES {
-                self.skip_to(newest.max(through));
                 return false;
             }
             for group in matched.drain(..) {
@@ -55,8 +63,7 @@ impl<T> Hub<T> {
                 self.groups.keep(group, change);
             }
         }
-        self.head = through;
-        through < newest
+        true
     }
 
     /// Moves the head without matching. Every cursor reads the stretch that was missed from

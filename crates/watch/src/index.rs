@@ -1,0 +1,150 @@
+//! Finds the watched ranges that hold a key.
+//!
+//! Every shard does this for every change. Nearly all ranges are single keys or short prefixes,
+//! which cost a hash lookup for each length in use. The rest are in an interval tree.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use rb_interval_map::{Interval, IntervalMap};
+use tidewater_wire::KeyRange;
+
+/// Longer prefixes go in the tree, which bounds the lookups that one client can cause.
+const MAX_HASHED_PREFIX: usize = 96;
+
+#[derive(Debug, Default)]
+pub(crate) struct RangeIndex {
+    keys: HashMap<Bytes, usize>,
+    prefixes: HashMap<Bytes, usize>,
+    /// How many prefixes have each length.
+    prefix_lengths: BTreeMap<usize, usize>,
+    spans: IntervalMap<Edge, usize>,
+}
+
+/// One end of a span of keys.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Edge {
+    Before(Box<[u8]>),
+    End,
+}
+
+/// Where a range is indexed.
+enum Place<'a> {
+    Key(&'a Bytes),
+    Prefix(&'a Bytes),
+    Span(Interval<Edge>),
+}
+
+impl<'a> From<&'a KeyRange> for Place<'a> {
+    fn from(range: &'a KeyRange) -> Self {
+        let before = |key: &Bytes| Edge::Before(key[..].into());
+        match range {
+            KeyRange::Key(key) => Self::Key(key),
+            KeyRange::Between(start, _)
+                if start.len() <= MAX_HASHED_PREFIX
+                    && *range == KeyRange::prefix(start.clone()) =>
+            {
+                Self::Prefix(start)
+            }
+            KeyRange::Between(start, end) => Self::Span(Interval::new(before(start), before(end))),
+            KeyRange::From(start) => Self::Span(Interval::new(before(start), Edge::End)),
+        }
+    }
+}
+
+impl RangeIndex {
+    /// The id of `range`, which comes from `create` if the range is new.
+    pub fn get_or_insert(&mut self, range: &KeyRange, create: impl FnOnce() -> usize) -> usize {
+        match range.into() {
+            Place::Key(key) => *self.keys.entry(key.clone()).or_insert_with(create),
+            Place::Prefix(prefix) => *self.prefixes.entry(prefix.clone()).or_insert_with(|| {
+                *self.prefix_lengths.entry(prefix.len()).or_default() += 1;
+                create()
+            }),
+            Place::Span(span) => self.spans.get(&span).copied().unwrap_or_else(|| {
+                let id = create();
+                self.spans.insert(span, id);
+                id
+            }),
+        }
+    }
+
+    /// Removes a range that is in the index.
+    pub fn remove(&mut self, range: &KeyRange) {
+        match range.into() {
+            Place::Key(key) => self.keys.remove(key),
+            Place::Prefix(prefix) => {
+                let count = self.prefix_lengths.remove(&prefix.len());
+                if let Some(count @ 2..) = count {
+                    self.prefix_lengths.insert(prefix.len(), count - 1);
+                }
+                self.prefixes.remove(prefix)
+            }
+            Place::Span(span) => self.spans.remove(&span),
+        };
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.prefixes.is_empty() && self.spans.is_empty()
+    }
+
+    /// Appends the ids of the ranges that hold `key`.
+    pub fn matching(&self, key: &[u8], found: &mut Vec<usize>) {
+        found.extend(self.keys.get(key));
+        let prefixes = self.prefix_lengths.keys().map_while(|&len| key.get(..len));
+        found.extend(prefixes.filter_map(|prefix| self.prefixes.get(prefix)));
+        if !self.spans.is_empty() {
+            let point = Interval::new(
+                Edge::Before(key.into()),
+                Edge::Before([key, &[0]].concat().into()),
+            );
+            let spans = self.spans.find_all_overlap(&point);
+            found.extend(spans.into_iter().map(|(_, id)| id));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_of_range_matches_exactly_its_keys_until_it_is_removed() {
+        let long = vec![b'a'; MAX_HASHED_PREFIX + 1];
+        let keys: [&[u8]; 8] = [
+            b"a", b"ab", b"ac", b"a\xff", b"a\xff\0", b"b", b"\xff", &long,
+        ];
+        let keys = keys.map(Bytes::copy_from_slice);
+        let mut ranges = Vec::new();
+        for start in &keys {
+            let ends = keys
+                .iter()
+                .map(|end| KeyRange::new(start.clone(), end.clone()));
+            for range in ends.chain([
+                KeyRange::Key(start.clone()),
+                KeyRange::prefix(start.clone()),
+            ]) {
+                if !range.is_empty() && !ranges.contains(&range) {
+                    ranges.push(range);
+                }
+            }
+        }
+        let mut index = RangeIndex::default();
+        for (id, range) in ranges.iter().enumerate() {
+            assert_eq!(index.get_or_insert(range, || id), id);
+            assert_eq!(index.get_or_insert(range, || unreachable!()), id);
+        }
+        while !ranges.is_empty() {
+            for key in &keys {
+                let mut found = Vec::new();
+                index.matching(key, &mut found);
+                found.sort_unstable();
+                let holding = (0..ranges.len()).filter(|&id| ranges[id].contains(key));
+                assert_eq!(found, Vec::from_iter(holding));
+            }
+            index.remove(&ranges.pop().unwrap());
+        }
+        assert!(index.is_empty() && index.prefix_lengths.is_empty());
+    }
+}
