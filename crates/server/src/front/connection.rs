@@ -66,6 +66,7 @@ pub(crate) struct Connection {
     /// Bytes of requests that have arrived and are not yet being worked on.
     pub buffered_bytes: Cell<usize>,
     pub watches: Cell<usize>,
+    pub(super) has_watched: Cell<bool>,
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
     /// Checks since the client was last heard.
@@ -159,6 +160,7 @@ impl Connection {
             open_calls: Cell::new(0),
             buffered_bytes: Cell::new(0),
             watches: Cell::new(0),
+            has_watched: Cell::new(false),
             renewals: Cell::new(0),
             silence: Cell::new(0),
             pingable,

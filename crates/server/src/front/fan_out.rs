@@ -1,7 +1,7 @@
 //! Decides when each watch stream sends what it is owed.
 //!
 //! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
-//! writes. A shard has an allowance of them, on which its requests draw too. While it lasts,
+//! writes. While a shard's [`Allowance`] of them lasts,
 //! streams are served at once. After that a stream waits until its first event is [`USUAL_HOLD`]
 //! old, and one write carries all that have come by then. Either way the shard turns to its
 //! requests every few streams.
@@ -19,14 +19,8 @@ use tokio::{
     task::{spawn_local, yield_now},
 };
 
-use super::{shard::Shard, subscription::rules_version};
+use super::{allowance::Allowance, shard::Shard, subscription::rules_version};
 
-/// About half a core.
-const WRITES_PER_SECOND: f64 = 16_000.0;
-/// What reading a socket, doing what it asks and replying costs, in writes.
-const WRITES_PER_READ: f64 = 3.5;
-/// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
-const SAVED_WRITES: f64 = 6_000.0;
 const USUAL_HOLD: Duration = Duration::from_millis(160);
 /// While renewals are slow, the hold grows by this many times their extra delay, and the allowance
 /// shrinks in the square of that proportion.
@@ -38,12 +32,14 @@ const REST: Duration = Duration::from_millis(1);
 /// Streams served between two passes over the shard's other work. A starting instance makes 27
 /// round trips, and each waits for one such slice.
 const SLICE: usize = 3;
-/// When passes grow long, slices grow with them, so that requests cannot starve events: one stream
-/// for each of these in the last pass. That is about a third of the shard's time.
-const PASS_PER_STREAM: Duration = Duration::from_micros(100);
+/// When requests take long, slices grow to this part of their time, so that events cannot starve.
+const SHARE: f64 = 0.5;
 /// The same while new clients wait to start, since they need the store more than a late event does.
-const PASS_PER_STREAM_IN_A_RUSH: Duration = Duration::from_micros(800);
+const SHARE_IN_A_RUSH: f64 = 0.05;
 const RUSH_NEWCOMERS: usize = 16;
+/// About what a delivery takes. Its parts run in several tasks, so it cannot be timed.
+const WRITE_TIME: Duration = Duration::from_micros(25);
+const BYTE_TIME: Duration = Duration::from_nanos(3);
 
 /// When the streams in the hub's [`Lane::FanOut`] joined it.
 #[derive(Default)]
@@ -52,9 +48,15 @@ pub(super) struct Schedule {
     batches: RefCell<VecDeque<(Instant, usize)>>,
     streams: Cell<usize>,
     filled: Notify,
+    /// What watch streams have written in the present pass.
+    written_bytes: Cell<usize>,
 }
 
 impl Schedule {
+    pub fn note_written(&self, bytes: usize) {
+        self.written_bytes.update(|before| before + bytes);
+    }
+
     fn extend_to(&self, streams: usize) {
         let added = streams - self.streams.replace(streams);
         if added > 0 {
@@ -110,7 +112,7 @@ async fn follow_changes(shard: Rc<Shard>) {
 
 async fn serve_streams(shard: Rc<Shard>) {
     let schedule = &shard.schedule;
-    let (mut allowance, mut counted_at) = (SAVED_WRITES, Instant::now());
+    let mut allowance = Allowance::new(Instant::now());
     let mut slice = SLICE;
     loop {
         let Some(oldest) = schedule.oldest() else {
@@ -120,10 +122,8 @@ async fn serve_streams(shard: Rc<Shard>) {
         };
         let now = Instant::now();
         let hold = CONGESTED_HOLD.min(USUAL_HOLD + shard.rounds.congestion() * CONGESTION_FACTOR);
-        let rate = WRITES_PER_SECOND * USUAL_HOLD.div_duration_f64(hold).powi(2);
-        let earned = (now - counted_at).as_secs_f64() * rate;
-        let spent = f64::from(shard.socket_reads.take()) * WRITES_PER_READ;
-        (allowance, counted_at) = ((allowance + earned - spent).clamp(0.0, SAVED_WRITES), now);
+        let scale = USUAL_HOLD.div_duration_f64(hold).powi(2);
+        allowance.update(now, shard.activity.take(), scale);
         shard
             .load()
             .delivery_lag_ms
@@ -131,13 +131,13 @@ async fn serve_streams(shard: Rc<Shard>) {
         let mut served = 0;
         while served < slice
             && let Some(since) = schedule.oldest()
-            && (allowance >= 1.0 || now - since >= hold)
+            && (allowance.has_write() || now - since >= hold)
         {
             schedule.pop();
             if let Some(due) = shard.hub.borrow_mut().take_due(Lane::FanOut) {
                 due.notify_one();
                 served += 1;
-                allowance -= 1.0;
+                allowance.spend_write();
             }
         }
         if served < slice && schedule.oldest().is_some() {
@@ -145,11 +145,36 @@ async fn serve_streams(shard: Rc<Shard>) {
             slice = SLICE;
             continue;
         }
+        schedule.written_bytes.set(0);
         yield_now().await;
-        let per_stream = match shard.entrance.waiting() {
-            ..RUSH_NEWCOMERS => PASS_PER_STREAM,
-            _ => PASS_PER_STREAM_IN_A_RUSH,
-        };
-        slice = SLICE.max(now.elapsed().div_duration_f64(per_stream) as usize);
+        let rush = shard.entrance.waiting() >= RUSH_NEWCOMERS;
+        slice = next_slice(now.elapsed(), served, schedule.written_bytes.get(), rush);
+    }
+}
+
+/// How many streams to serve after a `pass` in which `served` of them wrote `bytes`.
+///
+/// Their own time does not count. If it did, heavy deliveries would lengthen the pass, and so the
+/// next slice, until a request waited for every stream on the shard.
+fn next_slice(pass: Duration, served: usize, bytes: usize, rush: bool) -> usize {
+    let deliveries = WRITE_TIME.mul_f64(served as f64) + BYTE_TIME.mul_f64(bytes as f64);
+    let each = WRITE_TIME.max(deliveries / served.max(1) as u32);
+    let (least, share) = match rush {
+        true => (1, SHARE_IN_A_RUSH),
+        false => (SLICE, SHARE),
+    };
+    least.max((pass.saturating_sub(deliveries).div_duration_f64(each) * share) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slice_grows_with_the_time_of_requests_and_not_with_its_own() {
+        let pass = Duration::from_millis(10);
+        assert!(next_slice(pass, 3, 3_000, false) > 100);
+        assert!(next_slice(pass, 3, 3_000, true) < 20);
+        assert_eq!(next_slice(pass, 50, 50 * (64 << 10), false), SLICE);
     }
 }

@@ -5,6 +5,7 @@
 //! cost of crossing threads is paid per batch, not per request.
 
 pub(crate) mod admission;
+mod allowance;
 pub(crate) mod connection;
 mod fan_out;
 mod grpc;

@@ -21,6 +21,7 @@ use tokio::{
 
 use super::{
     admission::{self, Usage},
+    allowance::Activity,
     connection::{CHECK_EVERY, Connection},
     fan_out::{self, Schedule},
     listener::Arrival,
@@ -50,7 +51,7 @@ pub(crate) struct Shard {
     pub(super) hub: RefCell<Hub<Rc<Notify>>>,
     pub(super) schedule: Schedule,
     /// Since the fan-out last looked.
-    pub(super) socket_reads: Cell<u32>,
+    pub(super) activity: Cell<Activity>,
     /// New clients wait here, so that finishing instances beats starting them. It stands after the
     /// handshake, where their health checks are answered: they would take a silent node for dead.
     pub entrance: Turnstile,
@@ -132,7 +133,7 @@ impl Shard {
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             schedule: Schedule::default(),
-            socket_reads: Cell::new(0),
+            activity: Cell::default(),
             entrance: Turnstile::default(),
             exit: Turnstile::default(),
             connections: RefCell::default(),

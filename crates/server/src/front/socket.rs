@@ -19,7 +19,7 @@ use futures_util::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::connection::Connection;
+use super::{allowance::Activity, connection::Connection};
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
@@ -100,7 +100,7 @@ impl AsyncRead for Socket {
         self.connection.heard();
         let shard = &self.connection.shard;
         shard.load().bytes_received.add(read as u64);
-        shard.socket_reads.update(|reads| reads.saturating_add(1));
+        shard.activity.update(Activity::with_read);
         Poll::Ready(Ok(()))
     }
 }

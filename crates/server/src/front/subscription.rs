@@ -16,7 +16,7 @@ use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
 use tidewater_wire::{Code, Revision, Status};
 use tokio::sync::Notify;
 
-use super::{connection::Connection, shard::Shard, workers::Length};
+use super::{allowance::Activity, connection::Connection, shard::Shard, workers::Length};
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
 /// One on very long keys counts as several.
@@ -50,6 +50,9 @@ impl Subscription {
     pub fn open(connection: &Rc<Connection>, caller: Result<Caller, Status>) -> Self {
         let due = Rc::new(Notify::new());
         let shard = &connection.shard;
+        if !connection.has_watched.replace(true) {
+            shard.activity.update(Activity::with_newcomer);
+        }
         Self {
             connection: Rc::clone(connection),
             id: shard.hub.borrow_mut().open(Rc::clone(&due)),
@@ -159,6 +162,7 @@ impl Subscription {
             hub.fetched(self.id, fetched, out);
         }
         self.more = hub.fill(self.id, shard.node().history(), out);
+        shard.schedule.note_written(out.len());
         if let Some(fetch) = hub.next_fetch(self.id) {
             self.fetching = Some(Box::pin(read_history(Rc::clone(shard), fetch)));
         }
