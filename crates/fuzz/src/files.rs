@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
-use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use tidewater_node::{Backup, NodeConfig, read_backup};
 use tidewater_state::Change;
 use tidewater_storage::{

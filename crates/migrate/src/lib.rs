@@ -14,7 +14,7 @@ mod source;
 
 use std::time::Duration;
 
-use ring::digest::{Context, SHA256};
+use aws_lc_rs::digest::{Context, SHA256};
 use tidewater_node::Founding;
 use tidewater_state::{Builder, State};
 use tidewater_wire::{ClusterId, Revision};

@@ -2,7 +2,7 @@
 
 use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path};
 
-use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
+use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use tidewater_node::BACKUP_MAGIC;
 
 use crate::{

@@ -7,8 +7,8 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use proptest::prelude::*;
-use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use tempfile::TempDir;
 use tidewater_migrate::{Error, Founded, RestoreOptions, Stage, import, restore, verify};
 use tidewater_node::{Backup, BackupError, NodeConfig, StartError};

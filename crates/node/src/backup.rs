@@ -14,8 +14,8 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use bytes::Bytes;
-use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use tidewater_state::{CheckpointError, Chunk, State};
 use tidewater_storage::StorageError;
 use tidewater_wire::ClusterId;

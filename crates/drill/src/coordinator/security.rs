@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair,
+    PKCS_ECDSA_P256_SHA256,
+};
 use tidewater_cluster::Cluster;
 use tidewater_wire::{KeyRange, Method, authpb, pb};
 
@@ -23,9 +26,10 @@ pub fn require_certificates(cluster: &mut Cluster, access: &mut Access) -> anyho
     };
     let mut authority = named("authority", Vec::new())?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    let authority =
+        CertifiedIssuer::self_signed(authority, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)?;
     let issue = |name: &str, hosts| {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = named(name, hosts)?.signed_by(&key, &authority)?;
         anyhow::Ok((
             save(format!("{name}.crt"), certificate.pem())?,

@@ -16,13 +16,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use aws_lc_rs::hmac;
 use bytes::Bytes;
 use futures_util::{
     FutureExt,
     future::{Shared, WeakShared},
 };
 use parking_lot::Mutex;
-use ring::hmac;
 use tidewater_wire::{Code, Status, errors};
 use tokio::sync::oneshot;
 

@@ -9,8 +9,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use ring::hmac;
 
 const SIGNATURE_LEN: usize = 32;
 

@@ -55,7 +55,7 @@ fn self_signed(
     years: u16,
     provider: &CryptoProvider,
 ) -> Result<Arc<CertifiedKey>, TlsError> {
-    let key = rcgen::KeyPair::generate()?;
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
     let mut params = rcgen::CertificateParams::new(hosts)?;
     params.not_after = OffsetDateTime::now_utc() + Duration::days(365 * i64::from(years));
     let chain = vec![params.self_signed(&key)?.der().clone()];

@@ -18,7 +18,7 @@ use std::{
 use rustls::{
     ClientConfig, ServerConfig, SupportedCipherSuite, SupportedProtocolVersion,
     client::Resumption,
-    crypto::{CryptoProvider, ring},
+    crypto::{CryptoProvider, aws_lc_rs},
     pki_types::pem::PemObject,
     server::NoServerSessionStorage,
     version,
@@ -116,11 +116,7 @@ fn versions(tls: &TlsConfig) -> Vec<&'static SupportedProtocolVersion> {
 
 /// As in etcd, `--cipher-suites` narrows TLS 1.2 only.
 fn provider(tls: &TlsConfig) -> Result<Arc<CryptoProvider>, TlsError> {
-    #[allow(
-        deprecated,
-        reason = "ring has no post-quantum key exchange, but builds quickly anywhere"
-    )]
-    let mut provider = ring::default_provider();
+    let mut provider = aws_lc_rs::default_provider();
     let name = |suite: &SupportedCipherSuite| format!("{:?}", suite.suite());
     if !tls.cipher_suites.is_empty() {
         let (modern, older): (Vec<_>, Vec<_>) = provider
