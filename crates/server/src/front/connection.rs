@@ -23,7 +23,7 @@ use std::{
 use bytes::BytesMut;
 
 use tokio::{
-    io::AsyncReadExt,
+    io::{AsyncReadExt, Interest},
     net::TcpStream,
     sync::{OnceCell, Semaphore},
 };
@@ -102,6 +102,11 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
         };
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
+                stream.readable().await?;
+                shard.handshakes.pass().await;
+                if stream.ready(Interest::READABLE).await?.is_read_closed() {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
                 let secured = Box::pin(acceptor.accept(stream)).await?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.and_then(<[_]>::first));

@@ -36,6 +36,8 @@ const DOOR_CAPACITY: usize = 65_536;
 /// Renewals that are this much slower than usual hold new clients back.
 const CONGESTED: Duration = Duration::from_millis(50);
 const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
+/// Less than clients allow for connecting.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
 /// Connections shed in one check while descriptors are short.
 const SHED_PER_CHECK: usize = 256;
 /// Connections checked between two passes over the shard's other work.
@@ -52,6 +54,8 @@ pub(crate) struct Shard {
     pub(super) schedule: Schedule,
     /// Since the fan-out last looked.
     pub(super) activity: Cell<Activity>,
+    /// TLS clients wait here, since a handshake can take as long as a hundred renewals.
+    pub(super) handshakes: Turnstile,
     /// New clients wait here, so that finishing instances beats starting them. It stands after the
     /// handshake, where their health checks are answered: they would take a silent node for dead.
     pub entrance: Turnstile,
@@ -95,7 +99,8 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             spawn_local(Rc::clone(&shard).beat());
             spawn_local(Rc::clone(&shard).count_lagging_watches());
             spawn_local(Rc::clone(&shard).check_connections());
-            let (entering, leaving) = (Rc::clone(&shard), Rc::clone(&shard));
+            let [greeting, entering, leaving] = [(); 3].map(|()| Rc::clone(&shard));
+            spawn_local(async move { greeting.handshakes.turn(async || {}).await });
             spawn_local(async move {
                 entering
                     .entrance
@@ -134,6 +139,7 @@ impl Shard {
             hub: RefCell::new(Hub::new(server.node.history().head())),
             schedule: Schedule::default(),
             activity: Cell::default(),
+            handshakes: Turnstile::newest_first_after(HANDSHAKE_PATIENCE),
             entrance: Turnstile::default(),
             exit: Turnstile::default(),
             connections: RefCell::default(),

@@ -18,21 +18,31 @@ const SLOWEST_PACE: Duration = Duration::from_millis(20);
 /// Each connection waits at most once at a time, which bounds the queue.
 #[derive(Default)]
 pub(crate) struct Turnstile {
-    queue: RefCell<VecDeque<oneshot::Sender<()>>>,
+    queue: RefCell<VecDeque<(Instant, oneshot::Sender<()>)>>,
     filled: Notify,
+    newest_first_after: Option<Duration>,
 }
 
 impl Turnstile {
+    /// For clients that give up. In a long line the first is always about to, and serving each in
+    /// turn would serve nobody. So once the first has waited for `patience`, the newest goes ahead.
+    pub(super) fn newest_first_after(patience: Duration) -> Self {
+        Self {
+            newest_first_after: Some(patience),
+            ..Self::default()
+        }
+    }
+
     pub async fn pass(&self) {
         let (open, opened) = oneshot::channel();
         {
             let mut queue = self.queue.borrow_mut();
             if queue.len() == queue.capacity() {
-                queue.retain(|waiter| !waiter.is_closed());
+                queue.retain(|(_, waiter)| !waiter.is_closed());
                 let live = queue.len();
                 queue.reserve(live);
             }
-            queue.push_back(open);
+            queue.push_back((Instant::now(), open));
         }
         self.filled.notify_one();
         let _ = opened.await;
@@ -40,6 +50,19 @@ impl Turnstile {
 
     pub(super) fn waiting(&self) -> usize {
         self.queue.borrow().len()
+    }
+
+    fn next(&self) -> Option<oneshot::Sender<()>> {
+        let mut queue = self.queue.borrow_mut();
+        let (since, first) = queue.front()?;
+        let overdue = self
+            .newest_first_after
+            .is_some_and(|patience| since.elapsed() >= patience);
+        let next = match overdue && !first.is_closed() {
+            true => queue.pop_back(),
+            false => queue.pop_front(),
+        };
+        next.map(|(_, waiter)| waiter)
     }
 
     /// `before_each` may wait for a reason of its own, which earns no extra clients.
@@ -51,7 +74,7 @@ impl Turnstile {
             }
             before_each().await;
             while quota > 0
-                && let Some(waiter) = self.queue.borrow_mut().pop_front()
+                && let Some(waiter) = self.next()
             {
                 quota -= usize::from(waiter.send(()).is_ok());
             }
@@ -68,9 +91,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_pass_lets_through_the_first_client_that_is_still_there() {
-        let turnstile = Turnstile::default();
+    /// Which of three waiters one pass lets through, after the first has gone.
+    fn passed(turnstile: &Turnstile) -> [bool; 2] {
         let [gone, first, second] = [(); 3].map(|()| {
             let mut waiter = Box::pin(turnstile.pass());
             assert_eq!((&mut waiter).now_or_never(), None);
@@ -78,7 +100,23 @@ mod tests {
         });
         drop(gone);
         assert_eq!(turnstile.turn(async || {}).now_or_never(), None);
-        assert_eq!(first.now_or_never(), Some(()));
-        assert_eq!(second.now_or_never(), None);
+        [first, second].map(|waiter| waiter.now_or_never().is_some())
+    }
+
+    #[tokio::test]
+    async fn a_pass_lets_through_the_first_client_that_is_still_there() {
+        assert_eq!(passed(&Turnstile::default()), [true, false]);
+        assert_eq!(
+            passed(&Turnstile::newest_first_after(Duration::MAX)),
+            [true, false]
+        );
+    }
+
+    #[tokio::test]
+    async fn the_newest_goes_ahead_of_one_that_is_overdue() {
+        assert_eq!(
+            passed(&Turnstile::newest_first_after(Duration::ZERO)),
+            [false, true]
+        );
     }
 }
