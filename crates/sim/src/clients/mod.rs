@@ -1,19 +1,15 @@
-//! The load, and the check on each answer.
-//!
-//! Every answer names a revision, and revisions are the order of the linearization. So a history
-//! is linearizable if each answer agrees with the oracle at its revision, and that revision is no
-//! older than any that a client had been told of when the request was sent.
+//! The load: puts, reads and compactions, and sessions that queue for one lock.
+
+mod checks;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use prost::Message;
-use tidewater_node::Applied;
-use tidewater_state::{Caller, Command, Op, Proposal, Record};
+use tidewater_state::{Caller, Command, Op, Proposal};
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
-use tidewater_wire::{KeyRange, LeaseId, Revision, errors, pb};
+use tidewater_wire::{LeaseId, Revision, pb};
 
-use crate::dice::{MS, SECOND};
+use crate::dice::MS;
 use crate::process::Input;
 use crate::world::{Event, World};
 
@@ -245,26 +241,6 @@ impl World {
         self.write(machine, proposal([compact]), Intent::Other);
     }
 
-    fn record_at(&self, key: &Bytes, revision: Revision) -> Option<Record> {
-        self.oracle
-            .records_at(&KeyRange::new(key.clone(), Bytes::new()), revision)
-            .next()
-            .cloned()
-    }
-
-    fn last_change(&self, key: &Bytes, revision: Revision) -> Revision {
-        self.record_at(key, revision)
-            .map_or(Revision(0), |record| record.mod_revision())
-    }
-
-    fn holder_at(&self, revision: Revision) -> Option<Record> {
-        let queue = KeyRange::prefix(LOCK.into());
-        self.oracle
-            .records_at(&queue, revision)
-            .min_by_key(|record| record.create_revision())
-            .cloned()
-    }
-
     /// A session renews its lease, queues for the lock, and writes under it. Now and then it
     /// resigns, or dies without a word.
     pub fn run_session(&mut self, index: usize) {
@@ -339,176 +315,5 @@ impl World {
                 self.write(machine, proposal([op]), Intent::Fenced(token));
             }
         }
-    }
-
-    pub fn refuse(&mut self, request: Request) {
-        self.count("client: write refused");
-        self.oracle.note_refused(request.proposal.encode());
-    }
-
-    pub fn answer_write(&mut self, machine: usize, request: Request, applied: Applied) {
-        let Request {
-            intent,
-            sent_at,
-            seen,
-            ..
-        } = request;
-        let at = applied.revision;
-        tracing::debug!(%at, ?sent_at, "answered a write");
-        self.count("client: write answered");
-        self.machines[machine].wrote_at = sent_at.max(self.machines[machine].wrote_at);
-        let succeeded = applied
-            .replies
-            .iter()
-            .all(|reply| reply.as_ref().is_ok_and(|reply| reply.succeeded()));
-        // The TTL counts from the reply, unless that was held up for longer than the slack.
-        let promise = self.now.min(sent_at + SLACK) + TTL;
-        if !matches!(intent, Intent::Renew(..)) {
-            assert!(
-                at >= seen,
-                "P4: a write was ordered at {at}, before {seen}, which preceded it"
-            );
-            self.oracle.note_seen(at);
-        }
-        match intent {
-            Intent::Put(put, expected) => {
-                let before = if succeeded { at.previous() } else { at };
-                let should_succeed =
-                    expected.is_none_or(|expected| self.last_change(&put.key, before) == expected);
-                assert_eq!(
-                    succeeded, should_succeed,
-                    "P4: a comparison came out wrong at {at}"
-                );
-                let stored = self
-                    .record_at(&put.key, at)
-                    .filter(|record| record.mod_revision() == at);
-                let is_stored =
-                    at > seen && stored.is_some_and(|record| record.value() == put.value);
-                assert_eq!(
-                    is_stored, succeeded,
-                    "P1: the put answered at {at} is not in history"
-                );
-            }
-            Intent::Grant(session, lease) => {
-                self.oracle.note_promise(lease, promise);
-                self.clients.sessions[session] = Session {
-                    lease: Some(lease),
-                    ..Session::default()
-                };
-            }
-            Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
-                self.oracle.note_promise(lease, promise);
-                self.clients.sessions[session].renewing = false;
-            }
-            Intent::Renew(session, lease)
-                if self.clients.sessions[session].lease == Some(lease) =>
-            {
-                self.count("client: session lost");
-                self.clients.lost_sessions += 1;
-                self.clients.sessions[session] = Session::default();
-            }
-            Intent::Fenced(token) if succeeded => {
-                self.count("client: fenced write accepted");
-                let holder = self.holder_at(at).map(|record| record.create_revision());
-                assert_eq!(
-                    holder,
-                    Some(token),
-                    "P6: a write by a former holder was accepted at {at}"
-                );
-                let (last_at, last_token) = self.clients.last_fenced;
-                assert!(
-                    at < last_at || token >= last_token,
-                    "P6: token {token} followed {last_token}"
-                );
-                self.clients.last_fenced = self.clients.last_fenced.max((at, token));
-            }
-            Intent::Fenced(_) => self.count("client: fenced write turned away"),
-            Intent::Renew(..) | Intent::Other => {}
-        }
-    }
-
-    pub fn answer_read(&mut self, machine: usize, read: Read) {
-        let store = self.process(machine).store.clone();
-        let at = store.state().revision();
-        tracing::debug!(%at, "answered a read");
-        self.count("client: read answered");
-        assert!(
-            at >= read.seen,
-            "P4: a read at {at} missed revision {}, which preceded it",
-            read.seen
-        );
-        self.oracle.note_seen(at);
-        match read.kind {
-            ReadKind::List(revision) => {
-                let range = KeyRange::prefix(DATA.into());
-                let (key, range_end) = range.clone().into_wire();
-                let request = pb::RangeRequest {
-                    key,
-                    range_end,
-                    revision: revision.0,
-                    ..Default::default()
-                };
-                let reply = store.state().range(&Caller::Anonymous, &request);
-                let revision = if revision == Revision(0) {
-                    at
-                } else {
-                    revision
-                };
-                match reply.and_then(|reply| reply.finish(&*store.history)) {
-                    Ok(body) => {
-                        let listed = body
-                            .decode::<pb::RangeResponse>()
-                            .expect("the state encoded it")
-                            .kvs;
-                        let expected = self.oracle.records_at(&range, revision).map(Record::wire);
-                        let agrees = listed.iter().map(Message::encode_to_vec).eq(expected);
-                        assert!(
-                            agrees,
-                            "P4: a list at revision {revision} differs from history"
-                        );
-                    }
-                    Err(status) if status.is(&errors::COMPACTED) => {
-                        assert!(
-                            revision < self.oracle.compacted(),
-                            "P5: revision {revision} is not compacted"
-                        );
-                    }
-                    Err(status) => {
-                        let excused =
-                            self.machines[machine].damaged || !store.history.gaps().is_empty();
-                        assert!(excused, "a list at revision {revision} failed: {status}");
-                        self.count("client: old revision not yet fetched");
-                    }
-                }
-            }
-            ReadKind::Holder(session) => {
-                let holder = store.state().oldest(LOCK.as_bytes()).cloned();
-                assert_eq!(holder, self.holder_at(at), "P6: the wrong holder at {at}");
-                let session = &mut self.clients.sessions[session];
-                if let Some(holder) = holder.filter(|holder| Some(holder.lease()) == session.lease)
-                {
-                    session.token = Some(holder.create_revision());
-                }
-            }
-        }
-    }
-
-    pub fn check_load_did_no_harm(&mut self) {
-        self.count("run: load without faults");
-        assert_eq!(
-            self.oracle.elections(),
-            1,
-            "P8: load alone caused an election"
-        );
-        assert_eq!(
-            self.clients.lost_sessions, 0,
-            "P8: load alone cost a live session"
-        );
-        assert!(
-            self.machines
-                .iter()
-                .all(|machine| machine.wrote_at > SECOND),
-            "P8: a node took no writes"
-        );
     }
 }

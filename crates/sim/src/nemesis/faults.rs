@@ -1,218 +1,17 @@
-//! The faults.
-//!
-//! Each run draws its own subset of them, since a few kinds at a time reach deeper than all at
-//! once. Crashes, pauses and partitions are unlimited. Loss of data stays within what the promises
-//! assume: never on a majority at once, and a rolled-back node is not left with a bare majority
-//! for long enough to run out of patience.
+//! What each fault does.
 
 use std::time::Duration;
 
-use strum::VariantArray;
-use tidewater_consensus::Role;
 use tidewater_storage::MemDisk;
 
-use crate::dice::{Dice, MS, SECOND};
-use crate::machine::{Ailments, Loss, Machine, Task};
+use super::{Fault, Move};
+use crate::dice::{MS, SECOND};
+use crate::machine::{Loss, Machine, Task};
 use crate::process::{ELECTION_HEARTBEATS, Input};
 use crate::world::{Event, World};
 
-const FOR_EVER: Duration = Duration::from_secs(1_000_000);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
-enum Fault {
-    Kill,
-    PowerLoss,
-    Blackout,
-    /// The power fails in the middle of a sync, checkpoint, snapshot, compaction or recovery.
-    Ambush,
-    Pause,
-    /// The leader is paused until it has been replaced, and wakes while still cut off.
-    Depose,
-    Isolate,
-    Partition,
-    OneWay,
-    /// Some links fail and others do not, so that there are no clear sides.
-    Partial,
-    StallLinks,
-    /// Most of what one machine sends is held up.
-    Mute,
-    Chaos,
-    FalseReset,
-    StallDisk,
-    SlowDisk,
-    FullDisk,
-    FailSync,
-    StallApply,
-    StepClock,
-    LagFrontEnd,
-    MoveLeader,
-    ChangeMembership,
-    Wipe,
-    RollBack,
-    Damage,
-    /// A bare majority commits, and one of it is rolled back just as the leader is lost.
-    RollBackAWitness,
-}
-
-/// What may strike a machine in the middle of an election or a change of membership.
-const AIMED_FAULTS: [Fault; 7] = {
-    use Fault::*;
-    [
-        PowerLoss,
-        Pause,
-        Isolate,
-        Partial,
-        Mute,
-        RollBack,
-        ChangeMembership,
-    ]
-};
-
-/// The nemesis's entries in the calendar.
-pub enum Move {
-    Random,
-    Aimed(usize),
-    /// Rolls the witness back, and cuts it off from the leader.
-    Betray {
-        witness: usize,
-        leader: usize,
-    },
-    /// Eases the faults before a rolled-back node runs out of patience.
-    Relieve,
-}
-
-pub struct Nemesis {
-    faults: Vec<Fault>,
-    longest_gap: Duration,
-    /// Whether it lies in wait for delicate moments.
-    aims: bool,
-    retired: bool,
-    /// It strikes no more until every rolled-back node has caught up.
-    relieving: bool,
-}
-
-impl Nemesis {
-    pub fn new(dice: &mut Dice) -> Self {
-        let mut faults = Fault::VARIANTS.to_vec();
-        dice.shuffle(&mut faults);
-        let harmless = dice.one_in(50);
-        faults.truncate(if harmless {
-            0
-        } else {
-            dice.size(2..=Fault::VARIANTS.len() as u64) as usize
-        });
-        let longest_gap = dice.time(500 * MS..=4 * SECOND);
-        Self {
-            faults,
-            longest_gap,
-            aims: !harmless && dice.one_in(3),
-            retired: false,
-            relieving: false,
-        }
-    }
-
-    pub fn is_harmless(&self) -> bool {
-        self.faults.is_empty()
-    }
-
-    pub fn retire(&mut self) {
-        self.retired = true;
-    }
-}
-
 impl World {
-    /// Says that the machine is at a moment when a fault would be most awkward.
-    pub fn tempt_nemesis(&mut self, machine: usize) {
-        if self.nemesis.aims && self.dice.one_in(3) {
-            let delay = self.dice.time(MS / 100..=20 * MS);
-            self.schedule(self.now + delay, Event::Nemesis(Move::Aimed(machine)));
-        }
-    }
-
-    pub fn run_nemesis(&mut self, next: Move) {
-        if self.nemesis.retired || self.nemesis.is_harmless() {
-            return;
-        }
-        if let Move::Random = next {
-            let gap = self
-                .dice
-                .time(self.nemesis.longest_gap / 64..=self.nemesis.longest_gap);
-            self.schedule(self.now + gap, Event::Nemesis(Move::Random));
-        }
-        let loss_is_hidden = self
-            .members()
-            .any(|(_, machine)| machine.loss == Some(Loss::Hidden));
-        self.nemesis.relieving &= loss_is_hidden;
-        match next {
-            _ if self.nemesis.relieving => {}
-            Move::Random => {
-                let fault = self.dice.pick(&self.nemesis.faults);
-                let anyone = self.dice.below(self.machines.len());
-                let victim = self
-                    .leader()
-                    .filter(|_| self.dice.one_in(3))
-                    .unwrap_or(anyone);
-                self.strike(fault, victim);
-            }
-            Move::Aimed(victim) => {
-                self.count("run: a fault aimed at an election or a change");
-                let fault = self.dice.pick(&AIMED_FAULTS);
-                self.strike(fault, victim);
-            }
-            Move::Betray { witness, leader } => {
-                let everyone: Vec<_> = (0..self.machines.len()).collect();
-                let others = if self.dice.one_in(2) {
-                    everyone
-                } else {
-                    vec![witness]
-                };
-                self.network
-                    .0
-                    .lock()
-                    .separate(&[leader], &others, self.now + 4 * SECOND);
-                self.lose_data(witness, Fault::RollBack);
-            }
-            Move::Relieve if loss_is_hidden => {
-                self.nemesis.relieving = true;
-                self.heal_all_but_a_few(6 * SECOND);
-            }
-            Move::Relieve => {}
-        }
-    }
-
-    fn members(&self) -> impl Iterator<Item = (usize, &Machine)> {
-        self.machines
-            .iter()
-            .enumerate()
-            .filter(|(_, machine)| !machine.is_replica() && !machine.retired)
-    }
-
-    fn leader(&self) -> Option<usize> {
-        let statuses = self
-            .members()
-            .filter_map(|(index, machine)| Some((machine.process.as_ref()?.core.status(), index)));
-        let leaders = statuses.filter(|(status, _)| status.role == Role::Leader);
-        leaders
-            .max_by_key(|(status, _)| status.term)
-            .map(|(_, index)| index)
-    }
-
-    /// How many more members may be lost, whichever way a change of membership goes.
-    fn spare_members(&self) -> usize {
-        let voters = self
-            .oracle
-            .membership
-            .voters()
-            .count()
-            .saturating_sub(self.operator.is_changing().into());
-        let lost = self
-            .members()
-            .filter(|(_, machine)| machine.loss.is_some() || machine.damaged)
-            .count();
-        (voters.saturating_sub(1) / 2).saturating_sub(lost)
-    }
-
-    fn strike(&mut self, fault: Fault, victim: usize) {
+    pub(super) fn strike(&mut self, fault: Fault, victim: usize) {
         let mut all: Vec<_> = (0..self.machines.len()).collect();
         self.dice.shuffle(&mut all);
 
@@ -380,7 +179,7 @@ impl World {
         );
     }
 
-    fn lose_data(&mut self, index: usize, fault: Fault) {
+    pub(super) fn lose_data(&mut self, index: usize, fault: Fault) {
         let machine = &self.machines[index];
         let files = machine.disk.files();
         if machine.retired
@@ -440,59 +239,5 @@ impl World {
             .members()
             .filter(|(_, peer)| named.contains(&&peer.config.advertise_peer_urls[0]));
         peers.count() > usize::from(self.operator.is_changing())
-    }
-
-    /// Ends every fault.
-    pub fn heal(&mut self) {
-        self.network.0.lock().heal();
-        for index in 0..self.machines.len() {
-            self.machines[index].ailments = Ailments::default();
-            self.machines[index].clock.resume(self.now);
-            Task::VARIANTS
-                .iter()
-                .for_each(|&task| self.wake_within(index, task, 10 * MS));
-        }
-    }
-
-    /// Returns the members that are healed.
-    pub fn heal_a_majority(&mut self) -> Vec<usize> {
-        self.heal_all_but_a_few(FOR_EVER)
-    }
-
-    fn heal_all_but_a_few(&mut self, time: Duration) -> Vec<usize> {
-        self.heal();
-        let mut healed: Vec<_> = self.members().map(|(index, _)| index).collect();
-        self.dice.shuffle(&mut healed);
-        // A majority of the new voters is enough only once they know that they are the voters.
-        let version = self.oracle.membership.version;
-        let knows = |machine: &Machine| {
-            machine
-                .process
-                .as_ref()
-                .is_some_and(|p| p.store.membership().version == version)
-        };
-        let informed = version <= 1
-            || healed
-                .last()
-                .is_some_and(|index| knows(&self.machines[*index]));
-        let spare = if informed && !self.operator.is_changing() {
-            self.spare_members()
-        } else {
-            0
-        };
-        let all: Vec<_> = (0..self.machines.len()).collect();
-        for index in healed.drain(..spare) {
-            tracing::info!(machine = index, "left out");
-            self.count("run: a member left out while progress is demanded");
-            if self.dice.one_in(2) {
-                self.crash(index, true, time);
-            } else {
-                self.network
-                    .0
-                    .lock()
-                    .separate(&[index], &all, self.now + time);
-            }
-        }
-        healed
     }
 }

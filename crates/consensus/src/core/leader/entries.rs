@@ -1,0 +1,123 @@
+//! Making entries: one for all the batches that wait, each stamped with the lease clock's advance.
+
+use std::time::Duration;
+
+use prost::Message as _;
+use raft::eraftpb::{self};
+
+use crate::Core;
+use crate::Event;
+use crate::lease_clock::Renewals;
+use crate::log::weight;
+use crate::proto::{Content, EntryBody};
+
+/// How often an idle leader moves the lease clock, which is how late an expiry can be.
+const TICK: Duration = Duration::from_millis(50);
+
+impl Core {
+    pub(super) fn append_entries(&mut self) {
+        let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
+        let unfinished = committed < self.last_index();
+        let needs_lineage = self.members.current.lineage == 0 && self.may_change_members();
+        let stall_limit = self.config.election_timeout / 2;
+        // With apply stuck everywhere the log still commits, but every renewal is turned away.
+        let nobody_serves = !self.some_voter_serves();
+        let leading = self.lead();
+        leading.uncommitted.release(committed);
+        if committed > leading.last_commit || !unfinished {
+            (leading.last_commit, leading.last_commit_at) = (committed, now);
+        }
+        let stalled = nobody_serves || now >= leading.last_commit_at + stall_limit;
+        let start_at = if needs_lineage {
+            now
+        } else if leading.intake.front().is_some() {
+            leading.pacer.next_round(unfinished)
+        } else if self.delivery.has_leases && !stalled {
+            self.lead().stamper.stamped_at() + TICK
+        } else {
+            return;
+        };
+        if !self.is_due(start_at) {
+            return;
+        }
+        while self.has_room() {
+            let mut body = self.next_entry();
+            // The next batch is a change of membership that must wait.
+            if body.batches.is_empty() && self.lead().intake.front().is_some() {
+                return;
+            }
+            let renewals = match (stalled, self.loads.sum(now).lagging) {
+                (true, _) => Renewals::Stalled,
+                (false, true) => Renewals::Lagging,
+                (false, false) => Renewals::Flowing,
+            };
+            if renewals != Renewals::Flowing {
+                self.count(Event::LeaseClockHeld);
+            }
+            body.advance_ms = self.lead().stamper.stamp(now, renewals);
+            let entry = eraftpb::Entry {
+                data: body.encode_to_vec().into(),
+                ..Default::default()
+            };
+            let (index, bytes) = (self.last_index().next(), weight(&entry.data));
+            assert!(
+                self.raft.append_entry(&mut [entry]),
+                "raft-rs has no limit of its own"
+            );
+            self.store_new_entries();
+            let leading = self.lead();
+            leading.uncommitted.push(index, bytes);
+            if !body.batches.is_empty() {
+                leading.pacer.start_round(now, body.batches.len());
+            }
+            if leading.intake.bytes() < limits.message {
+                if leading.intake.front().is_some() {
+                    let next_round = leading.pacer.next_round(true);
+                    self.deadline = self.deadline.min(next_round);
+                }
+                return;
+            }
+        }
+    }
+
+    fn some_voter_serves(&self) -> bool {
+        let mut followers = self.leading.iter().flat_map(|leading| &leading.followers);
+        self.is_current()
+            || followers.any(|(id, follower)| {
+                !follower.not_serving
+                    && self.members.current.is_voter(*id)
+                    && self.hears_follower(*id)
+            })
+    }
+
+    /// Whether the followers, the disk and the state machine are all keeping up.
+    fn has_room(&mut self) -> bool {
+        self.lead().handover.is_none()
+            && self.lead().uncommitted.bytes() < self.config.limits.queue
+            && !self.disk_is_backed_up()
+            && self.delivery.delivered == self.committed()
+    }
+
+    fn next_entry(&mut self) -> EntryBody {
+        let (mut body, mut bytes) = (EntryBody::default(), 0);
+        if let Some(batch) = self.draw_lineage() {
+            body.batches.push(batch);
+            return body;
+        }
+        let may_change = self.may_change_members();
+        while bytes < self.config.limits.message
+            && let Some(next) = self.lead().intake.front()
+            && (may_change || !matches!(next.content, Some(Content::Change(_))))
+            && let Some(mut batch) = self.lead().intake.pop()
+        {
+            if let Some(Content::Change(change)) = batch.content {
+                batch.content = Some(self.judge_change(change.into()));
+                body.batches.push(batch);
+                break;
+            }
+            bytes += batch.encoded_len();
+            body.batches.push(batch);
+        }
+        body
+    }
+}

@@ -1,0 +1,258 @@
+//! A term as leader: what the leader knows of its followers, and when it gives way.
+//!
+//! In each poll, `entries` logs the batches that wait and `replication` sends them on.
+
+mod entries;
+mod replication;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::{ProgressState, StateRole};
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::Core;
+use crate::batches::Intake;
+use crate::flow::{Pacer, Window};
+use crate::lease_clock::Stamper;
+use crate::membership::Condition;
+use crate::{Event, TransferError};
+
+/// A learner this close to the commit index, about a second under load, may be promoted.
+const CAUGHT_UP_ENTRIES: u64 = 1000;
+
+/// What a leader knows for one term.
+pub struct Leading {
+    term: Term,
+    elected_at: Duration,
+    pub intake: Intake,
+    stamper: Stamper,
+    pacer: Pacer,
+    followers: BTreeMap<NodeId, Follower>,
+    uncommitted: Window,
+    /// The commit index, and when it last moved or had nothing to wait for.
+    last_commit: LogIndex,
+    last_commit_at: Duration,
+    next_heartbeat: Duration,
+    handover: Option<Handover>,
+    /// No new attempt to give way before this, so that writes flow between failed ones.
+    next_give_way: Duration,
+}
+
+/// What a leader knows about one other member.
+#[derive(Default)]
+pub struct Follower {
+    heard_at: Option<Duration>,
+    in_flight: Window,
+    told_commit: LogIndex,
+    /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
+    check_due: bool,
+    /// These two are as it last reported.
+    pub recovering: bool,
+    pub not_serving: bool,
+}
+
+struct Handover {
+    to: NodeId,
+    ends_at: Duration,
+    next_ask: Duration,
+}
+
+impl Core {
+    /// `None` picks the best follower. Success shows in the status. The attempt holds up writes,
+    /// and ends after an election timeout.
+    pub fn transfer_leadership(&mut self, to: Option<NodeId>) -> Result<(), TransferError> {
+        let to = to.or_else(|| self.best_follower());
+        let leading = self.leading.as_mut().ok_or(TransferError::NotLeader)?;
+        let to = to
+            .filter(|to| self.members.current.is_voter(*to))
+            .ok_or(TransferError::NotAVoter)?;
+        if to != self.config.id {
+            let ends_at = self.now + self.config.election_timeout;
+            leading.handover = Some(Handover {
+                to,
+                ends_at,
+                next_ask: self.now,
+            });
+            self.count(Event::HandoverStarted);
+        }
+        Ok(())
+    }
+
+    /// The earliest entry that a peer in touch has yet to get. Trimming it forces a snapshot.
+    pub fn needed_by_peers(&self) -> Option<LogIndex> {
+        let in_touch = self
+            .raft
+            .prs()
+            .iter()
+            .filter(|(id, _)| self.hears_follower(NodeId(**id)));
+        let followers = in_touch.map(|(_, progress)| match progress.state {
+            ProgressState::Replicate => LogIndex(progress.matched + 1),
+            ProgressState::Probe | ProgressState::Snapshot => LogIndex(progress.next_idx),
+        });
+        followers
+            .chain(self.feeds.values().map(super::Feed::needs))
+            .min()
+    }
+
+    pub(super) fn follow_role(&mut self) {
+        let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
+        if leads == self.leading.as_ref().map(|leading| leading.term) {
+            return;
+        }
+        if let Some(deposed) = self.leading.take() {
+            tracing::info!(term = %deposed.term, "no longer the leader");
+            deposed
+                .followers
+                .into_keys()
+                .for_each(|id| self.loads.forget(id));
+            self.take_turn_after(self.now + self.config.heartbeat, self.config.id);
+        }
+        if let Some(term) = leads {
+            tracing::info!(%term, "elected leader");
+            self.count(Event::Elected);
+            self.hear_leader();
+            self.leading = Some(Leading {
+                term,
+                elected_at: self.now,
+                intake: Intake::default(),
+                stamper: Stamper::new(self.now, self.config.election_timeout),
+                pacer: Pacer::default(),
+                followers: BTreeMap::new(),
+                uncommitted: Window::default(),
+                last_commit: self.committed(),
+                last_commit_at: self.now,
+                next_heartbeat: self.now + self.config.heartbeat,
+                handover: None,
+                next_give_way: self.now,
+            });
+        }
+    }
+
+    fn lead(&mut self) -> &mut Leading {
+        self.leading.as_mut().expect("this node leads")
+    }
+
+    fn follower(&mut self, id: NodeId) -> &mut Follower {
+        self.lead().followers.entry(id).or_default()
+    }
+
+    /// `None` unless this node leads and `id` is a member.
+    pub(super) fn led_member(&mut self, id: NodeId) -> Option<&mut Follower> {
+        (self.leading.is_some() && self.members.current.members.contains_key(&id))
+            .then(|| self.follower(id))
+    }
+
+    fn hears_follower(&self, id: NodeId) -> bool {
+        let heard_at = self
+            .leading
+            .as_ref()
+            .and_then(|leading| leading.followers.get(&id)?.heard_at);
+        heard_at.is_some_and(|at| self.now < at + self.config.election_timeout)
+    }
+
+    pub(super) fn acknowledged_by(&self, id: NodeId) -> LogIndex {
+        LogIndex(
+            self.raft
+                .prs()
+                .get(id.0)
+                .map_or(0, |progress| progress.matched),
+        )
+    }
+
+    pub(super) fn condition(&self, id: NodeId) -> Condition {
+        let acknowledged = self.acknowledged_by(id).0;
+        if id == self.config.id {
+            Condition::Current
+        } else if !self.hears_follower(id) {
+            Condition::Down
+        } else if self
+            .leading
+            .as_ref()
+            .is_some_and(|leading| leading.followers[&id].recovering)
+        {
+            Condition::Recovering
+        } else if acknowledged == 0 || acknowledged + CAUGHT_UP_ENTRIES < self.committed().0 {
+            Condition::Behind
+        } else {
+            Condition::Current
+        }
+    }
+
+    pub(super) fn best_follower(&self) -> Option<NodeId> {
+        let in_touch = self
+            .other_voters()
+            .into_iter()
+            .filter(|id| self.hears_follower(*id));
+        in_touch.max_by_key(|id| self.acknowledged_by(*id))
+    }
+
+    pub(super) fn poll_leader(&mut self) {
+        if self.leading.is_none() {
+            return;
+        }
+        if self.has_lost_majority() {
+            tracing::warn!("stepping down: a majority has been silent for an election timeout");
+            self.count(Event::MajorityLost);
+            return self.become_follower(self.term());
+        }
+        self.poll_handover();
+        self.append_entries();
+        self.replicate();
+        // Otherwise the next round, which is at most a gap away, carries the news.
+        let (now, leading) = (self.now, self.lead());
+        if leading.intake.front().is_none() || now >= leading.pacer.next_round(true) {
+            self.announce_commit();
+        }
+        let next_heartbeat = self.lead().next_heartbeat;
+        if self.is_due(next_heartbeat) {
+            self.lead().next_heartbeat = self.now + self.config.heartbeat;
+            self.lead()
+                .followers
+                .values_mut()
+                .for_each(|follower| follower.check_due = true);
+            self.raft.ping();
+            self.send_raft_messages();
+        }
+    }
+
+    fn has_lost_majority(&mut self) -> bool {
+        let elected_at = self.lead().elected_at;
+        let members = &self.members.current;
+        let up = members
+            .voters()
+            .filter(|id| self.condition(*id) != Condition::Down)
+            .count();
+        up < members.majority() && self.now >= elected_at + self.config.election_timeout
+    }
+
+    fn poll_handover(&mut self) {
+        let (now, timeout) = (self.now, self.config.election_timeout);
+        // If the others are no further on, the trouble is not this disk and moving would not help.
+        let own_disk_stalled = self.durability.stall(now) >= timeout
+            && self
+                .best_follower()
+                .is_some_and(|id| self.acknowledged_by(id) > self.synced());
+        if own_disk_stalled && self.lead().handover.is_none() && now >= self.lead().next_give_way {
+            tracing::warn!("giving way: the log has not synced for an election timeout");
+            self.count(Event::DiskStalled);
+            self.lead().next_give_way = now + timeout * 3;
+            self.transfer_leadership(None)
+                .expect("a follower is in touch");
+        }
+        let Some(mut handover) = self
+            .lead()
+            .handover
+            .take()
+            .filter(|handover| now < handover.ends_at)
+        else {
+            return;
+        };
+        if self.acknowledged_by(handover.to) == self.last_index() && self.is_due(handover.next_ask)
+        {
+            handover.next_ask = now + self.config.heartbeat;
+            self.raft.send_timeout_now(handover.to.0);
+        }
+        self.lead().handover = Some(handover);
+    }
+}

@@ -1,0 +1,67 @@
+//! Ending the faults, on every machine or on just enough of them for the cluster to commit.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+
+use crate::dice::MS;
+use crate::machine::{Ailments, Machine, Task};
+use crate::world::World;
+
+const FOR_EVER: Duration = Duration::from_secs(1_000_000);
+
+impl World {
+    /// Ends every fault.
+    pub fn heal(&mut self) {
+        self.network.0.lock().heal();
+        for index in 0..self.machines.len() {
+            self.machines[index].ailments = Ailments::default();
+            self.machines[index].clock.resume(self.now);
+            Task::VARIANTS
+                .iter()
+                .for_each(|&task| self.wake_within(index, task, 10 * MS));
+        }
+    }
+
+    /// Returns the members that are healed.
+    pub fn heal_a_majority(&mut self) -> Vec<usize> {
+        self.heal_all_but_a_few(FOR_EVER)
+    }
+
+    pub(super) fn heal_all_but_a_few(&mut self, time: Duration) -> Vec<usize> {
+        self.heal();
+        let mut healed: Vec<_> = self.members().map(|(index, _)| index).collect();
+        self.dice.shuffle(&mut healed);
+        // A majority of the new voters is enough only once they know that they are the voters.
+        let version = self.oracle.membership.version;
+        let knows = |machine: &Machine| {
+            machine
+                .process
+                .as_ref()
+                .is_some_and(|p| p.store.membership().version == version)
+        };
+        let informed = version <= 1
+            || healed
+                .last()
+                .is_some_and(|index| knows(&self.machines[*index]));
+        let spare = if informed && !self.operator.is_changing() {
+            self.spare_members()
+        } else {
+            0
+        };
+        let all: Vec<_> = (0..self.machines.len()).collect();
+        for index in healed.drain(..spare) {
+            tracing::info!(machine = index, "left out");
+            self.count("run: a member left out while progress is demanded");
+            if self.dice.one_in(2) {
+                self.crash(index, true, time);
+            } else {
+                self.network
+                    .0
+                    .lock()
+                    .separate(&[index], &all, self.now + time);
+            }
+        }
+        healed
+    }
+}

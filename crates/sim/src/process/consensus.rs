@@ -1,0 +1,187 @@
+//! The consensus thread: gives the core its inputs, and passes its outputs to the other tasks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::{Committed, Content, Entry, Fate, Message, Output, Role};
+use tidewater_node::Fatal;
+use tidewater_wire::NodeId;
+
+use super::{ApplyJob, Input, LogJob};
+use crate::dice::{MS, SECOND};
+use crate::machine::Task;
+use crate::world::{Event, World};
+
+/// How long a removed node stays up, as in the real runtime.
+const REMOVAL_GRACE: Duration = SECOND;
+
+fn changes_membership(entry: &Entry) -> bool {
+    let batches = Committed::decode(entry).expect("a core encoded it").batches;
+    batches
+        .iter()
+        .any(|batch| matches!(&batch.content, Content::Membership(new) if new.version > 1))
+}
+
+impl World {
+    pub(super) fn step_consensus(&mut self, machine: usize) -> Result<(), Fatal> {
+        let now = self.machines[machine].clock.read(self.now);
+        while let Some(input) = self.process(machine).inputs.pop_front() {
+            self.handle_input(machine, input, now);
+        }
+        let mut outputs = Vec::new();
+        self.process(machine).core.poll(now, &mut outputs);
+        for output in outputs {
+            self.act(machine, output);
+        }
+        if self
+            .process(machine)
+            .removed_at
+            .is_some_and(|at| self.now > at + REMOVAL_GRACE)
+        {
+            return Err(Fatal::Removed(self.process(machine).store.id));
+        }
+        let deadline = self.process(machine).core.next_deadline();
+        self.wake(
+            machine,
+            Task::Consensus,
+            self.machines[machine]
+                .clock
+                .time_of(deadline)
+                .max(self.now + MS / 100),
+        );
+        Ok(())
+    }
+
+    fn handle_input(&mut self, machine: usize, input: Input, now: Duration) {
+        let process = self.process(machine);
+        let core = &mut process.core;
+        match input {
+            Input::Message(from, bytes) => {
+                let message = Message::decode(bytes).expect("a core encoded it");
+                tracing::trace!(%from, content = ?message, "received");
+                core.handle_message(from, message, now);
+            }
+            Input::Unreachable(peer) => core.handle_unreachable(peer),
+            Input::Synced(through) => core.handle_synced(through),
+            Input::Fetched(from, entries) => core.handle_fetched(from, entries),
+            Input::Applied(through, has_leases) => core.handle_applied(through, has_leases),
+            Input::Snapshot(position, membership) => {
+                process.offering = core.handle_snapshot(position, membership);
+                if process.offering {
+                    process.apply_jobs.push_back(ApplyJob::Install(position));
+                    self.wake_within(machine, Task::Apply, 50 * MS);
+                }
+            }
+            Input::Write(request) => {
+                let (leads, store) = (core.status().role == Role::Leader, &process.store);
+                let early =
+                    tidewater_node::machine::planted_renewal(store, || leads, &request.proposal);
+                match (core.propose(request.proposal.encode()), early) {
+                    (_, Some(applied)) => self.answer_write(machine, request, applied),
+                    (Ok(seq), None) => _ = process.writes.insert(seq, request),
+                    (Err(_), None) => self.refuse(request),
+                }
+            }
+            Input::Read(read) => process.unconfirmed.push_back((core.read(), read)),
+            // The operator learns the outcome from the log, and does not mind a refusal.
+            Input::Change(change) => _ = core.propose_change(change),
+            Input::Transfer(to) => _ = core.transfer_leadership(to),
+            Input::Lag(lag) => core.report_front_end(lag, true),
+        }
+    }
+
+    fn act(&mut self, machine: usize, output: Output) {
+        let process = self.process(machine);
+        let id = process.store.id;
+        match output {
+            Output::Send { to, message } => self.send(machine, id, to, &message),
+            Output::Write(write) => {
+                let votes = write.state.vote.is_some()
+                    && std::mem::replace(&mut process.voted_in, write.state.term)
+                        != write.state.term;
+                if votes || write.entries.iter().any(changes_membership) {
+                    self.tempt_nemesis(machine);
+                }
+                self.queue_for_log(machine, LogJob::Write(write));
+            }
+            Output::Apply(entries) => {
+                for entry in entries {
+                    self.oracle.note_committed(&entry, self.now);
+                    self.follow_membership();
+                    self.process(machine)
+                        .apply_jobs
+                        .push_back(ApplyJob::Entry(entry));
+                }
+                self.wake_within(machine, Task::Apply, MS);
+            }
+            Output::ReadReady { through, index } => {
+                while let Some((_, read)) = process
+                    .unconfirmed
+                    .pop_front_if(|(ticket, _)| *ticket <= through)
+                {
+                    process.confirmed.push_back((index, read));
+                }
+                self.answer_confirmed_reads(machine);
+            }
+            Output::Abandoned { seq, fate } => match process.writes.remove(&seq) {
+                Some(request) if fate == Fate::NotApplied => self.refuse(request),
+                _ => self.count("client: outcome unknown"),
+            },
+            Output::Fetch {
+                from,
+                through,
+                max_bytes,
+            } => {
+                process.fetches.push_back((from, through, max_bytes));
+                self.wake_within(machine, Task::Fetch, 2 * MS);
+            }
+            Output::FetchSnapshot { from, at_least } => {
+                process.checkpointer.want_snapshot(from, at_least)
+            }
+            Output::Peers(membership) => process.store.learn(&membership),
+            Output::Status(status) => {
+                tracing::info!(?status);
+                match status.role {
+                    Role::Leader => {
+                        self.oracle.note_leader(status.term, id);
+                        self.tempt_nemesis(machine);
+                    }
+                    Role::Foreign => panic!("a node took its own cluster for another"),
+                    Role::Removed => {
+                        let now = self.now;
+                        self.process(machine).removed_at.get_or_insert(now);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, machine: usize, from: NodeId, to: NodeId, message: &Message) {
+        let Some(receiver) = self
+            .machines
+            .iter()
+            .position(|machine| machine.id == Some(to))
+        else {
+            return;
+        };
+        let mut bytes = Vec::with_capacity(message.encoded_len());
+        message.encode(&mut bytes);
+        let bytes = Bytes::from(bytes);
+        let arrivals =
+            self.network
+                .0
+                .lock()
+                .arrivals(machine, receiver, message.lane(), &mut self.dice);
+        for at in arrivals.into_iter().flatten() {
+            self.schedule(
+                at,
+                Event::Arrive {
+                    from,
+                    to,
+                    bytes: bytes.clone(),
+                },
+            );
+        }
+    }
+}
