@@ -57,9 +57,13 @@ pub struct Pass {
 /// On what grounds a node took part again after a start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Grounds {
+    /// Every log is empty, and this is a new cluster.
     Founding,
+    /// All the other voters answered.
     Everyone,
+    /// Enough sound nodes answered, and one of them leads.
     Leader,
+    /// Enough sound nodes answered from a term that no earlier leader can commit in.
     Fence,
     /// Too few answered to rule out a rollback, and nothing suggested one.
     Patience,
@@ -86,7 +90,7 @@ impl Gate {
 
     /// A change of voters that may have committed, from an even number of them. Only then is a
     /// voter that it adds as good a witness as any other.
-    fn awkward_change(&self, membership: &Membership) -> Option<Membership> {
+    fn change_from_even_voters(&self, membership: &Membership) -> Option<Membership> {
         let answers = self.answers.values().map(|(answer, _)| answer);
         let next = answers
             .max_by_key(|answer| Position::from(answer.last))?
@@ -106,7 +110,7 @@ impl Gate {
         } = *asker;
         self.answers
             .retain(|_, (_, at)| now < *at + config.election_timeout);
-        let change = self.awkward_change(membership);
+        let change = self.change_from_even_voters(membership);
         // The voter that it adds may be the only witness to be had. A node that can do without does not
         // count it: it may be a learner still, with a log that could never be elected.
         let added = change

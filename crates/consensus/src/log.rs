@@ -40,9 +40,11 @@ pub struct Log {
 
 pub enum Unreadable {
     Trimmed,
+    /// A fetch has been asked for. Try again in a later poll.
     OnDisk,
 }
 
+/// What an entry counts against the limits in bytes.
 pub fn weight(data: &[u8]) -> usize {
     data.len() + ENTRY_OVERHEAD_BYTES
 }

@@ -226,7 +226,9 @@ pub struct Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub enum Standing {
+    /// The node knows that its disk was empty, damaged or rolled back.
     Lost = 0,
+    /// It has restarted and has not finished its own survey, so it may have been rolled back.
     Unchecked = 1,
     Sound = 2,
 }
@@ -238,6 +240,7 @@ pub struct Answer {
     pub incarnation: u64,
     #[prost(uint64, tag = "2")]
     pub term: u64,
+    /// The highest term for which the sender has granted a pre-vote.
     #[prost(uint64, tag = "3")]
     pub polled: u64,
     #[prost(message, required, tag = "4")]

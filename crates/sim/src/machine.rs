@@ -30,7 +30,7 @@ pub enum Task {
 }
 
 impl Task {
-    pub fn uses_disk(self) -> bool {
+    fn uses_disk(self) -> bool {
         !matches!(self, Self::Consensus | Self::Apply)
     }
 }

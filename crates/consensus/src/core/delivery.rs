@@ -13,7 +13,8 @@ use crate::{Committed, Content, Event, Membership, Output, Position};
 pub struct Delivery {
     pub delivered: LogIndex,
     pub applied: LogIndex,
-    pub has_leases: bool,
+    /// The state has something that waits for the lease clock, such as a lease.
+    pub needs_ticks: bool,
     /// The commit index at start. Changes of membership up to it are known only once delivered.
     replay_through: LogIndex,
     unapplied: Window,
@@ -25,8 +26,8 @@ impl Delivery {
         Self {
             delivered: applied,
             applied,
-            // Until the node says otherwise: the checkpoint may hold some.
-            has_leases: true,
+            // Until the node says otherwise: the checkpoint may hold leases.
+            needs_ticks: true,
             replay_through,
             unapplied: Window::default(),
             next_snapshot_request: Duration::ZERO,
@@ -39,10 +40,10 @@ impl Delivery {
 }
 
 impl Core {
-    /// The leader logs empty entries to move the lease clock only while `has_leases`.
-    pub fn handle_applied(&mut self, through: LogIndex, has_leases: bool) {
+    /// The leader logs empty entries to move the lease clock only while `needs_ticks`.
+    pub fn handle_applied(&mut self, through: LogIndex, needs_ticks: bool) {
         self.delivery.applied = through;
-        self.delivery.has_leases = has_leases;
+        self.delivery.needs_ticks = needs_ticks;
         self.delivery.unapplied.release(through);
     }
 

@@ -19,6 +19,7 @@ use crate::{Entry, Event, HardState, Output, Position, Write, WriteId};
 const MAX_HELD_MESSAGES: usize = 1024;
 
 pub struct Durability {
+    /// These two are as in [`HardState`].
     pub polled: Term,
     pub lost: bool,
     /// What the next write must do.

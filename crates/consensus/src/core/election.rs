@@ -21,6 +21,7 @@ use crate::{Event, Position};
 #[derive(Default)]
 pub struct Election {
     heard_leader_at: Duration,
+    /// Its connection was reset or it has restarted, so the wait for it is shorter.
     leader_doubted: bool,
     /// When to stand, while there is no leader.
     stand_at: Duration,

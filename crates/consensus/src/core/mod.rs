@@ -47,6 +47,7 @@ pub struct Core {
     /// The time for which this node has been awake. After a pause, what peers sent meanwhile is
     /// still in the sockets, so their silence must not be held against them.
     now: Duration,
+    /// The caller's clock, as last given.
     callers_now: Duration,
     /// The earliest time that this poll has asked to be woken at.
     deadline: Duration,
@@ -199,7 +200,7 @@ impl Core {
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Load(load) => {
-                if let Some(follower) = self.led_member(from) {
+                if let Some(follower) = self.follower_if_leading(from) {
                     follower.recovering = load.recovering;
                     follower.not_serving = load.not_serving;
                 }

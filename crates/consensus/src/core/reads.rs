@@ -36,6 +36,7 @@ pub struct Reads {
     issued: Ticket,
     /// The last ticket given to this node's own clients.
     own: Ticket,
+    /// The latest request: the last ticket that it covers, when it left, and for whom.
     asked: Ticket,
     asked_at: Duration,
     asked_of: (Option<NodeId>, Term),
@@ -46,9 +47,12 @@ pub struct Reads {
     /// On the leader: the voters who have answered the latest round, quickest first.
     answered: Vec<NodeId>,
     ask_the_rest_at: Option<Duration>,
+    /// The read that this node makes for itself, while it is unconfirmed.
     probe: Option<Ticket>,
     next_probe: Duration,
+    /// What each confirmed probe needs applied, and when it was confirmed.
     unapplied_probes: VecDeque<(LogIndex, Duration)>,
+    /// When the newest applied probe was confirmed.
     pub current_at: Option<Duration>,
 }
 

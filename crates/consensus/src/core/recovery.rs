@@ -136,7 +136,7 @@ impl Core {
         }
         // If it was the leader, it has restarted since.
         self.doubt_leader(from);
-        if let Some(follower) = self.led_member(from) {
+        if let Some(follower) = self.follower_if_leading(from) {
             (follower.recovering, follower.not_serving) = (true, true);
         }
         if survey.fence > self.raft.term && !self.is_in_touch_with_leader() {

@@ -23,7 +23,6 @@ pub use security::{AuthConfig, GatewayConfig, Identity, TlsConfig, TlsVersion};
 use settings::Settings;
 pub use tidewater_wire::Url;
 
-const DEFAULT_MAX_REQUEST_BYTES: usize = 1536 * 1024;
 /// A request travels in one log entry, and heartbeats wait while it is written.
 const LARGEST_MAX_REQUEST_BYTES: usize = 64 << 20;
 const DEFAULT_PROGRESS_INTERVAL: Duration = Duration::from_mins(10);
@@ -149,16 +148,17 @@ impl Config {
 
 impl Limits {
     fn read(settings: &Settings) -> Result<Self, ConfigError> {
+        let defaults = tidewater_state::Limits::default();
         let progress = settings
             .get("watch-progress-notify-interval", parse_duration)?
             .filter(|interval| !interval.is_zero());
         Ok(Self {
             max_request_bytes: settings
                 .number("max-request-bytes", 1..=LARGEST_MAX_REQUEST_BYTES)?
-                .unwrap_or(DEFAULT_MAX_REQUEST_BYTES),
+                .unwrap_or(defaults.max_request_bytes),
             max_txn_ops: settings
                 .number("max-txn-ops", 1..=u32::MAX as usize)?
-                .unwrap_or(128),
+                .unwrap_or(defaults.max_txn_ops),
             max_concurrent_streams: settings.number("max-concurrent-streams", 1..=u32::MAX)?,
             watch_progress_interval: progress
                 .unwrap_or(DEFAULT_PROGRESS_INTERVAL)

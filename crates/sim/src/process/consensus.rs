@@ -64,7 +64,7 @@ impl World {
             Input::Unreachable(peer) => core.handle_unreachable(peer),
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
-            Input::Applied(through, has_leases) => core.handle_applied(through, has_leases),
+            Input::Applied(through, needs_ticks) => core.handle_applied(through, needs_ticks),
             Input::Snapshot(position, membership) => {
                 process.offering = core.handle_snapshot(position, membership);
                 if process.offering {

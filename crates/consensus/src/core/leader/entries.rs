@@ -32,7 +32,7 @@ impl Core {
             now
         } else if leading.intake.front().is_some() {
             leading.pacer.next_round(unfinished)
-        } else if self.delivery.has_leases && !stalled {
+        } else if self.delivery.needs_ticks && !stalled {
             self.lead().stamper.stamped_at() + TICK
         } else {
             return;

@@ -138,7 +138,7 @@ impl Core {
     }
 
     /// `None` unless this node leads and `id` is a member.
-    pub(super) fn led_member(&mut self, id: NodeId) -> Option<&mut Follower> {
+    pub(super) fn follower_if_leading(&mut self, id: NodeId) -> Option<&mut Follower> {
         (self.leading.is_some() && self.members.current.members.contains_key(&id))
             .then(|| self.follower(id))
     }
