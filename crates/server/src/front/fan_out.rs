@@ -99,8 +99,15 @@ async fn follow_changes(shard: Rc<Shard>) {
     let mut applied = shard.node().applied();
     let mut rules = None;
     while applied.changed().await.is_ok() {
+        // A hub that drops out of recent history sends every watch to the disk. So on a busy shard
+        // it takes up to a third of the time, however many slices that is.
+        let mut turn_ends = Instant::now();
         while shard.follow() {
-            yield_now().await;
+            let now = Instant::now();
+            if now >= turn_ends {
+                yield_now().await;
+                turn_ends = Instant::now() + now.elapsed() / 2;
+            }
         }
         // A woken stream checks its permissions again.
         let current = Some(rules_version(&shard.node().auth()));
