@@ -13,7 +13,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::proto::{self, Body};
-use crate::{Committed, Content, Entry, Event, MemberChange, Membership, Message, Output};
+use crate::{Committed, Content, Entry, Event, Membership, Message, Output, Refusal};
 
 #[derive(Default)]
 pub struct Members {
@@ -112,12 +112,11 @@ impl Core {
         self.members.logged.is_empty() && self.raft.commit_to_current_term()
     }
 
-    pub(super) fn judge_change(&mut self, change: MemberChange) -> proto::Content {
-        match self
-            .members
-            .current
-            .changed(change, |id| self.condition(id))
-        {
+    pub(super) fn record_verdict(
+        &mut self,
+        verdict: Result<Membership, Refusal>,
+    ) -> proto::Content {
+        match verdict {
             Ok(membership) => proto::Content::Membership((&membership).into()),
             Err(refusal) => {
                 self.count(Event::ChangeRefused);

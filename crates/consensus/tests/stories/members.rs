@@ -69,6 +69,20 @@ fn a_change_that_would_lose_the_quorum_is_refused() {
 }
 
 #[test]
+fn a_voter_that_stopped_a_moment_ago_does_not_count_towards_the_quorum() {
+    for risky in [MemberChange::Remove { id: NodeId(2) }, add(4, false)] {
+        let mut cluster = Cluster::new(3);
+        cluster.write(1, "a");
+        cluster.stop(3);
+        assert_eq!(
+            change(&mut cluster, 1, risky),
+            Err(Refusal::WouldLoseQuorum)
+        );
+        cluster.write(1, "b");
+    }
+}
+
+#[test]
 fn a_voter_that_is_still_recovering_does_not_count_towards_the_quorum() {
     let mut cluster = Cluster::new(3);
     cluster.write(1, "a");
@@ -178,7 +192,8 @@ fn a_removed_leader_stays_until_the_others_know() {
         .core(1)
         .propose_change(MemberChange::Remove { id: NodeId(1) })
         .unwrap();
-    cluster.run(2 * MS);
+    // One round trip for the roll call, and one for the change.
+    cluster.run(5 * MS);
     cluster.cut.insert((1, 2));
     cluster.run(3 * SECOND);
     assert_eq!(cluster.membership.members.len(), 1);

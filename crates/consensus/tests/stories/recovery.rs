@@ -252,11 +252,18 @@ fn a_forgotten_vote_for_an_unheard_candidate_is_not_cast_again() {
 #[test]
 fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     let mut cluster = Cluster::new(5);
+    let late_replies = [(4, 1), (5, 1)];
+    cluster.delayed.extend(late_replies);
+    cluster.run(200 * MS);
     let old = write_on_a_bare_majority(&mut cluster);
     cluster
         .core(1)
         .propose_change(MemberChange::Remove { id: NodeId(2) })
         .unwrap();
+    // Replies from before the cut make nodes 4 and 5 pass for up.
+    cluster.run(2 * MS);
+    cluster.cut.retain(|link| !late_replies.contains(link));
+    cluster.delayed.clear();
     cluster.within(10 * MS, |cluster| cluster.status(2).role != Role::Follower);
     // Of the four voters that are left, only node 1 still has the write.
     cluster.restart_with(3, old);

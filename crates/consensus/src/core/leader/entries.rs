@@ -5,14 +5,16 @@ use std::time::Duration;
 use prost::Message as _;
 use raft::eraftpb::{self};
 
-use crate::Core;
-use crate::Event;
 use crate::lease_clock::Renewals;
 use crate::log::weight;
+use crate::membership::Condition;
 use crate::proto::{Content, EntryBody};
+use crate::{Core, Event, MemberChange, Membership, Refusal};
 
 /// How often an idle leader moves the lease clock, which is how late an expiry can be.
 const TICK: Duration = Duration::from_millis(50);
+/// How long a change of membership waits to hear who is up. The writes behind it wait too.
+const ROLL_CALL_HEARTBEATS: u32 = 3;
 
 impl Core {
     pub(super) fn append_entries(&mut self) {
@@ -98,6 +100,37 @@ impl Core {
             && self.delivery.delivered == self.committed()
     }
 
+    /// A member that has just stopped passes for up until an election timeout is over, and a change
+    /// that counted on it would leave no majority. So only those count who have been heard since
+    /// the change came up. `None` while some that matter may yet answer.
+    fn judge_after_roll_call(
+        &mut self,
+        change: MemberChange,
+    ) -> Option<Result<Membership, Refusal>> {
+        let now = self.now;
+        if self.lead().roll_call.is_none() {
+            self.lead().next_heartbeat = now;
+        }
+        let since = *self.lead().roll_call.get_or_insert(now);
+        let followers = &self.leading.as_ref()?.followers;
+        let answered = |id| match followers.get(&id) {
+            _ if id == self.config.id => Condition::Current,
+            Some(follower) if follower.heard_at <= Some(since) => Condition::Down,
+            _ => self.condition(id),
+        };
+        let verdict = self.members.current.changed(change.clone(), answered);
+        let at_best = self
+            .members
+            .current
+            .changed(change, |id| self.condition(id));
+        if verdict != at_best && !self.is_due(since + self.config.heartbeat * ROLL_CALL_HEARTBEATS)
+        {
+            return None;
+        }
+        self.lead().roll_call = None;
+        Some(verdict)
+    }
+
     fn next_entry(&mut self) -> EntryBody {
         let (mut body, mut bytes) = (EntryBody::default(), 0);
         if let Some(batch) = self.draw_lineage() {
@@ -107,14 +140,17 @@ impl Core {
         let may_change = self.may_change_members();
         while bytes < self.config.limits.message
             && let Some(next) = self.lead().intake.front()
-            && (may_change || !matches!(next.content, Some(Content::Change(_))))
-            && let Some(mut batch) = self.lead().intake.pop()
         {
-            if let Some(Content::Change(change)) = batch.content {
-                batch.content = Some(self.judge_change(change.into()));
-                body.batches.push(batch);
+            if let Some(Content::Change(change)) = &next.content {
+                let change = change.clone().into();
+                if may_change && let Some(verdict) = self.judge_after_roll_call(change) {
+                    let mut batch = self.lead().intake.pop().expect("it is next");
+                    batch.content = Some(self.record_verdict(verdict));
+                    body.batches.push(batch);
+                }
                 break;
             }
+            let batch = self.lead().intake.pop().expect("it is next");
             bytes += batch.encoded_len();
             body.batches.push(batch);
         }

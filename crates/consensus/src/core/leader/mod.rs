@@ -37,6 +37,8 @@ pub struct Leading {
     handover: Option<Handover>,
     /// No new attempt to give way before this, so that writes flow between failed ones.
     next_give_way: Duration,
+    /// Since when the change of membership that is next in line has waited to hear who is up.
+    roll_call: Option<Duration>,
 }
 
 /// What a leader knows about one other member.
@@ -125,6 +127,7 @@ impl Core {
                 next_heartbeat: self.now + self.config.heartbeat,
                 handover: None,
                 next_give_way: self.now,
+                roll_call: None,
             });
         }
     }
