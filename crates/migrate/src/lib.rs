@@ -9,6 +9,7 @@ mod bolt;
 mod error;
 mod import;
 mod progress;
+mod replay;
 mod restore;
 mod source;
 

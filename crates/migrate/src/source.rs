@@ -1,6 +1,13 @@
 //! The file to start from. Both kinds are a multiple of 512 bytes followed by their SHA-256.
 
-use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io::Read,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
 
 use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use tidewater_node::BACKUP_MAGIC;
@@ -72,7 +79,25 @@ impl Source {
         Ok(Metered(&self.file, Meter::new(progress, stage, self.len)))
     }
 
-    pub fn check(&self, progress: Progress) -> Result<(), Error> {
+    /// Runs `read` while another thread checks the file. Whatever `read` makes of a damaged file,
+    /// the checksum has the last word.
+    pub fn checking_meanwhile<T>(
+        &self,
+        read: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let is_wanted = AtomicBool::new(true);
+        thread::scope(|scope| {
+            let check = scope.spawn(|| self.check(&|_, _, _| is_wanted.load(Relaxed)));
+            let outcome = read();
+            if matches!(outcome, Err(Error::Cancelled)) {
+                is_wanted.store(false, Relaxed);
+                return outcome;
+            }
+            check.join().expect("checking does not panic").and(outcome)
+        })
+    }
+
+    fn check(&self, progress: Progress) -> Result<(), Error> {
         let mut body = self.reader(Stage::Checking, progress)?.take(self.len);
         let (mut context, mut buffer) = (Context::new(&SHA256), vec![0; READ_BYTES]);
         while let read @ 1.. = body.read(&mut buffer)? {
