@@ -109,6 +109,13 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
     }
     let (id, cluster) = (server.node.id(), server.node.cluster_id());
     info!(%id, %cluster, urls = config.node.advertise_client_urls.join(","), "ready to serve client requests");
+    let held = server.node.state().grants_held();
+    if !held.is_zero() {
+        warn!(
+            seconds = held.as_secs(),
+            "restored from a backup: no lease or lock is granted yet"
+        );
+    }
     notify_systemd(NotifyState::Ready);
     Ok(())
 }

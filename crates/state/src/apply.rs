@@ -161,11 +161,9 @@ impl State {
     }
 
     fn check_hold(&self) -> Result<(), Status> {
-        match self.grants_from_ms.saturating_sub(self.leases.clock_ms) {
-            0 => Ok(()),
-            left_ms => Err(errors::refused(
-                Duration::from_millis(left_ms).min(MAX_HOLD_HINT),
-            )),
+        match self.grants_held() {
+            Duration::ZERO => Ok(()),
+            left => Err(errors::refused(left.min(MAX_HOLD_HINT))),
         }
     }
 

@@ -92,6 +92,11 @@ impl State {
         self.leases.len() > 0 || self.leases.clock_ms < self.grants_from_ms
     }
 
+    /// How much longer a restored cluster grants no lease or lock.
+    pub fn grants_held(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.grants_from_ms.saturating_sub(self.leases.clock_ms))
+    }
+
     pub fn auth(&self) -> &Auth {
         &self.auth
     }

@@ -101,6 +101,13 @@ impl Receiver {
                         }
                     },
                     Err(error) if was_never_processed(&error) => errors::REFUSED,
+                    // This is how a TLS alert reads as a frame.
+                    Err(error)
+                        if error.is_library()
+                            && error.reason() == Some(Reason::FRAME_SIZE_ERROR) =>
+                    {
+                        lost(&"the answer is not HTTP/2; does this endpoint need https?")
+                    }
                     Err(error) => lost(&error),
                 },
                 Stage::Body(body) => match ready!(body.poll_data(cx)) {

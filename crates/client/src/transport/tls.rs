@@ -33,7 +33,14 @@ pub enum TlsError {
     },
     /// The files do not fit together.
     #[error("cannot set up TLS: {0}")]
-    Rejected(#[from] rustls::Error),
+    Rejected(rustls::Error),
+}
+
+// Not `#[from]`, which would make the cause a source too, and so print it twice.
+impl From<rustls::Error> for TlsError {
+    fn from(error: rustls::Error) -> Self {
+        Self::Rejected(error)
+    }
 }
 
 impl TlsFiles {

@@ -188,7 +188,8 @@ impl Credentials {
             let leaf = leaf.clone();
             if !tokio::task::spawn_blocking(move || admits(&leaf, address)).await? {
                 return Err(refused(format!(
-                    "its certificate is not for a peer at {address}"
+                    "its certificate is not for a peer at {address}: add that address to it, \
+                     or use --peer-cert-allowed-cn"
                 )));
             }
         }

@@ -68,6 +68,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
                 keys: state.key_count() as u64,
                 oldest_revision: status.oldest_revision.0,
                 oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
+                grants_held_seconds: state.grants_held().as_secs_f64().ceil() as u64,
             }),
         })
     });

@@ -121,6 +121,9 @@ impl Config {
         let auth = AuthConfig::read(&settings, &listen_client_urls, client_tls.as_ref())?;
         let peers = PeerUrls::read(&settings)?;
 
+        let names_keys = settings
+            .text("auth-token")
+            .is_some_and(|kind| kind.contains("-key="));
         let mut config = Self {
             node: node::read(&settings, &peers, &advertise_client_urls)?,
             listen_client_urls,
@@ -134,6 +137,10 @@ impl Config {
             log: LogConfig::read(&settings)?,
             notices: settings.notices,
         };
+        if names_keys {
+            let notice = "the keys in --auth-token are ignored: the cluster signs its own tokens";
+            config.notices.push(notice.into());
+        }
         if config.client_tls.is_some() {
             let plain = config.listen_client_urls.iter().filter(|url| !url.tls);
             config

@@ -204,7 +204,7 @@ fn group_members(
         .find(|url| !own_urls.iter().any(|own| may_be_same(own, url)))
     {
         return Err(ConfigError::Conflict(format!(
-            "--initial-cluster puts {own_name:?} at {url}, which is not among its --initial-advertise-peer-urls"
+            "--initial-cluster puts {own_name:?} at {url}, which is not among its --initial-advertise-peer-urls; if the member has moved, change both"
         )));
     }
     Ok(members)

@@ -234,3 +234,10 @@ fn a_folder_of_etcds_is_not_taken_for_an_empty_one() {
     let error = load(&format!("--data-dir {}", dir.path().display()), &[]).unwrap_err();
     assert!(error.contains("tidewater import"), "{error}");
 }
+
+#[test]
+fn a_jwt_keeps_its_ttl_and_its_keys_get_a_notice() {
+    let config = load("--auth-token jwt,pub-key=a,priv-key=b,ttl=10m", &[]).unwrap();
+    assert_eq!(config.auth.token_ttl, Duration::from_mins(10));
+    assert!(config.notices[0].contains("keys in --auth-token are ignored"));
+}

@@ -1,6 +1,6 @@
 //! The certificate that this node shows.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use rustls::{
     SignatureScheme,
@@ -11,6 +11,8 @@ use rustls::{
     sign::CertifiedKey,
 };
 use time::{Duration, OffsetDateTime};
+use tracing::warn;
+use x509_parser::{parse_x509_certificate, x509::X509Version};
 
 use super::{TlsError, read_pem, reloading::Reloading};
 use crate::config::{Identity, Url};
@@ -29,16 +31,7 @@ impl OwnCertificate {
         let key = match identity.clone() {
             Identity::Files { cert, key } => {
                 Reloading::new(vec![cert.clone(), key.clone()], move || {
-                    let private =
-                        read_pem::<PrivateKeyDer>(&key, "unencrypted private key")?.remove(0);
-                    CertifiedKey::from_der(read_pem(&cert, "certificate")?, private, &provider)
-                        .map(Arc::new)
-                        .map_err(|error| {
-                            TlsError::file(
-                                &cert,
-                                format!("cannot be used with {}: {error}", key.display()),
-                            )
-                        })
+                    read_pair(&cert, &key, &provider)
                 })
             }
             Identity::SelfSigned { years } => {
@@ -48,6 +41,38 @@ impl OwnCertificate {
         };
         Ok(Arc::new(Self(key?)))
     }
+}
+
+fn read_pair(
+    cert: &Path,
+    key: &Path,
+    provider: &CryptoProvider,
+) -> Result<Arc<CertifiedKey>, TlsError> {
+    let private = read_pem::<PrivateKeyDer>(key, "unencrypted private key")?.remove(0);
+    let private = provider.key_provider.load_private_key(private).map_err(|_| {
+        TlsError::file(key, "is not a supported key: use ECDSA P-256 or P-384, Ed25519, or RSA of 2048 to 4096 bits")
+    })?;
+    let pair = CertifiedKey::new(read_pem(cert, "certificate")?, private);
+    let (_, leaf) =
+        parse_x509_certificate(&pair.cert[0]).map_err(|error| TlsError::file(cert, error))?;
+    if leaf.version() != X509Version::V3 {
+        return Err(TlsError::file(
+            cert,
+            "is not X.509 version 3: issue it again, with a subjectAltName",
+        ));
+    }
+    pair.keys_match().map_err(|error| match error {
+        rustls::Error::InconsistentKeys(_) => {
+            TlsError::file(cert, format!("is not the certificate of {}", key.display()))
+        }
+        error => TlsError::file(cert, error),
+    })?;
+    // Not an error: after a power cut it may be this machine's clock that is wrong.
+    let validity = leaf.validity();
+    if !validity.is_valid() {
+        warn!(file = %cert.display(), from = %validity.not_before, until = %validity.not_after, "this node's certificate is not valid now, so others will refuse it");
+    }
+    Ok(Arc::new(pair))
 }
 
 fn self_signed(

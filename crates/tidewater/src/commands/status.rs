@@ -53,6 +53,7 @@ struct Node {
     keys: Option<u64>,
     oldest_revision: Option<i64>,
     history_seconds: Option<u64>,
+    grants_held_seconds: Option<u64>,
     problems: Vec<String>,
 }
 
@@ -186,6 +187,7 @@ impl Node {
             history_seconds: extra
                 .map(|node| node.oldest_revision_age_seconds.unsigned_abs())
                 .filter(|&seconds| seconds > 0),
+            grants_held_seconds: extra.map(|node| node.grants_held_seconds),
             problems,
         }
     }
@@ -203,6 +205,12 @@ impl Node {
             let age = humantime::format_duration(Duration::from_secs(seconds));
             history += &format!(" ({age} ago)");
         }
+        let mut remarks = self.problems.clone();
+        if let Some(seconds @ 1..) = self.grants_held_seconds {
+            remarks.push(format!(
+                "restored: grants no lease or lock for {seconds} s more"
+            ));
+        }
         vec![
             self.endpoint.clone(),
             escape(self.name.as_ref().unwrap_or(&self.id).as_bytes()),
@@ -215,7 +223,7 @@ impl Node {
             cell(self.connections),
             watches,
             history,
-            escape(self.problems.join("; ").as_bytes()),
+            escape(remarks.join("; ").as_bytes()),
         ]
     }
 }

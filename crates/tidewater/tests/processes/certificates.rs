@@ -29,8 +29,18 @@ impl Authority {
 
     /// `name` is also the common name.
     pub fn issue(&self, name: &str, hosts: &[String]) {
+        self.sign(name, &named(name, hosts));
+    }
+
+    pub fn issue_expired(&self, name: &str) {
+        let mut params = named(name, &[]);
+        params.not_after = date_time_ymd(2020, 1, 1);
+        self.sign(name, &params);
+    }
+
+    fn sign(&self, name: &str, params: &CertificateParams) {
         let key = KeyPair::generate().unwrap();
-        let certificate = named(name, hosts).signed_by(&key, &self.issuer).unwrap();
+        let certificate = params.signed_by(&key, &self.issuer).unwrap();
         fs::write(self.dir.join(format!("{name}.pem")), certificate.pem()).unwrap();
         fs::write(self.dir.join(format!("{name}.key")), key.serialize_pem()).unwrap();
     }

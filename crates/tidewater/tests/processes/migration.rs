@@ -216,6 +216,21 @@ async fn a_restore_reuses_no_revision_token_or_lease() {
 }
 
 #[tokio::test]
+async fn a_restored_cluster_says_why_it_grants_nothing() {
+    let mut cluster = TestCluster::start(1).await;
+    assert!(!cluster.run(&["status"]).contains("restored"));
+    let path = cluster.dir().join("backup");
+    let file = path.to_str().unwrap();
+    cluster.run(&["backup", file]);
+    cluster.wipe(0).unwrap();
+    found(&cluster, &["restore", file, "--hold-grants=1h"]);
+    cluster.start_all().await;
+    let status = cluster.run(&["status"]);
+    assert!(status.contains("grants no lease or lock for 3"), "{status}");
+    eventually(async || cluster.log_tail(0).contains("no lease or lock is granted")).await;
+}
+
+#[tokio::test]
 async fn a_backup_needs_root_and_carries_users_and_leases() {
     let cluster = TestCluster::start(1).await;
     let root = logged_in(&cluster, "root", "secret");

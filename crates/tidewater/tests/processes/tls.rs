@@ -240,6 +240,26 @@ async fn only_peers_get_in(peer_host: &str, client_hosts: &[String], flags: &[Os
 }
 
 #[tokio::test]
+async fn a_node_says_what_is_wrong_with_its_own_certificate() {
+    let mut cluster = TestCluster::stopped(Spec {
+        client_tls: true,
+        ..spec(1)
+    });
+    let authority = Authority::new(cluster.dir(), "ca");
+    authority.issue("other", &[]);
+    authority.issue_expired("old");
+    for (key, complaint) in [
+        ("other.key", "old.pem: is not the certificate of"),
+        ("old.key", "certificate is not valid now"),
+    ] {
+        *cluster.extra_flags_mut() =
+            file_flags(&cluster, &[("cert-file", "old.pem"), ("key-file", key)]);
+        cluster.restart(0).unwrap();
+        eventually(async || cluster.log_tail(0).contains(complaint)).await;
+    }
+}
+
+#[tokio::test]
 async fn peers_can_encrypt_without_any_files() {
     let mut cluster = TestCluster::stopped(spec(3));
     for node in cluster.nodes() {
