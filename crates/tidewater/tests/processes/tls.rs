@@ -230,6 +230,16 @@ async fn only_peers_get_in(peer_host: &str, client_hosts: &[String], flags: &[Os
     );
     start_peer(&mut cluster, 2, [proper.clone(), as_client].concat());
     eventually(async || cluster.log_tail(0).contains("certificate")).await;
+
+    // That node could still be dialled, and show a peer's certificate then. This one has none.
+    let only_client = file_flags(
+        &cluster,
+        &[
+            ("peer-cert-file", "client.pem"),
+            ("peer-key-file", "client.key"),
+        ],
+    );
+    start_peer(&mut cluster, 2, [proper.clone(), only_client].concat());
     cluster
         .wait_until_listening(crate::support::PATIENCE)
         .unwrap();
