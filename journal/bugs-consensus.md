@@ -18,6 +18,7 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 | Rereading | A replica that was fetching a snapshot changed source every 2 s, to one that had not kept the log for it. | A source had to make the replica current, rather than make progress. | `a_replica_stays_with_its_source_through_a_long_transfer` |
 | The simulator, seeds 40865 and 58127 at `376b6f8` | A change of members left too few sound nodes, and they waited for ever. | The leader counted a recovering voter as up. See `simulator.md`. | `a_voter_that_is_still_recovering_does_not_count_towards_the_quorum` |
 | An independent review of the renewal path | **Live sessions expired while no node could renew them.** With apply stuck on every voter, as behind a full history backlog, the log went on committing and the lease clock lost 30 ms in 30 s. Meanwhile no renewal was acknowledged, and after 3 s all were refused. | The clock was held for a late front end and for uncommitted writes, but not for unapplied ones. Late apply now draws on the budget, and the clock stops altogether while no voter serves. Stopping it whenever the leader or a majority is behind would have let a few nodes put off expiry for ever. The simulator stalls one node's apply at a time, and counts lost sessions only in runs without faults. | `it_stops_while_no_voter_applies`, `voters_that_do_not_apply_hold_it_only_until_their_clients_are_sent_elsewhere` |
+| Following the operations guide from a script | One node of three was stopped and another removed a moment later. The removal was accepted, and nothing could commit until the first came back. | A member passed for up for an election timeout after its last word, and every test had waited that out. Now only those count who answer after the change comes up. Sleeping before proposing would have cost every change a second; the roll call costs a round trip, and holds writes for three heartbeats only when it is about to refuse. | `a_voter_that_stopped_a_moment_ago_does_not_count_towards_the_quorum` |
 
 ## Faults in the simulator itself
 
