@@ -2,6 +2,7 @@
 
 const assert = require('node:assert/strict');
 const { once } = require('node:events');
+const { setTimeout } = require('node:timers/promises');
 const { Etcd3 } = require('etcd3');
 
 async function exercise(client, prefix) {
@@ -29,6 +30,9 @@ async function exercise(client, prefix) {
   await first.wait();
   const second = election.campaign('second');
   const handedOver = second.wait();
+  // Or the first could resign before the second has entered, and leave the observer no leader.
+  const candidates = () => client.getAll().prefix(`election/${prefix}election/`).count();
+  while ((await candidates()) < 2) await setTimeout(10);
   const observer = await election.observe();
   assert.equal(observer.leader(), 'first');
   const changed = once(observer, 'change');
