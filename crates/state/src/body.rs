@@ -86,6 +86,19 @@ impl Body {
         }
     }
 
+    /// Takes up to `max` of the next bytes without copying, if they are held in one block.
+    pub fn take_block(&mut self, max: usize) -> Option<Bytes> {
+        let Piece::Bytes(bytes) = self.pieces.front_mut()? else {
+            return None;
+        };
+        if bytes.is_empty() {
+            return None;
+        }
+        let block = bytes.split_to(max.min(bytes.len()));
+        self.len -= block.len();
+        Some(block)
+    }
+
     /// Everything at once. A small reply is not copied.
     pub fn into_bytes(mut self) -> Bytes {
         if self.pieces.is_empty() {
@@ -127,6 +140,14 @@ impl Body {
         let mut body = Self::default();
         body.push_message_fields(message);
         body
+    }
+
+    pub(crate) fn shared(bytes: Bytes) -> Self {
+        Self {
+            len: bytes.len(),
+            pieces: [Piece::Bytes(bytes)].into(),
+            tail: Vec::new(),
+        }
     }
 
     pub(crate) fn push_message_fields(&mut self, message: &impl Message) {

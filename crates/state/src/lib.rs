@@ -33,6 +33,7 @@ mod checkpoint;
 mod command;
 mod keys;
 mod lease;
+mod list_cache;
 mod listings;
 mod past;
 mod range;
@@ -52,6 +53,7 @@ pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
 };
 pub use lease::{MAX_TTL, MIN_TTL};
+pub use list_cache::ListCache;
 pub use listings::Listings;
 pub use past::Past;
 pub use record::{Change, MalformedRecord, Record};

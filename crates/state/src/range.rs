@@ -15,7 +15,7 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Listings, Past, Record, Reply,
+    Body, ListCache, Listings, Past, Record, Reply,
     body::RecordField,
     listings::Listing,
     reply::Content,
@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// `RangeResponse.kvs`.
-const KVS: u32 = 2;
+pub(crate) const KVS: u32 = 2;
 
 /// What a visit to history is reckoned at, in keys.
 const HISTORY_COST: usize = 4096;
@@ -94,6 +94,25 @@ pub(crate) fn read(
         revision: current,
         content: Content::Range(Box::new(deferred)),
     }
+}
+
+/// As [`read`], but a plain list of the present comes from `cache` if it can.
+pub(crate) fn read_through(
+    cache: &mut ListCache,
+    keys: &Tree,
+    current: Revision,
+    request: &pb::RangeRequest,
+) -> Reply {
+    let query = Query::from(request);
+    if request.revision <= 0 && query.is_plain_list() {
+        let span = keys.span(&query.range);
+        if span.len() <= query.limit
+            && let Some(body) = cache.list(keys, &query.range, span)
+        {
+            return Reply::ready(current, body);
+        }
+    }
+    read(keys, current, request, &mut Budget::default())
 }
 
 /// The most keys that `request` looks at, once `added` more have joined `keys`.
@@ -216,6 +235,16 @@ impl Query {
         }
     }
 
+    /// Whether it asks for whole records in key order, and picks none out.
+    fn is_plain_list(&self) -> bool {
+        let reshapes = self.keys_only || self.count_only || self.filters();
+        self.is_in_order() && !reshapes && !matches!(self.range, KeyRange::Key(_))
+    }
+
+    fn is_in_order(&self) -> bool {
+        self.target == SortTarget::Key && !self.descending
+    }
+
     fn filters(&self) -> bool {
         self.created != ANY_REVISION || self.modified != ANY_REVISION
     }
@@ -227,7 +256,7 @@ impl Query {
         count: usize,
         budget: &mut Budget,
     ) -> Body {
-        let in_order = self.target == SortTarget::Key && !self.descending;
+        let in_order = self.is_in_order();
         let needed = match (self.count_only, in_order) {
             (true, _) => 0,
             (false, true) => self.limit.saturating_add(1),

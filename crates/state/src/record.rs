@@ -164,6 +164,12 @@ impl Record {
         self.version() == 0
     }
 
+    /// Whether the two are clones. It reads neither.
+    #[inline]
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        self.0.heap_ptr() == other.0.heap_ptr()
+    }
+
     /// A hash of the encoding, taken when the record was made.
     #[inline]
     pub(crate) fn digest(&self) -> u64 {

@@ -8,7 +8,7 @@ use tidewater_wire::{KeyRange, LeaseId, NodeId, Revision, Status, errors, pb};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Auth, Caller, Past, Record, Reply,
+    Auth, Caller, ListCache, Past, Record, Reply,
     auth::Access,
     keys::Keys,
     lease::Leases,
@@ -165,13 +165,34 @@ impl State {
     }
 
     pub fn range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<Reply, Status> {
+        self.check_range(caller, request)?;
+        let budget = &mut Budget::default();
+        Ok(range::read(&self.keys.tree, self.revision, request, budget))
+    }
+
+    /// As [`State::range`], and quicker for a list that `cache` has seen. The reply cannot be
+    /// split into records.
+    pub fn range_through(
+        &self,
+        cache: &mut ListCache,
+        caller: &Caller,
+        request: &pb::RangeRequest,
+    ) -> Result<Reply, Status> {
+        self.check_range(caller, request)?;
+        Ok(range::read_through(
+            cache,
+            &self.keys.tree,
+            self.revision,
+            request,
+        ))
+    }
+
+    fn check_range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<(), Status> {
         if self.auth.enabled() {
             let range = key_range(&request.key, &request.range_end);
             self.auth.may_read(caller, &range)?;
         }
-        self.check_readable(request.revision)?;
-        let budget = &mut Budget::default();
-        Ok(range::read(&self.keys.tree, self.revision, request, budget))
+        self.check_readable(request.revision)
     }
 
     /// Zero and less mean the present.

@@ -246,11 +246,7 @@ impl<T> Hub<T> {
 }
 
 fn extra_weight(range: &KeyRange) -> usize {
-    let bytes = match range {
-        KeyRange::Key(key) | KeyRange::From(key) => key.len(),
-        KeyRange::Between(start, end) => start.len() + end.len(),
-    };
-    bytes / RANGE_BYTES_PER_WEIGHT
+    range.byte_len() / RANGE_BYTES_PER_WEIGHT
 }
 
 impl<T> Stream<T> {

@@ -61,6 +61,14 @@ impl KeyRange {
         }
     }
 
+    /// The length of its bounds.
+    pub fn byte_len(&self) -> usize {
+        match self {
+            Self::Key(key) | Self::From(key) => key.len(),
+            Self::Between(start, end) => start.len() + end.len(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         matches!(self, Self::Between(start, end) if start >= end)
     }

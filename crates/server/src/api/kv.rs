@@ -1,7 +1,7 @@
 //! The KV service.
 
 use tidewater_state::{
-    Caller, Op, Reply, State, is_read_only, is_serializable, validate_range, validate_txn,
+    Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
 use tidewater_wire::{
     Code, Status,
@@ -34,7 +34,11 @@ const UNSTREAMABLE_FILTER: Status = Status::constant(
 );
 
 pub(super) async fn range(call: &Call, request: pb::RangeRequest) -> Result<Answer, Status> {
-    call.answer(read_range(call, &request).await?).await
+    validate_range(&request)?;
+    let reply = call.read(request.serializable, |state, caller| {
+        state.range_through(&mut call.shard().lists.borrow_mut(), caller, &request)
+    });
+    call.answer(reply.await?).await
 }
 
 pub(super) async fn range_stream(
@@ -42,7 +46,7 @@ pub(super) async fn range_stream(
     request: pb::RangeRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
-    tidewater_state::validate_range(&request)?;
+    validate_range(&request)?;
     match (request.sort_order(), request.sort_target()) {
         (SortOrder::None, _) | (SortOrder::Ascend, SortTarget::Key) => {}
         _ => return Err(UNSTREAMABLE_ORDER),
@@ -56,7 +60,8 @@ pub(super) async fn range_stream(
     if filters != [0; 4] {
         return Err(UNSTREAMABLE_FILTER);
     }
-    let reply = read_range(call, &request).await?;
+    let read = |state: &State, caller: &Caller| state.range(caller, &request);
+    let reply = call.read(request.serializable, read).await?;
     let header = call.shard().header(reply.revision);
     let mut body = call.body(reply).await?;
     let _memory = admission::reply_permit(&call.connection, body.len(), body.held_bytes())?;
@@ -68,14 +73,6 @@ pub(super) async fn range_stream(
     outbound
         .send(Answer::with_header(header, body).nested_in(RANGE_RESPONSE))
         .await
-}
-
-async fn read_range(call: &Call, request: &pb::RangeRequest) -> Result<Reply, Status> {
-    validate_range(request)?;
-    call.read(request.serializable, |state, caller| {
-        state.range(caller, request)
-    })
-    .await
 }
 
 pub(super) async fn put(call: &Call, request: pb::PutRequest) -> Result<Answer, Status> {

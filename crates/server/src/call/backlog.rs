@@ -6,7 +6,7 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut, buf::Chain};
 use tidewater_wire::{Method, MethodKind};
 use tokio::sync::Notify;
 
@@ -90,19 +90,20 @@ impl Backlog {
 
 /// Bytes of a response on their way to the socket. They need not end where a message does.
 pub(crate) struct Chunk {
-    bytes: BytesMut,
+    /// What was written for this call, then what it shares with others.
+    bytes: Chain<BytesMut, Bytes>,
     charged: usize,
     backlogs: [Rc<Backlog>; 2],
 }
 
 impl Chunk {
-    pub(super) fn new(bytes: BytesMut, backlogs: [Rc<Backlog>; 2]) -> Self {
-        let charged = bytes.capacity() + size_of::<Self>();
+    pub(super) fn new(own: BytesMut, shared: Bytes, backlogs: [Rc<Backlog>; 2]) -> Self {
+        let charged = own.capacity() + shared.len() + size_of::<Self>();
         for backlog in &backlogs {
             backlog.bytes.update(|queued| queued + charged);
         }
         Self {
-            bytes,
+            bytes: own.chain(shared),
             charged,
             backlogs,
         }
@@ -111,11 +112,11 @@ impl Chunk {
 
 impl Buf for Chunk {
     fn remaining(&self) -> usize {
-        self.bytes.len()
+        self.bytes.remaining()
     }
 
     fn chunk(&self) -> &[u8] {
-        &self.bytes
+        self.bytes.chunk()
     }
 
     fn advance(&mut self, count: usize) {

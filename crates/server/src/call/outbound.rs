@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, future::poll_fn, rc::Rc};
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use h2::{SendStream, server::SendResponse};
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use prost::{Message, encoding};
@@ -144,29 +144,35 @@ impl Outbound {
         u32::try_from(len).map_err(|_| TOO_LONG)?;
         let Answer { head, mut body } = answer;
         self.room().await;
-        let first_len = frame::PREFIX_LEN + head.len() + body.len().min(CHUNK_BYTES);
-        let mut bytes = BytesMut::with_capacity(first_len);
+        let mut block = body.take_block(CHUNK_BYTES);
+        let copied = block.as_ref().map_or(body.len().min(CHUNK_BYTES), |_| 0);
+        let mut bytes = BytesMut::with_capacity(frame::PREFIX_LEN + head.len() + copied);
         bytes.put_slice(&frame::prefix(len));
         bytes.put_slice(&head);
         loop {
-            body.write_next(&mut bytes, CHUNK_BYTES);
-            self.send_framed(bytes);
+            if block.is_none() {
+                body.write_next(&mut bytes, CHUNK_BYTES);
+            }
+            self.queue(bytes, block.unwrap_or_default());
             if body.is_empty() {
                 return Ok(());
             }
             tokio::task::yield_now().await;
             self.room().await;
-            bytes = BytesMut::with_capacity(body.len().min(CHUNK_BYTES));
+            (bytes, block) = (BytesMut::new(), body.take_block(CHUNK_BYTES));
         }
     }
 
     /// Queues bytes that already carry their gRPC prefixes. Wait for [`Outbound::room`] first.
     /// If the client has gone they are dropped, and [`Outbound::closed`] tells.
     pub fn send_framed(&self, bytes: BytesMut) {
-        if bytes.is_empty() {
-            return;
+        if !bytes.is_empty() {
+            self.queue(bytes, Bytes::new());
         }
-        let chunk = Chunk::new(bytes, self.backlogs.clone());
+    }
+
+    fn queue(&self, own: BytesMut, shared: Bytes) {
+        let chunk = Chunk::new(own, shared, self.backlogs.clone());
         match &self.sink {
             Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk)),
             Sink::Pipe(sender) => drop(sender.send(Ok(chunk))),

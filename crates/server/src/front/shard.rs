@@ -11,6 +11,7 @@ use std::{
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use slab::Slab;
 use tidewater_node::{Node, Priority};
+use tidewater_state::ListCache;
 use tidewater_watch::Hub;
 use tidewater_wire::{Revision, pb};
 use tokio::{
@@ -36,6 +37,8 @@ const DOOR_CAPACITY: usize = 65_536;
 /// Renewals that are this much slower than usual hold new clients back.
 const CONGESTED: Duration = Duration::from_millis(50);
 const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
+/// For the whole node. Listing 800 services of 100 instances takes 24 MB on each shard.
+const LIST_CACHE_BYTES: usize = 96 << 20;
 /// Less than clients allow for connecting.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
 /// Connections shed in one check while descriptors are short.
@@ -49,6 +52,7 @@ pub(crate) struct Shard {
     pub rounds: Rounds,
     /// The sum of its connections' `buffered_bytes`.
     pub buffered_bytes: Cell<usize>,
+    pub lists: RefCell<ListCache>,
     pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Rc<Notify>>>,
     pub(super) schedule: Schedule,
@@ -135,6 +139,7 @@ impl Shard {
         Self {
             rounds: Rounds::new(server.load.shards.len()),
             buffered_bytes: Cell::new(0),
+            lists: RefCell::new(ListCache::new(LIST_CACHE_BYTES / server.load.shards.len())),
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             schedule: Schedule::default(),

@@ -5,7 +5,7 @@
 //! of the connection, and sends it together.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     io::{self, IoSlice},
     pin::Pin,
     rc::Rc,
@@ -23,10 +23,11 @@ use super::{allowance::Activity, connection::Connection};
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
+const MAX_SPARES: usize = 16;
 
 thread_local! {
-    /// Nearly every turn ends with all its bytes in the kernel, so one buffer serves the thread.
-    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    /// Nearly every turn ends with all its bytes in the kernel, so a few buffers serve the thread.
+    static SPARES: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A plain or TLS stream.
@@ -160,8 +161,12 @@ impl Cork {
             }
         }
         if std::mem::take(&mut corked.written) > 0 {
-            corked.held.clear();
-            SPARE.set(std::mem::take(&mut corked.held));
+            let mut spare = std::mem::take(&mut corked.held);
+            spare.clear();
+            SPARES.with_borrow_mut(|spares| {
+                spares.truncate(MAX_SPARES - 1);
+                spares.push(spare);
+            });
         }
         if corked.needs_flush {
             ready!(Pin::new(&mut corked.socket).poll_flush(cx))?;
@@ -200,7 +205,7 @@ impl AsyncWrite for Cork {
         }
         let held = &mut self.0.borrow_mut().held;
         if held.capacity() == 0 {
-            *held = SPARE.take();
+            *held = SPARES.with_borrow_mut(Vec::pop).unwrap_or_default();
         }
         Poll::Ready(io::Write::write_vectored(held, slices))
     }

@@ -5,6 +5,7 @@ mod deltas;
 mod encodings;
 mod leases;
 mod limits;
+mod list_cache;
 mod model;
 mod paging;
 mod rebuilding;
