@@ -19,6 +19,8 @@ Tests are in `crates/consensus/tests/stories`. A seed means something only at th
 | The simulator, seeds 40865 and 58127 at `376b6f8` | A change of members left too few sound nodes, and they waited for ever. | The leader counted a recovering voter as up. See `simulator.md`. | `a_voter_that_is_still_recovering_does_not_count_towards_the_quorum` |
 | An independent review of the renewal path | **Live sessions expired while no node could renew them.** With apply stuck on every voter, as behind a full history backlog, the log went on committing and the lease clock lost 30 ms in 30 s. Meanwhile no renewal was acknowledged, and after 3 s all were refused. | The clock was held for a late front end and for uncommitted writes, but not for unapplied ones. Late apply now draws on the budget, and the clock stops altogether while no voter serves. Stopping it whenever the leader or a majority is behind would have let a few nodes put off expiry for ever. The simulator stalls one node's apply at a time, and counts lost sessions only in runs without faults. | `it_stops_while_no_voter_applies`, `voters_that_do_not_apply_hold_it_only_until_their_clients_are_sent_elsewhere` |
 | Following the operations guide from a script | One node of three was stopped and another removed a moment later. The removal was accepted, and nothing could commit until the first came back. | A member passed for up for an election timeout after its last word, and every test had waited that out. Now only those count who answer after the change comes up. Sleeping before proposing would have cost every change a second; the roll call costs a round trip, and holds writes for three heartbeats only when it is about to refuse. | `a_voter_that_stopped_a_moment_ago_does_not_count_towards_the_quorum` |
+| Slowing every voter's syncs to 600 ms, to explain lost sessions | **The leader kept handing over, and nearly every client gave up its session.** | It gave way whenever a write had waited 1 s and one follower was further on, which equal disks bring about by being out of step. The others must now commit without it, in a quarter of the time. | `disks_that_are_all_slow_cause_no_election` |
+| The same | **With syncs of 2 s, no leader was elected in 200 s.** At 1 s it took four terms. | An election needs three syncs in a row, but the wait before the next one stopped growing at 2 s. It now adds three times the node's last sync. The simulator's slow disks take at most 400 ms. | `a_failover_on_slow_disks_takes_one_election` |
 
 ## Faults in the simulator itself
 

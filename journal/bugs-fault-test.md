@@ -15,7 +15,7 @@
 - When the overload test first failed, I took the late replies for permitted delay and judged commits by the log alone. That was too lenient: the delay was hitting innocent connections. The test now demands both.
 - The peers' proxies run in the test's own process. On two cores, 3,000 writers starved them, and they held heartbeats for 1 to 2 s, so a test of "load alone" had a link fault in it. The overload test passed 4 of 9 runs with the proxies and 7 of 7 without. Tests that require no election or no lost session now let peers dial each other directly; no limit changed.
 - The overload test measured event stalls on the log's watch, which gives up its stream after 0.5 s of silence and catches up again elsewhere. On two cores it kept doing so, and showed 3.8 s without events while 151 writes were acknowledged. The same 3 s limit now applies to a watch that stays on one node, on the bystanders' keys. On two cores the test has little margin: a bystander's write has taken 3.95 s of its 4.
-- Once, on a crowded machine, `TestSessionsSurviveFailoversAndRollingRestarts` lost 7 of 50 sessions. Commits had nearly stopped 7 s before the leader was killed, and another cluster in the same test process stalled at the same time. The proxies or the shared disk would explain both, but I proved neither. The next three runs passed.
+- Once, on a crowded machine, `TestSessionsSurviveFailoversAndRollingRestarts` lost 7 of 50 sessions. Commits had nearly stopped 7 s before the leader was killed, and another cluster in the same test process stalled at the same time. The proxies or the shared disk would explain both, but I proved neither. The next three runs passed. Slow disks later reproduced such a loss, through needless elections: with syncs of 600 ms on every voter, all 50 clients gave up, and none did after the fix (`bugs-consensus.md`). In no run did the store expire a lease that was being renewed. That is the likely cause, but not proved for that run. With syncs of 1.6 s or more, a renewal can still take longer than the Go client waits.
 - etcd's Go client 3.7.5 panics ("send on closed channel") if a requested progress notice arrives on a stream where a watch is being cancelled. The load now keeps the two on separate streams.
 - Raw streams did not ask for `prev_kv` although their record said so. The checker reported it at once.
 

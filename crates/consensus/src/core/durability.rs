@@ -35,6 +35,8 @@ pub struct Durability {
     bytes: usize,
     unwritten_bytes: usize,
     synced_term: Term,
+    /// How long the write that was last synced had waited, as of the poll before.
+    pub sync_time: Duration,
     /// Each with the write that it waits for; `None` until the end of this poll.
     held: VecDeque<(Option<WriteId>, NodeId, Body)>,
 }
@@ -63,6 +65,7 @@ impl Durability {
             bytes: 0,
             unwritten_bytes: 0,
             synced_term: on_disk.term,
+            sync_time: Duration::ZERO,
             held: VecDeque::new(),
         }
     }
@@ -122,6 +125,14 @@ impl Durability {
             .front()
             .map_or(Duration::ZERO, |write| now - write.since)
     }
+
+    /// How long an entry that is not yet synced has waited.
+    pub fn wait_of(&self, index: LogIndex, now: Duration) -> Duration {
+        let position = self.unsynced.partition_point(|write| write.through < index);
+        self.unsynced
+            .get(position)
+            .map_or(Duration::ZERO, |write| now - write.since)
+    }
 }
 
 impl Core {
@@ -134,6 +145,7 @@ impl Core {
         {
             durability.bytes -= write.bytes;
             durability.synced_term = write.term;
+            durability.sync_time = self.now - write.since;
             synced = Some(write.through);
         }
         if let Some(position) = synced.and_then(|index| self.raft.store().position(index)) {

@@ -18,6 +18,11 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use super::{Core, SILENT_HEARTBEATS};
 use crate::{Event, Position};
 
+/// An election waits for a sync of the pre-votes, then of the candidate's vote, then of the others.
+const SYNCS_PER_ELECTION: u32 = 3;
+/// In election timeouts. One long stall says little about the next sync.
+const MAX_WAIT_FOR_SYNCS: u32 = 20;
+
 #[derive(Default)]
 pub struct Election {
     heard_leader_at: Duration,
@@ -25,8 +30,10 @@ pub struct Election {
     leader_doubted: bool,
     /// When to stand, while there is no leader.
     stand_at: Duration,
-    /// Rounds since a leader was last heard. Each doubles the wait, so slow disks get their time.
+    /// Rounds since a leader was last heard. Each doubles the wait.
     rounds: u32,
+    /// This node has stood, or backed another, since a leader was last heard.
+    under_way: bool,
     /// The term that its leader has asked this node to end, and until when that holds.
     taking_over: Option<(Term, Duration)>,
 }
@@ -91,7 +98,7 @@ impl Core {
             self.become_follower(self.term());
             self.take_turn_after(self.now, leader);
         }
-        if !self.is_due(self.election.stand_at) {
+        if !self.is_due(self.election.stand_at + self.wait_for_syncs()) {
             return;
         }
         if !self.raft.promotable() {
@@ -100,6 +107,15 @@ impl Core {
         } else if self.may_stand() {
             self.stand();
         }
+    }
+
+    /// On slow disks each election would otherwise be cut short by the next, for ever.
+    fn wait_for_syncs(&self) -> Duration {
+        if !self.election.under_way {
+            return Duration::ZERO;
+        }
+        (self.durability.sync_time * SYNCS_PER_ELECTION)
+            .min(self.config.election_timeout * MAX_WAIT_FOR_SYNCS)
     }
 
     /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.
@@ -111,6 +127,7 @@ impl Core {
     }
 
     fn stand(&mut self) {
+        self.election.under_way = true;
         self.back_off();
         self.raft.campaign(CAMPAIGN_PRE_ELECTION);
         self.settle();
@@ -173,6 +190,7 @@ impl Core {
         if vote.reject {
             return;
         }
+        self.election.under_way = true;
         if vote.msg_type == MessageType::MsgRequestVoteResponse {
             return self.back_off();
         }

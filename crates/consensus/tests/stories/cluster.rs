@@ -36,6 +36,10 @@ impl Disk {
 pub struct Node {
     pub core: Core,
     pub disk_stalled: bool,
+    /// How long a sync takes. Writes that come meanwhile wait for the next one.
+    pub sync_time: Duration,
+    /// When the sync under way ends, and how many writes it covers.
+    syncing: Option<(Duration, usize)>,
     /// Entries are still delivered, but the core is not told that they have been applied.
     pub apply_stalled: bool,
     unsynced: Vec<Write>,
@@ -163,6 +167,8 @@ impl Cluster {
         let node = Node {
             core: Core::new(config, recovered, self.now),
             disk_stalled: false,
+            sync_time: Duration::ZERO,
+            syncing: None,
             apply_stalled: false,
             unsynced: Vec::new(),
             applied,
@@ -297,10 +303,15 @@ impl Cluster {
             self.nodes.get_mut(&id).unwrap(),
             self.disks.get_mut(&id).unwrap(),
         );
-        if node.disk_stalled {
+        if node.disk_stalled || node.unsynced.is_empty() {
             return;
         }
-        for write in node.unsynced.drain(..) {
+        node.syncing
+            .get_or_insert((self.now + node.sync_time, node.unsynced.len()));
+        let Some((_, writes)) = node.syncing.take_if(|(ends_at, _)| *ends_at <= self.now) else {
+            return;
+        };
+        for write in node.unsynced.drain(..writes) {
             if let Some(position) = write.reset {
                 disk.trimmed = position.index.0 as usize;
                 disk.entries.truncate(disk.trimmed);

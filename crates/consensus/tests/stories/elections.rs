@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tidewater_consensus::{Event, Role, TransferError};
 use tidewater_wire::NodeId;
 
@@ -82,6 +84,47 @@ fn a_stall_of_every_disk_causes_no_election() {
     (1..=5).for_each(|id| cluster.node(id).disk_stalled = false);
     cluster.write(2, "a");
     assert_eq!(cluster.status(2).term.0, 1);
+}
+
+/// Five voters after 20 s of writes. Their syncs take nearly the same time, so they drift apart.
+fn busy_on_slow_disks(sync_time: Duration) -> Cluster {
+    let mut cluster = Cluster::new(5);
+    for id in 1..=5 {
+        cluster.node(id).sync_time = sync_time - 7 * MS * id as u32;
+    }
+    for n in 0..400 {
+        cluster.propose(3, &n.to_string());
+        cluster.run(50 * MS);
+    }
+    cluster
+}
+
+#[test]
+fn disks_that_are_all_slow_cause_no_election() {
+    for sync_time in [600 * MS, 800 * MS, 2 * SECOND] {
+        let cluster = busy_on_slow_disks(sync_time);
+        assert!(!cluster.saw(1, Event::DiskStalled), "at {sync_time:?}");
+        assert_eq!(cluster.status(3).term.0, 1, "at {sync_time:?}");
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_alone_is_slow_gives_way() {
+    let mut cluster = Cluster::new(5);
+    cluster.node(1).sync_time = 1200 * MS;
+    cluster.write(3, "a");
+    cluster.within(1100 * MS, |cluster| cluster.leader() > Some(1));
+}
+
+#[test]
+fn a_failover_on_slow_disks_takes_one_election() {
+    for sync_time in [300 * MS, SECOND, 2 * SECOND, 4 * SECOND] {
+        let mut cluster = busy_on_slow_disks(sync_time);
+        cluster.stop(1);
+        cluster.within(SECOND + 5 * sync_time, |cluster| cluster.leader().is_some());
+        cluster.run(5 * sync_time);
+        assert_eq!(cluster.status(4).term.0, 2, "at {sync_time:?}");
+    }
 }
 
 #[test]

@@ -26,9 +26,6 @@ impl Core {
         let nobody_serves = !self.some_voter_serves();
         let leading = self.lead();
         leading.uncommitted.release(committed);
-        if committed > leading.last_commit || !unfinished {
-            (leading.last_commit, leading.last_commit_at) = (committed, now);
-        }
         let stalled = nobody_serves || now >= leading.last_commit_at + stall_limit;
         let start_at = if needs_lineage {
             now

@@ -20,6 +20,8 @@ use crate::{Event, TransferError};
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
 const CAUGHT_UP_ENTRIES: u64 = 1000;
+/// Equal disks differ by up to 2, since a write may wait out the sync before its own.
+const OUTRUN_FACTOR: u32 = 4;
 
 /// What a leader knows for one term.
 pub struct Leading {
@@ -33,6 +35,8 @@ pub struct Leading {
     /// The commit index, and when it last moved or had nothing to wait for.
     last_commit: LogIndex,
     last_commit_at: Duration,
+    /// How long the newest committed entry took, if the others committed it before this disk did.
+    commit_time: Duration,
     next_heartbeat: Duration,
     handover: Option<Handover>,
     /// No new attempt to give way before this, so that writes flow between failed ones.
@@ -124,6 +128,7 @@ impl Core {
                 uncommitted: Window::default(),
                 last_commit: self.committed(),
                 last_commit_at: self.now,
+                commit_time: Duration::ZERO,
                 next_heartbeat: self.now + self.config.heartbeat,
                 handover: None,
                 next_give_way: self.now,
@@ -199,6 +204,7 @@ impl Core {
             self.count(Event::MajorityLost);
             return self.become_follower(self.term());
         }
+        self.note_commit();
         self.poll_handover();
         self.append_entries();
         self.replicate();
@@ -229,14 +235,32 @@ impl Core {
         up < members.majority() && self.now >= elected_at + self.config.election_timeout
     }
 
+    fn note_commit(&mut self) {
+        let (now, committed) = (self.now, self.committed());
+        let unfinished = committed < self.last_index();
+        let commit_time = self.durability.wait_of(committed, now);
+        let leading = self.lead();
+        if committed > leading.last_commit {
+            leading.commit_time = commit_time;
+        }
+        if committed > leading.last_commit || !unfinished {
+            (leading.last_commit, leading.last_commit_at) = (committed, now);
+        }
+    }
+
+    /// Whether the others commit without this disk, and much sooner. If not, moving would not
+    /// help, and the election would stop writes for several syncs.
+    fn is_outrun(&mut self) -> bool {
+        let stall = self.durability.stall(self.now);
+        stall >= self.config.election_timeout
+            && self.committed() > self.synced()
+            && self.lead().commit_time * OUTRUN_FACTOR <= stall
+            && self.best_follower().is_some()
+    }
+
     fn poll_handover(&mut self) {
         let (now, timeout) = (self.now, self.config.election_timeout);
-        // If the others are no further on, the trouble is not this disk and moving would not help.
-        let own_disk_stalled = self.durability.stall(now) >= timeout
-            && self
-                .best_follower()
-                .is_some_and(|id| self.acknowledged_by(id) > self.synced());
-        if own_disk_stalled && self.lead().handover.is_none() && now >= self.lead().next_give_way {
+        if self.is_outrun() && self.lead().handover.is_none() && now >= self.lead().next_give_way {
             tracing::warn!("giving way: the log has not synced for an election timeout");
             self.count(Event::DiskStalled);
             self.lead().next_give_way = now + timeout * 3;
