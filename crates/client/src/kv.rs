@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use prost::Message;
-use tidewater_wire::{Method, pb};
+use tidewater_wire::{Code, Method, pb};
 
 use crate::{
-    Client, KeyRange, KeyValue, LeaseId, Result, Revision, Txn,
+    Client, Error, KeyRange, KeyValue, LeaseId, Result, Revision, Txn,
     client::revision_of,
     txn::{delete_request, put_request, range_request},
 };
@@ -102,7 +102,17 @@ impl Scan {
         let Some(request) = &mut self.request else {
             return Ok(None);
         };
-        let reply: pb::RangeResponse = self.client.read(Method::Range, request).await?;
+        let reply: pb::RangeResponse = match self.client.read(Method::Range, request).await {
+            // The limit was worked out from earlier keys, and these are far larger.
+            Err(Error::Rejected(status))
+                if status.code == Code::ResourceExhausted
+                    && request.limit > FIRST_PAGE_KEYS as i64 =>
+            {
+                request.limit = FIRST_PAGE_KEYS as i64;
+                self.client.read(Method::Range, request).await?
+            }
+            reply => reply?,
+        };
         if request.revision <= 0 {
             request.revision = revision_of(reply.header).0;
         }

@@ -9,12 +9,13 @@ use std::{
 use bytes::Bytes;
 use h2::server::SendResponse;
 use tidewater_client::{
-    Client, Config, Error,
-    wire::{Code, Method, Status, errors, frame},
+    Client, Config, Error, KeyRange, KeyValue,
+    wire::{Code, Method, Status, errors, frame, pb},
 };
 use tokio::net::{TcpListener, TcpStream};
 
 enum Answer {
+    Page(pb::RangeResponse),
     Fail(Status),
     HangUp,
     Silence,
@@ -61,19 +62,21 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
             script.answers.pop_front()
         };
         match answer {
-            None => reply(respond, &Status::OK)?,
-            Some(Answer::Fail(status)) => reply(respond, &status)?,
+            None => reply(respond, Ok(frame::encode(&())))?,
+            Some(Answer::Page(page)) => reply(respond, Ok(frame::encode(&page)))?,
+            Some(Answer::Fail(status)) => reply(respond, Err(status))?,
             Some(Answer::HangUp) => return None,
             Some(Answer::Silence) => unanswered.push((request, respond)),
         }
     }
 }
 
-fn reply(mut respond: SendResponse<Bytes>, status: &Status) -> Option<()> {
+fn reply(mut respond: SendResponse<Bytes>, outcome: Result<Bytes, Status>) -> Option<()> {
     let mut body = respond.send_response(http::Response::new(()), false).ok()?;
-    if status.code == Code::Ok {
-        body.send_data(frame::encode(&()), false).ok()?;
+    if let Ok(message) = &outcome {
+        body.send_data(message.clone(), false).ok()?;
     }
+    let status = outcome.err().unwrap_or(Status::OK);
     body.send_trailers(status.to_trailers()).ok()
 }
 
@@ -163,4 +166,34 @@ async fn clients_spread_over_the_nodes_that_answer() {
     writes.join_all().await;
     let used: HashSet<_> = calls(&script).into_iter().map(|(node, _)| node).collect();
     assert_eq!(used.len(), 3);
+}
+
+#[tokio::test]
+async fn a_page_that_turns_out_too_large_is_asked_for_again_with_fewer_keys() {
+    let page = |key: &'static str, more| {
+        let kvs = vec![KeyValue {
+            key: key.into(),
+            ..KeyValue::default()
+        }];
+        Answer::Page(pb::RangeResponse {
+            kvs,
+            more,
+            ..Default::default()
+        })
+    };
+    let too_large = || Answer::Fail(Status::constant(Code::ResourceExhausted, "larger than max"));
+    let list = async |answers: [Answer; 3]| {
+        let client = Client::new(nodes(1, answers).await.0).unwrap();
+        let listing = client.list(KeyRange::From("a".into())).await;
+        listing.map(|listing| listing.entries.len())
+    };
+    assert_eq!(
+        list([page("a", true), too_large(), page("b", false)]).await,
+        Ok(2)
+    );
+    assert!(
+        list([page("a", true), too_large(), too_large()])
+            .await
+            .is_err()
+    );
 }
