@@ -42,8 +42,20 @@ The reader is about 200 lines on `pread`, with every offset checked and a page b
 | `restore` | 17.4 s | 4.5 + 8.0 s | 2.5 GiB |
 | `etcdctl snapshot save` of the same data from etcd | 25.8 s | | |
 
-Import's profile is flat: 26% inserting into the tree in random order, 23% the kernel zeroing new pages, 6% SHA-256. It runs on one thread, and was left so.
+On a quiet machine, with a snapshot made the same way and read from memory, the same build took 21.2 s to import, 2.0 s to verify and 4.9 s to restore. Import's profile had no hot spot: 33% inserting into the tree in random order, 21% the kernel zeroing new pages, 9% SHA-256. But its four jobs took turns on one thread, and waited for a sync after each MiB of history. Checking, parsing, inserting and writing history now run side by side, and import takes 10.0 s. The parser therefore sees a file before its checksum is known, which the property test above had already required it to bear. Sorting first and building the tree in bulk was not tried: each change needs its predecessor for history, in revision order. Restore was left as it was.
 
 ## Does a backup disturb the load?
 
-Three backups of 296 MiB in a row, 1.4 s each, under the drill's `steady` with 2,000 instances and 3,000 puts/s on three nodes. All checks passed. Put p99, second by second, was 6, 7, 6, 21 and 93 ms during the backups, and between 5 and 43 ms in the other 19 seconds. The machine's load average was about 120, so this one run cannot say whether the 93 was the backup's doing.
+```sh
+tidewater drill backup --instances 40000 --cores-per-node 3 --warm-up 15 --duration 45
+```
+
+2 GB from the leader, under the full fleet, on 26 quiet cores. Single runs; all 15 checks passed in each. Each cell is p99 in milliseconds, in the other seconds and then in those of the backup.
+
+| Saved with | To | Took | Put | Renewal | Event delivery |
+|---|---|---|---|---|---|
+| `tidewater backup` | The disk of all five nodes | 7.4 s | 7.5, 7.9 | 23, 25 | 124, 65 |
+| `etcdctl snapshot save`, `--duration 30` | The same | 6.3 s | 22, **200** | 34, 112 | 66, 188 |
+| The same | Memory | 4.9 s | 7.3, 8.5 | 25, 27 | 59, 62 |
+
+The node's side costs it most of a core at low priority, and the fleet nothing. The second row is the client's doing: etcdctl leaves 2 GB in the page cache and syncs once, and the logs' syncs queue behind that. Sending more slowly would not shrink that flush, so the guide says to save elsewhere.
