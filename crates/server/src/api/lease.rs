@@ -95,6 +95,7 @@ pub(super) async fn keep_alive(
                     }
                     next = pending.next().now_or_never().flatten();
                 }
+                call.connection.release_events();
                 outbound.send_framed(answers);
                 for lease in stale.into_iter().rev() {
                     pending.push_front(renew(call, &caller, lease));

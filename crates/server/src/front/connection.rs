@@ -33,6 +33,7 @@ use super::{
     grpc,
     lane::Flow,
     listener::Arrival,
+    outbox::Outbox,
     shard::{Service, Shard},
     socket::{Io, Socket},
 };
@@ -67,6 +68,7 @@ pub(crate) struct Connection {
     pub buffered_bytes: Cell<usize>,
     pub watches: Cell<usize>,
     pub(super) has_watched: Cell<bool>,
+    pub(super) outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
     /// Checks since the client was last heard.
@@ -166,6 +168,7 @@ impl Connection {
             buffered_bytes: Cell::new(0),
             watches: Cell::new(0),
             has_watched: Cell::new(false),
+            outbox: Rc::default(),
             renewals: Cell::new(0),
             silence: Cell::new(0),
             pingable,

@@ -1,14 +1,12 @@
-//! Decides when each watch stream sends what it is owed.
+//! Decides when each connection is sent the events that it is owed.
 //!
 //! A socket write costs as much as dozens of events in it, so the cost of fan-out is the number of
-//! writes. While a shard's [`Allowance`] of them lasts,
-//! streams are served at once. After that a stream waits until its first event is [`USUAL_HOLD`]
-//! old, and one write carries all that have come by then. Either way the shard turns to its
-//! requests every few streams.
+//! writes. While a shard's [`Allowance`] of them lasts, connections are served at once. After that
+//! one waits until its first event is [`USUAL_HOLD`] old, or a renewal is answered, and one write
+//! carries all that have come by then. Either way the shard turns to its requests every few writes.
 
 use std::{
-    cell::{Cell, RefCell},
-    collections::VecDeque,
+    cell::Cell,
     rc::Rc,
     time::{Duration, Instant},
 };
@@ -19,7 +17,10 @@ use tokio::{
     task::{spawn_local, yield_now},
 };
 
-use super::{allowance::Allowance, shard::Shard, subscription::rules_version};
+use super::{
+    allowance::Allowance, connection::Connection, outbox::Line, shard::Shard,
+    subscription::rules_version,
+};
 
 const USUAL_HOLD: Duration = Duration::from_millis(160);
 /// While renewals are slow, the hold grows by this many times their extra delay, and the allowance
@@ -29,7 +30,7 @@ const CONGESTED_HOLD: Duration = Duration::from_secs(2);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);
 
-/// Streams served between two passes over the shard's other work. A starting instance makes 27
+/// Connections served between two passes over the shard's other work. A starting instance makes 27
 /// round trips, and each waits for one such slice.
 const SLICE: usize = 3;
 /// When requests take long, slices grow to this part of their time, so that events cannot starve.
@@ -41,12 +42,10 @@ const RUSH_NEWCOMERS: usize = 16;
 const WRITE_TIME: Duration = Duration::from_micros(25);
 const BYTE_TIME: Duration = Duration::from_nanos(3);
 
-/// When the streams in the hub's [`Lane::FanOut`] joined it.
+/// A shard's deliveries.
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// A time and a number of streams, in the lane's order.
-    batches: RefCell<VecDeque<(Instant, usize)>>,
-    streams: Cell<usize>,
+    line: Line,
     filled: Notify,
     /// What watch streams have written in the present pass.
     written_bytes: Cell<usize>,
@@ -56,30 +55,18 @@ impl Schedule {
     pub fn note_written(&self, bytes: usize) {
         self.written_bytes.update(|before| before + bytes);
     }
+}
 
-    fn extend_to(&self, streams: usize) {
-        let added = streams - self.streams.replace(streams);
-        if added > 0 {
-            self.batches.borrow_mut().push_back((Instant::now(), added));
-            self.filled.notify_one();
-        }
-    }
-
-    fn oldest(&self) -> Option<Instant> {
-        self.batches.borrow().front().map(|&(since, _)| since)
-    }
-
-    fn pop(&self) {
-        let mut batches = self.batches.borrow_mut();
-        batches[0].1 -= 1;
-        batches.pop_front_if(|(_, streams)| *streams == 0);
-        self.streams.update(|streams| streams - 1);
+impl Connection {
+    /// Call it before queueing a reply, so that the streams run first and share that write.
+    pub fn release_events(&self) {
+        self.outbox.release_early(USUAL_HOLD);
     }
 }
 
 pub(super) fn start(shard: &Rc<Shard>) {
     spawn_local(follow_changes(Rc::clone(shard)));
-    spawn_local(serve_streams(Rc::clone(shard)));
+    spawn_local(serve_connections(Rc::clone(shard)));
 }
 
 impl Shard {
@@ -88,9 +75,17 @@ impl Shard {
         let mut hub = self.hub.borrow_mut();
         let more = hub.follow(self.node().history());
         while hub.due_count(Lane::Direct) > 0 {
-            hub.take_due(Lane::Direct).inspect(|due| due.notify_one());
+            hub.take_due(Lane::Direct)
+                .inspect(|reader| reader.due.notify_one());
         }
-        self.schedule.extend_to(hub.due_count(Lane::FanOut));
+        if let places @ 1.. = hub.due_count(Lane::FanOut) {
+            let now = Instant::now();
+            for _ in 0..places {
+                hub.take_due(Lane::FanOut)
+                    .inspect(|reader| self.schedule.line.hold(reader, now));
+            }
+            self.schedule.filled.notify_one();
+        }
         more
     }
 }
@@ -112,17 +107,21 @@ async fn follow_changes(shard: Rc<Shard>) {
         // A woken stream checks its permissions again.
         let current = Some(rules_version(&shard.node().auth()));
         if std::mem::replace(&mut rules, current) != current {
-            shard.hub.borrow().owners().for_each(|due| due.notify_one());
+            shard
+                .hub
+                .borrow()
+                .owners()
+                .for_each(|reader| reader.due.notify_one());
         }
     }
 }
 
-async fn serve_streams(shard: Rc<Shard>) {
+async fn serve_connections(shard: Rc<Shard>) {
     let schedule = &shard.schedule;
     let mut allowance = Allowance::new(Instant::now());
     let mut slice = SLICE;
     loop {
-        let Some(oldest) = schedule.oldest() else {
+        let Some(oldest) = schedule.line.oldest() else {
             shard.load().delivery_lag_ms.set(0);
             schedule.filled.notified().await;
             continue;
@@ -137,17 +136,14 @@ async fn serve_streams(shard: Rc<Shard>) {
             .set((now - oldest).as_millis() as u64);
         let mut served = 0;
         while served < slice
-            && let Some(since) = schedule.oldest()
+            && let Some(since) = schedule.line.oldest()
             && (allowance.has_write() || now - since >= hold)
         {
-            schedule.pop();
-            if let Some(due) = shard.hub.borrow_mut().take_due(Lane::FanOut) {
-                due.notify_one();
-                served += 1;
-                allowance.spend_write();
-            }
+            schedule.line.release_oldest();
+            served += 1;
+            allowance.spend_write();
         }
-        if served < slice && schedule.oldest().is_some() {
+        if served < slice && schedule.line.oldest().is_some() {
             tokio::time::sleep(REST).await;
             slice = SLICE;
             continue;
@@ -159,10 +155,10 @@ async fn serve_streams(shard: Rc<Shard>) {
     }
 }
 
-/// How many streams to serve after a `pass` in which `served` of them wrote `bytes`.
+/// How many connections to serve after a `pass` in which `served` of them wrote `bytes`.
 ///
 /// Their own time does not count. If it did, heavy deliveries would lengthen the pass, and so the
-/// next slice, until a request waited for every stream on the shard.
+/// next slice, until a request waited for every connection on the shard.
 fn next_slice(pass: Duration, served: usize, bytes: usize, rush: bool) -> usize {
     let deliveries = WRITE_TIME.mul_f64(served as f64) + BYTE_TIME.mul_f64(bytes as f64);
     let each = WRITE_TIME.max(deliveries / served.max(1) as u32);

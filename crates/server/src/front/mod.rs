@@ -12,6 +12,7 @@ mod grpc;
 mod lane;
 mod listener;
 pub(crate) mod load;
+mod outbox;
 pub(crate) mod rounds;
 pub(crate) mod shard;
 pub(crate) mod socket;

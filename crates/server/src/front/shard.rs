@@ -16,7 +16,7 @@ use tidewater_watch::Hub;
 use tidewater_wire::{Revision, pb};
 use tokio::{
     runtime::{Builder, LocalOptions},
-    sync::{Notify, Semaphore, mpsc, watch},
+    sync::{Semaphore, mpsc, watch},
     task::{spawn_local, yield_now},
 };
 
@@ -27,6 +27,7 @@ use super::{
     fan_out::{self, Schedule},
     listener::Arrival,
     load::{BEAT, ShardLoad},
+    outbox::Reader,
     rounds::Rounds,
     turnstile::Turnstile,
 };
@@ -54,7 +55,7 @@ pub(crate) struct Shard {
     pub buffered_bytes: Cell<usize>,
     pub lists: RefCell<ListCache>,
     pub(super) reply_memory: Semaphore,
-    pub(super) hub: RefCell<Hub<Rc<Notify>>>,
+    pub(super) hub: RefCell<Hub<Reader>>,
     pub(super) schedule: Schedule,
     /// Since the fan-out last looked.
     pub(super) activity: Cell<Activity>,

@@ -16,7 +16,9 @@ use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
 use tidewater_wire::{Code, Revision, Status};
 use tokio::sync::Notify;
 
-use super::{allowance::Activity, connection::Connection, shard::Shard, workers::Length};
+use super::{
+    allowance::Activity, connection::Connection, outbox::Reader, shard::Shard, workers::Length,
+};
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
 /// One on very long keys counts as several.
@@ -55,7 +57,10 @@ impl Subscription {
         }
         Self {
             connection: Rc::clone(connection),
-            id: shard.hub.borrow_mut().open(Rc::clone(&due)),
+            id: shard.hub.borrow_mut().open(Reader {
+                due: Rc::clone(&due),
+                outbox: Rc::clone(&connection.outbox),
+            }),
             caller,
             checked_rules: rules_version(&shard.node().auth()),
             due,
