@@ -98,6 +98,7 @@ impl Machine {
                 recent_bytes: dice.size(1000..=64_000),
                 cache_bytes: dice.size(1000..=1_000_000),
                 chunk_changes: dice.size(2..=64) as usize,
+                vast_chunks: 1,
                 compaction_grace: dice.time(MS..=4 * SECOND),
                 scrub_interval: dice.time(200 * MS..=2 * SECOND),
             },

@@ -8,7 +8,7 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Terms, state::LEASE_BYTES,
+    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms, state::LEASE_BYTES,
     validate::require, write::Writer,
 };
 
@@ -42,6 +42,22 @@ impl State {
         want_reply: bool,
         changes: &mut Vec<Change>,
     ) -> Result<Reply, Status> {
+        let mut sweep = None;
+        let reply = self.apply_or_sweep(command, terms, want_reply, changes, &mut sweep);
+        changes.extend(sweep.iter().flat_map(Sweep::changes));
+        reply
+    }
+
+    /// As [`State::apply`], but if the command's only write deletes a range, that goes in `sweep`
+    /// instead of `changes`. It must be empty before.
+    pub fn apply_or_sweep(
+        &mut self,
+        command: Command,
+        terms: Terms,
+        want_reply: bool,
+        changes: &mut Vec<Change>,
+        sweep: &mut Option<Sweep>,
+    ) -> Result<Reply, Status> {
         let Command { caller, op } = command;
         if !matches!(op, Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_)) {
             require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
@@ -52,16 +68,16 @@ impl State {
                 self.authorize_put(&caller, &put)?;
                 self.check_put(&put)?;
                 self.admit_puts(&[&put], terms)?;
-                return Ok(Writer::new(self, want_reply, changes).put(&put));
+                return Ok(Writer::new(self, want_reply, changes, sweep).put(&put));
             }
             Op::DeleteRange(delete) => {
                 self.authorize_delete(&caller, &delete)?;
-                return Ok(Writer::new(self, want_reply, changes).delete(&delete));
+                return Ok(Writer::new(self, want_reply, changes, sweep).delete(&delete));
             }
             Op::Txn(txn) => {
                 let plan = self.plan(&caller, &txn)?;
                 self.admit_puts(&plan.puts(), terms)?;
-                return Ok(Writer::new(self, want_reply, changes).txn(&plan));
+                return Ok(Writer::new(self, want_reply, changes, sweep).txn(&plan));
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
             Op::LeaseGrant(request) => body = Body::of(&self.grant(&caller, &request, terms)?),
@@ -119,7 +135,8 @@ impl State {
         let Some(lease) = self.leases.remove(id) else {
             return false;
         };
-        let mut writer = Writer::new(self, false, changes);
+        let no_sweep = &mut None;
+        let mut writer = Writer::new(self, false, changes, no_sweep);
         for record in lease.keys.iter() {
             writer.remove(record.key());
         }

@@ -40,6 +40,7 @@ mod range;
 mod record;
 mod reply;
 mod state;
+mod sweep;
 mod tree;
 mod txn;
 mod validate;
@@ -59,6 +60,7 @@ pub use past::Past;
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use state::State;
+pub use sweep::Sweep;
 pub use validate::{
     Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, may_grow, validate,
     validate_range, validate_txn,

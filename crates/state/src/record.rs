@@ -26,6 +26,16 @@ pub struct Change {
     pub prev: Option<Record>,
 }
 
+impl Change {
+    /// The change that deletes `prev` at `revision`.
+    pub fn deletion(prev: Record, revision: Revision) -> Self {
+        Self {
+            record: Record::tombstone(prev.key(), revision),
+            prev: Some(prev),
+        }
+    }
+}
+
 /// The bytes are not an `mvccpb.KeyValue` with its fields in order and its zeros left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed key-value record")]

@@ -3,7 +3,7 @@
 use tidewater_wire::{KeyRange, LeaseId, Revision, pb};
 
 use crate::{
-    Body, Change, Record, Reply, State,
+    Body, Change, Record, Reply, State, Sweep,
     body::RecordField,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
@@ -22,16 +22,24 @@ pub(crate) struct Writer<'a> {
     want_reply: bool,
     budget: Budget,
     changes: &'a mut Vec<Change>,
+    /// Holds a deletion of a range for as long as it is the only write.
+    sweep: &'a mut Option<Sweep>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(state: &'a mut State, want_reply: bool, changes: &'a mut Vec<Change>) -> Self {
+    pub fn new(
+        state: &'a mut State,
+        want_reply: bool,
+        changes: &'a mut Vec<Change>,
+        sweep: &'a mut Option<Sweep>,
+    ) -> Self {
         Self {
             revision: state.revision.next(),
             state,
             want_reply,
             budget: Budget::default(),
             changes,
+            sweep,
         }
     }
 
@@ -64,27 +72,25 @@ impl<'a> Writer<'a> {
     }
 
     pub fn delete(&mut self, delete: &pb::DeleteRangeRequest) -> Reply {
-        let first = self.changes.len();
-        match key_range(&delete.key, &delete.range_end) {
-            KeyRange::Key(key) => self.remove(&key),
-            range => {
-                let tree = &mut self.state.keys.tree;
-                let removed = tree.remove_span(tree.span(&range));
-                self.changes.reserve(removed.len());
-                removed.into_iter().for_each(|prev| self.bury(prev));
-            }
-        }
+        let tree = &mut self.state.keys.tree;
+        let removed = match key_range(&delete.key, &delete.range_end) {
+            KeyRange::Key(key) => tree.remove(&key).into_iter().collect(),
+            range => tree.remove_span(tree.span(&range)),
+        };
         let mut body = Body::default();
         if self.want_reply {
-            let deleted = &self.changes[first..];
             body.push_message_fields(&pb::DeleteRangeResponse {
-                deleted: deleted.len() as i64,
+                deleted: removed.len() as i64,
                 ..Default::default()
             });
             if delete.prev_kv {
-                let previous = deleted.iter().filter_map(|change| change.prev.as_ref());
-                body.push_records(PREV_KVS, previous, &mut self.budget.bytes);
+                body.push_records(PREV_KVS, removed.iter(), &mut self.budget.bytes);
             }
+        }
+        if removed.len() > 1 && self.state.revision < self.revision {
+            self.sweep(removed);
+        } else {
+            removed.into_iter().for_each(|prev| self.bury(prev));
         }
         Reply::ready(self.state.revision, body)
     }
@@ -123,18 +129,33 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Accounts for a record that has left the tree.
     fn bury(&mut self, prev: Record) {
-        self.state.keys.totals.subtract(&prev);
-        self.state.leases.detach(&prev);
-        self.record(Change {
-            record: Record::tombstone(prev.key(), self.revision),
-            prev: Some(prev),
+        self.forget(&prev);
+        self.record(Change::deletion(prev, self.revision));
+    }
+
+    fn sweep(&mut self, removed: Vec<Record>) {
+        let bytes_before = self.state.keys.totals.bytes;
+        removed.iter().for_each(|prev| self.forget(prev));
+        self.state.revision = self.revision;
+        *self.sweep = Some(Sweep {
+            revision: self.revision,
+            removed,
+            bytes: bytes_before - self.state.keys.totals.bytes,
         });
+    }
+
+    /// Accounts for a record that has left the tree.
+    fn forget(&mut self, prev: &Record) {
+        self.state.keys.totals.subtract(prev);
+        self.state.leases.detach(prev);
     }
 
     fn record(&mut self, change: Change) {
         self.state.revision = self.revision;
+        if let Some(earlier) = self.sweep.take() {
+            self.changes.extend(earlier.changes());
+        }
         self.changes.push(change);
     }
 }

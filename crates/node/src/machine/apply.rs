@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
-use tidewater_state::{Change, Op, Proposal, Reply, State};
+use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
 use tidewater_storage::StorageError;
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
@@ -172,26 +172,44 @@ impl Writer<'_> {
         for lease in proposal.renewals {
             let ttl = self.state.renew(lease, terms.slack);
             applied.ttls.extend(ours.then_some(ttl));
-            self.spend(RENEWAL_WORK, self.changes.len());
+            self.spend(RENEWAL_WORK, 0);
         }
         for command in proposal.commands {
             let before = self.changes.len();
             let changes_rules = matches!(command.op, Op::Auth(_));
-            let reply = self.state.apply(command, terms, ours, &mut self.changes);
+            let mut sweep = None;
+            let reply =
+                (self.state).apply_or_sweep(command, terms, ours, &mut self.changes, &mut sweep);
             if changes_rules {
                 self.store.auth.store(Arc::new(self.state.auth().clone()));
             }
             applied.replies.extend(ours.then_some(reply));
-            self.spend(COMMAND_WORK, before);
+            let mut count = self.changes.len() - before;
+            if let Some(sweep) = sweep {
+                count += sweep.removed.len();
+                self.add_sweep(sweep);
+            }
+            self.spend(COMMAND_WORK, count);
         }
         applied.revision = self.state.revision();
         applied
     }
 
+    /// The tombstones of a vast deletion are left to other threads.
+    fn add_sweep(&mut self, sweep: Sweep) {
+        if !self.store.history.is_vast(sweep.removed.len()) {
+            return self.changes.extend(sweep.changes());
+        }
+        self.publish();
+        let sweep = Arc::new(sweep);
+        self.store.deletions.lock().add_sweep(Arc::clone(&sweep));
+        self.store.history.append_sweep(sweep);
+    }
+
     fn expire(&mut self) {
         let mut before = self.changes.len();
         while self.state.expire_next(&mut self.changes) {
-            self.spend(COMMAND_WORK, before);
+            self.spend(COMMAND_WORK, self.changes.len() - before);
             before = self.changes.len();
         }
     }
@@ -207,8 +225,8 @@ impl Writer<'_> {
     }
 
     /// Counts a step and the changes that it made, and lets readers in if a slice is over.
-    fn spend(&mut self, work: u64, changes_before: usize) {
-        self.work += work + CHANGE_WORK * (self.changes.len() - changes_before) as u64;
+    fn spend(&mut self, work: u64, changes: usize) {
+        self.work += work + CHANGE_WORK * changes as u64;
         if self.work - self.work_at_slice >= SLICE_WORK {
             self.work_at_slice = self.work;
             self.publish();
@@ -218,16 +236,7 @@ impl Writer<'_> {
 
     fn publish(&mut self) {
         if !self.changes.is_empty() {
-            let deleted = self
-                .changes
-                .iter()
-                .filter(|change| change.record.is_tombstone());
-            self.store
-                .deletions
-                .lock()
-                .extend(deleted.filter_map(|Change { record, prev }| {
-                    Some((record.clone(), prev.as_ref()?.create_revision()))
-                }));
+            self.store.deletions.lock().add(&self.changes);
             self.store.history.append(std::mem::take(&mut self.changes));
         }
     }

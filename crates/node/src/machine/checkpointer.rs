@@ -211,7 +211,8 @@ impl Checkpointer {
             .data
             .available_bytes()?
             .saturating_sub(store.tuning.reserve_bytes);
-        let usable = |base: &&Base| !base.is_worn_out() || room < base.total_bytes();
+        let live_bytes = image.state.live_bytes();
+        let usable = |base: &&Base| !base.is_worn_out(live_bytes) || room < base.total_bytes();
         let (source, meta, writer) = match self.base.as_ref().filter(usable) {
             Some(base) => {
                 let (chunks, meta) = base.delta(image);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Buf;
-use tidewater_state::{CheckpointError, Chunk, Delta, Record, State};
+use tidewater_state::{Change, CheckpointError, Chunk, Delta, Record, State, Sweep};
 use tidewater_storage::{Checkpoint, CheckpointWriter, Checkpoints, Disk, StorageError};
 use tidewater_wire::{LogIndex, Revision};
 
@@ -42,8 +42,27 @@ pub(super) struct Base {
     spent_bytes: u64,
 }
 
-/// A key's tombstone, and the revision that had created the key.
-pub(super) type Deletion = (Record, Revision);
+/// Keys that were deleted, which the next delta may have to name.
+#[derive(Default)]
+pub(super) struct Deletions {
+    /// Each key's tombstone, and the revision that had created the key.
+    keys: Vec<(Record, Revision)>,
+    sweeps: Vec<Arc<Sweep>>,
+}
+
+impl Deletions {
+    pub fn add(&mut self, changes: &[Change]) {
+        let deleted = changes.iter().filter(|change| change.record.is_tombstone());
+        self.keys
+            .extend(deleted.filter_map(|Change { record, prev }| {
+                Some((record.clone(), prev.as_ref()?.create_revision()))
+            }));
+    }
+
+    pub fn add_sweep(&mut self, sweep: Arc<Sweep>) {
+        self.sweeps.push(sweep);
+    }
+}
 
 impl Base {
     pub fn new(index: LogIndex, revision: Revision, bytes: u64) -> Self {
@@ -62,12 +81,19 @@ impl Base {
         self.bytes + self.delta_bytes
     }
 
-    pub fn note_deletions(&mut self, deletions: Vec<Deletion>) {
-        for (tombstone, created) in deletions {
-            if created <= self.revision {
-                self.deleted.insert(tombstone.key().to_vec(), tombstone);
-            }
+    pub fn note_deletions(&mut self, Deletions { keys, sweeps }: Deletions) {
+        let base = self.revision;
+        let held = keys.into_iter().filter(|(_, created)| *created <= base);
+        self.note_tombstones(held.map(|(tombstone, _)| tombstone));
+        for sweep in sweeps {
+            let held = (sweep.removed.iter()).filter(|gone| gone.create_revision() <= base);
+            self.note_tombstones(held.map(|gone| Record::tombstone(gone.key(), sweep.revision)));
         }
+    }
+
+    fn note_tombstones(&mut self, tombstones: impl Iterator<Item = Record>) {
+        let keyed = tombstones.map(|tombstone| (tombstone.key().to_vec(), tombstone));
+        self.deleted.extend(keyed);
     }
 
     pub fn with_delta(mut self, bytes: u64) -> Self {
@@ -76,8 +102,13 @@ impl Base {
         self
     }
 
-    pub fn is_worn_out(&self) -> bool {
-        self.spent_bytes >= self.bytes || self.delta_bytes > self.bytes / MAX_DELTA_DIVISOR
+    /// Whether a new base, of about `live_bytes`, would be better than another delta.
+    pub fn is_worn_out(&self, live_bytes: u64) -> bool {
+        // Tombstones are small, so deltas alone would keep a base of deleted keys for a long time.
+        let is_mostly_deleted = live_bytes < self.bytes / 2;
+        is_mostly_deleted
+            || self.spent_bytes >= self.bytes
+            || self.delta_bytes > self.bytes / MAX_DELTA_DIVISOR
     }
 
     /// The chunks and the metadata of a delta.
@@ -156,12 +187,7 @@ impl Shelf {
             }
             let chunks = decode(delta, &changes, threads)?;
             changes = Delta::from_chunks(chunks).map_err(|error| explain(delta, error))?;
-            base.note_deletions(
-                changes
-                    .tombstones(revision)
-                    .map(|gone| (gone, revision))
-                    .collect(),
-            );
+            base.note_tombstones(changes.tombstones(revision));
             base = base.with_delta(delta.size());
         }
         let chunks = decode(&file, &changes, threads)?;

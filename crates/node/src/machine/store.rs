@@ -17,7 +17,7 @@ use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
 use super::{
     Disks, Identity, Image, Point, log,
-    shelf::{Base, Deletion, Shelf},
+    shelf::{Base, Deletions, Shelf},
 };
 
 /// Locks are taken in the order of the fields.
@@ -32,7 +32,7 @@ pub struct Store {
     /// can be seen.
     pub auth: ArcSwap<Auth>,
     /// The keys deleted since the checkpointer last took them.
-    pub(super) deletions: Mutex<Vec<Deletion>>,
+    pub(super) deletions: Mutex<Deletions>,
     /// The base that was last loaded, until the checkpointer takes it.
     pub(super) loaded_base: Mutex<Option<Base>>,
     /// As it is on disk. Held while it is being replaced there.

@@ -36,7 +36,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidewater_state::{Change, Listings};
+use tidewater_state::{Change, Listings, Sweep};
 use tidewater_wire::Revision;
 
 use self::{
@@ -57,8 +57,6 @@ use crate::{Disk, error::Result};
 const EMPTY_STORE: Revision = Revision(1);
 /// This many segments' worth of unsealed changes means that the disk is not keeping up.
 const BACKLOG_SEGMENTS: u64 = 4;
-/// A revision with more than this many chunks' worth of changes is vast: 65,536 by default.
-const VAST_CHUNKS: usize = 1024;
 
 /// The store's changes. Any thread may call any method.
 pub struct History {
@@ -130,6 +128,8 @@ pub struct HistoryOptions {
     pub cache_bytes: u64,
     /// The newest changes are scanned rather than indexed until there are this many.
     pub chunk_changes: usize,
+    /// A revision with more than this many chunks' worth of changes is vast. At least 1.
+    pub vast_chunks: usize,
     /// How long compacted segments stay readable, for catch-ups that are under way.
     pub compaction_grace: Duration,
     /// One segment is checked for damage this often.
@@ -143,6 +143,7 @@ impl Default for HistoryOptions {
             recent_bytes: 64 << 20,
             cache_bytes: 128 << 20,
             chunk_changes: 64,
+            vast_chunks: 1024,
             compaction_grace: Duration::from_secs(15),
             scrub_interval: Duration::from_secs(60),
         }
@@ -228,6 +229,21 @@ impl History {
         self.head.store(head.0, Ordering::Release);
     }
 
+    /// Publishes a [vast](Self::is_vast) deletion, in a time that does not depend on its size.
+    ///
+    /// # Panics
+    /// If its revision is not later than the head.
+    pub fn append_sweep(&self, sweep: Arc<Sweep>) {
+        let mut chunk = self.filling.lock();
+        let (head, next, weight) = (self.head(), sweep.revision, self.appended_weight());
+        assert!(next > head, "revision {next} appended after {head}");
+        let added = tail::sweep_weight(&sweep);
+        *chunk = Arc::new(Chunk::swept(chunk.next_number(), head, weight, sweep));
+        self.update(|view| view.tail.loose.push(chunk.clone()));
+        self.weight.store(weight + added, Ordering::Relaxed);
+        self.head.store(next.0, Ordering::Release);
+    }
+
     /// Moves the head to a later revision, for a checkpoint that came from a peer. The revisions
     /// passed over become a gap, and so do any that were not sealed.
     pub fn jump(&self, head: Revision) {
@@ -275,8 +291,9 @@ impl History {
         backlog
     }
 
-    fn is_vast(&self, changes: usize) -> bool {
-        changes > VAST_CHUNKS * self.options.chunk_changes
+    /// Whether a revision with this many changes is too large for a busy thread to go through.
+    pub fn is_vast(&self, changes: usize) -> bool {
+        changes > self.options.vast_chunks * self.options.chunk_changes
     }
 
     fn appended_weight(&self) -> u64 {

@@ -62,22 +62,25 @@ impl History {
         if after < view.tail.after() {
             return None;
         }
-        let (mut changes, mut reached, mut revision_start) = (Vec::new(), after, 0);
-        for change in view.tail.changes_after(after) {
-            let next = revision(change);
-            if next > head {
-                break;
+        let (mut changes, mut reached) = (Vec::new(), after);
+        for chunk in view.tail.chunks_after(after) {
+            match chunk.vast_revision() {
+                Some(vast) if vast > head => break,
+                Some(vast) if vast > after => {
+                    return (reached > after).then(|| read(&changes, reached));
+                }
+                _ => {}
             }
-            if next > reached {
-                if changes.len() >= max.max(1) {
+            for change in chunk.changes_after(after) {
+                let next = revision(change);
+                if next > head {
+                    return Some(read(&changes, head));
+                }
+                if next > reached && changes.len() >= max.max(1) {
                     return Some(read(&changes, reached));
                 }
-                (reached, revision_start) = (next, changes.len());
-            }
-            changes.push(change);
-            if self.is_vast(changes.len() - revision_start) {
-                let before = &changes[..revision_start];
-                return (!before.is_empty()).then(|| read(before, reached.previous()));
+                reached = next;
+                changes.push(change);
             }
         }
         Some(read(&changes, head))

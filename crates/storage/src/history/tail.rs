@@ -12,11 +12,11 @@
 //! that it spans, plus a scan of the one or two chunks that are too new to be indexed.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc, LazyLock, OnceLock,
     atomic::{AtomicUsize, Ordering},
 };
 
-use tidewater_state::{Change, Record};
+use tidewater_state::{Change, Record, Sweep};
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
@@ -35,6 +35,12 @@ pub(super) fn weight(change: &Change) -> u64 {
     (wire_bytes(change) + OVERHEAD_BYTES) as u64
 }
 
+pub(super) fn sweep_weight(sweep: &Sweep) -> u64 {
+    sweep.bytes + (sweep.removed.len() * OVERHEAD_BYTES) as u64
+}
+
+type Slots = Box<[OnceLock<Change>]>;
+
 /// Consecutive whole revisions. One thread appends while others read.
 pub(super) struct Chunk {
     /// Counts up from chunk to chunk.
@@ -43,7 +49,9 @@ pub(super) struct Chunk {
     pub after: Revision,
     /// The weight of everything appended before this chunk.
     pub weight_before: u64,
-    slots: Box<[OnceLock<Change>]>,
+    /// Those of a sweep take long to make, so a thread with other work must look at `vast` first.
+    slots: LazyLock<Slots, Box<dyn FnOnce() -> Slots + Send>>,
+    capacity: usize,
     len: AtomicUsize,
     /// Set before the revision is published, if the chunk is one vast revision.
     vast: OnceLock<Vast>,
@@ -67,13 +75,41 @@ impl Vast {
 
 impl Chunk {
     pub fn new(number: u32, after: Revision, weight_before: u64, capacity: usize) -> Self {
+        let chunk = Self {
+            number,
+            after,
+            weight_before,
+            slots: LazyLock::new(Box::new(move || {
+                (0..capacity).map(|_| OnceLock::new()).collect()
+            })),
+            capacity,
+            len: AtomicUsize::new(0),
+            vast: OnceLock::new(),
+        };
+        // Now, or the writer could have to wait for a reader that is making them.
+        LazyLock::force(&chunk.slots);
+        chunk
+    }
+
+    /// A full chunk with one vast revision, whose changes are made when they are first read.
+    pub fn swept(number: u32, after: Revision, weight_before: u64, sweep: Arc<Sweep>) -> Self {
+        let len = sweep.removed.len();
+        let tombstone = |at: usize| Record::tombstone(sweep.removed[at].key(), sweep.revision);
+        let vast = Vast {
+            lowest: tombstone(0),
+            highest: tombstone(len - 1),
+            deleted_weight: sweep_weight(&sweep),
+        };
         Self {
             number,
             after,
             weight_before,
-            slots: (0..capacity).map(|_| OnceLock::new()).collect(),
-            len: AtomicUsize::new(0),
-            vast: OnceLock::new(),
+            slots: LazyLock::new(Box::new(move || {
+                sweep.changes().map(OnceLock::from).collect()
+            })),
+            capacity: len,
+            len: len.into(),
+            vast: vast.into(),
         }
     }
 
@@ -82,7 +118,7 @@ impl Chunk {
     }
 
     pub fn room(&self) -> usize {
-        self.slots.len() - self.len.load(Ordering::Relaxed)
+        self.capacity - self.len.load(Ordering::Relaxed)
     }
 
     /// Only one thread may call this at a time.
@@ -111,8 +147,16 @@ impl Chunk {
         });
     }
 
-    fn changes_after(&self, after: Revision) -> impl Iterator<Item = &Change> {
-        let mut slots = &self.slots[..self.len.load(Ordering::Acquire)];
+    /// The chunk's revision, if it holds one vast one.
+    pub fn vast_revision(&self) -> Option<Revision> {
+        self.vast.get().map(|vast| vast.lowest.mod_revision())
+    }
+
+    pub fn changes_after(&self, after: Revision) -> impl Iterator<Item = &Change> {
+        let mut slots = match self.vast_revision() {
+            Some(vast) if vast <= after => &[],
+            _ => &self.slots[..self.len.load(Ordering::Acquire)],
+        };
         if after > self.after {
             slots = &slots[slots.partition_point(|slot| revision(filled(slot)) <= after)..];
         }
@@ -265,7 +309,7 @@ impl Tail {
         &self.runs[self.runs.partition_point(|run| run.through <= after)..]
     }
 
-    fn chunks_after(&self, after: Revision) -> impl Iterator<Item = &Arc<Chunk>> {
+    pub fn chunks_after(&self, after: Revision) -> impl Iterator<Item = &Arc<Chunk>> {
         let runs = self.runs_after(after).iter();
         runs.flat_map(move |run| chunks_after(&run.chunks, after))
             .chain(chunks_after(&self.loose, after))

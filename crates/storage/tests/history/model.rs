@@ -13,6 +13,7 @@ pub const OPTIONS: HistoryOptions = HistoryOptions {
     recent_bytes: 20_000,
     cache_bytes: 200_000,
     chunk_changes: 4,
+    vast_chunks: 1024,
     compaction_grace: Duration::from_secs(10),
     scrub_interval: Duration::from_secs(60),
 };
