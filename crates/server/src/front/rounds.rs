@@ -25,7 +25,8 @@ use super::{
 const WRITES: LaneLimits = LaneLimits {
     rounds_out: 4,
     spacing: Duration::ZERO,
-    round_items: 1024,
+    // Each answer is a task to run, and a renewal waits behind those of all four rounds several times.
+    round_items: 256,
     // These two are for the whole node.
     round_bytes: 1 << 20,
     slow_round_bytes: 64 << 10,
