@@ -88,7 +88,8 @@ impl NewFile {
         })
     }
 
-    /// Syncs less often from now on, at some cost to the log's syncs.
+    /// Syncs less often from now on, at some cost to the log's syncs. What is written then leaves
+    /// the page cache, which a flood would otherwise take from everything else.
     pub fn hurry(&mut self) {
         self.step = HURRIED_STEP_BYTES;
     }
@@ -136,6 +137,9 @@ impl NewFile {
         }
         self.file.write(self.synced, &self.buffer[..len])?;
         self.file.sync()?;
+        if self.step == HURRIED_STEP_BYTES {
+            self.file.uncache();
+        }
         self.buffer.drain(..len);
         self.synced += len as u64;
         self.broken = false;

@@ -28,6 +28,11 @@ use super::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Writes that make a checkpoint's worth of work in this long are a flood.
+const FLOOD_PERIOD: Duration = Duration::from_secs(4);
+/// How long a checkpoint waits in a flood for history's own thread to seal what it needs. This
+/// thread gets little of a busy core, and the cluster's writes would slow to its pace.
+const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Checkpointer {
     store: Arc<Store>,
@@ -36,6 +41,8 @@ pub struct Checkpointer {
     wanted: Option<(NodeId, LogIndex)>,
     /// The work that the newest checkpoint covers.
     work: u64,
+    /// When that one was begun, if since the node started.
+    begun: Option<Duration>,
     /// Each checkpoint is followed by a rest as long as itself. Under a flood of writes to a large
     /// state, replay gets longer rather than checkpoints taking a whole core and the disk.
     rest_until: Duration,
@@ -49,6 +56,10 @@ struct Job {
     source: Source,
     writer: CheckpointWriter,
     started: Duration,
+    /// History must be sealed this far first, since replay cannot make earlier history again.
+    needs_history: Revision,
+    /// When its last chunk was written.
+    written: Option<Duration>,
 }
 
 enum Source {
@@ -87,6 +98,7 @@ impl Checkpointer {
             job: None,
             wanted: None,
             work,
+            begun: None,
             rest_until: Duration::ZERO,
             base: None,
         }
@@ -135,18 +147,38 @@ impl Checkpointer {
             self.job = Some(self.begin_own(now)?);
             return Ok(Progress::Busy);
         };
-        let chunk = match &mut job.source {
-            Source::Base(_, chunks) | Source::Delta(chunks) => {
-                chunks.next().unwrap_or_default().into()
+        if job.written.is_none() {
+            let chunk = match &mut job.source {
+                Source::Base(_, chunks) | Source::Delta(chunks) => {
+                    chunks.next().unwrap_or_default().into()
+                }
+                Source::Peer(call) => ask(&mut **call, Question::NextChunk(()))?,
+            };
+            if !chunk.is_empty() {
+                job.writer.push(&chunk)?;
+                return Ok(Progress::Busy);
             }
-            Source::Peer(call) => ask(&mut **call, Question::NextChunk(()))?,
-        };
-        if chunk.is_empty() {
-            let job = self.job.take().expect("it was just used");
-            return Ok(self.finish(job, now)?);
+            job.written = Some(now);
         }
-        job.writer.push(&chunk)?;
-        Ok(Progress::Busy)
+        if let Some(job) = &self.job
+            && self.awaits_history(job, now)
+        {
+            return Ok(Progress::Idle);
+        }
+        let job = self.job.take().expect("it was just used");
+        Ok(self.finish(job, now)?)
+    }
+
+    fn awaits_history(&self, job: &Job, now: Duration) -> bool {
+        let work = job.point.work.saturating_sub(self.work);
+        let periods = work as f64 / self.store.tuning.checkpoint_work as f64;
+        let flooded = self
+            .begun
+            .is_some_and(|begun| (job.started - begun).div_duration_f64(FLOOD_PERIOD) < periods);
+        flooded
+            && !matches!(job.source, Source::Peer(_))
+            && job.written.is_some_and(|at| now < at + SEAL_PATIENCE)
+            && !self.store.history.is_sealed_through(job.needs_history)
     }
 
     fn is_due(&self) -> bool {
@@ -190,6 +222,8 @@ impl Checkpointer {
             point,
             source: Source::Peer(call),
             started: now,
+            needs_history: Revision::MAX,
+            written: None,
         })
     }
 
@@ -204,6 +238,7 @@ impl Checkpointer {
         if let Some(base) = &mut self.base {
             base.note_deletions(deletions);
         }
+        let needs_history = image.state.revision();
         let (point, index) = (image.point.clone(), image.point.position.index);
         // Without room for a new base, deltas still let the log be trimmed.
         let room = store
@@ -234,13 +269,15 @@ impl Checkpointer {
             source,
             writer,
             started,
+            needs_history,
+            written: None,
         })
     }
 
     fn finish(&mut self, job: Job, now: Duration) -> Result<Progress, StorageError> {
         let (store, index, took) = (&self.store, job.point.position.index, now - job.started);
-        // Replay starts after the checkpoint, so it cannot make earlier history again.
-        store.history.seal_through(store.history.head())?;
+        let through = job.needs_history.min(store.history.head());
+        store.history.seal_through(through)?;
         // From here on a new base may be in place, even after an error.
         let old_base = self
             .base
@@ -257,7 +294,7 @@ impl Checkpointer {
         notes.checkpointed = index;
         notes.checkpoint_bytes = self.base.as_ref().map_or(bytes, Base::total_bytes);
         drop(notes);
-        self.work = job.point.work;
+        (self.work, self.begun) = (job.point.work, Some(job.started));
         self.rest_until = now + took;
 
         match job.source {

@@ -99,6 +99,11 @@ impl Backlog {
         self.unsealed >= self.segment
     }
 
+    /// Whether more has come during a seal than does outside a flood.
+    fn is_growing_fast(self) -> bool {
+        self.unsealed > self.segment + self.segment / 16
+    }
+
     /// Whether half of the next one has come too.
     pub fn is_behind(self) -> bool {
         self.unsealed > self.segment + self.segment / 2

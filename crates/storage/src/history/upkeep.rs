@@ -115,6 +115,12 @@ impl History {
         Ok(())
     }
 
+    /// Whether [`seal_through`](Self::seal_through) has nothing to write.
+    pub fn is_sealed_through(&self, through: Revision) -> bool {
+        let head = self.head();
+        unsealed(&self.view.load(), through.min(head)).is_none()
+    }
+
     fn maintain_files(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
         self.remove_condemned()?;
         if self.unsealed_weight() >= self.options.segment_bytes {
@@ -207,7 +213,7 @@ impl History {
         upkeep.next_serial += 1;
         let pause = || {
             self.index_tail();
-            self.backlog().is_behind()
+            self.backlog().is_growing_fast()
         };
         let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
         self.condemn(replaced, Some(segment));
