@@ -34,7 +34,7 @@ pub(super) struct LaneLimits {
     pub round_bytes: usize,
     /// What it may hold however slow they are.
     pub slow_round_bytes: usize,
-    /// Past this, the request with the last place is refused.
+    /// Past this a request is refused, unless its flow is modest: then the one with the last place is.
     pub queued_bytes: usize,
     /// A request that has waited this long is refused when the next round leaves.
     pub queued_for: Duration,
@@ -42,6 +42,8 @@ pub(super) struct LaneLimits {
 
 /// What a waiting request costs beyond its own bytes, its call and stream included.
 const WAITER_BYTES: usize = 2 << 10;
+/// A flow with less than this waiting is modest.
+const MODEST_BYTES: u64 = 64 << 10;
 /// Several times what a commit takes on a healthy cluster, even across regions.
 const SLOW_ROUND: Duration = Duration::from_millis(250);
 
@@ -163,6 +165,12 @@ impl<I, O: 'static> Lane<I, O> {
             since: Instant::now(),
             reply,
         };
+        // Busy flows are refused alike. By place, the busiest would get every refusal.
+        if start - queue.front >= MODEST_BYTES
+            && queue.bytes + waiter.cost() > self.limits.queued_bytes
+        {
+            return waiter.refuse();
+        }
         flow.0.set(waiter.end);
         queue.arrivals += 1;
         queue.bytes += waiter.cost();
