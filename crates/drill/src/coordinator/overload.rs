@@ -1,4 +1,7 @@
 //! `overload`: finds the most puts a second that the cluster serves, then offers three times that.
+//!
+//! Clients that hold few puts each can be slowed by delay alone. So a surge follows, in which they
+//! hold more than the cluster can serve in time, and answer each refusal with another put at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +18,7 @@ use crate::check::Check;
 use crate::clock::{Clock, Moment};
 use crate::evidence::Failures;
 use crate::keys;
-use crate::report::{Figure, Findings, Unit};
+use crate::report::{Figure, Findings, RECOVERY, Unit};
 use crate::requests;
 
 const FACTOR: f64 = 3.0;
@@ -27,6 +30,11 @@ const MAX_OUTSTANDING: usize = 256;
 /// An answer that takes longer helps nobody: it is etcdctl's time limit.
 const USEFUL_WITHIN: Duration = Duration::from_secs(5);
 const RECOVERY_WATCH: Duration = Duration::from_secs(5);
+const SURGE: Duration = Duration::from_secs(8);
+/// In the surge, the clients keep as many puts outstanding as the peak serves in this long.
+const SURGE_BACKLOG: Duration = Duration::from_secs(3);
+const MAX_SURGE_DEPTH: usize = 16_384;
+const SURGE_RECOVERY: &str = "normal latency after the surge";
 const KEYS_PER_CLIENT: u32 = 16;
 
 #[derive(Clone, Copy)]
@@ -62,40 +70,59 @@ pub async fn run(run: &Run<'_>) -> anyhow::Result<Findings> {
         "the peak is {peak:.0} puts a second; offering {FACTOR} times that"
     ));
     let interval = Duration::from_secs_f64(f64::from(count) / (FACTOR * peak));
-    let ended = run.clock.now() + duration;
-    let tally = offer(run, &clients, Pace::Open { interval }, duration).await;
-    run.clock
-        .sleep_until(run.clock.now() + RECOVERY_WATCH.min(duration))
-        .await;
+    let mut flood = Phase::play(run, &clients, Pace::Open { interval }, duration).await;
 
-    let share_of_peak = |puts: u64| 100.0 * puts as f64 / duration.as_secs_f64() / peak;
+    let depth = (peak * SURGE_BACKLOG.as_secs_f64() / f64::from(count)) as usize;
+    let depth = depth.clamp(1, MAX_SURGE_DEPTH);
+    run.status
+        .announce(format!("a surge of {depth} puts on each connection"));
+    let surge = Phase::play(run, &clients, Pace::Closed { depth }, SURGE.min(duration)).await;
+
     let mut hints = Check::new("refusals carry a hint", "refusals");
-    (hints.examined, hints.failed) = (tally.refused, tally.unhinted);
+    hints.examined = flood.tally.refused + surge.tally.refused;
+    hints.failed = flood.tally.unhinted + surge.tally.unhinted;
+    let of_peak = |name: &str, phase: &Phase, puts: fn(&Tally) -> u64| {
+        let rate = puts(&phase.tally) as f64 / phase.duration.as_secs_f64();
+        let name = format!("{name}, of the peak");
+        Figure::new(name, 100.0 * rate / peak, Unit::Percent)
+    };
+    let figures = vec![
+        of_peak("sent", &flood, |tally| tally.sent),
+        of_peak("refused", &flood, |tally| tally.refused),
+        of_peak("surge: refused", &surge, |tally| tally.refused),
+        of_peak("surge: useful", &surge, |tally| tally.useful),
+        Figure::new("peak puts", peak, Unit::PerSecond).headline(),
+        of_peak("useful", &flood, |tally| tally.useful).at_least(90.0),
+    ];
+    flood.tally.failures.merge(surge.tally.failures);
     Ok(Findings {
-        figures: vec![
-            Figure::new(
-                "sent, of the peak",
-                share_of_peak(tally.sent),
-                Unit::Percent,
-            ),
-            Figure::new(
-                "refused, of the peak",
-                share_of_peak(tally.refused),
-                Unit::Percent,
-            ),
-            Figure::new("peak puts", peak, Unit::PerSecond).headline(),
-            Figure::new(
-                "useful, of the peak",
-                share_of_peak(tally.useful),
-                Unit::Percent,
-            )
-            .at_least(90.0),
-        ],
+        figures,
         checks: vec![hints],
-        failures: tally.failures,
-        overload_ended: Some(ended),
+        failures: flood.tally.failures,
+        overloads_ended: vec![(RECOVERY, flood.ended), (SURGE_RECOVERY, surge.ended)],
         ..Findings::default()
     })
+}
+
+/// One stretch of overload.
+struct Phase {
+    tally: Tally,
+    duration: Duration,
+    ended: Moment,
+}
+
+impl Phase {
+    /// Returns once there has been time to see the cluster recover.
+    async fn play(run: &Run<'_>, clients: &[Arc<Client>], pace: Pace, duration: Duration) -> Self {
+        let ended = run.clock.now() + duration;
+        let tally = offer(run, clients, pace, duration).await;
+        tokio::time::sleep(RECOVERY_WATCH.min(duration)).await;
+        Self {
+            tally,
+            duration,
+            ended,
+        }
+    }
 }
 
 async fn offer(run: &Run<'_>, clients: &[Arc<Client>], pace: Pace, duration: Duration) -> Tally {

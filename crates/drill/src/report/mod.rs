@@ -20,7 +20,7 @@ pub use html::Page;
 pub use meters::{Meters, NodeUsage};
 pub use observations::Observations;
 pub use put_log::PutLog;
-pub use targets::ALL_CAUGHT_UP;
+pub use targets::{ALL_CAUGHT_UP, RECOVERY};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -64,8 +64,8 @@ pub struct Findings {
     pub checks: Vec<Check>,
     pub notes: Vec<String>,
     pub failures: Failures,
-    /// From when the time to normal latency is counted.
-    pub overload_ended: Option<Moment>,
+    /// From when each time to normal latency is counted, and the name of its figure.
+    pub overloads_ended: Vec<(&'static str, Moment)>,
     /// When a backup or the restarts went on.
     pub upkeep: Option<Range<Moment>>,
     /// When a leader was told to stop. Each excuses one election.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::meters::mean;
 use super::targets::{
-    ALL_READY, DELIVERY_P99, GLOBAL_KEY, GROWTH, LEADERSHIP_LAG, PUT_P99, READY_P99, RECOVERY,
-    RENEWAL_P99, RESIDENT, SERVING, WRITES_RESUME, targets,
+    ALL_READY, DELIVERY_P99, GLOBAL_KEY, GROWTH, LEADERSHIP_LAG, PUT_P99, READY_P99, RENEWAL_P99,
+    RESIDENT, SERVING, WRITES_RESUME, targets,
 };
 use super::{Figure, Findings, Meters, PutLog, Report, SECOND, Second, StageTimes, Unit};
 use crate::check::Check;
@@ -75,9 +75,9 @@ impl Observations<'_> {
         if let Some(upkeep) = &findings.upkeep {
             figures.extend(self.upkeep_figures(upkeep, &puts));
         }
-        if let Some(ended) = findings.overload_ended {
+        for &(name, ended) in &findings.overloads_ended {
             figures.push(Figure::new(
-                RECOVERY,
+                name,
                 self.puts
                     .recovery(ended, self.end)
                     .map(|took| took.as_secs_f64()),
