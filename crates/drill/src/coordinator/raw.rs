@@ -1,5 +1,6 @@
 //! `raw`: the speed of single operations, from one client and from many, each in a closed loop.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -62,28 +63,18 @@ pub async fn run(run: &Run<'_>) -> anyhow::Result<Report> {
                 if count == 1 { "" } else { "s" }
             );
             run.status.announce(name.clone());
-            let lock_held = Arc::default();
-            let clients = try_join_all(
-                (0..count).map(|number| Client::new(run, number, operation, &lock_held)),
-            )
-            .await?;
-            let leases: Vec<_> = clients
-                .iter()
-                .map(|client| client.lock.lease)
-                .filter(|&lease| lease != 0)
-                .collect();
-            let deadline = run.clock.now() + duration;
-            let tasks: JoinSet<_> = clients
-                .into_iter()
-                .map(|client| client.repeat(operation, deadline))
-                .collect();
+            // A lone client is quicker on the leader, so it spends equal time on every node.
+            let nodes = run.pool.dialer.endpoints.len() as u32;
+            let turns = if count == 1 { nodes } else { 1 };
             let (mut latencies, mut wrong) = (Latencies::default(), 0);
-            for outcome in tasks.join_all().await {
-                let (theirs, their_wrong) = outcome?;
-                latencies.merge(&theirs);
-                wrong += their_wrong;
+            for turn in 0..turns {
+                let numbers = turn..turn + count;
+                for (theirs, their_wrong) in play(run, numbers, operation, duration / turns).await?
+                {
+                    latencies.merge(&theirs);
+                    wrong += their_wrong;
+                }
             }
-            try_join_all(leases.into_iter().map(|lease| run.pool.revoke(lease))).await?;
             answers = answers.judging(
                 (0..latencies.count())
                     .map(|number| (number < wrong).then(|| format!("a wrong answer in {name}"))),
@@ -109,6 +100,31 @@ pub async fn run(run: &Run<'_>) -> anyhow::Result<Report> {
         check::elections(&run.pool.elections(), None, origin),
     ];
     Ok(Report::new(&run.fleet, findings))
+}
+
+/// Returns each client's latencies, and how many of its answers were wrong.
+async fn play(
+    run: &Run<'_>,
+    numbers: Range<u32>,
+    operation: Operation,
+    duration: Duration,
+) -> Result<Vec<(Latencies, u64)>, Status> {
+    let lock_held = Arc::default();
+    let clients = numbers.map(|number| Client::new(run, number, operation, &lock_held));
+    let clients = try_join_all(clients).await?;
+    let leases: Vec<_> = clients
+        .iter()
+        .map(|client| client.lock.lease)
+        .filter(|&lease| lease != 0)
+        .collect();
+    let deadline = run.clock.now() + duration;
+    let tasks: JoinSet<_> = clients
+        .into_iter()
+        .map(|client| client.repeat(operation, deadline))
+        .collect();
+    let outcomes = tasks.join_all().await;
+    try_join_all(leases.into_iter().map(|lease| run.pool.revoke(lease))).await?;
+    outcomes.into_iter().collect()
 }
 
 impl Client {
