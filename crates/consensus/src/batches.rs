@@ -79,6 +79,10 @@ impl Pending {
         self.sent > 0
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.bytes - self.sent_bytes
+    }
+
     pub fn can_send(&self, term: Term) -> bool {
         term == self.term && self.sent < self.batches.len() && self.sent_bytes < self.limits.window
     }

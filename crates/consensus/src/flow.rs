@@ -40,13 +40,19 @@ impl Window {
 
 /// The gap between rounds under load. A round costs the leader a dozen system calls.
 const ROUND_GAP: Duration = Duration::from_millis(1);
+/// The gap before a round that is full, which waiting would make little cheaper for each request.
+const FULL_ROUND_GAP: Duration = Duration::from_micros(300);
+/// What one node gathers in a gap only from a crowd of clients that each wait for their answer.
+pub const FULL_ROUND_READS: usize = 32;
+pub const FULL_ROUND_BYTES: usize = 8 << 10;
 /// A round that serves this many means that waiting will gather more.
 const BUSY_ROUND: usize = 3;
 
 /// Starts a round at once when idle, and about once a millisecond when busy.
 #[derive(Default)]
 pub struct Pacer {
-    next: Duration,
+    started: Duration,
+    gap: Duration,
     busy: bool,
 }
 
@@ -54,14 +60,19 @@ impl Pacer {
     /// When the next round may start, given whether an earlier one is still unfinished.
     pub fn next_round(&self, unfinished: bool) -> Duration {
         if unfinished || self.busy {
-            self.next
+            self.started + self.gap
         } else {
             Duration::ZERO
         }
     }
 
+    /// Lets the next round start sooner, because enough waits for it.
+    pub fn note_full(&mut self) {
+        self.gap = self.gap.min(FULL_ROUND_GAP);
+    }
+
     pub fn start_round(&mut self, now: Duration, served: usize) {
-        self.next = now + ROUND_GAP;
+        (self.started, self.gap) = (now, ROUND_GAP);
         self.busy = served >= BUSY_ROUND;
     }
 }

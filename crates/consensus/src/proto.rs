@@ -195,6 +195,9 @@ pub struct Read {
     /// In the reply: what the asker must apply first.
     #[prost(uint64, tag = "3")]
     pub index: u64,
+    /// In the request: it stands for a full round of reads, and should not wait for more.
+    #[prost(bool, tag = "4")]
+    pub full: bool,
 }
 
 /// How the clients of a node, and of the replicas behind it, are doing.

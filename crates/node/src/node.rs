@@ -125,7 +125,12 @@ impl Node {
 
     /// Resolves when the local state holds everything that was committed before the call.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Status>> + use<> {
-        self.ask(Input::Read)
+        self.confirm_for(1)
+    }
+
+    /// One [`confirm`](Self::confirm) on behalf of this many reads.
+    pub fn confirm_for(&self, reads: usize) -> impl Future<Output = Result<(), Status>> + use<> {
+        self.ask(move |answer| Input::Read(reads, answer))
     }
 
     fn ask<T, F>(&self, input: F) -> impl Future<Output = Result<T, Status>> + use<T, F>

@@ -16,7 +16,7 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
-use crate::flow::Pacer;
+use crate::flow::{FULL_ROUND_READS, Pacer};
 use crate::proto::{Body, Read};
 use crate::{Output, Ticket};
 
@@ -44,6 +44,8 @@ pub struct Reads {
     pub confirmed_at: Duration,
     relayed: VecDeque<(Ticket, NodeId, Read)>,
     pacer: Pacer,
+    /// Clients' reads that wait for the next round.
+    gathered: usize,
     /// On the leader: the voters who have answered the latest round, quickest first.
     answered: Vec<NodeId>,
     ask_the_rest_at: Option<Duration>,
@@ -66,6 +68,12 @@ impl Reads {
 impl Core {
     /// Retried until confirmed, so the caller keeps its own time limit.
     pub fn read(&mut self) -> Ticket {
+        self.read_for(1)
+    }
+
+    /// One [`read`](Self::read) that stands for several clients'.
+    pub fn read_for(&mut self, reads: usize) -> Ticket {
+        self.reads.gathered += reads;
         self.reads.own = self.reads.issue();
         self.reads.own
     }
@@ -87,6 +95,9 @@ impl Core {
     pub(super) fn handle_read(&mut self, from: NodeId, request: Read) {
         if self.reads.relayed.len() == MAX_RELAYED_READS {
             self.reads.relayed.pop_front();
+        }
+        if request.full {
+            self.reads.gathered += FULL_ROUND_READS;
         }
         let ticket = self.reads.issue();
         self.reads.relayed.push_back((ticket, from, request));
@@ -179,6 +190,10 @@ impl Core {
         {
             reads.asked = reads.confirmed;
         }
+        let full = reads.gathered >= FULL_ROUND_READS;
+        if full {
+            reads.pacer.note_full();
+        }
         let start_at = reads.pacer.next_round(reads.asked > reads.confirmed);
         let waiting = reads.issued.0 - reads.asked.max(reads.confirmed).0;
         if waiting == 0 || !self.is_due(start_at) {
@@ -186,12 +201,14 @@ impl Core {
         }
         let through = self.reads.issue();
         (self.reads.asked, self.reads.asked_at) = (through, self.now);
+        self.reads.gathered = 0;
         self.reads.pacer.start_round(self.now, waiting as usize);
         if let Some(peer) = target.0 {
             let request = Read {
                 incarnation: self.config.incarnation,
                 through: through.0,
                 index: 0,
+                full,
             };
             self.send(peer, Body::Read(request));
         } else if Bug::UnconfirmedRead.is_planted() {

@@ -12,7 +12,7 @@ use tidewater_wire::{NodeId, Term};
 
 use super::Core;
 use crate::batches::Pending;
-use crate::flow::Pacer;
+use crate::flow::{FULL_ROUND_BYTES, Pacer};
 use crate::proto::{Body, Content, Forward, Load, Run};
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
@@ -143,6 +143,9 @@ impl Core {
     }
 
     fn forward(&mut self, peer: NodeId) {
+        if self.upstream.pending.unsent_bytes() >= FULL_ROUND_BYTES {
+            self.upstream.pacer.note_full();
+        }
         let (term, upstream) = (self.term(), &self.upstream);
         let waiting = upstream.pending.can_send(term) || !upstream.relayed.is_empty();
         if !waiting || !self.is_due(upstream.pacer.next_round(upstream.pending.in_flight())) {

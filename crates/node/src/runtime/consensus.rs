@@ -144,7 +144,7 @@ impl Driver {
             Input::Write(write) => waiters
                 .lock()
                 .add_write(write, |payload| core.propose(payload).ok()),
-            Input::Read(answer) => waiters.lock().add_read(core.read(), answer),
+            Input::Read(reads, answer) => waiters.lock().add_read(core.read_for(reads), answer),
             Input::Change(change, answer) => {
                 waiters
                     .lock()

@@ -56,7 +56,7 @@ const MAX_QUEUED_WEIGHT: usize = 64 << 20;
 /// What the consensus thread is told.
 pub enum Input {
     Write(Write),
-    Read(Answer<()>),
+    Read(usize, Answer<()>),
     Change(MemberChange, Answer<Applied>),
     Transfer(Option<NodeId>, Answer<()>),
     Synced(WriteId),

@@ -101,7 +101,7 @@ pub(super) async fn acquire(
                 confirmed = false;
             }
             // This node may be behind, and the lease may have ended in what it has not seen.
-            None if !confirmed => {
+            None if !confirmed && !call.shard().rounds.is_current() => {
                 // The key was put, so no failure from here on may say that nothing was done.
                 call.shard()
                     .confirm()

@@ -35,7 +35,8 @@ const WRITES: LaneLimits = LaneLimits {
     queued_for: Duration::from_secs(2),
 };
 const READS: LaneLimits = LaneLimits {
-    rounds_out: 2,
+    // Consensus gathers them. A read that waited here too would take two of its rounds.
+    rounds_out: 8,
     round_items: usize::MAX,
     queued_bytes: 128 << 20,
     ..WRITES
@@ -58,6 +59,9 @@ const SLOWNESS_MEMORY: Duration = Duration::from_millis(500);
 /// A slower one is remembered for as long as it took, since the next may take that long to tell.
 const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 
+/// A node counts as current for this long after it proposed a write that it has since applied.
+const CURRENT_FOR: Duration = Duration::from_millis(50);
+
 pub(crate) struct Rounds {
     writes: Lane<Command, Fresh<Reply>>,
     renewals: Lane<LeaseId, Fresh<i64>>,
@@ -66,6 +70,8 @@ pub(crate) struct Rounds {
     slowest: Delay,
     /// Unlike `slowest`, a client that is slow to read cannot raise this.
     last_renewal_round: Delay,
+    /// This node has applied everything that was committed before then.
+    current_at: Cell<Option<Instant>>,
 }
 
 /// A delay, and when it was seen.
@@ -103,6 +109,7 @@ impl Rounds {
             reads: Lane::new(READS),
             slowest: Cell::new(None),
             last_renewal_round: Cell::new(None),
+            current_at: Cell::new(None),
         }
     }
 
@@ -117,8 +124,8 @@ impl Rounds {
             for_renewals.rounds.renewals.run(round).await;
         });
         spawn_local(async move {
-            let round = |_| {
-                let confirmed = for_reads.node().confirm();
+            let round = |reads: Vec<()>| {
+                let confirmed = for_reads.node().confirm_for(reads.len());
                 async { confirmed.await.map(|()| std::iter::repeat(Ok(()))) }
             };
             for_reads.rounds.reads.run(round).await;
@@ -141,6 +148,13 @@ impl Rounds {
         recent(&self.last_renewal_round).saturating_sub(LEAST_SLACK / 2)
     }
 
+    /// Whether a write has just shown that this node is not behind.
+    pub fn is_current(&self) -> bool {
+        self.current_at
+            .get()
+            .is_some_and(|at| at.elapsed() < CURRENT_FOR)
+    }
+
     fn open_window(&self) -> Window {
         Window {
             proposed: Instant::now(),
@@ -152,11 +166,12 @@ impl Rounds {
 impl Connection {
     /// Commits and applies a command of about `bytes`.
     pub async fn write(&self, command: Command, bytes: usize) -> Result<Fresh<Reply>, Status> {
-        self.shard
-            .rounds
-            .writes
-            .submit(&self.writes, command, bytes)
-            .await
+        let rounds = &self.shard.rounds;
+        let reply = rounds.writes.submit(&self.writes, command, bytes).await?;
+        rounds
+            .current_at
+            .update(|at| at.max(Some(reply.window.proposed)));
+        Ok(reply)
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use prost::Message as _;
 use raft::eraftpb::{self};
 
+use crate::flow::FULL_ROUND_BYTES;
 use crate::lease_clock::Renewals;
 use crate::log::weight;
 use crate::membership::Condition;
@@ -27,6 +28,9 @@ impl Core {
         let leading = self.lead();
         leading.uncommitted.release(committed);
         let stalled = nobody_serves || now >= leading.last_commit_at + stall_limit;
+        if leading.intake.bytes() >= 2 * FULL_ROUND_BYTES {
+            leading.pacer.note_full();
+        }
         let start_at = if needs_lineage {
             now
         } else if leading.intake.front().is_some() {
