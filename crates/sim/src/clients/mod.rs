@@ -289,10 +289,14 @@ impl World {
         }
         match (self.dice.below(16), session.token) {
             (0, _) => self.clients.sessions[index] = Session::default(),
-            (1..3, _) => {
+            (1..3, token) => {
                 self.clients.sessions[index] = Session::default();
                 let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id: lease.0 });
                 self.write(machine, proposal([revoke]), Intent::Other);
+                // A write of the former holder's that was held up on its way.
+                if let Some(token) = token {
+                    self.write_fenced(machine, lease, token);
+                }
             }
             (_, None) => {
                 let read = Read {
@@ -301,19 +305,21 @@ impl World {
                 };
                 self.give(machine, Input::Read(read));
             }
-            (_, Some(token)) => {
-                let put = pb::PutRequest {
-                    key: "/fenced".into(),
-                    ..Default::default()
-                };
-                let op = put_if(
-                    lock_key(lease),
-                    CompareTarget::Create,
-                    TargetUnion::CreateRevision(token.0),
-                    put,
-                );
-                self.write(machine, proposal([op]), Intent::Fenced(token));
-            }
+            (_, Some(token)) => self.write_fenced(machine, lease, token),
         }
+    }
+
+    fn write_fenced(&mut self, machine: usize, lease: LeaseId, token: Revision) {
+        let put = pb::PutRequest {
+            key: "/fenced".into(),
+            ..Default::default()
+        };
+        let op = put_if(
+            lock_key(lease),
+            CompareTarget::Create,
+            TargetUnion::CreateRevision(token.0),
+            put,
+        );
+        self.write(machine, proposal([op]), Intent::Fenced(token));
     }
 }
