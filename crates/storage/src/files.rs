@@ -88,8 +88,7 @@ impl NewFile {
         })
     }
 
-    /// Syncs less often from now on, at some cost to the log's syncs. What is written then leaves
-    /// the page cache, which a flood would otherwise take from everything else.
+    /// Syncs less often from now on, at some cost to the log's syncs.
     pub fn hurry(&mut self) {
         self.step = HURRIED_STEP_BYTES;
     }
@@ -137,9 +136,6 @@ impl NewFile {
         }
         self.file.write(self.synced, &self.buffer[..len])?;
         self.file.sync()?;
-        if self.step == HURRIED_STEP_BYTES {
-            self.file.uncache();
-        }
         self.buffer.drain(..len);
         self.synced += len as u64;
         self.broken = false;

@@ -47,8 +47,6 @@ pub trait DiskFile: Send + Sync {
     fn truncate(&self, size: u64) -> Result<()>;
     /// Makes the contents and the size durable.
     fn sync(&self) -> Result<()>;
-    /// Hints that what has been synced need not stay in memory.
-    fn uncache(&self) {}
 
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();

@@ -140,11 +140,6 @@ impl DiskFile for RealFile {
             .sync_data()
             .map_err(|error| StorageError::SyncFailed(self.path.clone(), error))
     }
-
-    fn uncache(&self) {
-        // A hint that fails costs only memory.
-        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
-    }
 }
 
 /// Names the file in an error.
