@@ -41,7 +41,7 @@ impl Window {
 /// The gap between rounds under load. A round costs the leader a dozen system calls.
 const ROUND_GAP: Duration = Duration::from_millis(1);
 /// The gap before a round that is full, which waiting would make little cheaper for each request.
-const FULL_ROUND_GAP: Duration = Duration::from_micros(300);
+const SHORT_GAP: Duration = Duration::from_micros(300);
 /// What one node gathers in a gap only from a crowd of clients that each wait for their answer.
 pub const FULL_ROUND_READS: usize = 32;
 pub const FULL_ROUND_BYTES: usize = 8 << 10;
@@ -66,9 +66,9 @@ impl Pacer {
         }
     }
 
-    /// Lets the next round start sooner, because enough waits for it.
-    pub fn note_full(&mut self) {
-        self.gap = self.gap.min(FULL_ROUND_GAP);
+    /// Lets the next round start sooner.
+    pub fn hurry(&mut self) {
+        self.gap = self.gap.min(SHORT_GAP);
     }
 
     pub fn start_round(&mut self, now: Duration, served: usize) {

@@ -192,7 +192,7 @@ impl Core {
         }
         let full = reads.gathered >= FULL_ROUND_READS;
         if full {
-            reads.pacer.note_full();
+            reads.pacer.hurry();
         }
         let start_at = reads.pacer.next_round(reads.asked > reads.confirmed);
         let waiting = reads.issued.0 - reads.asked.max(reads.confirmed).0;

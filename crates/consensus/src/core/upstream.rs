@@ -143,8 +143,10 @@ impl Core {
     }
 
     fn forward(&mut self, peer: NodeId) {
-        if self.upstream.pending.unsent_bytes() >= FULL_ROUND_BYTES {
-            self.upstream.pacer.note_full();
+        // The leader's round gathers a voter's writes anyway. Replicas may be many, and keep the pace.
+        let only_a_voters = self.source.is_none() && self.upstream.relayed.is_empty();
+        if only_a_voters || self.upstream.pending.unsent_bytes() >= FULL_ROUND_BYTES {
+            self.upstream.pacer.hurry();
         }
         let (term, upstream) = (self.term(), &self.upstream);
         let waiting = upstream.pending.can_send(term) || !upstream.relayed.is_empty();

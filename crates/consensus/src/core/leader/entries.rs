@@ -29,7 +29,7 @@ impl Core {
         leading.uncommitted.release(committed);
         let stalled = nobody_serves || now >= leading.last_commit_at + stall_limit;
         if leading.intake.bytes() >= 2 * FULL_ROUND_BYTES {
-            leading.pacer.note_full();
+            leading.pacer.hurry();
         }
         let start_at = if needs_lineage {
             now

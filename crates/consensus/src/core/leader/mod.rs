@@ -208,11 +208,7 @@ impl Core {
         self.poll_handover();
         self.append_entries();
         self.replicate();
-        // Otherwise the next round, which is at most a gap away, carries the news.
-        let (now, leading) = (self.now, self.lead());
-        if leading.intake.front().is_none() || now >= leading.pacer.next_round(true) {
-            self.announce_commit();
-        }
+        self.announce_commit();
         let next_heartbeat = self.lead().next_heartbeat;
         if self.is_due(next_heartbeat) {
             self.lead().next_heartbeat = self.now + self.config.heartbeat;
