@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use rustls::pki_types::CertificateDer;
 use tidewater_state::{Auth, Caller};
-use tidewater_wire::{Code, Status, errors};
+use tidewater_wire::{Code, KeyRange, Status, errors};
 
 pub(crate) use passwords::Passwords;
 pub(crate) use token::Claims;
@@ -78,6 +78,14 @@ impl Credentials {
             // An anonymous call must not outlive the rules that would refuse it.
             _ if self.exposed => Err(errors::USER_EMPTY),
             _ => Ok(Caller::Anonymous),
+        }
+    }
+
+    /// Whether a `caller` who was identified some time ago may read `range` now.
+    pub fn may_read(&self, caller: &Caller, range: &KeyRange, auth: &Auth) -> Result<(), Status> {
+        match self.exposed && !auth.enabled() {
+            true => Err(EXPOSED),
+            false => auth.may_read(caller, range),
         }
     }
 
@@ -160,6 +168,23 @@ mod tests {
                 .unwrap();
         }
         state
+    }
+
+    #[test]
+    fn switching_authentication_off_does_not_let_an_exposed_stream_read_everything() {
+        let caller = Caller::Token {
+            user: "reader".into(),
+            auth_revision: 1,
+        };
+        let (all, off) = (KeyRange::prefix(Bytes::new()), Auth::default());
+        assert_eq!(
+            client_at("192.0.2.1:1").may_read(&caller, &all, &off),
+            Err(EXPOSED)
+        );
+        assert_eq!(
+            client_at("127.0.0.1:1").may_read(&caller, &all, &off),
+            Ok(())
+        );
     }
 
     #[test]

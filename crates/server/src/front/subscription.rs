@@ -100,7 +100,9 @@ impl Subscription {
     pub fn try_create(&mut self, spec: &WatchSpec, out: &mut Output) -> Result<(), Status> {
         let caller = self.caller.as_ref().map_err(Status::clone)?;
         let node = self.shard().node();
-        node.auth().may_read(caller, &spec.range)?;
+        self.connection
+            .credentials
+            .may_read(caller, &spec.range, &node.auth())?;
         let oldest = node.history().oldest();
         if self.connection.watches.get() >= MAX_WATCHES {
             let message = format!("tidewater: a connection may have at most {MAX_WATCHES} watches");
@@ -185,7 +187,8 @@ impl Subscription {
             return;
         };
         let mut hub = shard.hub.borrow_mut();
-        let check = |(id, range)| Some((id, auth.may_read(caller, range).err()?));
+        let credentials = &self.connection.credentials;
+        let check = |(id, range)| Some((id, credentials.may_read(caller, range, &auth).err()?));
         let forbidden: Vec<(i64, Status)> = hub.ranges(self.id).filter_map(check).collect();
         for (id, status) in forbidden {
             hub.cancel(self.id, id, &reason(&status), out);
