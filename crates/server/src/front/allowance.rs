@@ -6,12 +6,12 @@
 
 use std::time::{Duration, Instant};
 
-/// About half a core.
-const WRITES_PER_SECOND: f64 = 16_000.0;
+/// About two thirds of a core.
+const WRITES_PER_SECOND: f64 = 28_000.0;
 /// What reading a socket, doing what it asks and replying costs, in writes.
 const WRITES_PER_READ: f64 = 3.5;
 /// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
-const SAVED_WRITES: f64 = 6_000.0;
+const SAVED_WRITES: f64 = 10_000.0;
 /// One recent new watcher halves the allowance, two leave a third, and so on up to this many.
 const MAX_NEWCOMERS: f64 = 31.0;
 /// A new watcher counts for less by a factor of e in each of these.
@@ -95,9 +95,9 @@ mod tests {
     #[test]
     fn requests_and_new_watchers_shrink_it_until_they_stop() {
         let (allowance, quiet) = (&mut Allowance::new(Instant::now()), Activity::default());
-        assert!(writes_in_a_second(allowance, quiet) > 21_000);
+        assert!(writes_in_a_second(allowance, quiet) > 37_000);
         let busy = Activity {
-            socket_reads: 50,
+            socket_reads: 100,
             ..quiet
         };
         assert_eq!(writes_in_a_second(allowance, busy), 0);
@@ -105,10 +105,10 @@ mod tests {
             newcomers: 1,
             ..quiet
         };
-        assert!((500..2_000).contains(&writes_in_a_second(allowance, starting)));
+        assert!((800..2_000).contains(&writes_in_a_second(allowance, starting)));
         for _ in 0..8 {
             writes_in_a_second(allowance, quiet);
         }
-        assert!(writes_in_a_second(allowance, quiet) > 15_000);
+        assert!(writes_in_a_second(allowance, quiet) > 27_000);
     }
 }
