@@ -16,7 +16,7 @@ use crate::{
     Disk, DiskFile,
     codec::{Encode, Format, PREAMBLE_BYTES},
     error::Result,
-    files::{self, Extent, NewFile},
+    files::{self, Extent, NewFile, Pace},
 };
 
 const FORMAT: Format = Format {
@@ -62,8 +62,11 @@ impl Checkpoints {
     /// Starts a checkpoint. Nothing of it remains unless it is finished. There must be only one
     /// writer for an index at a time.
     pub fn create(&self, index: LogIndex) -> Result<CheckpointWriter> {
+        let newest = self.indexes()?.pop();
+        let mut file = NewFile::create(&self.disk, &name(index), FORMAT)?;
+        file.predecessor = newest.map(|old| self.disk.open(&name(old))).transpose()?;
         Ok(CheckpointWriter {
-            file: NewFile::create(&self.disk, &name(index), FORMAT)?,
+            file,
             index,
             lengths: Vec::new(),
         })
@@ -169,6 +172,10 @@ pub struct CheckpointWriter {
 }
 
 impl CheckpointWriter {
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.file.pace = pace;
+    }
+
     pub fn push(&mut self, chunk: &[u8]) -> Result<()> {
         let extent = self.file.write_block(chunk, self.index.0)?;
         self.lengths.varint(extent.len);

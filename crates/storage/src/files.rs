@@ -14,10 +14,12 @@ use crate::{
 };
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// The most in one write. The kernel may find and clear its pages without letting go of the core.
+const PIECE_BYTES: usize = 128 << 10;
 /// The most that a log sync can find queued ahead of it from one file being written.
-const SYNC_STEP_BYTES: usize = 1 << 20;
+const SYNC_STEP_BYTES: u64 = 1 << 20;
 /// The same, from a file that writes are waiting for.
-const HURRIED_STEP_BYTES: usize = 8 << 20;
+const HURRIED_STEP_BYTES: u64 = 8 << 20;
 const SHRINK_STEP_BYTES: u64 = 16 << 20;
 /// A footer's length, as a block.
 const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
@@ -61,13 +63,29 @@ impl Extent {
     }
 }
 
+/// How much of the core and the disk a long write takes from clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Pace {
+    /// Gives way after every piece, which makes about 100 MB a second.
+    Gentle,
+    #[default]
+    Steady,
+    /// Syncs less often, at some cost to the log's syncs. For a file that writes are waiting for.
+    Hurried,
+}
+
 /// A file being written from start to end. It appears under its name whole, or not at all.
 pub(crate) struct NewFile {
+    pub pace: Pace,
+    /// The file that this one will replace, which gives up its place in the page cache step by
+    /// step. The two never hold twice the memory, and its pages are at hand for this one: in a
+    /// virtual machine, a page that has long been free costs ten times the write.
+    pub predecessor: Option<Arc<dyn DiskFile>>,
     disk: Arc<dyn Disk>,
     name: String,
     file: Arc<dyn DiskFile>,
     synced: u64,
-    step: usize,
+    written: u64,
     buffer: Vec<u8>,
     /// Set while a flush is under way, and for good if it fails.
     broken: bool,
@@ -77,31 +95,35 @@ pub(crate) struct NewFile {
 impl NewFile {
     pub fn create(disk: &Arc<dyn Disk>, name: &str, format: Format) -> Result<Self> {
         Ok(Self {
+            pace: Pace::default(),
+            predecessor: None,
             disk: disk.clone(),
             name: name.to_owned(),
             file: disk.create(&temporary(name))?,
             synced: 0,
-            step: SYNC_STEP_BYTES,
+            written: 0,
             buffer: format.preamble(),
             broken: false,
             installed: false,
         })
     }
 
-    /// Syncs less often from now on, at some cost to the log's syncs.
-    pub fn hurry(&mut self) {
-        self.step = HURRIED_STEP_BYTES;
-    }
-
     pub fn len(&self) -> u64 {
-        self.synced + self.buffer.len() as u64
+        self.written + self.buffer.len() as u64
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        for piece in bytes.chunks(SYNC_STEP_BYTES) {
+        for piece in bytes.chunks(PIECE_BYTES) {
             self.buffer.extend_from_slice(piece);
-            if self.buffer.len() >= self.step {
-                self.flush(self.step)?;
+            if self.buffer.len() >= PIECE_BYTES {
+                let step = match self.pace {
+                    Pace::Gentle | Pace::Steady => SYNC_STEP_BYTES,
+                    Pace::Hurried => HURRIED_STEP_BYTES,
+                };
+                self.flush(PIECE_BYTES, step)?;
+                if self.pace == Pace::Gentle {
+                    self.disk.give_way();
+                }
             }
         }
         Ok(())
@@ -124,20 +146,27 @@ impl NewFile {
     }
 
     pub fn install(mut self) -> Result<()> {
-        self.flush(self.buffer.len())?;
+        self.flush(self.buffer.len(), 0)?;
         self.disk.rename(&temporary(&self.name), &self.name)?;
         self.installed = true;
         self.disk.sync_folder()
     }
 
-    fn flush(&mut self, len: usize) -> Result<()> {
+    /// Writes `len` bytes of the buffer, and syncs if that leaves `sync_step` or more unsynced.
+    fn flush(&mut self, len: usize, sync_step: u64) -> Result<()> {
         if std::mem::replace(&mut self.broken, true) {
             return Err(StorageError::earlier_failure(self.file.path()));
         }
-        self.file.write(self.synced, &self.buffer[..len])?;
-        self.file.sync()?;
+        self.file.write(self.written, &self.buffer[..len])?;
         self.buffer.drain(..len);
-        self.synced += len as u64;
+        self.written += len as u64;
+        if self.written - self.synced >= sync_step {
+            self.file.sync()?;
+            self.synced = self.written;
+            if let Some(predecessor) = &self.predecessor {
+                predecessor.uncache(self.synced + sync_step);
+            }
+        }
         self.broken = false;
         Ok(())
     }

@@ -18,6 +18,6 @@ pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
 pub use disk::MemDisk;
 pub use disk::{Disk, DiskFile, FolderLock, RealDisk};
 pub use error::StorageError;
-pub use files::{read_small_file, write_small_file};
+pub use files::{Pace, read_small_file, write_small_file};
 pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};
 pub use log::{Entry, HardState, Log, LogKeeper, LogOptions, LogReader, Position};

@@ -20,10 +20,11 @@ use commands::{backup, dev, found, keys, lock, service, status, watch};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Gigabytes of keys and thousands of connections are touched at random, so with small pages
-/// nearly every access also misses the TLB.
+/// nearly every access also misses the TLB. Being cache-oblivious would add a page to each of a
+/// connection's buffers.
 #[allow(unsafe_code, reason = "jemalloc finds its options by this name")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 29] = b"thp:always,metadata_thp:auto\0";
+static ALLOCATOR_OPTIONS: &[u8; 51] = b"thp:always,metadata_thp:auto,cache_oblivious:false\0";
 
 /// A replicated coordination store that speaks etcd's v3 API.
 #[derive(Parser)]

@@ -16,7 +16,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use tidewater_consensus::{Membership, Position};
-use tidewater_storage::{CheckpointWriter, StorageError};
+use tidewater_storage::{CheckpointWriter, Pace, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
@@ -33,6 +33,8 @@ const FLOOD_PERIOD: Duration = Duration::from_secs(4);
 /// How long a checkpoint waits in a flood for history's own thread to seal what it needs. This
 /// thread gets little of a busy core, and the cluster's writes would slow to its pace.
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
+/// A checkpoint is written gently until the last one is this many periods' work behind.
+const PRESSING_PERIODS: u64 = 2;
 
 pub struct Checkpointer {
     store: Arc<Store>,
@@ -63,7 +65,8 @@ struct Job {
 }
 
 enum Source {
-    Base(Revision, Chunks),
+    /// With the state's revision and live bytes.
+    Base(Revision, u64, Chunks),
     Delta(Chunks),
     Peer(Box<dyn Call>),
 }
@@ -140,6 +143,7 @@ impl Checkpointer {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
+        let is_pressing = self.is_pressing();
         let Some(job) = &mut self.job else {
             if now < self.rest_until || !self.is_due() {
                 return Ok(Progress::Idle);
@@ -149,12 +153,16 @@ impl Checkpointer {
         };
         if job.written.is_none() {
             let chunk = match &mut job.source {
-                Source::Base(_, chunks) | Source::Delta(chunks) => {
+                Source::Base(_, _, chunks) | Source::Delta(chunks) => {
                     chunks.next().unwrap_or_default().into()
                 }
                 Source::Peer(call) => ask(&mut **call, Question::NextChunk(()))?,
             };
             if !chunk.is_empty() {
+                job.writer.set_pace(match job.source {
+                    Source::Base(..) | Source::Delta(_) if !is_pressing => Pace::Gentle,
+                    _ => Pace::Steady,
+                });
                 job.writer.push(&chunk)?;
                 return Ok(Progress::Busy);
             }
@@ -179,6 +187,12 @@ impl Checkpointer {
             && !matches!(job.source, Source::Peer(_))
             && job.written.is_some_and(|at| now < at + SEAL_PATIENCE)
             && !self.store.history.is_sealed_through(job.needs_history)
+    }
+
+    /// Whether a start would now replay so much that clients' latency matters less.
+    fn is_pressing(&self) -> bool {
+        let uncovered = self.store.notes().work.saturating_sub(self.work);
+        uncovered / PRESSING_PERIODS >= self.store.tuning.checkpoint_work
     }
 
     fn is_due(&self) -> bool {
@@ -258,8 +272,11 @@ impl Checkpointer {
                 )
             }
             None => {
-                let source =
-                    Source::Base(image.state.revision(), Box::new(image.state.into_chunks()));
+                let source = Source::Base(
+                    image.state.revision(),
+                    live_bytes,
+                    Box::new(image.state.into_chunks()),
+                );
                 (source, point.encode(), store.shelf.create_base(index)?)
             }
         };
@@ -286,7 +303,9 @@ impl Checkpointer {
         store.loaded_base.lock().take();
         let bytes = job.writer.finish(&job.meta)?;
         self.base = match job.source {
-            Source::Base(revision, _) => Some(Base::new(index, revision, bytes)),
+            Source::Base(revision, live_bytes, _) => {
+                Some(Base::new(index, revision, bytes, live_bytes))
+            }
             Source::Delta(_) => old_base.map(|base| base.with_delta(bytes)),
             Source::Peer(_) => None,
         };

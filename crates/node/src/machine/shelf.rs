@@ -35,6 +35,8 @@ pub(super) struct Base {
     index: LogIndex,
     revision: Revision,
     bytes: u64,
+    /// The state's size as the quota counts it, when this was written or loaded.
+    live_bytes: u64,
     /// A tombstone for each of its keys that has been deleted.
     deleted: BTreeMap<Vec<u8>, Record>,
     delta_bytes: u64,
@@ -65,11 +67,12 @@ impl Deletions {
 }
 
 impl Base {
-    pub fn new(index: LogIndex, revision: Revision, bytes: u64) -> Self {
+    pub fn new(index: LogIndex, revision: Revision, bytes: u64, live_bytes: u64) -> Self {
         Self {
             index,
             revision,
             bytes,
+            live_bytes,
             deleted: BTreeMap::new(),
             delta_bytes: 0,
             spent_bytes: 0,
@@ -105,8 +108,11 @@ impl Base {
     /// Whether a new base, of about `live_bytes`, would be better than another delta.
     pub fn is_worn_out(&self, live_bytes: u64) -> bool {
         // Tombstones are small, so deltas alone would keep a base of deleted keys for a long time.
-        let is_mostly_deleted = live_bytes < self.bytes / 2;
+        let is_mostly_deleted = live_bytes < self.live_bytes / 2;
+        // After a bulk load, a delta would be nearly as large, and a base would follow it anyway.
+        let is_outgrown = live_bytes > self.live_bytes + self.live_bytes / MAX_DELTA_DIVISOR;
         is_mostly_deleted
+            || is_outgrown
             || self.spent_bytes >= self.bytes
             || self.delta_bytes > self.bytes / MAX_DELTA_DIVISOR
     }
@@ -177,7 +183,7 @@ impl Shelf {
         let revision = head
             .revision()
             .ok_or_else(|| damaged(&file, "it has no head"))?;
-        let mut base = Base::new(file.index(), revision, file.size());
+        let mut base = Base::new(file.index(), revision, file.size(), 0);
 
         let (mut meta, mut changes) = (file.meta(), Delta::default());
         if let Some(delta) = &delta {
@@ -192,6 +198,7 @@ impl Shelf {
         }
         let chunks = decode(&file, &changes, threads)?;
         let state = State::from_base(chunks, changes).map_err(|error| explain(&file, error))?;
+        base.live_bytes = state.live_bytes();
         Ok(Some((
             Image {
                 point: Point::decode(meta)?,

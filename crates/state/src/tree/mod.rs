@@ -318,7 +318,12 @@ impl Tree {
         }
         let node = Arc::make_mut(&mut self.root);
         let right = match node {
-            Node::Leaf(entries) => Node::Leaf(entries.split_off(width / 2)),
+            Node::Leaf(entries) => {
+                let right = entries.split_off(width / 2);
+                // When keys come in order, this half never grows again.
+                entries.shrink_to_fit();
+                Node::Leaf(right)
+            }
             Node::Branch(children) => Node::Branch(children.split_off(width / 2)),
         };
         self.summary = node.summary();

@@ -34,6 +34,8 @@ pub trait Disk: Send + Sync {
     /// Fails with [`StorageError::Locked`](crate::StorageError::Locked) if another holds it.
     fn lock(&self) -> Result<FolderLock>;
     fn available_bytes(&self) -> Result<u64>;
+    /// Leaves the core and the device to others for a moment.
+    fn give_way(&self) {}
 }
 
 /// An open file. It outlives its name.
@@ -47,6 +49,8 @@ pub trait DiskFile: Send + Sync {
     fn truncate(&self, size: u64) -> Result<()>;
     /// Makes the contents and the size durable.
     fn sync(&self) -> Result<()>;
+    /// Hints that the first `len` bytes need not stay in memory.
+    fn uncache(&self, _len: u64) {}
 
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();

@@ -3,9 +3,11 @@
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
     io,
+    num::NonZero,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use super::{Disk, DiskFile, FolderLock};
@@ -14,6 +16,7 @@ use crate::error::{Result, StorageError};
 /// The files hold every value and password hash, so only their owner may read them.
 const FOLDER_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;
+const GIVE_WAY: Duration = Duration::from_millis(1);
 
 /// A folder of the real file system.
 pub struct RealDisk {
@@ -106,6 +109,10 @@ impl Disk for RealDisk {
         let stats = rustix::fs::fstatvfs(&self.folder).map_err(io::Error::from);
         at(&self.path, stats).map(|stats| stats.f_bavail.saturating_mul(stats.f_frsize))
     }
+
+    fn give_way(&self) {
+        std::thread::sleep(GIVE_WAY);
+    }
 }
 
 struct RealFile {
@@ -139,6 +146,13 @@ impl DiskFile for RealFile {
         self.file
             .sync_data()
             .map_err(|error| StorageError::SyncFailed(self.path.clone(), error))
+    }
+
+    fn uncache(&self, len: u64) {
+        // A hint that fails costs only memory.
+        if let len @ Some(_) = NonZero::new(len) {
+            let _ = rustix::fs::fadvise(&self.file, 0, len, rustix::fs::Advice::DontNeed);
+        }
     }
 }
 

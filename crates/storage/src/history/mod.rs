@@ -99,9 +99,9 @@ impl Backlog {
         self.unsealed >= self.segment
     }
 
-    /// Whether more has come during a seal than does outside a flood.
+    /// Whether more has come during a seal than does outside a flood. A fleet's expiry is not one.
     fn is_growing_fast(self) -> bool {
-        self.unsealed > self.segment + self.segment / 16
+        self.unsealed > self.segment + self.segment / 3
     }
 
     /// Whether half of the next one has come too.

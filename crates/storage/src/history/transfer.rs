@@ -21,6 +21,7 @@ use super::{Gap, History, HistoryError, Query, page::revision, segment, tail};
 use crate::{
     codec::{self, Decoder, Encode, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
+    files::Pace,
 };
 
 const FORMAT: Format = Format {
@@ -136,7 +137,7 @@ impl History {
             let is_inside =
                 |change: &&Change| (gap.after.next()..=gap.through).contains(&revision(change));
             let changes: Vec<_> = changes.iter().filter(is_inside).collect();
-            self.add_segment(&mut upkeep, gap, sealed_at, &changes, &[])?;
+            self.add_segment(&mut upkeep, gap, sealed_at, &changes, &[], Pace::Steady)?;
         }
         Ok(())
     }

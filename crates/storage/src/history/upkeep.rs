@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     error::{Result, StorageError},
-    files,
+    files::{self, Pace},
 };
 
 /// Checkpoints seal whatever there is. This many small neighbours are merged into one.
@@ -190,7 +190,7 @@ impl History {
         let changes: Vec<_> = changes
             .take_while(|c| revision(c) <= span.through)
             .collect();
-        self.add_segment(upkeep, span, None, &changes, &[])?;
+        self.add_segment(upkeep, span, None, &changes, &[], Pace::Gentle)?;
         Ok(true)
     }
 
@@ -202,6 +202,7 @@ impl History {
         sealed_at: Option<Duration>,
         changes: &[&Change],
         replaced: &[Segment],
+        usual_pace: Pace,
     ) -> Result<()> {
         let segment = Segment {
             after: span.after,
@@ -213,7 +214,10 @@ impl History {
         upkeep.next_serial += 1;
         let pause = || {
             self.index_tail();
-            self.backlog().is_growing_fast()
+            match self.backlog().is_growing_fast() {
+                true => Pace::Hurried,
+                false => usual_pace,
+            }
         };
         let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
         self.condemn(replaced, Some(segment));
@@ -309,7 +313,14 @@ impl History {
             through: last.through,
         };
         let changes: Vec<_> = changes.iter().collect();
-        self.add_segment(upkeep, span, Some(last.sealed_at), &changes, parts)
+        self.add_segment(
+            upkeep,
+            span,
+            Some(last.sealed_at),
+            &changes,
+            parts,
+            Pace::Gentle,
+        )
     }
 
     fn read_whole(&self, segment: &Segment, changes: &mut Vec<Change>) -> Result<()> {

@@ -9,7 +9,7 @@ use crate::{
     Disk,
     codec::Encode,
     error::Result,
-    files::{Extent, NewFile},
+    files::{Extent, NewFile, Pace},
     history::{key_index::KeyIndex, page::revision},
 };
 
@@ -18,24 +18,31 @@ const LEAF_BYTES: usize = 2048;
 /// A read that starts inside a segment passes over at most this much.
 const MARK_EVERY_BYTES: u64 = 16 << 10;
 const PAUSE_EVERY_BYTES: u64 = 512 << 10;
+/// Changes grouped by key between two pauses, which is about half a millisecond's work.
+const INDEX_SLICE: usize = 2048;
 
 /// Makes `segment` durable with these changes, which are in revision order, and returns it with
 /// its size. Calls `pause` after each few changes, for work that cannot wait for the whole file.
-/// It answers whether to hurry.
+/// It answers how fast to go on.
 pub(in crate::history) fn write_segment(
     disk: &Arc<dyn Disk>,
     segment: Segment,
     changes: &[&Change],
-    pause: &dyn Fn() -> bool,
+    pause: &dyn Fn() -> Pace,
 ) -> Result<Segment> {
-    let keys = changes.iter().map(|change| change.record.key());
+    let keys = changes.iter().enumerate().map(|(number, change)| {
+        if (number + 1) % INDEX_SLICE == 0 && pause() == Pace::Gentle {
+            disk.give_way();
+        }
+        change.record.key()
+    });
     let index = KeyIndex::build(keys.zip(0..));
     let mut writer = Writer {
         file: NewFile::create(disk, &segment.name(), FORMAT)?,
         seed: segment.seed(),
         encoder: ItemEncoder::default(),
         footer: Vec::new(),
-        next_pause: PAUSE_EVERY_BYTES,
+        next_pause: 0,
         pause,
     };
     let (extents, marks) = writer.write_items(changes, &index)?;
@@ -57,7 +64,7 @@ struct Writer<'a> {
     footer: Vec<u8>,
     /// The file's length at which to pause next.
     next_pause: u64,
-    pause: &'a dyn Fn() -> bool,
+    pause: &'a dyn Fn() -> Pace,
 }
 
 impl Writer<'_> {
@@ -103,9 +110,7 @@ impl Writer<'_> {
         let offset = self.file.len();
         if offset >= self.next_pause {
             self.next_pause = offset + PAUSE_EVERY_BYTES;
-            if (self.pause)() {
-                self.file.hurry();
-            }
+            self.file.pace = (self.pause)();
         }
         let item = self.encoder.encode(record, prev, offset, self.seed);
         self.file.write(item)?;
