@@ -228,12 +228,14 @@ impl Link {
 
     /// Tells a busy node from a frozen one: any answer will do. An HTTP/2 ping would serve, but
     /// etcd disconnects clients that send those as often as a short TTL needs.
-    pub async fn probe(&self, patience: Duration) -> Result<(), Status> {
+    /// Returns false if the node says that it is not serving.
+    pub async fn probe(&self, patience: Duration) -> Result<bool, Status> {
         let check = frame::encode(&healthpb::HealthCheckRequest::default());
-        timeout(patience, self.attempt(Method::HealthCheck, check))
-            .await
-            .map(drop)
-            .map_err(|_| SILENT)
+        let answer = timeout(patience, self.attempt(Method::HealthCheck, check)).await;
+        let answer = answer.map_err(|_| SILENT)?.and_then(decode);
+        Ok(!answer.is_ok_and(|health: healthpb::HealthCheckResponse| {
+            health.status() == healthpb::health_check_response::ServingStatus::NotServing
+        }))
     }
 
     /// Fails every call in progress.

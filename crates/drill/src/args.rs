@@ -158,7 +158,7 @@ pub(crate) struct OwnClusterArgs {
     /// Keep the nodes' data and logs here, and reuse them next time [default: a temporary folder]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// blackout: drop the nodes' files from the page cache, as a power cut does
+    /// Drop the nodes' files from the page cache first, as a power cut does
     #[arg(long)]
     pub cold_cache: bool,
 }

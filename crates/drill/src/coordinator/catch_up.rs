@@ -15,9 +15,9 @@ use futures_util::future::try_join_all;
 use rand::RngExt;
 use tidewater_wire::{KeyRange, Method, Status, errors, pb};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Run;
 use super::auditor::Auditor;
@@ -42,8 +42,9 @@ const WIDTHS: [u32; 3] = [1, 20, 1_000];
 const BUSY_OFFSET: Range<f64> = 250.0..500.0;
 const WRITERS: usize = 128;
 const PUTS_PER_WRITER: usize = 32;
-/// Long enough for the watches to be created, so that compaction meets them on their way.
-const COMPACTION_DELAY: Duration = Duration::from_millis(250);
+/// Compaction comes once this many of the watches exist. It meets those on their way, and the
+/// stragglers find their start gone. Any sooner, most of the load would be turned away.
+const WATCHING_PERCENT: usize = 90;
 /// As often as Kubernetes asks, since etcd ignores the question while a watch lags.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The resuming clients give way to the puts and the fleet, whose delays are measured in milliseconds.
@@ -52,12 +53,15 @@ const CLIENT_NICENESS: i32 = 10;
 pub struct History {
     revisions: Range<i64>,
     clients: Vec<Client>,
+    /// Gains a permit for each watch that is created.
+    watching: Arc<Semaphore>,
 }
 
 struct Client {
     keys: Range<u32>,
     from: i64,
     owed: Vec<Write>,
+    watching: Arc<Semaphore>,
 }
 
 impl History {
@@ -88,6 +92,7 @@ impl History {
         let revisions = revisions().min().unwrap_or(0)..revisions().max().unwrap_or(0) + 1;
         // Seconds of work, during which this thread has nothing else to do.
         puts.sort_unstable_by_key(|&(key, _)| key);
+        let watching = Arc::new(Semaphore::new(0));
         let client = |keys: Range<u32>| {
             let from =
                 revisions.start + rng.random_range(0..=(revisions.end - revisions.start) * 2 / 3);
@@ -98,11 +103,17 @@ impl History {
                 .filter(|write| write.revision >= from)
                 .collect();
             owed.sort_unstable_by_key(|write| write.revision);
-            Client { keys, from, owed }
+            Client {
+                keys,
+                from,
+                owed,
+                watching: watching.clone(),
+            }
         };
         Ok(Self {
             clients: ranges.into_iter().map(client).collect(),
             revisions,
+            watching,
         })
     }
 
@@ -113,8 +124,11 @@ impl History {
         auditor: &Auditor,
     ) -> anyhow::Result<Findings> {
         let compact_at = self.revisions.start + (self.revisions.end - self.revisions.start) / 3;
+        let watching = self.watching.clone();
+        let most = (self.clients.len() * WATCHING_PERCENT / 100) as u32;
         let compact = async {
-            sleep(COMPACTION_DELAY).await;
+            // If they never come, their own checks fail.
+            drop(timeout(run.args.timing.give_up, watching.acquire_many(most)).await);
             Ok(run.pool.compact(compact_at).await?)
         };
         let (findings, ()) =
@@ -346,6 +360,7 @@ impl Client {
             };
             let reply = reply?.ok_or(STREAM_ENDED)?;
             let reply = WatchReply::parse(&reply)?;
+            self.watching.add_permits(reply.created.into());
             if reply.compact_revision > 0 {
                 seen.compacted = Some(reply.compact_revision);
                 return Ok(());

@@ -45,6 +45,7 @@ struct State {
 struct Node {
     link: Option<Arc<Link>>,
     has_leader: bool,
+    is_healthy: bool,
     leads_term: Option<u64>,
 }
 
@@ -100,7 +101,7 @@ impl Pool {
         while !work.is_closed() {
             let status = timeout(patience, probes.call(Method::Status, &pb::StatusRequest {}));
             let (status, alive) = tokio::join!(status, probes.probe(patience));
-            alive?;
+            self.state.lock().nodes[node].is_healthy = alive?;
             match status {
                 Ok(Ok(status)) => self.observe(node, &status),
                 Ok(Err(failure)) => self.state.lock().last_failure = failure,
@@ -147,14 +148,14 @@ impl Pool {
             .count()
     }
 
-    /// A node at random, and if possible one that knows a leader.
+    /// A node at random, and if possible one that knows a leader and says that it serves.
     pub fn pick(&self) -> Result<Arc<Link>, Status> {
         let state = self.state.lock();
         let among = |need_leader: bool| {
             let nodes = state
                 .nodes
                 .iter()
-                .filter(|node| node.has_leader || !need_leader);
+                .filter(|node| (node.has_leader && node.is_healthy) || !need_leader);
             nodes
                 .filter_map(|node| node.link.as_ref())
                 .choose(&mut rand::rng())

@@ -54,7 +54,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
 
     let mut meters = Meters::default();
     let (origin, findings) = if came_up {
-        // Most of it now, so that the outage is not spent on it.
+        // Most of it now, so that a blackout's outage is not spent on it.
         empty_page_cache(run)?;
         let origin = choose_origin(run)?;
         clock.sleep_until(origin - CUE_LEAD).await;
@@ -351,7 +351,7 @@ async fn inflict(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
 }
 
 fn empty_page_cache(run: &Run<'_>) -> anyhow::Result<()> {
-    if run.args.own.cold_cache && run.fleet.shape.workload == Workload::Blackout {
+    if run.args.own.cold_cache {
         run.site.evict_files()?;
     }
     Ok(())
