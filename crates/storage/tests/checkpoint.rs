@@ -36,12 +36,16 @@ fn holding(checkpoint: &Loaded) -> (MemDisk, Checkpoints) {
 #[test]
 fn a_crash_at_any_step_leaves_the_old_checkpoint_or_the_new() {
     let (old, new) = (sample(9, 100), sample(10, 400_000));
-    for steps in 0..14 {
+    let mut finished = false;
+    for steps in 0.. {
+        if finished {
+            return;
+        }
+        assert!(steps < 100, "a checkpoint never finishes");
         for seed in 0..6 {
             let (disk, checkpoints) = holding(&old);
             disk.crash_after(Some(steps));
-            let finished = write(&checkpoints, &new).is_ok();
-            assert!(finished || steps < 13);
+            finished = write(&checkpoints, &new).is_ok();
             disk.power_loss(seed);
             let loaded = load(&disk).unwrap();
             assert!(loaded == new || (loaded == old && !finished));

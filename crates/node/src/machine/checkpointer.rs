@@ -30,6 +30,8 @@ use super::{
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Writes that make a checkpoint's worth of work in this long are a flood.
 const FLOOD_PERIOD: Duration = Duration::from_secs(4);
+/// The rate of writes is taken over this long.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a checkpoint waits in a flood for history's own thread to seal what it needs. This
 /// thread gets little of a busy core, and the cluster's writes would slow to its pace.
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -43,11 +45,13 @@ pub struct Checkpointer {
     wanted: Option<(NodeId, LogIndex)>,
     /// The work that the newest checkpoint covers.
     work: u64,
-    /// When that one was begun, if since the node started.
-    begun: Option<Duration>,
-    /// Each checkpoint is followed by a rest as long as itself. Under a flood of writes to a large
-    /// state, replay gets longer rather than checkpoints taking a whole core and the disk.
+    /// When the rate of writes was last taken, and the work by then.
+    sampled: (Duration, u64),
+    flooded: bool,
+    /// In a flood, each checkpoint is followed by a rest as long as itself: replay gets longer
+    /// rather than checkpoints taking a whole core and the disk. The rest ends with the flood.
     rest_until: Duration,
+    retry_at: Duration,
     /// The newest base, if a delta may be written on it.
     base: Option<Base>,
 }
@@ -101,8 +105,10 @@ impl Checkpointer {
             job: None,
             wanted: None,
             work,
-            begun: None,
+            sampled: (Duration::ZERO, work),
+            flooded: false,
             rest_until: Duration::ZERO,
+            retry_at: Duration::ZERO,
             base: None,
         }
     }
@@ -132,7 +138,7 @@ impl Checkpointer {
                     .job
                     .take()
                     .map_or(Duration::ZERO, |job| now - job.started);
-                self.rest_until = now + RETRY_DELAY.max(spent);
+                self.retry_at = now + RETRY_DELAY.max(spent);
                 Ok(Progress::Idle)
             }
         }
@@ -143,9 +149,10 @@ impl Checkpointer {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
+        self.take_rate(now);
         let is_pressing = self.is_pressing();
         let Some(job) = &mut self.job else {
-            if now < self.rest_until || !self.is_due() {
+            if now < self.retry_at || (self.flooded && now < self.rest_until) || !self.is_due() {
                 return Ok(Progress::Idle);
             }
             self.job = Some(self.begin_own(now)?);
@@ -177,13 +184,19 @@ impl Checkpointer {
         Ok(self.finish(job, now)?)
     }
 
+    fn take_rate(&mut self, now: Duration) {
+        let (then, work_then) = self.sampled;
+        if now >= then + RATE_INTERVAL {
+            let work = self.store.notes().work;
+            let periods =
+                work.saturating_sub(work_then) as f64 / self.store.tuning.checkpoint_work as f64;
+            self.flooded = (now - then).div_duration_f64(FLOOD_PERIOD) < periods;
+            self.sampled = (now, work);
+        }
+    }
+
     fn awaits_history(&self, job: &Job, now: Duration) -> bool {
-        let work = job.point.work.saturating_sub(self.work);
-        let periods = work as f64 / self.store.tuning.checkpoint_work as f64;
-        let flooded = self
-            .begun
-            .is_some_and(|begun| (job.started - begun).div_duration_f64(FLOOD_PERIOD) < periods);
-        flooded
+        self.flooded
             && !matches!(job.source, Source::Peer(_))
             && job.written.is_some_and(|at| now < at + SEAL_PATIENCE)
             && !self.store.history.is_sealed_through(job.needs_history)
@@ -313,7 +326,7 @@ impl Checkpointer {
         notes.checkpointed = index;
         notes.checkpoint_bytes = self.base.as_ref().map_or(bytes, Base::total_bytes);
         drop(notes);
-        (self.work, self.begun) = (job.point.work, Some(job.started));
+        self.work = job.point.work;
         self.rest_until = now + took;
 
         match job.source {
