@@ -32,6 +32,8 @@ use crate::{
 const MERGE_WIDTH: usize = 8;
 /// After a failure, most likely a full disk, nothing is written for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Segments that fill this fast mean a flood, in which sealing sets the pace of writes.
+const FLOOD_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
     next_serial: u64,
@@ -40,6 +42,8 @@ pub(super) struct Upkeep {
     /// Changes up to here may go.
     released: Revision,
     failed_at: Option<Duration>,
+    /// When a segment last became due.
+    filled_at: Option<Duration>,
     /// When a segment was last scrubbed, and where it ended.
     scrubbed: Option<(Duration, Revision)>,
 }
@@ -62,6 +66,7 @@ impl Upkeep {
             in_grace: VecDeque::new(),
             released: Revision(0),
             failed_at: None,
+            filled_at: None,
             scrubbed: None,
         };
         let (mut segments, mut replaced) = (Vec::new(), Vec::new());
@@ -111,7 +116,7 @@ impl History {
     /// must not be finished sooner, since replay will not bring those changes back.
     pub fn seal_through(&self, through: Revision) -> Result<()> {
         let mut upkeep = self.upkeep.lock();
-        while self.seal_next(&mut upkeep, through)? {}
+        while self.seal_next(&mut upkeep, through, Pace::Gentle)? {}
         Ok(())
     }
 
@@ -124,7 +129,11 @@ impl History {
     fn maintain_files(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
         self.remove_condemned()?;
         if self.unsealed_weight() >= self.options.segment_bytes {
-            self.seal_next(upkeep, Revision::MAX)?;
+            let pace = match upkeep.filled_at.replace(now) {
+                Some(last) if !has_passed(FLOOD_INTERVAL, last, now) => Pace::Hurried,
+                _ => Pace::Gentle,
+            };
+            self.seal_next(upkeep, Revision::MAX, pace)?;
         } else {
             self.merge_small_segments(upkeep)?;
             self.scrub(upkeep, now);
@@ -177,7 +186,7 @@ impl History {
     }
 
     /// Writes the oldest unsealed changes up to `through`. False if there are none.
-    fn seal_next(&self, upkeep: &mut Upkeep, through: Revision) -> Result<bool> {
+    fn seal_next(&self, upkeep: &mut Upkeep, through: Revision, pace: Pace) -> Result<bool> {
         let (head, view) = (self.head(), self.view.load_full());
         let Some(mut span) = unsealed(&view, through.min(head)) else {
             return Ok(false);
@@ -190,7 +199,7 @@ impl History {
         let changes: Vec<_> = changes
             .take_while(|c| revision(c) <= span.through)
             .collect();
-        self.add_segment(upkeep, span, None, &changes, &[], Pace::Gentle)?;
+        self.add_segment(upkeep, span, None, &changes, &[], pace)?;
         Ok(true)
     }
 
