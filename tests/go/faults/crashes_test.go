@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -113,4 +114,34 @@ func TestCheckpointsSurviveRepeatedBlackouts(t *testing.T) {
 	s.Load.Mix(pause/3, 30)
 	s.Load.Compactions()
 	s.deal(sized(12, 100), "blackout")
+}
+
+// P9: a node that starts where it can reach nobody holds its clients back, but only for a while.
+// It then passes the probe that would have it restarted, answers nothing, and stops when told to.
+func TestNodeThatStartsAloneIsAliveButAnswersNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, Replicas: 1})
+	s.Load.Registers(pause)
+	_, followers := s.roles()
+	for _, node := range []*cluster.Node{followers[0], s.Replicas[0]} {
+		probe := func(path string) int {
+			reply, err := (&http.Client{Timeout: load.CallTimeout}).Get(node.ClientURL + path)
+			if err != nil {
+				return 0
+			}
+			defer reply.Body.Close()
+			return reply.StatusCode
+		}
+		s.Kill(node)
+		s.Isolate(node)
+		s.must(node.Start())
+		s.await(15*time.Second, "the node to be alive", func() bool { return probe("/livez") == http.StatusOK })
+		require.NotEqual(t, http.StatusOK, probe("/readyz"))
+		stale := s.On(node).Read(s.ctx, history.Op{Range: allBulk, Serializable: true})
+		require.NotEqual(t, history.OK, stale.Outcome, "a node answers before it has caught up")
+		ctx, cancel := trial.Deadline()
+		s.must(node.Stop(ctx))
+		cancel()
+		s.must(s.Mend())
+	}
 }

@@ -27,6 +27,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 			t.Parallel()
 			s := start(t, trial.Config{Replicas: 1, BallastMiB: 8 * part, Flags: frequentCheckpoints})
 			s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
+			s.Load.Tree(sized(2*pause, pause/5))
 			s.Load.Compactions()
 			for i := part; i < len(nemesis.Catalogue); i += clusters {
 				s.deal(1, nemesis.Catalogue[i].Name)

@@ -27,6 +27,7 @@ var (
 	flags     = flag.String("server-flags", "--snapshot-count=500", "`flags` for every node, split at spaces")
 	voters    = flag.Int("voters", 5, "number of voters, at least 3")
 	replicas  = flag.Int("replicas", 0, "number of non-voting replicas")
+	useTLS    = flag.Bool("tls", false, "encrypt client and peer traffic in a cluster that this command starts")
 	ballast   = flag.Int("ballast", 10, "`MiB` of unchanging data in a cluster that this command starts")
 	compact   = flag.Bool("compact", true, "compact the whole cluster's history every few seconds")
 	seed      = flag.Uint64("seed", 1, "fixes the choice of faults")
@@ -80,6 +81,7 @@ func run() error {
 
 func startWorkloads(l *load.Load) {
 	l.Mix(*pause, *instances)
+	l.Tree(*pause)
 	if *compact {
 		l.Compactions()
 	}
@@ -95,7 +97,7 @@ func disturbOwnCluster(dir string) (*history.Record, error) {
 	}
 	t, err := trial.Start(trial.Config{
 		Command: cluster.Command(*server), Dir: dir, Flags: strings.Fields(*flags),
-		Voters: *voters, Replicas: *replicas, BallastMiB: *ballast, Seed: *seed, Logf: log.Printf,
+		Voters: *voters, Replicas: *replicas, TLS: *useTLS, BallastMiB: *ballast, Seed: *seed, Logf: log.Printf,
 	})
 	if err != nil {
 		return nil, err

@@ -104,11 +104,23 @@ func (st *story) move(name string, call h.Time) {
 	st.ops[name].Call, st.ops[name].Return = call, call+s
 }
 
+// page adds a read of one of the four keys that are left at the end.
+func (st *story) page(shape h.Shape, kv h.KeyValue) *h.Op {
+	op := *st.ops["final"]
+	op.Range, op.Shape, op.KVs, op.Count, op.More = h.Everything, &shape, []h.KeyValue{kv}, 4, true
+	st.ops["page"] = &op
+	return &op
+}
+
 func TestCorrectRecordsPass(t *testing.T) {
 	for name, vary := range map[string]func(*story){
 		"as told":                  func(*story) {},
 		"a lost write not applied": func(st *story) { st.ops["x"] = &h.Op{Kind: h.Put, Range: a, Value: "x", Outcome: h.Unknown} },
 		"a true compacted error":   func(st *story) { st.watch.Replies[1] = h.Reply{At: 41 * s, Compacted: 4} },
+		"a filtered watch":         func(st *story) { st.watch.NoDeletes, st.watch.Replies[1] = true, reply(41*s, a2) },
+		"a range is deleted":       func(st *story) { st.ops["delete"].Range = h.Range{Key: "/", End: "/b"} },
+		"the last page":            func(st *story) { st.page(h.Shape{Descending: true, Limit: 1}, created("/q/2", "", 8, 2)) },
+		"a page of new keys":       func(st *story) { st.page(h.Shape{KeysOnly: true, MinMod: 8, Limit: 1}, created("/a", "", 11, 0)) },
 		"a revoked lease ends early": func(st *story) {
 			st.move("renew", 25*s)
 			st.ops["x"] = &h.Op{Kind: h.Revoke, Call: 27 * s, Lease: 1, Outcome: h.Unknown}
@@ -129,6 +141,7 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"an acknowledged write is lost", acknowledgedWritesSurvive, func(st *story) { st.ops["put"].Value = "x" }},
 		{"a write moves to another revision", acknowledgedWritesSurvive, func(st *story) { st.ops["put"].Revision = 3 }},
 		{"a delete leaves its key", acknowledgedWritesSurvive, func(st *story) { st.log[2].Events = st.log[2].Events[1:] }},
+		{"a delete leaves part of its range", acknowledgedWritesSurvive, func(st *story) { st.ops["delete"].Range = h.Everything }},
 
 		{"a revision is skipped", revisionsFormOneSequence, func(st *story) { st.log = slices.Delete(st.log, 7, 8) }},
 		{"a revision is repeated", revisionsFormOneSequence, func(st *story) { st.log = append(st.log, reply(50*s, created("/z", "", 11, 0))) }},
@@ -140,7 +153,11 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a write is applied twice", onlyCommittedWritesShow, func(st *story) { st.log[9].Events[0].Value = "v1" }},
 		{"a value comes from nowhere", onlyCommittedWritesShow, func(st *story) { delete(st.ops, "lost") }},
 		{"a key vanishes", onlyCommittedWritesShow, func(st *story) { st.log = append(st.log, reply(50*s, h.KeyValue{Key: "/f", Mod: 12})) }},
+		{"a delete passes its range", onlyCommittedWritesShow, func(st *story) { st.ops["delete"].Range = h.Range{Key: "/", End: "/a"} }},
 
+		{"a count is stale", readsMatchTheirRevision, func(st *story) { st.page(h.Shape{Limit: 1}, a11).Count = 3 }},
+		{"a page passes for the last", readsMatchTheirRevision, func(st *story) { st.page(h.Shape{Limit: 1}, a11).More = false }},
+		{"a list has another's shape", readsMatchTheirRevision, func(st *story) { st.page(h.Shape{Limit: 1, KeysOnly: true}, a11) }},
 		{"a read shows an uncommitted value", readsMatchTheirRevision, func(st *story) { st.ops["stale"].KVs[0].Value = "x" }},
 		{"a read misses a key", readsMatchTheirRevision, func(st *story) { st.ops["final"].KVs = nil }},
 		{"a read of the past shows the present", readsMatchTheirRevision, func(st *story) { st.ops["get"].At = 2 }},
@@ -154,6 +171,7 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a swap ignores its condition", registersAreLinearizable, func(st *story) { st.ops["swap"].Expect = "x" }},
 
 		{"an event is dropped", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a3) }},
+		{"a filter is ignored", watchesAreComplete, func(st *story) { st.watch.NoDeletes = true }},
 		{"an event is repeated", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a1, a2, a3) }},
 		{"events are reordered", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a3, a2) }},
 		{"progress overtakes an event", watchesAreComplete, func(st *story) { st.watch.Replies[2].Progress = 11 }},
@@ -197,6 +215,7 @@ func TestStormCheckers(t *testing.T) {
 	require.Empty(t, SessionsSurvive(st.record()))
 	require.Equal(t, 20*s, LongestStall(st.record().Ops, 0, 40*s))
 	require.Equal(t, 8*s, LongestSilence(st.record().Log, 0, 40*s))
+	require.Equal(t, 38*s, LongestDelay(st.record().Ops, st.record().Watches))
 	st.ops["x"] = &h.Op{Kind: h.Lose, Lease: 1}
 	require.NotEmpty(t, SessionsSurvive(st.record()))
 }

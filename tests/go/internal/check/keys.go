@@ -19,9 +19,11 @@ func acknowledgedWritesSurvive(m *model, report reporter) {
 			report("an acknowledged write is not at its revision: %v; the log has its value at %+v", op, puts)
 			continue
 		}
-		kv, exists := m.get(op.Key, op.Revision)
-		if op.Kind == history.Delete && exists ||
-			op.Kind != history.Delete && (kv.Value != op.Value || kv.Lease != op.Lease) {
+		if op.Kind == history.Delete {
+			if left := m.list(op.Range, op.Revision); len(left) > 0 {
+				report("after %v there is still %+v", op, left[0])
+			}
+		} else if kv, _ := m.get(op.Key, op.Revision); kv.Value != op.Value || kv.Lease != op.Lease {
 			report("after %v the key is %+v", op, kv)
 		}
 	}
@@ -65,11 +67,8 @@ func revisionsFormOneSequence(m *model, report reporter) {
 // onlyCommittedWritesShow traces every change in the log to a call that may have made it.
 func onlyCommittedWritesShow(m *model, report reporter) {
 	sent := map[string]bool{}
-	type deletion struct {
-		key      string
-		revision int64
-	}
-	asked := map[deletion]bool{}
+	// asked holds what each revision was to delete. The zero range holds no key.
+	asked := map[int64]history.Range{}
 	for _, op := range m.Ops {
 		if !op.Writes() {
 			continue
@@ -85,7 +84,7 @@ func onlyCommittedWritesShow(m *model, report reporter) {
 			report("a write was refused, yet applied at revision %d: %v", puts[0].Mod, op)
 		}
 		if op.Kind == history.Delete {
-			asked[deletion{op.Key, puts[0].Mod}] = true
+			asked[puts[0].Mod] = op.Range
 		}
 	}
 	for _, event := range m.events {
@@ -97,7 +96,7 @@ func onlyCommittedWritesShow(m *model, report reporter) {
 			report("nobody wrote %+v", event)
 		}
 		if previous, _ := m.get(event.Key, event.Mod-1); event.Deleted() && previous.Lease == 0 &&
-			!asked[deletion{event.Key, event.Mod}] {
+			!asked[event.Mod].Contains(event.Key) {
 			report("nobody deleted %s at revision %d", event.Key, event.Mod)
 		}
 	}
@@ -120,11 +119,39 @@ func readsMatchTheirRevision(m *model, report reporter) {
 			continue
 		}
 		want := m.list(op.Range, cmp.Or(op.At, op.Revision))
+		if op.Shape != nil {
+			count, more := int64(len(want)), false
+			if want, more = shaped(want, *op.Shape); op.Count != count || op.More != more {
+				report("%v should have count %d and more %v", op, count, more)
+			}
+		}
 		if !slices.Equal(op.KVs, want) {
 			got, want := firstDifference(op.KVs, want)
 			report("%v returned %+v where the log has %+v", op, got, want)
 		}
 	}
+}
+
+// shaped returns what a read of that shape shows of a list, and whether its limit cut any off.
+func shaped(list []history.KeyValue, shape history.Shape) (shown []history.KeyValue, more bool) {
+	if shape.CountOnly {
+		return nil, false
+	}
+	for _, kv := range list {
+		if shape.KeysOnly {
+			kv.Value, kv.Lease = "", 0
+		}
+		if kv.Mod >= shape.MinMod {
+			shown = append(shown, kv)
+		}
+	}
+	if shape.Descending {
+		slices.Reverse(shown)
+	}
+	if shape.Limit > 0 && int64(len(shown)) > shape.Limit {
+		return shown[:shape.Limit], true
+	}
+	return shown, false
 }
 
 // firstDifference returns the first items at which two lists differ; nothing for one that ends.

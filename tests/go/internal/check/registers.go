@@ -39,10 +39,10 @@ var register = porcupine.Model{
 // registersAreLinearizable searches, key by key, for an order of the calls that explains every
 // reply and respects real time.
 func registersAreLinearizable(m *model, report reporter) {
-	calls := map[string][]porcupine.Operation{}
+	calls := map[history.Range][]porcupine.Operation{}
 	for i := range m.Ops {
 		op := &m.Ops[i]
-		if op.End != "" || op.Lease != 0 || op.At != 0 {
+		if op.End != "" && op.Kind != history.Delete || op.Lease != 0 || op.At != 0 {
 			continue
 		}
 		end := op.Return
@@ -53,9 +53,19 @@ func registersAreLinearizable(m *model, report reporter) {
 		} else if !linearizable(*op) {
 			continue
 		}
-		calls[op.Key] = append(calls[op.Key], porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(end)})
+		call := porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(end)}
+		calls[op.Range] = append(calls[op.Range], call)
 	}
-	for key, operations := range calls {
+	for keys, operations := range calls {
+		if keys.End != "" {
+			continue
+		}
+		key := keys.Key
+		for deleted, deletions := range calls {
+			if deleted.End != "" && deleted.Contains(key) {
+				operations = append(operations, deletions...)
+			}
+		}
 		if result := porcupine.CheckOperationsTimeout(register, operations, searchTimeout); result != porcupine.Ok {
 			report("porcupine finds no order for the %d calls on %s: %s", len(operations), key, result)
 		}

@@ -39,6 +39,27 @@ func LongestSilence(watch *history.Watch, from, until history.Time) history.Time
 	return longestGap(marks, from, until)
 }
 
+// LongestDelay returns the longest time from a write's acknowledgement to its event on a watch.
+func LongestDelay(ops []history.Op, watches []*history.Watch) history.Time {
+	acknowledged := map[int64]history.Time{}
+	for _, op := range ops {
+		if op.Wrote() {
+			acknowledged[op.Revision] = op.Return
+		}
+	}
+	var longest history.Time
+	for _, watch := range watches {
+		for _, reply := range watch.Replies {
+			for _, event := range reply.Events {
+				if at, known := acknowledged[event.Mod]; known {
+					longest = max(longest, reply.At-at)
+				}
+			}
+		}
+	}
+	return longest
+}
+
 func longestGap(marks []history.Time, from, until history.Time) history.Time {
 	var longest history.Time
 	slices.Sort(marks)

@@ -22,14 +22,14 @@ func watchesAreComplete(m *model, report reporter) {
 
 // cursor yields the events of the log that a watch is still owed.
 type cursor struct {
-	history.Range
+	*history.Watch
 	rest []history.KeyValue
 }
 
 // owed returns the next event at or below a revision, if there is one.
 func (c *cursor) owed(through int64) (history.KeyValue, bool) {
 	for ; len(c.rest) > 0 && c.rest[0].Mod <= through; c.rest = c.rest[1:] {
-		if c.Contains(c.rest[0].Key) {
+		if c.Wants(c.rest[0]) {
 			return c.rest[0], true
 		}
 	}
@@ -42,7 +42,7 @@ func (m *model) follow(watch *history.Watch) error {
 		events = m.versions[watch.Key]
 	}
 	first := sort.Search(len(events), func(i int) bool { return events[i].Mod >= watch.Start })
-	c := &cursor{watch.Range, events[first:]}
+	c := &cursor{watch, events[first:]}
 	covered := watch.Start - 1
 	for _, reply := range watch.Replies {
 		where := fmt.Sprintf("at %v on %q", reply.At, reply.Node)
@@ -79,10 +79,13 @@ func (m *model) follow(watch *history.Watch) error {
 }
 
 func (m *model) checkPrevious(watch *history.Watch, event history.Event, at history.Time) error {
-	if !watch.PrevKV || !m.ours(event.Key) {
+	if !watch.PrevKV {
 		return nil
 	}
 	want, existed := m.get(event.Key, event.Mod-1)
+	if !existed && !m.ours(event.Key) { // It may date from before the log.
+		return nil
+	}
 	if event.Prev == nil && (!existed || event.Mod <= m.compactedBy(at)) || event.Prev != nil && *event.Prev == want {
 		return nil
 	}

@@ -15,6 +15,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -61,6 +62,8 @@ type Config struct {
 	Prepare func(*Node) error
 	// Direct lets peers dial each other without a proxy, for timing. No link can then be cut.
 	Direct bool
+	// TLS encrypts client and peer traffic, with certificates that the nodes make themselves.
+	TLS bool
 	// Cores, if not zero, pins each node to that many cores of its own, from FirstCore up.
 	Cores, FirstCore int
 }
@@ -172,30 +175,34 @@ func (c *Cluster) newNode() (*Node, error) {
 	index := len(c.nodes)
 	host := fmt.Sprintf("%s.%d", c.subnet, index+1)
 	name := fmt.Sprintf("n%d", index)
+	scheme, security := "http://", []string(nil)
+	if c.config.TLS {
+		scheme, security = "https://", []string{"--auto-tls", "--peer-auto-tls"}
+	}
 	node := &Node{
 		Index:     index,
 		Name:      name,
-		ClientURL: fmt.Sprintf("http://%s:%d", host, clientPort),
-		PeerURL:   fmt.Sprintf("http://%s:%d", host, peerProxyPort),
+		ClientURL: fmt.Sprintf("%s%s:%d", scheme, host, clientPort),
+		PeerURL:   fmt.Sprintf("%s%s:%d", scheme, host, peerProxyPort),
 		DataDir:   filepath.Join(c.config.Dir, name),
 		LogPath:   filepath.Join(c.config.Dir, name+".log"),
 		command:   c.config.Command,
 	}
 	peerAddress := fmt.Sprintf("%s:%d", host, peerPort)
 	if c.config.Direct {
-		node.PeerURL = "http://" + peerAddress
+		node.PeerURL = scheme + peerAddress
 	}
 	if cores := c.config.Cores; cores > 0 {
 		node.command = Pinned(c.config.FirstCore+index*cores, cores, node.command...)
 	}
-	node.Flags = append([]string{
+	node.Flags = slices.Concat([]string{
 		"--name=" + name,
 		"--data-dir=" + node.DataDir,
 		"--listen-client-urls=" + node.ClientURL,
 		"--advertise-client-urls=" + node.ClientURL,
-		"--listen-peer-urls=http://" + peerAddress,
+		"--listen-peer-urls=" + scheme + peerAddress,
 		"--initial-advertise-peer-urls=" + node.PeerURL,
-	}, c.config.Flags...)
+	}, security, c.config.Flags)
 	if c.config.Prepare != nil {
 		if err := c.config.Prepare(node); err != nil {
 			return nil, err
@@ -289,7 +296,21 @@ func (c *Cluster) Client() (*clientv3.Client, error) {
 
 // Dial returns a quiet client with default settings. It connects on first use.
 func Dial(endpoints ...string) (*clientv3.Client, error) {
-	return clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: TLS(endpoints[0]), Logger: zap.NewNop()})
+}
+
+// TLS returns a client's settings for an endpoint, or nil for a plain one. The nodes' certificates
+// are self-signed and new at each start, so there is nothing to verify them against.
+func TLS(endpoint string) *tls.Config {
+	if !strings.HasPrefix(endpoint, "https://") {
+		return nil
+	}
+	return &tls.Config{InsecureSkipVerify: true}
+}
+
+// Address returns an endpoint's host and port.
+func Address(endpoint string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(endpoint, "http://"), "https://")
 }
 
 // StartAll starts every node that is not running.

@@ -40,7 +40,7 @@ const (
 	Put Kind = "put"
 	// Swap puts Value if Key holds Expect. An empty Expect means that the key is absent.
 	Swap Kind = "swap"
-	// Delete deletes Key and, in the same transaction, puts Value under another key.
+	// Delete deletes the range and, in the same transaction, puts Value under another key.
 	Delete Kind = "delete"
 	// Get reads the range at revision At, or at the newest if At is zero.
 	Get Kind = "get"
@@ -93,6 +93,8 @@ type Op struct {
 	Queue        string `json:",omitempty"`
 	Holder       string `json:",omitempty"`
 	Token        int64  `json:",omitempty"`
+	// Shape, if set, holds a read's options, and has Count and More checked too.
+	Shape *Shape `json:",omitempty"`
 
 	Outcome Outcome
 	Error   string `json:",omitempty"`
@@ -102,6 +104,16 @@ type Op struct {
 	Failed bool       `json:",omitempty"`
 	TTL    Time       `json:",omitempty"`
 	KVs    []KeyValue `json:",omitempty"`
+	Count  int64      `json:",omitempty"`
+	More   bool       `json:",omitempty"`
+}
+
+// Shape says which part of a range a read returns. The zero value asks for all of it.
+type Shape struct {
+	KeysOnly, CountOnly, Descending bool
+	Limit                           int64
+	// MinMod leaves out the keys that were last changed before this revision.
+	MinMod int64
 }
 
 // Writes reports whether the call asks to store its Value.
@@ -166,11 +178,22 @@ func Digest(value []byte) string {
 type Watch struct {
 	Name string
 	Range
-	Start   int64
-	PrevKV  bool
-	Replies []Reply
+	Start  int64
+	PrevKV bool
+	// NoPuts and NoDeletes are the filters.
+	NoPuts, NoDeletes bool
+	Replies           []Reply
 	// Owed, if set, is a revision that the reader waited for on a healthy cluster.
 	Owed int64
+}
+
+// Wants reports whether a change is one for this watch.
+func (w *Watch) Wants(change KeyValue) bool {
+	filtered := w.NoPuts
+	if change.Deleted() {
+		filtered = w.NoDeletes
+	}
+	return !filtered && w.Contains(change.Key)
 }
 
 // Reply is one message to a watch: events, a progress notice or the compacted error.

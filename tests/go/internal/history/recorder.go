@@ -44,6 +44,13 @@ func (r *Recorder) AddWatch(watch *Watch) {
 	r.record.Watches = append(r.record.Watches, watch)
 }
 
+// EndedWatches returns the watches that have ended so far.
+func (r *Recorder) EndedWatches() []*Watch {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clip(r.record.Watches)
+}
+
 // AddFault records a fault at the present time.
 func (r *Recorder) AddFault(fault Fault) {
 	r.mu.Lock()

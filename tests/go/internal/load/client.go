@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/history"
 )
 
@@ -59,6 +60,7 @@ func dial(recorder *history.Recorder, attempts uint, endpoints []string) (*Clien
 	var err error
 	c.Etcd, err = clientv3.New(clientv3.Config{
 		Endpoints:            endpoints,
+		TLS:                  cluster.TLS(endpoints[0]),
 		MaxUnaryRetries:      attempts,
 		Logger:               zap.NewNop(),
 		DialKeepAliveTime:    10 * time.Second,
@@ -157,10 +159,10 @@ func (c *Client) Swap(ctx context.Context, key, expect string) history.Op {
 	return c.transact(ctx, op, key, []clientv3.Cmp{condition})
 }
 
-// Delete deletes a key.
-func (c *Client) Delete(ctx context.Context, key string) history.Op {
-	op := history.Op{Kind: history.Delete, Range: history.Range{Key: key}}
-	return c.transact(ctx, op, c.recorder.Prefix()+"last-delete", nil, clientv3.OpDelete(key))
+// Delete deletes a key or a range.
+func (c *Client) Delete(ctx context.Context, keys history.Range) history.Op {
+	op := history.Op{Kind: history.Delete, Range: keys}
+	return c.transact(ctx, op, c.recorder.Prefix()+"last-delete", nil, clientv3.OpDelete(keys.Key, clientv3.WithRange(keys.End)))
 }
 
 // Get reads a range linearizably.
@@ -168,24 +170,68 @@ func (c *Client) Get(ctx context.Context, keys history.Range) history.Op {
 	return c.Read(ctx, history.Op{Range: keys})
 }
 
-// Read reads op.Range as op.At and op.Serializable say.
+// Read reads op.Range as op.At, op.Serializable and op.Shape say.
 func (c *Client) Read(ctx context.Context, op history.Op) history.Op {
 	op.Kind = history.Get
-	options := []clientv3.OpOption{clientv3.WithRange(op.End), clientv3.WithRev(op.At)}
-	if op.Serializable {
+	return c.call(ctx, op, func(ctx context.Context, op *history.Op) error {
+		reply, err := c.Etcd.Do(ctx, request(*op))
+		if err == nil {
+			noteList(op, reply.Get().Header.Revision, (*pb.RangeResponse)(reply.Get()))
+		}
+		return err
+	})
+}
+
+// PutBetweenLists lists a range, puts a new value and lists it again, in one transaction. Each
+// list is recorded as a read at the revision that it must show.
+func (c *Client) PutBetweenLists(ctx context.Context, key string, list history.Op) history.Op {
+	put := history.Op{Kind: history.Put, Range: history.Range{Key: key}, Value: newValue(0)}
+	var reply *clientv3.TxnResponse
+	put = c.call(ctx, put, func(ctx context.Context, op *history.Op) (err error) {
+		if reply, err = c.Etcd.Txn(ctx).Then(request(list), clientv3.OpPut(key, op.Value), request(list)).Commit(); err == nil {
+			op.Revision = reply.Header.Revision
+		}
+		return err
+	})
+	if put.Outcome != history.OK {
+		return put
+	}
+	for step, at := range map[int]int64{0: put.Revision - 1, 2: put.Revision} {
+		read := history.Op{
+			Kind: history.Get, Node: put.Node, Call: put.Call, Return: put.Return, Outcome: history.OK,
+			Range: list.Range, Shape: list.Shape, At: at,
+		}
+		noteList(&read, put.Revision, reply.Responses[step].GetResponseRange())
+		c.recorder.Add(read)
+	}
+	return put
+}
+
+func request(read history.Op) clientv3.Op {
+	options := []clientv3.OpOption{clientv3.WithRange(read.End), clientv3.WithRev(read.At)}
+	if read.Serializable {
 		options = append(options, clientv3.WithSerializable())
 	}
-	return c.call(ctx, op, func(ctx context.Context, op *history.Op) error {
-		reply, err := c.Etcd.Get(ctx, op.Key, options...)
-		if err != nil {
-			return err
+	if shape := read.Shape; shape != nil {
+		options = append(options, clientv3.WithLimit(shape.Limit), clientv3.WithMinModRev(shape.MinMod))
+		if shape.KeysOnly {
+			options = append(options, clientv3.WithKeysOnly())
 		}
-		op.Revision = reply.Header.Revision
-		for _, kv := range reply.Kvs {
-			op.KVs = append(op.KVs, keyValue(kv))
+		if shape.CountOnly {
+			options = append(options, clientv3.WithCountOnly())
 		}
-		return nil
-	})
+		if shape.Descending {
+			options = append(options, clientv3.WithSort(clientv3.SortByKey, clientv3.SortDescend))
+		}
+	}
+	return clientv3.OpGet(read.Key, options...)
+}
+
+func noteList(read *history.Op, revision int64, reply *pb.RangeResponse) {
+	read.Revision, read.Count, read.More = revision, reply.Count, reply.More
+	for _, kv := range reply.Kvs {
+		read.KVs = append(read.KVs, keyValue(kv))
+	}
 }
 
 // WatchNow learns where a watch with no start revision would start.

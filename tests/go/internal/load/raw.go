@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/history"
 )
 
@@ -26,12 +27,24 @@ type RawStream struct {
 // OpenRaw opens a stream on its own connection, with one watch per follower, until ctx ends.
 func (l *Load) OpenRaw(ctx context.Context, endpoint string, followers ...*Follower) (*RawStream, error) {
 	const windowBytes = 64 << 10
-	conn, err := grpc.NewClient(strings.TrimPrefix(endpoint, "http://"),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(windowBytes))
+	security := insecure.NewCredentials()
+	if config := cluster.TLS(endpoint); config != nil {
+		security = credentials.NewTLS(config)
+	}
+	conn, err := grpc.NewClient(cluster.Address(endpoint), grpc.WithTransportCredentials(security), grpc.WithStaticStreamWindowSize(windowBytes))
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
+	return l.openRaw(ctx, conn, endpoint, followers)
+}
+
+// OpenRawBeside is OpenRaw on the connection that carries a client's other calls.
+func (l *Load) OpenRawBeside(ctx context.Context, c *Client, followers ...*Follower) (*RawStream, error) {
+	return l.openRaw(ctx, c.Etcd.ActiveConnection(), c.node, followers)
+}
+
+func (l *Load) openRaw(ctx context.Context, conn *grpc.ClientConn, endpoint string, followers []*Follower) (*RawStream, error) {
 	stream, err := pb.NewWatchClient(conn).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	if err != nil {
 		return nil, err

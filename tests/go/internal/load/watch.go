@@ -48,13 +48,13 @@ func (f *Follower) Watch() *history.Watch {
 	return &watch
 }
 
-// Last returns the last revision that this follower saw touch a range, or zero.
-func (f *Follower) Last(keys history.Range) int64 {
+// Last returns the last revision that this follower saw of those that a watch wants, or zero.
+func (f *Follower) Last(watch *history.Watch) int64 {
 	replies := f.Watch().Replies
 	for i := len(replies) - 1; i >= 0; i-- {
 		events := replies[i].Events
 		for j := len(events) - 1; j >= 0; j-- {
-			if keys.Contains(events[j].Key) {
+			if watch.Wants(events[j].KeyValue) {
 				return events[j].Mod
 			}
 		}
@@ -70,6 +70,12 @@ func (f *Follower) Stream(ctx context.Context, c *Client) {
 	options := []clientv3.OpOption{clientv3.WithRange(f.watch.End), clientv3.WithRev(f.Next()), clientv3.WithProgressNotify()}
 	if f.watch.PrevKV {
 		options = append(options, clientv3.WithPrevKV())
+	}
+	if f.watch.NoPuts {
+		options = append(options, clientv3.WithFilterPut())
+	}
+	if f.watch.NoDeletes {
+		options = append(options, clientv3.WithFilterDelete())
 	}
 	for response := range c.Etcd.Watch(ctx, f.watch.Key, options...) {
 		if response.Err() != nil && response.CompactRevision == 0 {
@@ -116,7 +122,7 @@ func (f *Follower) Reach(ctx context.Context, revision int64) bool {
 // Settle waits for what the log says that the follower is owed, and returns the record. If ctx
 // ends first, the record shows the debt and the checker reports it.
 func (f *Follower) Settle(ctx context.Context, log *Follower) *history.Watch {
-	owed := log.Last(f.watch.Range)
+	owed := log.Last(f.Watch())
 	f.Reach(ctx, owed)
 	watch := f.Watch()
 	watch.Owed = owed

@@ -89,7 +89,7 @@ func (l *Load) write(ctx context.Context, c *Client) {
 	case chance(3):
 		c.Put(ctx, l.Key("blobs/%d", rand.IntN(blobCount)), rand.IntN(maxBlobBytes), 0)
 	case chance(5):
-		c.Delete(ctx, l.register())
+		c.Delete(ctx, history.Range{Key: l.register()})
 	default:
 		c.Put(ctx, l.register(), 0, 0)
 	}
@@ -161,7 +161,7 @@ func (l *Load) Watches() {
 		l.Go(func(ctx context.Context) {
 			for start := l.Log.Next(); ctx.Err() == nil; {
 				follower := NewFollower(history.Watch{Name: fmt.Sprint("steady-", position), Range: l.keys(), Start: start})
-				l.Watch(follower, func(ctx context.Context) { l.stay(ctx, follower, position) })
+				l.Watch(follower, func(ctx context.Context) { l.stay(steadyStream(ctx), follower, position) })
 				Until(ctx, func() bool { return follower.Compacted() != 0 })
 				start = follower.Compacted()
 			}
@@ -182,8 +182,11 @@ func (l *Load) Watches() {
 
 // steadyStream selects a stream for the lasting watches alone. etcd's client can panic if a
 // progress notice arrives on a stream where a watch is being cancelled.
-func steadyStream(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "stream", "steady")
+func steadyStream(ctx context.Context) context.Context { return OnStream(ctx, "steady") }
+
+// OnStream makes etcd's client put a watch on the stream of that name, on its one connection.
+func OnStream(ctx context.Context, name any) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "stream", fmt.Sprint(name))
 }
 
 // stay follows on the node in a position, and moves only if another node takes that position.
@@ -195,7 +198,7 @@ func (l *Load) stay(ctx context.Context, follower *Follower, position int) {
 			Until(stint, func() bool { return l.slot(position) != client })
 			cancel()
 		}()
-		follower.Follow(steadyStream(stint), client)
+		follower.Follow(stint, client)
 		cancel()
 	}
 }

@@ -50,6 +50,8 @@ var Catalogue = []Fault{
 	{"move-leader", moveLeader},
 	{"replace-member", replaceMember},
 	{"forget-membership", forgetMembership},
+	{"all-disks-slow", allDisksSlow},
+	{"risky-change", riskyChange},
 }
 
 // Select returns the named faults.

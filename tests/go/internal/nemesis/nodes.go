@@ -7,6 +7,7 @@ import (
 
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/disk"
+	"tidewater/tests/internal/load"
 	"tidewater/tests/internal/trial"
 )
 
@@ -249,4 +250,31 @@ func allDisksFull(t *trial.Trial) error {
 	t.Note("fill all disks")
 	defer hold(t)
 	return t.SetDisk(disk.State{Mode: disk.Full}, t.Members()...)
+}
+
+// allDisksSlow takes the leader away while an election's syncs outlast the election timeout.
+func allDisksSlow(t *trial.Trial) error {
+	leader, followers, err := t.Roles()
+	if err != nil {
+		return err
+	}
+	delay := time.Duration(500+t.Random.IntN(1500)) * time.Millisecond
+	t.Note("slow every fsync to %v", delay)
+	if err := t.SetDisk(disk.Slow(delay), t.Members()...); err != nil {
+		return err
+	}
+	hold(t)
+	if err := t.CutPower(leader); err != nil {
+		return err
+	}
+	// A write needs two syncs' time or so, which is more than a recorded call waits.
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	if !load.Until(ctx, func() bool {
+		_, err := t.On(followers[0]).Etcd.Put(ctx, "/unrecorded", "")
+		return err == nil
+	}) {
+		return errors.New("P8: a majority is up and connected, but its slow disks commit nothing")
+	}
+	return nil
 }

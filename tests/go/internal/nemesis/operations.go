@@ -2,6 +2,7 @@ package nemesis
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -169,4 +170,65 @@ func forgetMembership(t *trial.Trial) error {
 		return err
 	}
 	return t.Wipe(node)
+}
+
+// riskyChange takes away as many followers as can be spared, and at once asks any other node for a
+// change of voters that would leave no majority. It must be refused, and must not be made later.
+func riskyChange(t *trial.Trial) error {
+	leader, followers, err := t.Roles()
+	if err != nil {
+		return err
+	}
+	down := followers[:(len(t.Voters)-1)/2]
+	up := cluster.Except(t.Members(), down...)
+	needed := cluster.Except(t.Voters, down...)
+	var before *clientv3.MemberListResponse
+	list := func(into **clientv3.MemberListResponse) error {
+		return insist(func(ctx context.Context) (err error) {
+			*into, err = t.On(leader).Etcd.MemberList(ctx)
+			return err
+		})
+	}
+	if err := list(&before); err != nil || len(t.Voters)%2 == 0 { // An even number has one to spare.
+		return err
+	}
+	leaving := needed[t.Random.IntN(len(needed))]
+	entry := slices.IndexFunc(before.Members, func(m *pb.Member) bool { return slices.Contains(m.PeerURLs, leaving.PeerURL) })
+	joining, err := t.NewMember(t.Voters)
+	if err != nil {
+		return err
+	}
+	for _, node := range down {
+		if coin(t) {
+			t.Kill(node)
+		} else if err := isolate(t, node); err != nil {
+			return err
+		}
+	}
+	// What they sent last has arrived by the time that a write has gone round.
+	if err := t.AwaitCommit(leader); err != nil {
+		return err
+	}
+	via := up[t.Random.IntN(len(up))]
+	ctx, cancel := context.WithTimeout(context.Background(), load.CallTimeout)
+	defer cancel()
+	if coin(t) {
+		t.Note("ask %v to remove %v", via, leaving)
+		_, err = t.On(via).Etcd.MemberRemove(ctx, before.Members[entry].ID)
+	} else {
+		t.Note("ask %v to add %v as a voter", via, joining)
+		_, err = t.On(via).Etcd.MemberAdd(ctx, []string{joining.PeerURL})
+	}
+	if err == nil {
+		return errors.New("P8: a change that leaves no working majority was accepted")
+	}
+	t.Note("it says: %v", err)
+	var after *clientv3.MemberListResponse
+	if err := steps(func() error { return othersCommit(t, down...) }, t.Mend, func() error { return list(&after) }); err != nil {
+		return err
+	}
+	if len(after.Members) != len(before.Members) {
+		return fmt.Errorf("P3: a refused change was made: %v", after.Members)
+	}
+	return nil
 }

@@ -44,6 +44,8 @@ type Config struct {
 	// Direct leaves out the peers' proxies, so no link can be cut. They run in this process, and
 	// when its own load starves them they hold up heartbeats: a fault that nobody asked for.
 	Direct bool
+	// TLS is as in package cluster.
+	TLS bool
 	// PlainDisks leaves out the faulty disks, whose journal slows large writes.
 	PlainDisks bool
 	// Seed fixes the choice of faults. Timing still differs between runs.
@@ -75,7 +77,8 @@ func Start(config Config) (*Trial, error) {
 		return nil, err
 	}
 	t.Cluster, err = cluster.Start(cluster.Config{
-		Command: config.Command, Size: cmp.Or(config.Voters, 5), Dir: config.Dir, Flags: config.Flags, Direct: config.Direct,
+		Command: config.Command, Size: cmp.Or(config.Voters, 5), Dir: config.Dir, Flags: config.Flags,
+		Direct: config.Direct, TLS: config.TLS,
 		Prepare: func(node *cluster.Node) (err error) {
 			if t.disks[node], err = disk.New(library, node.DataDir); err == nil && !config.PlainDisks {
 				node.Env = t.disks[node].Env()
