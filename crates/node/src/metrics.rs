@@ -12,6 +12,8 @@ use prometheus_client::{
 };
 use tidewater_wire::NodeId;
 
+use crate::peer::Queueing;
+
 /// One label that names a peer.
 type ByPeer<M> = Family<[(&'static str, String); 1], M, fn() -> M>;
 
@@ -23,6 +25,7 @@ pub(crate) struct Metrics {
     pub log_sync: Histogram,
     pub apply: Histogram,
     pub checkpoint: Histogram,
+    pub queueing: Queueing,
     sent_bytes: ByPeer<Counter>,
     received_bytes: ByPeer<Counter>,
     sent_failures: ByPeer<Counter>,
@@ -53,6 +56,7 @@ impl Default for Metrics {
             log_sync: seconds(),
             apply: seconds(),
             checkpoint: seconds(),
+            queueing: Queueing::default(),
             sent_bytes: Family::default(),
             received_bytes: Family::default(),
             sent_failures: Family::default(),

@@ -191,6 +191,11 @@ impl Node {
         *report = Some((worst.max(lag), any_clients || has_clients));
     }
 
+    /// How long this machine's packets now stand in a queue, beyond the network's usual delay.
+    pub fn network_queue(&self) -> Duration {
+        self.shared.metrics.queueing.standing(Instant::now())
+    }
+
     /// The members in order of id. One that has never started has no name or client URLs.
     pub fn members(&self) -> Vec<pb::Member> {
         let members = self.shared.store.membership().members.into_iter();

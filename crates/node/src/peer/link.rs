@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     io,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -18,12 +18,15 @@ use tokio::{
 
 use super::{
     frame::{self, Kind},
-    handshake::Stream,
+    handshake::{Lane, Stream},
     mesh::Event,
+    queueing::{Path, Queueing},
 };
 use crate::metrics::PeerMetrics;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// On a busy control link, a ping rides with the messages this often, to time the network.
+const TIMING_INTERVAL: Duration = Duration::from_millis(20);
 /// A host that loses power sends no reset. Counting pings rather than time keeps a pause of our
 /// own from looking like the death of every peer.
 const MAX_SILENT_PINGS: u32 = 6;
@@ -37,18 +40,24 @@ const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
 pub struct Link {
     queued: Mutex<BytesMut>,
     wake_writer: Notify,
+    /// Whether more than pings and pongs is queued.
+    has_message: AtomicBool,
     silent_pings: AtomicU32,
     opened: Instant,
+    /// A bulk link's pings wait behind its own entries, and say nothing of the network.
+    times_network: bool,
     metrics: PeerMetrics,
 }
 
 impl Link {
-    pub fn new(metrics: PeerMetrics) -> Self {
+    pub fn new(lane: Lane, metrics: PeerMetrics) -> Self {
         Self {
             queued: Mutex::default(),
             wake_writer: Notify::new(),
+            has_message: AtomicBool::new(false),
             silent_pings: AtomicU32::new(0),
             opened: Instant::now(),
+            times_network: lane == Lane::Control,
             metrics,
         }
     }
@@ -60,6 +69,8 @@ impl Link {
             self.metrics.sent_failures.inc();
             return;
         }
+        self.has_message
+            .fetch_or(matches!(kind, Kind::Message), Relaxed);
         frame::put(&mut queued, kind, write);
         self.wake_writer.notify_one();
     }
@@ -70,12 +81,13 @@ impl Link {
         mut stream: Stream,
         peer: NodeId,
         events: &mpsc::Sender<Event>,
+        queueing: &Queueing,
     ) -> io::Error {
         let (reader, writer) = tokio::io::split(stream.io());
         let Err(error) = tokio::select! {
             biased;
             result = self.write_all(writer) => result,
-            result = self.read_all(reader, peer, events) => result,
+            result = self.read_all(reader, peer, events, queueing) => result,
             result = self.keep_alive() => result,
         };
         self.metrics.sent_failures.inc();
@@ -83,10 +95,18 @@ impl Link {
     }
 
     async fn write_all(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let mut writing = BytesMut::new();
+        let (mut writing, mut timed_at) = (BytesMut::new(), self.opened);
         loop {
             self.wake_writer.notified().await;
             std::mem::swap(&mut writing, &mut self.queued.lock());
+            // Only beside a message: beside a pong, two distant peers would ping each other for ever.
+            if self.times_network
+                && self.has_message.swap(false, Relaxed)
+                && timed_at.elapsed() >= TIMING_INTERVAL
+            {
+                timed_at = Instant::now();
+                frame::put(&mut writing, Kind::Ping, |out| self.stamp(out));
+            }
             writer.write_all(&writing).await?;
             writer.flush().await?;
             self.metrics.sent_bytes.inc_by(writing.len() as u64);
@@ -102,8 +122,9 @@ impl Link {
         mut reader: impl AsyncRead + Unpin,
         peer: NodeId,
         events: &mpsc::Sender<Event>,
+        queueing: &Queueing,
     ) -> io::Result<Infallible> {
-        let mut input = BytesMut::new();
+        let (mut input, mut path) = (BytesMut::new(), Path::new(self.opened));
         loop {
             while let more @ 1.. = frame::missing(&input, frame::MAX_FRAME_BYTES)? {
                 if input.capacity() - input.len() < more.max(MIN_READ_BYTES) {
@@ -127,19 +148,26 @@ impl Link {
                 }
                 (Kind::Pong, mut stamp) => {
                     let sent = stamp.try_get_u64_le().map_err(frame::invalid)?;
-                    let trip = (self.opened.elapsed()).saturating_sub(Duration::from_micros(sent));
+                    let now = Instant::now();
+                    let trip = (now - self.opened).saturating_sub(Duration::from_micros(sent));
                     self.metrics.round_trip.observe(trip.as_secs_f64());
+                    if self.times_network {
+                        queueing.observe(path.wait_in(trip, now), now);
+                    }
                 }
             }
         }
+    }
+
+    fn stamp(&self, out: &mut BytesMut) {
+        out.put_u64_le(self.opened.elapsed().as_micros() as u64);
     }
 
     async fn keep_alive(&self) -> io::Result<Infallible> {
         let mut pings = tokio::time::interval(PING_INTERVAL);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.silent_pings.fetch_add(1, Relaxed) <= MAX_SILENT_PINGS {
-            let stamp = self.opened.elapsed().as_micros() as u64;
-            self.send(Kind::Ping, |out| out.put_u64_le(stamp));
+            self.send(Kind::Ping, |out| self.stamp(out));
             pings.tick().await;
         }
         Err(io::Error::new(

@@ -269,10 +269,17 @@ impl Tasks {
             lane,
             dialled,
         };
-        let link = Arc::new(Link::new(self.metrics.peer(peer)));
+        let link = Arc::new(Link::new(lane, self.metrics.peer(peer)));
         // Sending fails only when the node is stopping.
         let _ = self.events.send(Event::Opened(slot, link.clone())).await;
-        let error = link.run(connection.stream, peer, &self.events).await;
+        let error = link
+            .run(
+                connection.stream,
+                peer,
+                &self.events,
+                &self.metrics.queueing,
+            )
+            .await;
         tracing::debug!(%peer, ?lane, %error, "a peer link closed");
         let _ = self.events.send(Event::Closed(slot, link)).await;
     }

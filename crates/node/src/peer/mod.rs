@@ -9,6 +9,7 @@ pub(crate) mod frame;
 mod handshake;
 mod link;
 mod mesh;
+mod queueing;
 
 use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 
@@ -16,6 +17,7 @@ pub use call::{Caller, answer_calls};
 pub use handshake::{Connection, Credentials, Lane};
 pub use mesh::{Arrival, Mesh};
 use parking_lot::Mutex;
+pub use queueing::Queueing;
 use tidewater_wire::{NodeId, Url};
 
 /// A runtime that runs only on the thread that blocks on it.

@@ -23,10 +23,6 @@ use super::{
 };
 
 const USUAL_HOLD: Duration = Duration::from_millis(160);
-/// While renewals are slow, the hold grows by this many times their extra delay, and the allowance
-/// shrinks in the square of that proportion.
-const CONGESTION_FACTOR: u32 = 8;
-const CONGESTED_HOLD: Duration = Duration::from_secs(2);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);
 
@@ -127,7 +123,7 @@ async fn serve_connections(shard: Rc<Shard>) {
             continue;
         };
         let now = Instant::now();
-        let hold = CONGESTED_HOLD.min(USUAL_HOLD + shard.rounds.congestion() * CONGESTION_FACTOR);
+        let hold = USUAL_HOLD + shard.congestion.extra_hold(shard.rounds.congestion());
         let scale = USUAL_HOLD.div_duration_f64(hold).powi(2);
         allowance.update(now, shard.activity.take(), scale);
         shard

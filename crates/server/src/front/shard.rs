@@ -23,6 +23,7 @@ use tokio::{
 use super::{
     admission::{self, Usage},
     allowance::Activity,
+    congestion::Congestion,
     connection::{CHECK_EVERY, Connection},
     fan_out::{self, Schedule},
     listener::Arrival,
@@ -57,6 +58,7 @@ pub(crate) struct Shard {
     pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Reader>>,
     pub(super) schedule: Schedule,
+    pub(super) congestion: Congestion,
     /// Since the fan-out last looked.
     pub(super) activity: Cell<Activity>,
     /// TLS clients wait here, since a handshake can take as long as a hundred renewals.
@@ -144,6 +146,7 @@ impl Shard {
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             schedule: Schedule::default(),
+            congestion: Congestion::default(),
             activity: Cell::default(),
             handshakes: Turnstile::newest_first_after(HANDSHAKE_PATIENCE),
             entrance: Turnstile::default(),
@@ -226,6 +229,7 @@ impl Shard {
     async fn beat(self: Rc<Self>) {
         loop {
             self.server.load.beat(self.index);
+            self.congestion.observe(self.node().network_queue());
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
             load.waiting_connections.set(self.entrance.waiting() as u64);

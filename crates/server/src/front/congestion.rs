@@ -1,0 +1,69 @@
+//! Makes events give way when the machine's network is full.
+//!
+//! Events are most of a node's packets, and the only ones that can be made fewer: held twice as
+//! long, the same events take half the writes. A starting instance makes 27 round trips in a row,
+//! so each millisecond of queue on the link costs it 27. The shard therefore lengthens its hold
+//! for as long as a queue stands, and shortens it slowly once there is none.
+//!
+//! ```text
+//! queue on the link     0 ms     3 ms    10 ms    20 ms or more
+//! hold, each second   -180 ms     0     +420 ms      +1 s
+//! ```
+
+use std::{cell::Cell, time::Duration};
+
+use super::load::BEAT;
+
+/// A busy network or host delays pings by this much without being full.
+const TOLERATED_QUEUE: Duration = Duration::from_millis(3);
+/// Each beat moves the hold by this many times the queue's distance from what is tolerated. A hold
+/// that shrinks sends two beats' streams in one, so shrinking much faster would refill the link.
+const GAIN: u32 = 3;
+/// Past this, events are few beside requests and renewals, and a longer hold saves little.
+const MOST_FOR_A_QUEUE: Duration = Duration::from_secs(1);
+
+/// While renewals are slow, sessions are at stake, and the hold grows at once by this many times
+/// their extra delay. That also serves a node with no peers to time.
+const RENEWAL_FACTOR: u32 = 8;
+const MOST_FOR_RENEWALS: Duration = Duration::from_millis(1840);
+
+#[derive(Default)]
+pub(super) struct Congestion {
+    for_queue: Cell<Duration>,
+}
+
+impl Congestion {
+    /// `renewal_delay` is how much longer than usual renewals have lately taken.
+    pub fn extra_hold(&self, renewal_delay: Duration) -> Duration {
+        let for_renewals = MOST_FOR_RENEWALS.min(renewal_delay * RENEWAL_FACTOR);
+        self.for_queue.get().max(for_renewals)
+    }
+
+    /// Called every [`BEAT`].
+    pub fn observe(&self, queue: Duration) {
+        self.for_queue.update(|hold| {
+            let moved = (hold + queue * GAIN).saturating_sub(TOLERATED_QUEUE * GAIN);
+            // A hold that grows as fast as time passes has already stopped every delivery.
+            moved.min(hold + BEAT).min(MOST_FOR_A_QUEUE)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hold_grows_while_a_queue_stands_and_ends_after_it() {
+        let congestion = Congestion::default();
+        let hold_after = |beats, queue| {
+            (0..beats).for_each(|_| congestion.observe(queue));
+            congestion.extra_hold(Duration::ZERO)
+        };
+        assert_eq!(hold_after(100, TOLERATED_QUEUE), Duration::ZERO);
+        assert_eq!(hold_after(1, Duration::from_secs(5)), BEAT);
+        assert_eq!(hold_after(100, 5 * TOLERATED_QUEUE), MOST_FOR_A_QUEUE);
+        assert!(hold_after(20, Duration::ZERO) > MOST_FOR_A_QUEUE / 2);
+        assert_eq!(hold_after(100, Duration::ZERO), Duration::ZERO);
+    }
+}
