@@ -41,7 +41,7 @@ const HANDSHAKES_PER_PASS: usize = 32;
 const CONNECTION_SHARE: Usage = Usage::new(4096, 8 << 20);
 /// Past this much on the shard, a connection gets only `LEAST_SHARE`. It is more than the lane of
 /// writes holds, so that a flood is read and refused rather than left to age in its sockets. A call
-/// takes about 3 KiB, so this is some 130 MiB.
+/// takes about 5 KiB, so this is some 200 MiB.
 const FULL_SHARD: Usage = Usage::new(32_768, 32 << 20);
 const LEAST_SHARE: Usage = Usage::new(32, 64 << 10);
 /// Past this much on the shard, connections are read in shorter turns, so that renewals wait less.

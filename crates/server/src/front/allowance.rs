@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 
 /// About two thirds of a core.
 const WRITES_PER_SECOND: f64 = 28_000.0;
+/// So few cost neither the shard nor the network anything. Without them, a flood of requests on a
+/// slow disk would hold back a lone watcher's events for seconds.
+const LEAST_WRITES_PER_SECOND: f64 = 100.0;
 /// What reading a socket, doing what it asks and replying costs, in writes.
 const WRITES_PER_READ: f64 = 3.5;
 /// Writes that a quiet shard saves up, so that a rare change to everyone goes out unhindered.
@@ -61,7 +64,9 @@ impl Allowance {
         let share = 1.0 / (1.0 + self.newcomers);
         let earned = passed.as_secs_f64() * WRITES_PER_SECOND * scale;
         let spent = f64::from(activity.socket_reads) * WRITES_PER_READ;
-        self.writes = (self.writes + (earned - spent) * share).clamp(0.0, SAVED_WRITES * share);
+        let least = self.writes.clamp(0.0, 1.0) + passed.as_secs_f64() * LEAST_WRITES_PER_SECOND;
+        let writes = self.writes + (earned - spent) * share;
+        self.writes = writes.max(least).min(SAVED_WRITES * share);
     }
 
     pub fn has_write(&self) -> bool {
@@ -100,7 +105,7 @@ mod tests {
             socket_reads: 100,
             ..quiet
         };
-        assert_eq!(writes_in_a_second(allowance, busy), 0);
+        assert!((90..110).contains(&writes_in_a_second(allowance, busy)));
         let starting = Activity {
             newcomers: 1,
             ..quiet
