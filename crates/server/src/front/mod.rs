@@ -6,6 +6,7 @@
 
 pub(crate) mod admission;
 mod allowance;
+mod bandwidth_probe;
 mod congestion;
 pub(crate) mod connection;
 mod fan_out;

@@ -19,7 +19,7 @@ use futures_util::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{allowance::Activity, connection::Connection};
+use super::{allowance::Activity, bandwidth_probe::BandwidthProbe, connection::Connection};
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
@@ -137,6 +137,7 @@ struct Corked {
     written: usize,
     /// TLS may still hold bytes that it has accepted.
     needs_flush: bool,
+    probe: BandwidthProbe,
 }
 
 impl Cork {
@@ -146,6 +147,7 @@ impl Cork {
             held: Vec::new(),
             written: 0,
             needs_flush: false,
+            probe: BandwidthProbe::default(),
         })))
     }
 
@@ -203,11 +205,16 @@ impl AsyncWrite for Cork {
         if self.0.borrow().held.len() >= CORK_BYTES {
             ready!(self.poll_draw(cx))?;
         }
-        let held = &mut self.0.borrow_mut().held;
+        let Corked { held, probe, .. } = &mut *self.0.borrow_mut();
+        if let Some(withheld) = slices.first().and_then(|first| probe.withhold(first)) {
+            return Poll::Ready(Ok(withheld));
+        }
         if held.capacity() == 0 {
             *held = SPARES.with_borrow_mut(Vec::pop).unwrap_or_default();
         }
-        Poll::Ready(io::Write::write_vectored(held, slices))
+        let written = io::Write::write_vectored(held, slices)?;
+        probe.note_written(written);
+        Poll::Ready(Ok(written))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -215,6 +222,8 @@ impl AsyncWrite for Cork {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Corked { held, probe, .. } = &mut *self.0.borrow_mut();
+        held.extend_from_slice(probe.note_flushed());
         Poll::Ready(Ok(()))
     }
 
