@@ -54,33 +54,59 @@ func TestEventsStayTimelyBesideAStormAndUnreadStreams(t *testing.T) {
 	require.Less(t, delay, longestHold+maxStall())
 }
 
-// P8: clients that do nothing but shake hands, beside as many that connect and say nothing.
+// clientHello returns the first bytes of a TLS handshake.
+func clientHello(endpoint string) ([]byte, error) {
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, cluster.TLS(endpoint)).Handshake()
+	hello := make([]byte, 16<<10)
+	length, err := far.Read(hello)
+	return hello[:length], err
+}
+
+// P8: clients that do nothing but shake hands. Most leave once the server has done its part, or
+// this one process would tire before the nodes do. A few finish, and a few never say anything.
 func TestHandshakeFloodCostsNoSession(t *testing.T) {
+	const oneIn = 25
 	s := start(t, trial.Config{Direct: true, Voters: 3, Replicas: 1, PlainDisks: true, TLS: true})
-	nodes, clients := s.Members(), sized(400, 5000)
-	var handshakes atomic.Int64
+	nodes, clients := s.Members(), sized(3000, 15_000)
+	hello, err := clientHello(nodes[0].ClientURL)
+	s.must(err)
+	var answered, finished atomic.Int64
+	shake := func(ctx context.Context, i int) {
+		endpoint := nodes[i%len(nodes)].ClientURL
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", cluster.Address(endpoint))
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		switch i % oneIn {
+		case 0:
+			if tls.Client(conn, cluster.TLS(endpoint)).Handshake() == nil {
+				finished.Add(1)
+			}
+			return
+		case 1:
+		default:
+			_, _ = conn.Write(hello) // The read fails too.
+		}
+		if _, err := conn.Read(make([]byte, 1)); err == nil {
+			answered.Add(1)
+		}
+	}
 	s.undisturbed(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, sized(sessionTTL+2*time.Second, time.Minute))
 		defer cancel()
 		s.must(each(clients, clients, func(i int) error {
-			endpoint := nodes[i%len(nodes)].ClientURL
-			silent, err := net.Dial("tcp", cluster.Address(endpoint))
-			if err != nil {
-				return err
-			}
-			defer silent.Close()
-			dialer := tls.Dialer{Config: cluster.TLS(endpoint)}
 			for ctx.Err() == nil {
-				if conn, err := dialer.DialContext(ctx, "tcp", cluster.Address(endpoint)); err == nil {
-					handshakes.Add(1)
-					conn.Close()
-				}
+				shake(ctx, i)
 			}
 			return nil
 		}))
 	})
-	t.Logf("%d handshakes", handshakes.Load())
-	require.Greater(t, handshakes.Load(), int64(clients), "new clients were starved")
+	t.Logf("%d handshakes were answered, and %d more finished", answered.Load(), finished.Load())
+	require.Positive(t, finished.Load(), "new clients were starved")
 }
 
 // P8: disks that are all slow are no reason to change the leader, or to lose a session.
