@@ -1,4 +1,4 @@
-//! Makes events give way when the machine's network is full.
+//! Makes events, and then new clients, give way when the machine's network is full.
 //!
 //! Events are most of a node's packets, and the only ones that can be made fewer: held twice as
 //! long, the same events take half the writes. A starting instance makes 27 round trips in a row,
@@ -8,7 +8,11 @@
 //! ```text
 //! queue on the link     0 ms     3 ms    10 ms    20 ms or more
 //! hold, each second   -180 ms     0     +420 ms      +1 s
+//! between new clients    0        0        4 ms    14 ms or more
 //! ```
+//!
+//! A queue that still grows is the lists of starting clients. So each new client waits about as
+//! long as the queue is, which keeps a few dozen starting on a shard however slow the link is.
 
 use std::{cell::Cell, time::Duration};
 
@@ -27,9 +31,20 @@ const MOST_FOR_A_QUEUE: Duration = Duration::from_secs(1);
 const RENEWAL_FACTOR: u32 = 8;
 const MOST_FOR_RENEWALS: Duration = Duration::from_millis(1840);
 
+/// New clients pause for as long as the queue is beyond this.
+const CROWDED_QUEUE: Duration = Duration::from_millis(6);
+/// The part of a pause that outlasts a beat. If it ended with the queue, thousands of waiting
+/// clients would come in before the first of them had asked for its lists.
+const PAUSE_KEPT: f64 = 0.95;
+/// A queue that new clients did not cause must not shut them out.
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// Timers count whole milliseconds.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(500);
+
 #[derive(Default)]
 pub(super) struct Congestion {
     for_queue: Cell<Duration>,
+    admission_pause: Cell<Duration>,
 }
 
 impl Congestion {
@@ -39,8 +54,16 @@ impl Congestion {
         self.for_queue.get().max(for_renewals)
     }
 
+    /// How long to wait before letting the next new client in.
+    pub fn admission_pause(&self) -> Option<Duration> {
+        Some(self.admission_pause.get()).filter(|&pause| pause >= SHORTEST_PAUSE)
+    }
+
     /// Called every [`BEAT`].
     pub fn observe(&self, queue: Duration) {
+        let wanted = LONGEST_PAUSE.min(queue.saturating_sub(CROWDED_QUEUE));
+        self.admission_pause
+            .update(|pause| wanted.max(pause.mul_f64(PAUSE_KEPT)));
         self.for_queue.update(|hold| {
             let moved = (hold + queue * GAIN).saturating_sub(TOLERATED_QUEUE * GAIN);
             // A hold that grows as fast as time passes has already stopped every delivery.
@@ -65,5 +88,18 @@ mod tests {
         assert_eq!(hold_after(100, 5 * TOLERATED_QUEUE), MOST_FOR_A_QUEUE);
         assert!(hold_after(20, Duration::ZERO) > MOST_FOR_A_QUEUE / 2);
         assert_eq!(hold_after(100, Duration::ZERO), Duration::ZERO);
+    }
+
+    #[test]
+    fn new_clients_pause_at_once_and_a_lull_does_not_let_them_all_in() {
+        let congestion = Congestion::default();
+        let pause_after = |beats, queue| {
+            (0..beats).for_each(|_| congestion.observe(queue));
+            congestion.admission_pause()
+        };
+        assert_eq!(pause_after(100, CROWDED_QUEUE), None);
+        assert_eq!(pause_after(1, Duration::from_secs(5)), Some(LONGEST_PAUSE));
+        assert!(pause_after(10, Duration::ZERO) > Some(LONGEST_PAUSE / 2));
+        assert_eq!(pause_after(100, Duration::ZERO), None);
     }
 }

@@ -15,6 +15,7 @@ mod lane;
 mod listener;
 pub(crate) mod load;
 mod outbox;
+mod pinning;
 pub(crate) mod rounds;
 pub(crate) mod shard;
 pub(crate) mod socket;

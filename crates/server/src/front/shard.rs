@@ -8,7 +8,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use slab::Slab;
 use tidewater_node::{Node, Priority};
 use tidewater_state::ListCache;
@@ -29,6 +28,7 @@ use super::{
     listener::Arrival,
     load::{BEAT, ShardLoad},
     outbox::Reader,
+    pinning::Pinning,
     rounds::Rounds,
     turnstile::Turnstile,
 };
@@ -91,9 +91,6 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
     let thread = std::thread::Builder::new().name(format!("shard-{index}"));
     thread.spawn(move || {
         Priority::Clients.apply();
-        if let Err(error) = keep_to_own_core(index, server.load.shards.len()) {
-            tracing::debug!(%error, "cannot pin a shard to a core");
-        }
         let runtime = Builder::new_current_thread()
             .enable_all()
             .build_local(LocalOptions::default())
@@ -120,21 +117,6 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
         });
     })?;
     Ok(arrivals)
-}
-
-/// If there is a shard for every core, each keeps to one. A shard that is left to the scheduler is
-/// often woken beside another while a core is idle, and then waits out a whole time slice.
-fn keep_to_own_core(index: usize, shards: usize) -> rustix::io::Result<()> {
-    let allowed = sched_getaffinity(None)?;
-    let cores: Vec<_> = (0..CpuSet::MAX_CPU)
-        .filter(|&core| allowed.is_set(core))
-        .collect();
-    if cores.len() != shards {
-        return Ok(());
-    }
-    let mut own = CpuSet::new();
-    own.set(cores[index]);
-    sched_setaffinity(None, &own)
 }
 
 impl Shard {
@@ -217,18 +199,25 @@ impl Shard {
         }
     }
 
-    /// While renewals are slow, new clients start one for each round trip to a majority. If the disk
+    /// New clients are spaced out while the link has a queue.
+    ///
+    /// While renewals are slow, only one starts for each round trip to a majority. If the disk
     /// is what is slow, that costs them little. If it is the network, more clients than it can
     /// carry would cost those already up their sessions.
     async fn wait_out_congestion(&self) {
+        if let Some(pause) = self.congestion.admission_pause() {
+            tokio::time::sleep(pause).await;
+        }
         if self.rounds.congestion() > CONGESTED {
             let _ = tokio::time::timeout(LONGEST_CONGESTION_WAIT, self.confirm()).await;
         }
     }
 
     async fn beat(self: Rc<Self>) {
+        let mut pinning = Pinning::new(self.index, self.server.load.shards.len());
         loop {
             self.server.load.beat(self.index);
+            pinning.iter_mut().for_each(Pinning::beat);
             self.congestion.observe(self.node().network_queue());
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
