@@ -1,6 +1,5 @@
 //! `raw`: the speed of single operations, from one client and from many, each in a closed loop.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,8 +10,6 @@ use futures_util::future::try_join_all;
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
 use tidewater_wire::pb::request_op::Request;
 use tidewater_wire::{KeyRange, Method, Status, lockpb, pb};
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout_at;
 
@@ -55,34 +52,8 @@ struct Client {
     lock_held: Arc<AtomicBool>,
 }
 
-/// A thread for each core, each with a runtime of its own. In one shared runtime, handing sockets
-/// and tasks between threads makes the drill, and not the store, the limit.
-struct Threads(Vec<(Handle, oneshot::Sender<()>)>);
-
-impl Threads {
-    /// They end when this is dropped.
-    fn start() -> io::Result<Self> {
-        let start_one = |_| {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
-            let (handle, (running, ended)) = (runtime.handle().clone(), oneshot::channel());
-            std::thread::spawn(move || runtime.block_on(ended));
-            Ok((handle, running))
-        };
-        let cores = std::thread::available_parallelism()?.get();
-        (0..cores)
-            .map(start_one)
-            .collect::<io::Result<_>>()
-            .map(Self)
-    }
-
-    fn of(&self, client: u32) -> &Handle {
-        &self.0[client as usize % self.0.len()].0
-    }
-}
-
 pub async fn run(run: &Run<'_>) -> anyhow::Result<Report> {
     let (origin, duration) = (run.clock.now(), run.fleet.shape.duration);
-    let threads = Threads::start()?;
     let mut findings = Findings::default();
     let mut answers = Check::new("every answer was right", "operations");
     for count in [1, run.args.fleet.clients] {
@@ -98,8 +69,7 @@ pub async fn run(run: &Run<'_>) -> anyhow::Result<Report> {
             let (mut latencies, mut wrong) = (Latencies::default(), 0);
             for turn in 0..turns {
                 let numbers = turn..turn + count;
-                for (theirs, their_wrong) in
-                    play(run, &threads, numbers, operation, duration / turns).await?
+                for (theirs, their_wrong) in play(run, numbers, operation, duration / turns).await?
                 {
                     latencies.merge(&theirs);
                     wrong += their_wrong;
@@ -135,15 +105,12 @@ pub async fn run(run: &Run<'_>) -> anyhow::Result<Report> {
 /// Returns each client's latencies, and how many of its answers were wrong.
 async fn play(
     run: &Run<'_>,
-    threads: &Threads,
     numbers: Range<u32>,
     operation: Operation,
     duration: Duration,
 ) -> Result<Vec<(Latencies, u64)>, Status> {
     let lock_held = Arc::default();
-    let clients = numbers
-        .clone()
-        .map(|number| Client::new(run, threads, number, operation, &lock_held));
+    let clients = numbers.map(|number| Client::new(run, number, operation, &lock_held));
     let clients = try_join_all(clients).await?;
     let leases: Vec<_> = clients
         .iter()
@@ -151,10 +118,10 @@ async fn play(
         .filter(|&lease| lease != 0)
         .collect();
     let deadline = run.clock.now() + duration;
-    let mut tasks = JoinSet::new();
-    for (number, client) in numbers.zip(clients) {
-        tasks.spawn_on(client.repeat(operation, deadline), threads.of(number));
-    }
+    let tasks: JoinSet<_> = clients
+        .into_iter()
+        .map(|client| client.repeat(operation, deadline))
+        .collect();
     let outcomes = tasks.join_all().await;
     try_join_all(leases.into_iter().map(|lease| run.pool.revoke(lease))).await?;
     outcomes.into_iter().collect()
@@ -163,19 +130,11 @@ async fn play(
 impl Client {
     async fn new(
         run: &Run<'_>,
-        threads: &Threads,
         number: u32,
         operation: Operation,
         lock_held: &Arc<AtomicBool>,
     ) -> Result<Self, Status> {
-        // A connection is driven by the runtime that opened it.
-        let pool = run.pool.clone();
-        let connect = async move { pool.dialer.connect(number as usize).await };
-        let link = threads
-            .of(number)
-            .spawn(connect)
-            .await
-            .expect("the threads outlive their clients")?;
+        let link = run.pool.dialer.connect(number as usize).await?;
         link.log_in().await?;
         let mut lock = lockpb::LockRequest {
             name: run.fleet.keys.unaudited("lock"),
