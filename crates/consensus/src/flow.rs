@@ -48,7 +48,7 @@ pub const FULL_ROUND_BYTES: usize = 8 << 10;
 /// A round that serves this many means that waiting will gather more.
 const BUSY_ROUND: usize = 3;
 
-/// Starts a round at once when idle, and about once a millisecond when busy.
+/// Starts a round at once when idle, about once a millisecond when busy, and sooner when full.
 #[derive(Default)]
 pub struct Pacer {
     started: Duration,
@@ -74,5 +74,20 @@ impl Pacer {
     pub fn start_round(&mut self, now: Duration, served: usize) {
         (self.started, self.gap) = (now, ROUND_GAP);
         self.busy = served >= BUSY_ROUND;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_round_that_is_full_starts_sooner() {
+        let (mut pacer, now) = (Pacer::default(), Duration::from_secs(1));
+        pacer.start_round(now, BUSY_ROUND);
+        pacer.note_full();
+        assert_eq!(pacer.next_round(false), now + FULL_ROUND_GAP);
+        pacer.start_round(now, BUSY_ROUND);
+        assert_eq!(pacer.next_round(false), now + ROUND_GAP);
     }
 }

@@ -301,6 +301,17 @@ mod tests {
     }
 
     #[test]
+    fn a_full_lane_refuses_a_busy_flow_rather_than_the_busiest() {
+        let (lane, busiest, busy) = (Lane::new(LIMITS), Flow::default(), Flow::default());
+        let _first = ['a', 'b', 'c'].map(|item| queued(&lane, &busiest, item, ITEM_BYTES));
+        let _second = queued(&lane, &busy, 'x', ITEM_BYTES);
+        let refused = lane.submit(&busy, 'y', ITEM_BYTES).now_or_never();
+        assert_eq!(refused, Some(Err(errors::REFUSED)));
+        let rounds = [(); 2].map(|()| String::from_iter(lane.take_round(usize::MAX).0));
+        assert_eq!(rounds, ["ab", "cx"]);
+    }
+
+    #[test]
     fn rounds_shrink_while_slow_and_grow_back() {
         let limits = LaneLimits {
             round_bytes: 16 * ITEM_BYTES,
