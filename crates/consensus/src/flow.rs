@@ -82,11 +82,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_round_that_is_full_starts_sooner() {
+    fn only_the_round_that_is_hurried_starts_sooner() {
         let (mut pacer, now) = (Pacer::default(), Duration::from_secs(1));
         pacer.start_round(now, BUSY_ROUND);
-        pacer.note_full();
-        assert_eq!(pacer.next_round(false), now + FULL_ROUND_GAP);
+        pacer.hurry();
+        assert_eq!(pacer.next_round(false), now + SHORT_GAP);
         pacer.start_round(now, BUSY_ROUND);
         assert_eq!(pacer.next_round(false), now + ROUND_GAP);
     }
