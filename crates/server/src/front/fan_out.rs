@@ -12,13 +12,10 @@ use std::{
 };
 
 use tidewater_watch::Lane;
-use tokio::{
-    sync::Notify,
-    task::{spawn_local, yield_now},
-};
+use tokio::task::{spawn_local, yield_now};
 
 use super::{
-    allowance::Allowance, connection::Connection, outbox::Line, shard::Shard,
+    allowance::Allowance, connection::Connection, outbox::Lines, shard::Shard,
     subscription::rules_version,
 };
 
@@ -41,8 +38,7 @@ const BYTE_TIME: Duration = Duration::from_nanos(3);
 /// A shard's deliveries.
 #[derive(Default)]
 pub(super) struct Schedule {
-    line: Line,
-    filled: Notify,
+    lines: Lines,
     /// What watch streams have written in the present pass.
     written_bytes: Cell<usize>,
 }
@@ -63,6 +59,7 @@ impl Connection {
 pub(super) fn start(shard: &Rc<Shard>) {
     spawn_local(follow_changes(Rc::clone(shard)));
     spawn_local(serve_connections(Rc::clone(shard)));
+    spawn_local(serve_express(Rc::clone(shard)));
 }
 
 impl Shard {
@@ -78,9 +75,8 @@ impl Shard {
             let now = Instant::now();
             for _ in 0..places {
                 hub.take_due(Lane::FanOut)
-                    .inspect(|reader| self.schedule.line.hold(reader, now));
+                    .inspect(|reader| self.schedule.lines.hold(reader, now));
             }
-            self.schedule.filled.notify_one();
         }
         more
     }
@@ -113,15 +109,14 @@ async fn follow_changes(shard: Rc<Shard>) {
 }
 
 async fn serve_connections(shard: Rc<Shard>) {
-    let schedule = &shard.schedule;
+    let (schedule, line) = (&shard.schedule, &shard.schedule.lines.all);
     let mut allowance = Allowance::new(Instant::now());
     let mut slice = SLICE;
     loop {
-        let Some(oldest) = schedule.line.oldest() else {
+        if line.oldest().is_none() {
             shard.load().delivery_lag_ms.set(0);
-            schedule.filled.notified().await;
-            continue;
-        };
+        }
+        let oldest = line.occupied().await;
         let now = Instant::now();
         let hold = USUAL_HOLD + shard.congestion.extra_hold(shard.rounds.congestion());
         let scale = USUAL_HOLD.div_duration_f64(hold).powi(2);
@@ -132,14 +127,14 @@ async fn serve_connections(shard: Rc<Shard>) {
             .set((now - oldest).as_millis() as u64);
         let mut served = 0;
         while served < slice
-            && let Some(since) = schedule.line.oldest()
+            && let Some(since) = line.oldest()
             && (allowance.has_write() || now - since >= hold)
         {
-            schedule.line.release_oldest();
+            line.release_oldest();
             served += 1;
             allowance.spend_write();
         }
-        if served < slice && schedule.line.oldest().is_some() {
+        if served < slice && line.oldest().is_some() {
             tokio::time::sleep(REST).await;
             slice = SLICE;
             continue;
@@ -148,6 +143,16 @@ async fn serve_connections(shard: Rc<Shard>) {
         yield_now().await;
         let rush = shard.entrance.waiting() >= RUSH_NEWCOMERS;
         slice = next_slice(now.elapsed(), served, schedule.written_bytes.get(), rush);
+    }
+}
+
+/// One write a millisecond costs little, and keeps a few monitors current through any storm.
+async fn serve_express(shard: Rc<Shard>) {
+    let line = &shard.schedule.lines.express;
+    loop {
+        line.occupied().await;
+        line.release_oldest();
+        tokio::time::sleep(REST).await;
     }
 }
 

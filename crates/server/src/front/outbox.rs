@@ -14,6 +14,8 @@ use tokio::sync::Notify;
 
 /// A proxy's connection may have thousands of streams, which must not all run in one pass.
 const STREAMS_PER_RELEASE: usize = 32;
+/// A connection with no more than this is likely a monitor or a controller, not one of a fleet.
+const FEW_WATCHES: usize = 4;
 
 /// What a hub keeps for each stream.
 pub(super) struct Reader {
@@ -27,9 +29,14 @@ pub(super) struct Outbox {
     streams: RefCell<VecDeque<Rc<Notify>>>,
     /// When it joined its [`Line`], unless it is empty.
     since: Cell<Option<Instant>>,
+    has_few_watches: Cell<bool>,
 }
 
 impl Outbox {
+    pub fn note_watches(&self, count: usize) {
+        self.has_few_watches.set(count <= FEW_WATCHES);
+    }
+
     /// Lets events go with a write that is about to be made anyway. Those held for `overdue` stay:
     /// the shard is then short of time, and the write should not wait for them.
     pub fn release_early(&self, overdue: Duration) {
@@ -52,11 +59,15 @@ impl Outbox {
     }
 }
 
-/// One that was released early keeps its old place until that reaches the front.
+/// A shard's connections that are owed events.
 #[derive(Default)]
-pub(super) struct Line(RefCell<VecDeque<(Instant, Rc<Outbox>)>>);
+pub(super) struct Lines {
+    pub all: Line,
+    /// Those with few watches stand here too, and leave by whichever line is quicker.
+    pub express: Line,
+}
 
-impl Line {
+impl Lines {
     pub fn hold(&self, reader: &Reader, now: Instant) {
         let outbox = &reader.outbox;
         outbox
@@ -65,13 +76,43 @@ impl Line {
             .push_back(Rc::clone(&reader.due));
         if outbox.since.get().is_none() {
             outbox.since.set(Some(now));
-            self.0.borrow_mut().push_back((now, Rc::clone(outbox)));
+            self.all.push(now, outbox);
+            if outbox.has_few_watches.get() {
+                self.express.push(now, outbox);
+            }
+        }
+    }
+}
+
+/// A connection that was released some other way keeps its old place until that reaches the front.
+#[derive(Default)]
+pub(super) struct Line {
+    places: RefCell<VecDeque<(Instant, Rc<Outbox>)>>,
+    filled: Notify,
+}
+
+impl Line {
+    fn push(&self, since: Instant, outbox: &Rc<Outbox>) {
+        let mut places = self.places.borrow_mut();
+        if places.is_empty() {
+            self.filled.notify_one();
+        }
+        places.push_back((since, Rc::clone(outbox)));
+    }
+
+    /// Waits until [`Line::oldest`] has an answer.
+    pub async fn occupied(&self) -> Instant {
+        loop {
+            match self.oldest() {
+                Some(since) => return since,
+                None => self.filled.notified().await,
+            }
         }
     }
 
     /// Since when the first connection has waited.
     pub fn oldest(&self) -> Option<Instant> {
-        let mut line = self.0.borrow_mut();
+        let mut line = self.places.borrow_mut();
         while line
             .pop_front_if(|(since, outbox)| outbox.since.get() != Some(*since))
             .is_some()
@@ -82,7 +123,7 @@ impl Line {
     /// Wakes the streams of the connection that [`Line::oldest`] spoke of. If it has too many for
     /// one turn, the rest go to the back, so that it cannot keep the others waiting.
     pub fn release_oldest(&self) {
-        let mut line = self.0.borrow_mut();
+        let mut line = self.places.borrow_mut();
         let Some((since, outbox)) = line.pop_front() else {
             return;
         };
@@ -115,30 +156,44 @@ mod tests {
 
     #[test]
     fn a_connections_streams_go_together_but_a_great_many_take_turns_with_others() {
-        let (line, now) = (Line::default(), Instant::now());
+        let (lines, now) = (Lines::default(), Instant::now());
         let (proxy, client) = (readers(STREAMS_PER_RELEASE + 5), readers(20));
         proxy
             .iter()
             .chain(&client)
-            .for_each(|reader| line.hold(reader, now));
+            .for_each(|reader| lines.hold(reader, now));
         for expected in [(STREAMS_PER_RELEASE, 0), (0, 20), (5, 0)] {
-            assert_eq!(line.oldest(), Some(now));
-            line.release_oldest();
+            assert_eq!(lines.all.oldest(), Some(now));
+            lines.all.release_oldest();
             assert_eq!((woken(&proxy), woken(&client)), expected);
         }
-        assert_eq!(line.oldest(), None);
+        assert_eq!(lines.all.oldest(), None);
+    }
+
+    #[test]
+    fn a_connection_with_few_watches_need_not_wait_for_the_fleet() {
+        let (lines, now) = (Lines::default(), Instant::now());
+        let (instance, monitor) = (readers(1), readers(1));
+        for (client, watches) in [(&instance, 20), (&monitor, 1)] {
+            client[0].outbox.note_watches(watches);
+            lines.hold(&client[0], now);
+        }
+        lines.express.release_oldest();
+        assert_eq!((woken(&instance), woken(&monitor)), (0, 1));
+        lines.all.release_oldest();
+        assert_eq!((lines.all.oldest(), lines.express.oldest()), (None, None));
     }
 
     #[test]
     fn an_early_release_starts_the_wait_again() {
-        let (line, now, client) = (Line::default(), Instant::now(), readers(1));
-        line.hold(&client[0], now);
+        let (lines, now, client) = (Lines::default(), Instant::now(), readers(1));
+        lines.hold(&client[0], now);
         client[0].outbox.release_early(Duration::ZERO);
         assert_eq!(woken(&client), 0);
         client[0].outbox.release_early(Duration::MAX);
         assert_eq!(woken(&client), 1);
         let later = now + Duration::from_secs(1);
-        line.hold(&client[0], later);
-        assert_eq!(line.oldest(), Some(later));
+        lines.hold(&client[0], later);
+        assert_eq!(lines.all.oldest(), Some(later));
     }
 }

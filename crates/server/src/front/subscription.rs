@@ -201,6 +201,9 @@ impl Subscription {
         self.connection
             .watches
             .update(|total| total - before + count);
+        self.connection
+            .outbox
+            .note_watches(self.connection.watches.get());
     }
 
     fn shard(&self) -> &Shard {
