@@ -43,6 +43,11 @@ const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
 const LIST_CACHE_BYTES: usize = 96 << 20;
 /// Less than clients allow for connecting.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
+/// With this many ended connections waiting, a few are cleared away between rests.
+const MASS_EXIT: usize = 64;
+const EXIT_REST: Duration = Duration::from_millis(1);
+/// A longer line moves faster, so that no rate of hang-ups makes it grow for ever.
+const ONE_MORE_EXIT_FOR: usize = 512;
 /// Connections shed in one check while descriptors are short.
 const SHED_PER_CHECK: usize = 256;
 /// Connections checked between two passes over the shard's other work.
@@ -111,7 +116,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
                     .turn(async || entering.wait_out_congestion().await)
                     .await
             });
-            spawn_local(async move { leaving.exit.turn(async || {}).await });
+            spawn_local(leaving.clear_away_ended());
             shard.follow_health().await;
             std::future::pending::<()>().await;
         });
@@ -211,6 +216,24 @@ impl Shard {
         if self.rounds.congestion() > CONGESTED {
             let _ = tokio::time::timeout(LONGEST_CONGESTION_WAIT, self.confirm()).await;
         }
+    }
+
+    /// Spreads a fleet's dead connections over about a second. Ending one can mean a write, such as
+    /// a candidate's withdrawal, and those would all queue ahead of the new fleet's.
+    async fn clear_away_ended(self: Rc<Self>) {
+        let since_rest = Cell::new(0);
+        let rest = async || {
+            let waiting = self.exit.waiting();
+            since_rest.update(|count| count + 1);
+            if waiting >= MASS_EXIT
+                && since_rest.get() > 2 + waiting / ONE_MORE_EXIT_FOR
+                && !self.server.seats.are_crowded()
+            {
+                since_rest.set(0);
+                tokio::time::sleep(EXIT_REST).await;
+            }
+        };
+        self.exit.turn(rest).await;
     }
 
     async fn beat(self: Rc<Self>) {

@@ -15,7 +15,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use futures_util::{
     FutureExt,
-    future::{Fuse, FusedFuture, LocalBoxFuture},
+    future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -42,7 +42,7 @@ pub(crate) struct Socket {
     start: Bytes,
     read_in_turn: usize,
     /// The client has hung up, and the connection waits for its turn to hear of it.
-    leaving: Option<Fuse<LocalBoxFuture<'static, io::Result<()>>>>,
+    leaving: Option<MaybeDone<LocalBoxFuture<'static, io::Result<()>>>>,
     connection: Rc<Connection>,
 }
 
@@ -54,6 +54,14 @@ impl Socket {
             read_in_turn: 0,
             leaving: None,
             connection,
+        }
+    }
+
+    /// Ready unless the client has hung up and the connection's turn to end is still to come.
+    fn poll_turn_to_end(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        match &mut self.leaving {
+            None | Some(MaybeDone::Gone) => Poll::Ready(()),
+            Some(leaving) => leaving.poll_unpin(cx),
         }
     }
 }
@@ -70,11 +78,9 @@ impl AsyncRead for Socket {
             self.start.advance(len);
             return Poll::Ready(Ok(()));
         }
+        ready!(self.poll_turn_to_end(cx));
         if let Some(leaving) = &mut self.leaving {
-            return match leaving.is_terminated() {
-                true => Poll::Ready(Ok(())),
-                false => leaving.poll_unpin(cx),
-            };
+            return Poll::Ready(Pin::new(leaving).take_output().unwrap_or(Ok(())));
         }
         let read_in_turn = std::mem::take(&mut self.read_in_turn);
         if read_in_turn >= self.connection.intake.turn_bytes() {
@@ -87,14 +93,15 @@ impl AsyncRead for Socket {
         let read = buf.filled().len() - before;
         if read == 0 && buf.remaining() > 0 {
             let shard = Rc::clone(&self.connection.shard);
+            let streams = Rc::clone(&self.connection.backlogs.streams);
             let leaving = async move {
+                streams.set_paused(true);
                 shard.exit.pass().await;
+                streams.set_paused(false);
                 outcome
             };
-            return self
-                .leaving
-                .insert(leaving.boxed_local().fuse())
-                .poll_unpin(cx);
+            self.leaving = Some(maybe_done(leaving.boxed_local()));
+            return self.poll_read(cx, buf);
         }
         outcome?;
         self.read_in_turn = read_in_turn + read;
@@ -112,6 +119,8 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        // The write would fail, and end the connection out of turn.
+        ready!(self.poll_turn_to_end(cx));
         let written = ready!(Pin::new(&mut self.io).poll_write(cx, bytes))?;
         self.connection.shard.load().bytes_sent.add(written as u64);
         Poll::Ready(Ok(written))
