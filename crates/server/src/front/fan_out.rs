@@ -15,7 +15,7 @@ use tidewater_watch::Lane;
 use tokio::task::{spawn_local, yield_now};
 
 use super::{
-    allowance::Allowance, connection::Connection, outbox::Lines, shard::Shard,
+    allowance::Allowance, connection::Connection, outbox::Lines, shard::Shard, slice::Slice,
     subscription::rules_version,
 };
 
@@ -23,17 +23,8 @@ const USUAL_HOLD: Duration = Duration::from_millis(160);
 /// How long to rest when the allowance is used up and nothing has been held for too long.
 const REST: Duration = Duration::from_millis(1);
 
-/// Connections served between two passes over the shard's other work. A starting instance makes 27
-/// round trips, and each waits for one such slice.
-const SLICE: usize = 3;
-/// When requests take long, slices grow to this part of their time, so that events cannot starve.
-const SHARE: f64 = 0.5;
-/// The same while new clients wait to start, since they need the store more than a late event does.
-const SHARE_IN_A_RUSH: f64 = 0.05;
+/// From this many new clients waiting to start, events give way to them.
 const RUSH_NEWCOMERS: usize = 16;
-/// About what a delivery takes. Its parts run in several tasks, so it cannot be timed.
-const WRITE_TIME: Duration = Duration::from_micros(25);
-const BYTE_TIME: Duration = Duration::from_nanos(3);
 
 /// A shard's deliveries.
 #[derive(Default)]
@@ -111,7 +102,7 @@ async fn follow_changes(shard: Rc<Shard>) {
 async fn serve_connections(shard: Rc<Shard>) {
     let (schedule, line) = (&shard.schedule, &shard.schedule.lines.all);
     let mut allowance = Allowance::new(Instant::now());
-    let mut slice = SLICE;
+    let mut slice = Slice::default();
     loop {
         if line.oldest().is_none() {
             shard.load().delivery_lag_ms.set(0);
@@ -126,7 +117,7 @@ async fn serve_connections(shard: Rc<Shard>) {
             .delivery_lag_ms
             .set((now - oldest).as_millis() as u64);
         let mut served = 0;
-        while served < slice
+        while served < slice.len()
             && let Some(since) = line.oldest()
             && (allowance.has_write() || now - since >= hold)
         {
@@ -134,15 +125,15 @@ async fn serve_connections(shard: Rc<Shard>) {
             served += 1;
             allowance.spend_write();
         }
-        if served < slice && line.oldest().is_some() {
+        if served < slice.len() && line.oldest().is_some() {
             tokio::time::sleep(REST).await;
-            slice = SLICE;
+            slice = Slice::default();
             continue;
         }
         schedule.written_bytes.set(0);
         yield_now().await;
         let rush = shard.entrance.waiting() >= RUSH_NEWCOMERS;
-        slice = next_slice(now.elapsed(), served, schedule.written_bytes.get(), rush);
+        slice.resize(now.elapsed(), served, schedule.written_bytes.get(), rush);
     }
 }
 
@@ -153,32 +144,5 @@ async fn serve_express(shard: Rc<Shard>) {
         line.occupied().await;
         line.release_oldest();
         tokio::time::sleep(REST).await;
-    }
-}
-
-/// How many connections to serve after a `pass` in which `served` of them wrote `bytes`.
-///
-/// Their own time does not count. If it did, heavy deliveries would lengthen the pass, and so the
-/// next slice, until a request waited for every connection on the shard.
-fn next_slice(pass: Duration, served: usize, bytes: usize, rush: bool) -> usize {
-    let deliveries = WRITE_TIME.mul_f64(served as f64) + BYTE_TIME.mul_f64(bytes as f64);
-    let each = WRITE_TIME.max(deliveries / served.max(1) as u32);
-    let (least, share) = match rush {
-        true => (1, SHARE_IN_A_RUSH),
-        false => (SLICE, SHARE),
-    };
-    least.max((pass.saturating_sub(deliveries).div_duration_f64(each) * share) as usize)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_slice_grows_with_the_time_of_requests_and_not_with_its_own() {
-        let pass = Duration::from_millis(10);
-        assert!(next_slice(pass, 3, 3_000, false) > 100);
-        assert!(next_slice(pass, 3, 3_000, true) < 20);
-        assert_eq!(next_slice(pass, 50, 50 * (64 << 10), false), SLICE);
     }
 }

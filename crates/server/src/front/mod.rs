@@ -18,6 +18,7 @@ mod outbox;
 mod pinning;
 pub(crate) mod rounds;
 pub(crate) mod shard;
+mod slice;
 pub(crate) mod socket;
 pub(crate) mod subscription;
 mod turnstile;
