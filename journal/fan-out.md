@@ -68,8 +68,63 @@ shards on one core while another idled.
 - In another run the host withheld half of the time. Every check passed, and ready p99 was 1,662 ms.
   The nodes have no spare CPU for such a host.
 
-## Not built
+## From 110 ms to under 50
 
-Sharing encoded list replies between clients. Records are already in wire form, so a list of 100 keys
-takes 7 to 22 µs to assemble, and a service's list changes about twice as often as any one shard is
-asked for it. Only the few most popular services would ever hit.
+A second pass, with `perf` cut by the second and a list of every slow instance's stages. Each row is
+one blip of 40,000 with 100,000 data keys; the drill had 11 cores, and builds ran on six others. The
+rest of the 110 ms was background writes at 2,000,000 keys ([checkpoints.md](checkpoints.md)).
+
+| Step | Ready p50 | Ready p99 | Worst second of expiry | Last seconds | Cores |
+|---|---|---|---|---|---|
+| `1ae0ada` | 21.4 | 47 | 114 | 34 to 42 | 8.5 |
+| The four changes below, and [kept lists](lists.md) (`16e5db0`) | 20.7 | 36 | 36 | 36 to 42 | 7.4 |
+| [Commit news and forwards sooner](rounds.md) (`a6b83f7`) | 12.5 | 27 | 38 | 26 to 30 | 7.5 |
+| The same with whole-program optimisation | 12.3 | 26 | 36 | 23 to 27 | 6.9 |
+
+Another run of the second row had a p99 of 173 ms: for 3 s, syncs stalled every 0.65 s, most likely
+behind other work on the disk.
+
+- **Matching was still a seventh of a shard during expiry.** Each shard cloned every change, so three
+  cores fought over its reference count, and then allocated twice to search the tree. The feed now
+  lends its changes, and prefixes are in a hash by length. I had rejected that hash because a client
+  could make the lengths many; sending prefixes over 96 bytes to the tree settles it.
+- **Slices fed on themselves.** A slice was one stream for each 100 µs of the last pass. Once a delivery
+  cost more than that, each pass made the next longer, until a request waited for every stream. Now
+  only the requests' time counts.
+- **The allowance was wrong at the start of a restart.** With few instances up there were few reads, so
+  the shard spent 6,000 saved writes on the first moments of expiry and ran out of CPU. On separate
+  machines the same eagerness filled the network. New watchers now shrink the allowance, which let me
+  raise it for a quiet shard: the global key in `steady` took 76 ms.
+- **Events are held by connection.** With a stream for each watch, ready p99 went from 221 to 43 ms
+  and delivery from 631 to 182.
+
+### What holding broke
+
+With `--campaign call` the drill learns of a candidate from a watch, and ready p50 became 99 ms: that
+one watcher now waited behind the fleet. Any monitor would. I considered favouring busy streams or old
+connections; a quiet monitor is not the first, and a dead fleet is the second. Connections with few
+watches have a line of their own instead, and p50 was 14 ms again.
+
+Its p99 was still 108 ms, all in the first 0.4 s. Each dropped Campaign call withdraws its key, and
+39,000 such writes stood ahead of the new fleet's. Dead connections were meant to wait their turn, but
+the next event's failed write ended them early. Now they are cleared over a second: 35 ms.
+
+### Tried, and dropped
+
+| Idea | Result |
+|---|---|
+| A hold of up to 1.7 s while over 150 watchers a second arrive on a shard | `burst` took 7.9 s against 7.0, one run each. It makes fewer writes, but in a burst the cost is the events' bytes. Not committed. |
+| Shards not pinned | No difference with CPU to spare: p99 37 against 36 ms. |
+| Not pinned, and default time slices | 77 against 43 ms with a stream for each watch, one run each. Both stay. |
+| Waking a stream's task less | Not built. Its time is first touches of the connection's memory, which the write needs anyway. |
+
+## What limits a burst
+
+Nothing stands out. With the nodes saturated an instance costs a shard about 1.6 ms: 0.6 ms in 31
+socket writes, 0.3 in h2, 0.1 each in reads, lists and events, and the rest spread thin. Twenty of the
+31 round trips are watch creations, which Go's client sends one at a time. In one run two nodes
+started 1,200 instances a second and three started 640, with the same profile, so where the host puts
+a node's virtual CPUs matters more than anything left here. The last node sets the figure.
+
+On 11 cores the drill saturates first, and a quicker server then looked slower (9.4 s, then 11.3). I
+compared servers on nodes of 2 cores with 26,000 instances, which leaves the drill half idle.

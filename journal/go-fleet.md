@@ -32,3 +32,23 @@ Leadership lag counts from one TTL after the kill, when the last dead session ma
 
 `Campaign` does not say when it has entered the election, so an interceptor notes the client's first
 transaction. A session counts as lost if its client says so, or if its keys are missing at the end.
+
+## What the imitation hid
+
+grpc-go measures the link with a ping whenever data arrives and none is outstanding. The drill's
+client does not. So for a real client every reply and every delivery cost the node a read and a second
+write, which no drill showed. I found it by reading the client's `handleData`.
+
+The client acts on the answer only when 43 KB or more arrived in one round trip, and never times it out.
+While the answer is withheld it sends no further probe. So a node withholds it until it has sent
+32 KiB, or writes again after 2 s. Only that ping's fixed payload is treated so, and only where h2 has
+just flushed, since anywhere else the same 17 bytes could be part of a value.
+
+One run each of 10,000 clients, with the nodes' cores to themselves and 11 for the clients:
+
+| | Nodes' CPU | Clients' CPU | Ready p50 | Ready p99 | Sessions lost |
+|---|---|---|---|---|---|
+| Answered at once (`a6b83f7`) | 176 s | 250 s | 13.7 ms | 79 ms | 0 |
+| Withheld (`df7a6c5`) | 156 s | 228 s | 13.5 ms | 76 ms | 0 |
+
+I had expected a third. At this size half of the nodes' CPU is rounds of consensus, which do not change.

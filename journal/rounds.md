@@ -22,6 +22,23 @@ I had guessed that writes were the cost. They are paced by their own sync. Reads
 
 Not built: confirming reads by the commit of the next entry. It needs no heartbeats at all, but puts a sync in every read's path, and time to ready is the number that matters.
 
+## Taking some of it back
+
+In a full blip a put took 3.3 ms, against 1.3 on a lightly loaded cluster, and an instance makes five
+in a row. It waited for the follower's gap, then the leader's, and then for the next append to carry
+the commit. Only the leader's gap saves syncs. The other two save packets.
+
+| One blip of 40,000 each | Put p50 | Ready p50 | All nodes | Leader |
+|---|---|---|---|---|
+| Three waits | 3.3 ms | 20.7 ms | 7.4 cores | 1.64 |
+| Commits announced at once, forwards after 0.25 ms (shipped with 0.3, `d3dd256`) | 1.9 ms | 13.2 ms | 7.9 cores | 1.77 |
+
+Replicas keep the longer gap, since they may be many.
+
+Rounds are also why the target of a fifth of etcd's CPU is missed. At 4,000 instances consensus, the log
+and apply take 1.5 cores over five nodes, which is the whole allowance. Meeting it would mean spacing
+rounds several milliseconds apart on a nearly idle cluster, and every user would feel that.
+
 ## What raft-rs does that had to be worked around
 
 - It answers every heartbeat reply with an append, and widens a full window by one message. With a thousand read rounds a second, that doubles the messages and defeats flow control. My first fix allowed this once per periodic heartbeat, which is still 10 MB/s for ever to a link that may carry less. The check is now an empty append.
