@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,11 +20,13 @@ import (
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/history"
 	"tidewater/tests/internal/load"
+	"tidewater/tests/internal/trial"
 )
 
-func tidewater(t *testing.T, args ...string) {
+func tidewater(t *testing.T, args ...string) string {
 	output, err := exec.Command(os.Getenv(cluster.BinaryEnv), args...).CombinedOutput()
 	require.NoError(t, err, "tidewater %v: %s", args, output)
+	return string(output)
 }
 
 // restoreAll replaces every node's data with the backup, and starts the nodes.
@@ -88,5 +92,25 @@ func TestKnown22RestoreNeverReusesRevisions(t *testing.T) {
 		require.Greater(t, newLeader.Token, lost.Revision)
 		require.Greater(t, newLeader.Return, renewed+sessionTTL, "a leader from the lost period may still be acting")
 		insist(func() history.Op { return client.Release(ctx, newLeader) })
+	}
+}
+
+// A backup holds every write acknowledged before it began, even if its node hears of them late.
+func TestBackupFromALaggingNodeMissesNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
+	s.Load.Registers(pause)
+	leader, followers := s.roles()
+	for _, node := range []*cluster.Node{followers[0], s.Replicas[0]} {
+		s.SetLinks(s.Members(), []*cluster.Node{node}, cluster.Link{Delay: 300 * time.Millisecond})
+		last := s.insist(func() history.Op { return s.On(leader).Put(s.ctx, s.Load.Key("last"), 0, 0) })
+		backup := filepath.Join(t.TempDir(), "backup")
+		tidewater(t, "backup", backup, "--endpoints="+node.ClientURL)
+		said := regexp.MustCompile(`revision (\d+)`).FindStringSubmatch(tidewater(t, "backup", "verify", backup))
+		require.NotNil(t, said)
+		revision, err := strconv.ParseInt(said[1], 10, 64)
+		s.must(err)
+		require.GreaterOrEqual(t, revision, last.Revision, "the backup from %v", node)
+		s.must(s.Mend())
 	}
 }
