@@ -58,3 +58,11 @@ anyway. A disk with a slow fsync would favour (a); that was not measured.
 otherwise survive a change of leader, and a paused leader would wake and revoke live leases. It needs
 its own requests, retries and table beside the log's, 350 lines here before the parts left out. In
 (b) a renewal is just a write.
+
+## Who waits for a renewal
+
+A shard spaced its rounds of renewals 15 ms apart, whoever asked. A client that renews once and waits,
+in a loop, therefore took 16.0 ms a call, while at 4,000 instances nearly half of all proposals were
+renewals that nobody was waiting for. Now a stream's first renewal, or one that follows its last answer
+at once, leaves without delay: 0.73 ms through the JSON gateway on one node. Periodic ones wait up to
+30 ms. `renewal-storm` did not move (158 and 155 ms, one run each).

@@ -28,8 +28,8 @@ A line for handshakes has a trap. Clients give up after a few seconds, so in a l
 always about to, and every handshake is wasted. Once the first has waited 1 s, the newest goes ahead,
 and one that has hung up is dropped before any arithmetic.
 
-I did not build a pool of threads for handshakes. With the fixes they are about 2% of a shard in a
-blip, and a socket would have to move between runtimes afterwards.
+I did not build a pool of threads for handshakes. With the fixes the target is met without one,
+and a socket would have to move between runtimes afterwards.
 
 ## Numbers
 
@@ -42,5 +42,3 @@ together; I did not separate them.
 | Before, at 4,000 a second | Never ready | | 29,902 |
 | After, at 4,000 a second | 50 ms | 9.2 | 0 |
 | After, all 40,000 within 1 s | All ready in 12.5 s | 13.7 | 0 |
-
-Encryption itself costs about half a core in all.

@@ -3,7 +3,10 @@
 //! An acknowledgement is written only while it is fresh (see `front::rounds`). One that has been
 //! held up, by an election or by a client that was not reading, is earned again first.
 
-use std::cell::Cell;
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
 
 use bytes::{BufMut, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
@@ -18,6 +21,8 @@ use crate::{
 
 /// Renewals in progress on one connection. Past this, each stream is read one renewal at a time.
 const MAX_PENDING: usize = 16_384;
+/// A renewal that comes later than this after the last answer was sent by a timer.
+const PERIODIC_AFTER: Duration = Duration::from_millis(100);
 
 /// A lease, its TTL, and the revision to acknowledge it under.
 type Renewed<'a> = (LeaseId, Fresh<i64>, Revision, Counted<'a>);
@@ -72,6 +77,7 @@ pub(super) async fn keep_alive(
     let caller = call.caller()?;
     let mut pending = FuturesOrdered::new();
     let mut reading = true;
+    let mut answered_at = Instant::now();
     while reading || !pending.is_empty() {
         let waiting = !pending.is_empty();
         let full = waiting && call.connection.renewals.get() >= MAX_PENDING;
@@ -97,6 +103,7 @@ pub(super) async fn keep_alive(
                 }
                 call.connection.release_events();
                 outbound.send_framed(answers);
+                answered_at = Instant::now();
                 for lease in stale.into_iter().rev() {
                     pending.push_front(renew(call, &caller, lease));
                 }
@@ -104,6 +111,9 @@ pub(super) async fn keep_alive(
             message = inbound.next(), if reading && !full => match message? {
                 Some(message) => {
                     let request = pb::LeaseKeepAliveRequest::decode(message)?;
+                    if !waiting && answered_at.elapsed() < PERIODIC_AFTER {
+                        call.shard().rounds.hurry_renewals();
+                    }
                     pending.push_back(renew(call, &caller, LeaseId(request.id)));
                 }
                 None => reading = false,

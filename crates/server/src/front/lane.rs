@@ -28,7 +28,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LaneLimits {
     pub rounds_out: usize,
-    /// The least time from one round's start to the next.
+    /// The least time from one round's start to the next, unless the lane is hurried.
     pub spacing: Duration,
     pub round_items: usize,
     /// What a round may hold while rounds are quick.
@@ -66,6 +66,7 @@ pub(super) struct Lane<I, O> {
     limits: LaneLimits,
     queue: RefCell<Queue<I, O>>,
     filled: Notify,
+    hurried: Notify,
 }
 
 /// One source of requests, such as a connection: where its last one ends in a lane.
@@ -148,7 +149,13 @@ impl<I, O: 'static> Lane<I, O> {
             limits,
             queue: RefCell::new(queue),
             filled: Notify::new(),
+            hurried: Notify::new(),
         }
+    }
+
+    /// Ends the present spacing between rounds, or else the next.
+    pub fn hurry(&self) {
+        self.hurried.notify_one();
     }
 
     /// Fails with [`errors::REFUSED`] if the lane cannot send the item in time. An item whose
@@ -239,7 +246,7 @@ impl<I, O: 'static> Lane<I, O> {
                 drop(slot);
             });
             if !self.limits.spacing.is_zero() {
-                tokio::time::sleep(self.limits.spacing).await;
+                let _ = tokio::time::timeout(self.limits.spacing, self.hurried.notified()).await;
             }
         }
     }

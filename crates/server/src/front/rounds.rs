@@ -43,7 +43,8 @@ const READS: LaneLimits = LaneLimits {
 };
 const RENEWALS: LaneLimits = LaneLimits {
     rounds_out: 8,
-    spacing: Duration::from_millis(15),
+    // Each round is a sync on every voter, and nobody waits for a periodic renewal.
+    spacing: Duration::from_millis(30),
     round_items: 65_536,
     slow_round_bytes: WRITES.round_bytes,
     queued_bytes: 256 << 20,
@@ -146,6 +147,11 @@ impl Rounds {
     /// the shard itself has time to spare, and would go on filling the link that renewals need.
     pub(super) fn congestion(&self) -> Duration {
         recent(&self.last_renewal_round).saturating_sub(LEAST_SLACK / 2)
+    }
+
+    /// For a renewal that its client is probably waiting for.
+    pub fn hurry_renewals(&self) {
+        self.renewals.hurry();
     }
 
     /// Whether a write has just shown that this node is not behind.
