@@ -33,6 +33,9 @@ const MOST_FOR_RENEWALS: Duration = Duration::from_millis(1840);
 
 /// New clients pause for as long as the queue is beyond this.
 const CROWDED_QUEUE: Duration = Duration::from_millis(6);
+/// A pause goes one part in this many of the way up in a beat. Rising at once, it would stay at
+/// the height of a busy host's worst hiccups, and starve a node that has room for more clients.
+const PAUSE_RISE_BEATS: u32 = 4;
 /// The part of a pause that outlasts a beat. If it ended with the queue, thousands of waiting
 /// clients would come in before the first of them had asked for its lists.
 const PAUSE_KEPT: f64 = 0.95;
@@ -63,7 +66,10 @@ impl Congestion {
     pub fn observe(&self, queue: Duration) {
         let wanted = LONGEST_PAUSE.min(queue.saturating_sub(CROWDED_QUEUE));
         self.admission_pause
-            .update(|pause| wanted.max(pause.mul_f64(PAUSE_KEPT)));
+            .update(|pause| match wanted.checked_sub(pause) {
+                Some(lacking) => pause + lacking / PAUSE_RISE_BEATS,
+                None => wanted.max(pause.mul_f64(PAUSE_KEPT)),
+            });
         self.for_queue.update(|hold| {
             let moved = (hold + queue * GAIN).saturating_sub(TOLERATED_QUEUE * GAIN);
             // A hold that grows as fast as time passes has already stopped every delivery.
@@ -98,7 +104,9 @@ mod tests {
             congestion.admission_pause()
         };
         assert_eq!(pause_after(100, CROWDED_QUEUE), None);
-        assert_eq!(pause_after(1, Duration::from_secs(5)), Some(LONGEST_PAUSE));
+        let first = pause_after(1, Duration::from_secs(5));
+        assert_eq!(first, Some(LONGEST_PAUSE / PAUSE_RISE_BEATS));
+        assert!(pause_after(100, Duration::from_secs(5)) <= Some(LONGEST_PAUSE));
         assert!(pause_after(10, Duration::ZERO) > Some(LONGEST_PAUSE / 2));
         assert_eq!(pause_after(100, Duration::ZERO), None);
     }
