@@ -40,6 +40,7 @@ fn main() {
     sessions(&mut state, random);
     checkpoint(&state);
     sweeps(&mut state);
+    tenfold(&mut State::default(), random);
 }
 
 fn data(state: &mut State, keys: usize, random: &mut SmallRng) {
@@ -157,6 +158,42 @@ fn sessions(state: &mut State, random: &mut SmallRng) {
     });
     state.advance_clock(Duration::from_secs(9));
     time("expire, 3 keys", INSTANCES, |_| {
+        assert!(state.expire_next(&mut Vec::new()))
+    });
+}
+
+/// What every node applies in a blip of ten times the fleet, whose keys no cache holds.
+fn tenfold(state: &mut State, random: &mut SmallRng) {
+    let (instances, value) = (10 * INSTANCES, Bytes::from(vec![7; 200]));
+    time(
+        "start one of 400,000: a lease, 4 keys",
+        instances,
+        |number| {
+            let (lease, id) = (number as i64 + 1, random.random::<u64>());
+            let (service, host) = (id % 8_000, id % 120_000);
+            apply(
+                state,
+                Op::LeaseGrant(pb::LeaseGrantRequest { id: lease, ttl: 8 }),
+            );
+            for key in [
+                format!("/services/{service:08}/{id:016x}"),
+                format!("/hosts/{host:08}/{id:016x}"),
+                format!("/status/{id:016x}"),
+                format!("/election/{service:08}/{lease:016x}"),
+            ] {
+                put(state, key, &value, lease);
+            }
+        },
+    );
+    time("renew one of 400,000", 3 * instances, |number| {
+        state.advance_clock(Duration::from_millis((number % 150 == 0).into()));
+        state.renew(
+            LeaseId((number * 7919 % instances) as i64 + 1),
+            Duration::ZERO,
+        );
+    });
+    state.advance_clock(Duration::from_secs(9));
+    time("expire one of 400,000", instances, |_| {
         assert!(state.expire_next(&mut Vec::new()))
     });
 }
