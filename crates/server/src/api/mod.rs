@@ -91,12 +91,12 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if call.require_leader && call.node().health().borrow().leader.is_none() {
         return Err(errors::NO_LEADER);
     }
-    let started = &call.connection.started;
+    let passage = &call.connection.passage;
     if call.method == Method::LeaseKeepAlive {
         // A client with a session is not new, whatever its connection is.
-        let _ = started.set(());
-    } else if !started.initialized() {
-        Box::pin(started.get_or_init(|| shard.entrance.pass())).await;
+        passage.waive();
+    } else if !passage.is_passed() {
+        Box::pin(passage.pass(&shard.entrance)).await;
     }
     if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);

@@ -25,7 +25,7 @@ use bytes::BytesMut;
 use tokio::{
     io::{AsyncReadExt, Interest},
     net::TcpStream,
-    sync::{OnceCell, Semaphore},
+    sync::Semaphore,
 };
 
 use super::{
@@ -36,6 +36,7 @@ use super::{
     outbox::Outbox,
     shard::{Service, Shard},
     socket::{Io, Socket},
+    turnstile::Passage,
 };
 use crate::{auth::Credentials, call::Backlogs};
 
@@ -56,8 +57,8 @@ pub(crate) struct Connection {
     pub shard: Rc<Shard>,
     pub credentials: Credentials,
     pub is_tls: bool,
-    /// Set once the client is past the shard's turnstile.
-    pub started: OnceCell<()>,
+    /// Through the shard's entrance.
+    pub passage: Passage,
     pub intake: Intake,
     pub(super) writes: Flow,
     pub backlogs: Backlogs,
@@ -159,7 +160,7 @@ impl Connection {
             credentials,
             is_tls,
             intake: Intake::new(Rc::clone(&shard.usage)),
-            started: OnceCell::new(),
+            passage: Passage::default(),
             writes: Flow::default(),
             backlogs: Backlogs::default(),
             heavy_reads: Semaphore::new(HEAVY_READS),

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OnceCell, oneshot};
 
 /// However long a pass is, it lets one client through for each of these.
 const SLOWEST_PACE: Duration = Duration::from_millis(20);
@@ -85,6 +85,36 @@ impl Turnstile {
     }
 }
 
+/// One connection's way through a turnstile, which all its calls share.
+#[derive(Default)]
+pub(crate) struct Passage {
+    passed: OnceCell<()>,
+    waived: Notify,
+}
+
+impl Passage {
+    pub fn is_passed(&self) -> bool {
+        self.passed.initialized()
+    }
+
+    pub async fn pass(&self, turnstile: &Turnstile) {
+        let wait = async || {
+            tokio::select! {
+                biased;
+                () = self.waived.notified() => {}
+                () = turnstile.pass() => {}
+            }
+        };
+        self.passed.get_or_init(wait).await;
+    }
+
+    /// Also frees calls that are already in line. A client that has lost its node resumes its
+    /// watches and its renewals together, and either may arrive first.
+    pub fn waive(&self) {
+        self.waived.notify_one();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
@@ -101,6 +131,18 @@ mod tests {
         drop(gone);
         assert_eq!(turnstile.turn(async || {}).now_or_never(), None);
         [first, second].map(|waiter| waiter.now_or_never().is_some())
+    }
+
+    #[tokio::test]
+    async fn a_waiver_frees_calls_whether_they_came_before_it_or_after() {
+        let (turnstile, early, late) =
+            (Turnstile::default(), Passage::default(), Passage::default());
+        let mut waiting = Box::pin(early.pass(&turnstile));
+        assert_eq!((&mut waiting).now_or_never(), None);
+        early.waive();
+        assert_eq!(waiting.now_or_never(), Some(()));
+        late.waive();
+        assert_eq!(late.pass(&turnstile).now_or_never(), Some(()));
     }
 
     #[tokio::test]
