@@ -44,8 +44,8 @@ const CONNECTION_SHARE: Usage = Usage::new(4096, 8 << 20);
 /// takes about 5 KiB, so this is some 200 MiB.
 const FULL_SHARD: Usage = Usage::new(32_768, 32 << 20);
 const LEAST_SHARE: Usage = Usage::new(32, 64 << 10);
-/// Past this much on the shard, connections are read in shorter turns, so that renewals wait less.
-const BUSY_SHARD: Usage = Usage::new(4096, FULL_SHARD.bytes);
+/// Past this many calls on the shard, connections are read in shorter turns, so that renewals wait less.
+const BUSY_SHARD_CALLS: usize = 4096;
 const TURN_BYTES: usize = 32 << 10;
 const BUSY_TURN_BYTES: usize = 4 << 10;
 
@@ -116,7 +116,7 @@ pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival
 pub(crate) async fn refuse(connection: &Connection) -> Status {
     let (shard, _admitted) = (&connection.shard, connection.intake.admit(0));
     shard.load().refusals.add(1);
-    let hold_ms = match shard.usage.get().calls < BUSY_SHARD.calls {
+    let hold_ms = match shard.usage.get().calls < BUSY_SHARD_CALLS {
         true => REFUSAL_HOLD_MS,
         false => BUSY_REFUSAL_HOLD_MS,
     };
@@ -221,7 +221,7 @@ impl Intake {
     /// A connection that has been read this much lets the others have a turn. Calls count only once
     /// they start, so this is also how far past its share it can get.
     pub(super) fn turn_bytes(&self) -> usize {
-        if self.shard.get().is_below(BUSY_SHARD) {
+        if self.shard.get().calls < BUSY_SHARD_CALLS {
             TURN_BYTES
         } else {
             BUSY_TURN_BYTES

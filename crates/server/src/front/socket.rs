@@ -146,6 +146,8 @@ struct Corked {
     written: usize,
     /// TLS may still hold bytes that it has accepted.
     needs_flush: bool,
+    /// Whether the present turn has read all that it may. The handshake has no turns.
+    turn_is_over: Option<bool>,
     probe: BandwidthProbe,
 }
 
@@ -156,8 +158,15 @@ impl Cork {
             held: Vec::new(),
             written: 0,
             needs_flush: false,
+            turn_is_over: None,
             probe: BandwidthProbe::default(),
         })))
+    }
+
+    /// Call it whenever the driver is polled. h2 reads again for each call that it hands over, so
+    /// one turn would otherwise take in a flood's whole backlog before any of it was counted.
+    pub fn begin_turn(&self) {
+        self.0.borrow_mut().turn_is_over = Some(false);
     }
 
     /// Sends everything that has been written.
@@ -193,7 +202,14 @@ impl AsyncRead for Cork {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.borrow_mut().socket).poll_read(cx, buf)
+        let corked = &mut *self.0.borrow_mut();
+        // The read that ended the turn has arranged the next.
+        if corked.turn_is_over == Some(true) {
+            return Poll::Pending;
+        }
+        let read = Pin::new(&mut corked.socket).poll_read(cx, buf);
+        corked.turn_is_over = corked.turn_is_over.and(Some(read.is_pending()));
+        read
     }
 }
 
