@@ -95,8 +95,9 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if call.method == Method::LeaseKeepAlive {
         // A client with a session is not new, whatever its connection is.
         passage.waive();
-    } else if !passage.is_passed() {
-        Box::pin(passage.pass(&shard.entrance)).await;
+    } else if !passage.is_passed() && !Box::pin(passage.pass(&shard.entrance)).await {
+        call.connection.wind_down();
+        return Err(errors::REFUSED);
     }
     if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);

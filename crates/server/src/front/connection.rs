@@ -226,7 +226,7 @@ impl Connection {
         unused
     }
 
-    pub(super) fn wind_down(&self) {
+    pub fn wind_down(&self) {
         self.give(Order::WindDown);
     }
 

@@ -39,6 +39,12 @@ const DOOR_CAPACITY: usize = 65_536;
 /// Renewals that are this much slower than usual hold new clients back.
 const CONGESTED: Duration = Duration::from_millis(50);
 const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
+/// While the link is full, a new client that has waited this long is sent to another node. A node
+/// that inherits the clients of two others would otherwise take them all in the end, and then be
+/// unable to renew their sessions while its peers had room.
+const ENTRANCE_PATIENCE: Duration = Duration::from_secs(2);
+/// If every node is full, each of these only costs the network another connection.
+const SENT_AWAY_PER_BEAT: usize = 8;
 /// For the whole node. Listing 800 services of 100 instances takes 24 MB on each shard.
 const LIST_CACHE_BYTES: usize = 96 << 20;
 /// Less than clients allow for connecting.
@@ -242,6 +248,10 @@ impl Shard {
             self.server.load.beat(self.index);
             pinning.iter_mut().for_each(Pinning::beat);
             self.congestion.observe(self.node().network_queue());
+            if self.congestion.admission_pause().is_some() {
+                self.entrance
+                    .send_away(SENT_AWAY_PER_BEAT, ENTRANCE_PATIENCE);
+            }
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
             load.waiting_connections.set(self.entrance.waiting() as u64);

@@ -33,7 +33,8 @@ impl Turnstile {
         }
     }
 
-    pub async fn pass(&self) {
+    /// False if the client was [sent away](Self::send_away).
+    pub async fn pass(&self) -> bool {
         let (open, opened) = oneshot::channel();
         {
             let mut queue = self.queue.borrow_mut();
@@ -45,7 +46,17 @@ impl Turnstile {
             queue.push_back((Instant::now(), open));
         }
         self.filled.notify_one();
-        let _ = opened.await;
+        opened.await.is_ok()
+    }
+
+    /// Ends the wait of up to `most` of those who have stood for `patience`, without letting them in.
+    pub(super) fn send_away(&self, most: usize, patience: Duration) {
+        let mut queue = self.queue.borrow_mut();
+        let overdue = || queue.pop_front_if(|(since, _)| since.elapsed() >= patience);
+        std::iter::from_fn(overdue)
+            .filter(|(_, waiter)| !waiter.is_closed())
+            .take(most)
+            .for_each(drop);
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -97,15 +108,15 @@ impl Passage {
         self.passed.initialized()
     }
 
-    pub async fn pass(&self, turnstile: &Turnstile) {
+    pub async fn pass(&self, turnstile: &Turnstile) -> bool {
         let wait = async || {
             tokio::select! {
                 biased;
-                () = self.waived.notified() => {}
-                () = turnstile.pass() => {}
+                () = self.waived.notified() => Ok(()),
+                passed = turnstile.pass() => passed.then_some(()).ok_or(()),
             }
         };
-        self.passed.get_or_init(wait).await;
+        self.passed.get_or_try_init(wait).await.is_ok()
     }
 
     /// Also frees calls that are already in line. A client that has lost its node resumes its
@@ -134,15 +145,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_so_many_of_those_who_have_waited_long_are_sent_away() {
+        let turnstile = Turnstile::default();
+        let waiters = [(); 2].map(|()| {
+            let mut waiter = Box::pin(turnstile.pass());
+            assert_eq!((&mut waiter).now_or_never(), None);
+            waiter
+        });
+        turnstile.send_away(2, Duration::MAX);
+        turnstile.send_away(1, Duration::ZERO);
+        assert_eq!(waiters.map(FutureExt::now_or_never), [Some(false), None]);
+    }
+
+    #[tokio::test]
     async fn a_waiver_frees_calls_whether_they_came_before_it_or_after() {
         let (turnstile, early, late) =
             (Turnstile::default(), Passage::default(), Passage::default());
         let mut waiting = Box::pin(early.pass(&turnstile));
         assert_eq!((&mut waiting).now_or_never(), None);
         early.waive();
-        assert_eq!(waiting.now_or_never(), Some(()));
+        assert_eq!(waiting.now_or_never(), Some(true));
         late.waive();
-        assert_eq!(late.pass(&turnstile).now_or_never(), Some(()));
+        assert_eq!(late.pass(&turnstile).now_or_never(), Some(true));
     }
 
     #[tokio::test]
