@@ -327,11 +327,7 @@ impl Tree {
             Node::Branch(children) => Node::Branch(children.split_off(width / 2)),
         };
         self.summary = node.summary();
-        let mut right = Child::from(right);
-        if let Node::Leaf(entries) = node {
-            right.shorten_floor(entries[entries.len() - 1].record.key());
-        }
-        Some(right)
+        Some(right.into())
     }
 }
 
@@ -449,13 +445,6 @@ impl From<Node> for Child {
 }
 
 impl Child {
-    /// Keeps only as much of the floor as tells it from `below`, the left neighbour's last key. A
-    /// floor that no longer fits inline costs a cache miss in every search that compares it.
-    fn shorten_floor(&mut self, below: &[u8]) {
-        let shared = self.floor.iter().zip(below).take_while(|(a, b)| a == b);
-        self.floor = SmallVec::from_slice(&self.floor[..=shared.count()]);
-    }
-
     fn is_sparse(&self) -> bool {
         self.tree.root.width() < SPARSE
     }
