@@ -9,8 +9,8 @@ Stock clients do not back off, and a lost session makes more load. So overload m
 Work waits where it is cheapest to hold and can still be dropped.
 
 1. **New clients** wait at a turnstile after their handshake (`front/turnstile.rs`). One passes for each pass of the shard over its other work, so finishing instances beats starting them. Renewals and health checks go round it.
-2. **A connection with many calls in progress** is not read (`front/admission.rs`).
-3. **Writes** queue in a lane that is fair between connections (`front/lane.rs`). Abandoned ones are dropped and overdue ones refused. Rounds shrink while they are slow, because everything past the lane is first come, first served.
+2. **A connection with thousands of calls in progress** is not read, nor is any busy one on a full shard (`front/admission.rs`).
+3. **Writes** queue in a lane that is half fair between connections and half first come, first served (`front/lane.rs`). Abandoned ones are dropped and overdue ones refused. Rounds shrink while they are slow, because everything past the lane is first come, first served.
 4. **The node paces writes** while sealing is behind, and asks the other voters to do the same (`runtime/pace.rs`). Renewals are not paced.
 
 ## New clients: three attempts
@@ -62,8 +62,65 @@ One 10 s run each. All but the quiet one shared the machine with builds, at load
 
 The share of the peak improves partly because the peak falls. The drill measures it over 4 s, which used to borrow from the backlog. Pacing from 1.5 segments also idles the sealer at times: the unit test's model, with one faulty disk, writes 51 segments of a possible 60. I tried the last row to win that back. Apply kept up, but shards took over half a second to answer, and renewals probably waited there. I blamed the settings and went back; the next run was nearly as slow, so one run cannot tell them apart.
 
+## A busy service beside a thousand flooders
+
+`overload` failed a check: 51,902 of 298,111 background puts were never acknowledged, and none was refused. They are 600 a second on each of five connections, and an equal share was 250. A busy shard read only 32 calls from each connection, so the rest aged in the socket, where nothing could refuse them.
+
+| Option | Verdict |
+|---|---|
+| Read the flood, and give half of each round to the oldest writes | Kept. Modest clients still pass. A busy one waits as long as the flooders, about 1 s, and gets its whole rate. A flooded node holds about 600 MiB more |
+| Shortest queue first | Not built. A third of the flooders would be served in full and the rest starved, and the service could land on either side |
+| Weigh a connection by its rate before the overload | Not built. A reconnection loses the weight, and clients that ramp up earn it |
+| Leave the backlog in the sockets, and read each whole in turn | Not built. Cheapest, but a renewal on such a connection waits a whole cycle |
+| Refuse sooner than 2 s | Not built. A refusal costs a read and a write too, so refusing two thirds of a threefold load would take much of the shard |
+
+The last row is also why a busy shard holds a refusal for a second, and counts it against its connection.
+
+One run each, with 40,000 instances, nodes of 3 cores, and the drill on 11. The host withheld nothing. All passed the 16 checks.
+
+| Change, each on top of the last | Flood | Peak puts/s | Useful | Renewal p99 | Normal again |
+|---|---|---|---|---|---|
+| Read the flood; half by age (before `48a347e`'s longer hold) | 15 s | 318,000 | 80% | 0.34 s | 0.9 s |
+| Experiment: the checkpoint thread at the sealer's priority | 12 s | 354,000 | 72% | 2.3 s | 1.0 s |
+| The hub keeps up (`f7460cf`); rounds of 256 (`01b78e8`) | 12 s | 282,000 | 84% | 0.39 s | 1.1 s |
+| Experiment: the room must last two seals, not three | 12 s | 280,000 | 80% | 0.31 s | 1.1 s |
+| Experiment: that, and the priority again | 12 s | 337,000 | 75% | 0.58 s | 1.2 s |
+| Quick sealing (`cd078fc`) | 15 s | 354,000 | 92% | 0.41 s | 0.8 s |
+| Segments stay cached (`af538fd`); at `04a2d3a` | 60 s | 367,000 | 69% | 0.27 s | 0.9 s |
+| The same at `b04d184`, with 3 GiB of history a node | 60 s | 415,000 | 81% | 0.45 s | 4.3 s |
+| The same with `--put-size 32`, and default settings | 60 s | 663,000 | 97% | 1.3 s | 0.4 s |
+| Turns that end (`8b4e507`) | 8 s | 365,000 | 108% | 0.34 s | 0.6 s |
+| The same with `--put-size 32` | 8 s | 681,000 | 95% | 0.54 s | 0.3 s |
+| The same with 256 B, and 3 GiB of history a node | 60 s | 415,000 | 81% | 0.32 s | 2.1 s |
+
+The experiments were switches in a scratch build. From `04a2d3a` on, the renewals' figure includes the surge that is described below. One more run of 60 s with default settings was stopped when the five nodes had filled all but 9 of the disk's 51 free GB. Three faults lay behind these rows:
+
+- **The hub fell behind.** It matched 1,024 changes for each pass of its shard. At 300,000 puts a second it dropped out of recent history, and every watch went to the disk. That is the run with renewals of 2.3 s.
+- **Half of the sealing ran on the checkpoint thread,** at the lowest priority and holding the sealer's lock. Seals took 400 to 800 ms, and the slowest of five paces everyone. Now a checkpoint in a flood waits for the sealer, and a flood's seal hurries from its start: 150 to 450 ms. Dropping those segments from the page cache was part of that commit. It was never timed alone, and went again because a catch-up would read them cold.
+- **A connection's turn never ended.** h2 polls the socket again for each call that it hands over, and each poll began a new turn, so a shard read a flood's whole backlog before counting any of it. A node held 290,000 calls against a limit of 98,000, and 1,915 health checks went unanswered. Now it holds 105,000, and none did. This is probably why shortening the turn had never helped renewals.
+
+**Over a minute, the test machine's disk is the limit.** Five nodes share it, and write 1,600 MB/s at the peak. With nothing else running, five `dd` processes got 2,350 MB/s for 15 GB and then 550 to 730. In the last run the cluster served 340,000 to 440,000 puts a second while the disk kept up, and 120,000 to 260,000 while it did not. With puts of 32 B the disk never slowed, and the rate was level for the whole minute.
+
+## The drill never saw a refusal
+
+A thousand clients with 256 puts each hold under a second of work, so delay is the right answer and no hint was examined. Offering all of three times the peak would take some 25 cores and millions of open calls. The flood therefore stays as it was, and a surge follows it: for 8 s the clients hold three seconds' worth of the peak, and replace each refused put at once. At `8b4e507` the cluster served 75 to 94% of its peak in the surge, refused 6 to 16% with hints, lost no session, and was normal 2.5 to 3.2 s later. Before turns ended, it served 41 to 97%.
+
+## The fault test's margin
+
+Its events stalled because the two rules for holding them met. Slow renewals stretch the hold to 2 s, and the flood's reads used up the allowance, so even a lone watcher waited. A shard now always has 100 deliveries a second (`04a2d3a`). Also, a small write no longer waits for a slow round to come back, but leaves in an extra one (`851bfb9`).
+
+| Four runs each, side by side | Bystanders' writes | Their p99 | Longest silence |
+|---|---|---|---|
+| Two cores, before (`1ae0ada`) | 138–151 | 1.1–1.8 s | 0.8–1.5 s |
+| Two cores, after | 185–195 | 1.1–1.3 s | 0.8–1.2 s |
+| One core, before | 166–173 | 1.3–2.1 s | 0.9–1.5 s |
+| One core, after | 203–206 | 1.0–1.7 s | 1.0–1.7 s |
+
+With twelve copies at once, both versions fail now and then: after these changes, 3 of 6, then 5 of 12, then 0 of 12. In the five failures I sampled the nodes. No shard was over 0.1 s late, no event was held, and no round of renewals took over 0.5 s. The test's own process spent 9 to 11 s in the kernel, against 4 to 7 s in the round that passed. I suspect the first touch of a virtual machine's memory, and did not prove it.
+
 ## Still open
 
-- The fleet's background puts take 10 s at p99 during the flood. They are 600 a second on each of five connections, and a fair share is under 300.
-- Renewals are not yet reliably prompt. Apply no longer holds them up, but a shard that a flood saturates seems to read them late. One 32 KiB turn admitted about 100 small puts against a share of 32, so a turn on a busy shard is now 4 KiB. The runs above are from before that.
-- The fault test usually fails on two cores while its proxy shares a process with the flood.
+- Useful throughput over a minute misses 90% on the shared disk, and has not been measured with a disk for each node. The log's spare segments are filled with zeroes when a flood outruns the recycled ones, which may be a fifth of the bytes.
+- A connection that asks for as much as a flooder is treated as one. On a full shard it gets about an equal share, so a surge that lasted would leave the background puts behind again. Priorities by user would tell them apart.
+- On a full shard, calls beyond the 32,768 still wait unread, for as long as their client lets them, and so do renewals on the same connection.
+- The surge's clients share the drill's runtime with the background puts, whose timers then run up to 1 s late. The put and delivery figures of `overload` include that.
