@@ -59,10 +59,19 @@ the cost is one cache miss for each record. The change was dropped.
 watches were freed in one step. They now go 2,048 at a time. In two pairs of runs with a small store,
 the bystander's put went from a p99 of 166 and 133 ms to 16 and 17 ms.
 
+**Deleting everything still stopped the node for 0.9 s.** Most of that was making a tombstone for each
+key and then going over all of them three more times, for the checkpointer, for history's weight and
+for its bounds. Nobody on the apply thread needs them. Since `63ba079`, a revision that only deletes
+one range goes to history as the removed records, and the first thread that reads it makes the
+tombstones. Run side by side on a quiet machine, the bystander's worst put fell from 902 to 105 ms.
+The rest is one cache miss for each record, to take it out of the quota and the hash. Sums in every
+branch of the tree would remove that too, at a cost to every put; that was not built. Nor was doing the
+deletion on a copy of the state, since renewals and linearizable reads would wait for it all the same.
+
 ## What still hurts
 
-- One command is atomic on the one apply thread: about 0.4 µs for each key deleted, and 50 ns for each
-  key compared. Shards block on the state's lock meanwhile, so they do nothing else either.
+- One command is atomic on the one apply thread: about 50 ns for each key deleted or compared, and
+  0.4 µs for each key deleted by a transaction that also writes something else. Shards block on the state's lock meanwhile, so they do nothing else either.
 - Watches are limited for each connection, to about 50 MiB, and not for the node.
 - By the code, not by a run: a read from before a large deletion loads every deleted value of its
   range, once for each worker at worst, and a stream that does watch such a deletion sizes its message on the

@@ -57,11 +57,45 @@ and a later creation revision. Deleted once more after a restart, it was missing
 My test restarted between deletions but never made a key again. The simulator found it, through the
 hash that every load checks.
 
+## Out of the blip's way
+
+With 2,000,000 keys, one blip had a ready p99 of 276 ms, against 47 ms with 100,000. Its profile had
+the checkpoint and history threads at 1.3 cores and more, 70% of that in the kernel, clearing fresh
+pages for the page cache. In a virtual machine that hands free memory back to its host, such a page
+costs ten times the write, and a 1 MiB write held a core throughout.
+
+Why were bases written in a blip at all? The drill had just loaded 2 GB. A node wrote a base part of
+the way through the load, rested as long as that took, wrote a delta of up to 1 GB, rested, and only
+then wrote the base that it needed. Changes, in `0002200` and `56c2d02`:
+
+- Live data that has grown by a quarter gets a base at once, and the rest ends when the flood does.
+- Files are written 128 KiB at a time with a 1 ms sleep after each, unless they are falling behind.
+- A checkpoint drops its predecessor from the page cache as it goes, and so gets pages that are at hand.
+
+Dropping a file's own pages after each sync would be cheaper still, and was built for segments
+(`cd078fc`, removed in `af538fd`). It makes every restart and every catch-up read from the disk; see
+[history](history.md#at-full-size) for what that costs.
+
+The gain is not proven. `blip --instances 40000`, ready p99:
+
+| | Before | After | Withheld |
+|---|---|---|---|
+| A calm host, `--warm-up 10`, only `0002200` | 38 ms | 41 ms | 0 s |
+| A busy host, `--warm-up 15`, alternately | 1,286 and 1,196 ms | 741 and 811 ms | 125 to 184 s |
+
+The first base after a load has no predecessor to take pages from. On the busy host it took 13 to 26 s
+and still overlapped the blip's first half. Putting checkpoints off while leases expire was not built.
+
+Before these changes, `steady` at `d8203a0` had a put p99 of 8.9 ms (120 s, 20 s withheld). The p99 of
+each second was 7 to 16 ms in the first 25, while the nodes wrote such bases, and 6 to 14 ms after
+that, with a median of 8. The four compactions and the later deltas and seals cannot be picked out.
+
 ## What is still wrong
 
 While a base is being written there are no deltas. Under a sustained flood, a power cut at the end of
 one leaves several seconds of replay. Throttling writes to the disk's checkpoint rate would bound
-that. I chose throughput, since the fleet's rate is nowhere near it.
+that. I chose throughput, since the fleet's rate is nowhere near it. It grows with the state: one node
+killed about 20 s after 10 GB had been loaded had 5.9 GB of log, and replayed for 10 s.
 
 ## Staggering
 

@@ -145,3 +145,102 @@ TTL of 8 s, which is the likely cause and is not proof. They say nothing about l
 **A third soak**, at `10ef4bc`, ran at a raised priority, so that the generator was never more than
 2 ms late at p99. It passed all 15 checks. The median of each second's put p99 was 10.9, 6.8, 6.2, 6.5,
 7.7 and 5.5 ms in its six five-minute parts, and followed the machine's other load.
+
+## At full size
+
+Five nodes of three cores and 40,000 instances, on a machine of their own with one virtual disk.
+Single runs. "Withheld" is CPU time that the host kept back; over 20 s is noisy.
+
+**The puts' delay in `catch-up` was the drill's.** Timing each put showed all of it in the first
+quarter second, falling in a straight line, which is one queue draining. The 5,000 resuming clients
+ran on the same runtime as the puts, which waited behind their `connect` calls. With threads of their
+own (`7ec86ca`), put p99 went from 165 to 10.8 ms at 3 million revisions; the first of those runs had
+two cores a node. My guess had been that the reader threads kept cores from the shards. Nothing in the
+server's path changed.
+
+That made the drill too easy in another way: compaction came after a fixed 250 ms, by when most
+clients had not connected, so a third were turned away. It now waits for nine in ten (`ed36d3e`).
+
+| `catch-up`, 32.4 million revisions | Commit | Events | Told "compacted" | All caught up | Put p99 | Resident | Withheld |
+|---|---|---|---|---|---|---|---|
+| Compaction after 250 ms | `d8203a0` | 6,102,351 | 1,781 | 4.4 s | 16.0 ms | 3,170 MiB | 21 s |
+| Compaction under nine in ten | `3e7bbe0` | 10,982,354 | 6 | 9.4 s | 26.4 ms | 3,130 MiB | 54 s |
+| The same with `--cold-cache` | `3e7bbe0` | 4,700,954 | 2,192 | 54 s | 32.8 ms | 3,131 MiB | 65 s |
+
+All passed every check. One node with its fifth of the clients and 24 million revisions, on a quiet
+host, delivered 1,573,088 events in 3.2 s with a put p99 of 8.6 ms. Its readers spent 2.6 µs on an event,
+about half in `pread` and a fifth in the cache of records, and nothing stood out.
+
+Cold, a narrow range costs a disk read for each event, and a node has three under way at a time. That
+is what keeps the log's syncs quick, and it misses the 10 s by far. Reading ahead was not built: five
+nodes would still want millions of random reads from one disk.
+
+**A wiped node** (`rebuild`). At first the puts had a p99 of 2 s for as long as the snapshot took. The
+drill sent a fifth of them to the wiped node, which knew its leader, and waited out the hint in each
+refusal. It now heeds the health check, as a load balancer would. A client that does neither that nor
+move on at once still sees that delay.
+
+| History | Commit | Serves | 1,000 clients resumed on it | Put p99: alone; meanwhile | Withheld |
+|---|---|---|---|---|---|
+| 3 million revisions, 2.8 GB | `d8203a0` | 7.5 s | 25 s later | 22; 1,114 ms | 8 s |
+| 10.8 million, 4.3 GB | `3e7bbe0` | 11.0 s | 95 s later | 38; 29 ms | 120 s |
+
+**`blackout --cold-cache`.** The five read 12 GB from one disk, which sets the time.
+
+| History | Commit | Serving | All ready | Withheld |
+|---|---|---|---|---|
+| The load's own, 2.2 GB | `d8203a0` | 5.5 s | 30.3 s | 130 s |
+| The same, on another machine | `63ba079`'s change on `d8203a0` | 4.3 s | 30.0 s | 0 s |
+| 32.4 million revisions, 8.3 GB | `4f92aed` | 4.1 s | 30.1 s | 181 s |
+
+**Growth**, at `4f92aed` with at most 1 s withheld: one node, `blackout --cold-cache --nodes 1
+--instances 8000 --put-rate 3000 --warm-up 15 --ramp 10`. History includes the load.
+
+| `--data-keys` | `--history` | Loaded | Serving | Resident | Checkpoints | History |
+|---|---|---|---|---|---|---|
+| 2,000,000 | 3,240,000 | 1.2 s | 1.8 s | 3,455 MiB | 2,036 MiB | 2,703 MiB |
+| 2,000,000 | 32,400,000 | 1.0 s | 1.8 s | 3,452 MiB | 2,040 MiB | 8,090 MiB |
+| 10,000,000 | 3,240,000 | 5.1 s | 16.0 s | 13,750 MiB | 10,274 MiB | 10,888 MiB |
+
+The last run **failed one check**: the outage outlasted the 50,000 puts that the drill will hold, so 1,312
+were never sent. Ten of its seconds were replay of the load; see [checkpoints](checkpoints.md).
+
+History alone, in a memory file system, with `history_bench --rate 600000`:
+
+| | 10.8 million revisions | 108 million |
+|---|---|---|
+| Size | 1,877 MB | 20,298 MB |
+| Opening | 0.6 ms | 3.3 ms |
+| Peak resident while resuming | 128 MiB | 150 MiB |
+| Resuming a quiet key | 0.11 ms | 2.7 ms |
+| Resuming a service's prefix | 0.06 ms | 0.79 ms |
+| Each event of 1,000 data keys | 2.1 µs | 2.3 µs |
+
+A quiet key costs 24 times as much for 10 times the length, probably because the indexes have outgrown
+their cache. Ten times `catch-up`'s history, 324 million revisions, has not been run.
+
+## Where the memory goes
+
+A heap profile of one node with 8,000 instances and 200,000 keys, with the keys scaled up:
+
+| Part | MiB |
+|---|---|
+| 2,000,000 records of about 1,120 bytes, in the allocator's 1,280-byte class | 2,440 |
+| h2: each connection's read and write buffers | 217 |
+| h2: queues and tables of streams, which stay at the size of the start-up's 20 lists | 200 |
+| The tree's leaves | 80 |
+| Tasks and watches | 95 |
+| Log entries kept by consensus | 34 |
+
+The rest is history's tail, freed pages not yet returned, and the unused parts of huge pages. So a voter
+that is down costs each of the others its share of the connections, about 100 KiB each.
+
+| One node, a blip of 10,000 instances, 200,000 keys | Resident | Ready p99 |
+|---|---|---|
+| As it was | 1,372 MiB | 31 ms |
+| `cache_oblivious:false`, which was kept | 1,299 MiB | 26 ms |
+| And returning freed pages after 1 s | 1,282 MiB | 44 ms |
+| And no huge pages | 1,132 MiB | 73 ms |
+
+With that and with leaves that shrink when they split, the full blip went from 3,632 to 3,541 MiB. The
+300 MiB of rounding would need an allocator of our own, and h2's buffers cannot be set from outside.

@@ -51,7 +51,7 @@ The weak case is the middle of a queue whose key order is unrelated to its age: 
 | Load from memory on 3 threads | 1.24 s |
 | State hash | 22 ns |
 
-Two requests still hold apply up in proportion to the data: a delete of a huge range (2.4 s for everything), and a comparison over one (0.42 s for everything; a transaction may cover the store at most twice). They are atomic, so slicing them needs a state that is half way through an entry. That was not built.
+Two requests still hold apply up in proportion to the data: a delete of a huge range (2.4 s for everything then, and [0.1 s now](bad-neighbours.md)), and a comparison over one (0.42 s for everything; a transaction may cover the store at most twice). They are atomic, so slicing them needs a state that is half way through an entry. That was not built.
 
 ## Smaller decisions
 

@@ -12,7 +12,7 @@
 //! | [`Checkpointer`] | writes checkpoints, and fetches snapshots | checkpoint |
 //! | [`Backfiller`] | fetches history that a snapshot skipped or a disk lost | backfill |
 //! | [`Auditor`] | compares state hashes with the peers | audit |
-//! | [`compaction_due`] | decides how much history to keep | audit |
+//! | [`compaction_due`] | decides how much history to keep | chores |
 //! | [`Session`] | answers one peer's calls | one for each caller |
 
 mod apply;

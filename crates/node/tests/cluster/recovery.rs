@@ -5,9 +5,9 @@ use tidewater_node::{
     Fatal, StartError,
     machine::{self, Disks, Image, Tuning},
 };
-use tidewater_state::{Caller, Command, Op, Terms};
-use tidewater_storage::{Checkpoints, MemDisk, StorageError};
-use tidewater_wire::{LogIndex, pb};
+use tidewater_state::{Caller, Change, Command, Op, Terms};
+use tidewater_storage::{Checkpoints, MemDisk, Query, StorageError};
+use tidewater_wire::{KeyRange, LogIndex, Revision, pb};
 
 use crate::support::*;
 
@@ -73,6 +73,47 @@ async fn deletions_stay_deleted_through_deltas_and_restarts() {
         assert_eq!(cluster.node(0).state().hash(), hash);
     }
     assert!(deltas_loaded >= 3);
+}
+
+#[tokio::test]
+async fn a_vast_deletion_reaches_history_and_checkpoints_and_frees_the_disk() {
+    let mut cluster = Cluster::start(1).await;
+    let bulk = (0..5000).map(|n| put_op(&format!("key{n}")));
+    cluster.node(0).write(proposal(bulk)).await.unwrap();
+    cluster.fill("other", 5).await;
+    let full_bytes = cluster.node(0).status().checkpoint_bytes;
+    // The first leaves enough for a delta, and the second does not.
+    for (prefix, count) in [("key1", 1111), ("key", 3889)] {
+        let range = KeyRange::prefix(prefix.into());
+        let (key, range_end) = range.clone().into_wire();
+        let delete = pb::DeleteRangeRequest {
+            key,
+            range_end,
+            prev_kv: false,
+        };
+        let query = Query {
+            range: range.clone(),
+            after: cluster.node(0).state().revision(),
+            through: Revision::MAX,
+            max_bytes: usize::MAX,
+            want_prev: true,
+        };
+        let doomed: Vec<_> = cluster.node(0).state().records(&range).cloned().collect();
+        assert_eq!(doomed.len(), count);
+        let deletion = |prev| Change::deletion(prev, query.after.next());
+        let expected: Vec<_> = doomed.into_iter().map(deletion).collect();
+        run(cluster.node(0), Op::DeleteRange(delete)).await.unwrap();
+        let read = |cluster: &Cluster| cluster.node(0).history().read(&query).unwrap().changes;
+        assert_eq!(read(&cluster), expected);
+
+        cluster.fill("other", 5).await;
+        cluster.members[0].stop().await;
+        cluster.members[0].start();
+        cluster.converge().await;
+        assert_eq!(cluster.node(0).state().count(&range), 0);
+        assert_eq!(read(&cluster), expected);
+    }
+    assert!(cluster.node(0).status().checkpoint_bytes < full_bytes / 4);
 }
 
 #[tokio::test]

@@ -47,6 +47,7 @@ fn tuning() -> Tuning {
         history: HistoryOptions {
             segment_bytes: 32 << 10,
             recent_bytes: 16 << 10,
+            vast_chunks: 8,
             compaction_grace: Duration::ZERO,
             scrub_interval: Duration::from_millis(50),
             ..HistoryOptions::default()
