@@ -45,6 +45,8 @@ struct Link {
     fed_at: Duration,
     doubted: bool,
     last_resort: bool,
+    /// Chosen before any of the preferred sources was known.
+    stopgap: bool,
     next_pull: Duration,
     rewind: bool,
     next_rewind: Duration,
@@ -99,7 +101,7 @@ impl Core {
         if source
             .link
             .as_ref()
-            .is_none_or(|link| self.should_leave(link))
+            .is_none_or(|link| self.should_leave(link) || self.has_better(link, &source.preferred))
         {
             self.choose_source(&mut source);
         }
@@ -123,6 +125,15 @@ impl Core {
             );
         }
         self.source = Some(source);
+    }
+
+    /// Sources become known one by one as they answer. Staying with the member that stood in would
+    /// put a second tier of replicas on the voters. The wait lets that member turn out to be one.
+    fn has_better(&self, link: &Link, preferred: &[NodeId]) -> bool {
+        link.stopgap
+            && !preferred.is_empty()
+            && !preferred.contains(&link.peer)
+            && self.now >= link.since + self.config.heartbeat
     }
 
     fn should_leave(&self, link: &Link) -> bool {
@@ -177,6 +188,7 @@ impl Core {
                     fed_at: self.now,
                     doubted: false,
                     last_resort,
+                    stopgap: source.preferred.is_empty(),
                     next_pull: self.now,
                     rewind: true,
                     next_rewind: self.now + self.config.heartbeat,

@@ -112,3 +112,16 @@ fn a_replica_stays_with_its_source_through_a_long_transfer() {
     cluster.snapshots_stalled = false;
     cluster.within(2 * SECOND, Cluster::all_serve);
 }
+
+/// A node learns who is at its sources' URLs only after its core has started.
+#[test]
+fn a_replica_moves_to_a_source_that_answers_late() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    cluster.start(REPLICA + 1);
+    cluster.within(SECOND, Cluster::all_serve);
+    cluster.core(REPLICA + 1).set_sources(vec![NodeId(REPLICA)]);
+    cluster.run(SECOND);
+    cluster.separate(&[REPLICA + 1], &[1, 2, 3]);
+    assert!(cluster.write(REPLICA + 1, "a") < 20 * MS);
+}
