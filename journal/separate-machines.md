@@ -1,95 +1,112 @@
 # Separate machines, and how far from ten times the fleet
 
 The goals were ready p99 of 100 ms for 40,000 instances on five voters, and 250 ms for 400,000 with
-replicas. **Neither was met.** The largest blip that passed every check was 40,000: at 3.5 s on 20
-replicas, and at 13 s on the five voters. No size met 100 ms; the largest under 250 ms was 5,000. The passing runs are tabulated in
-`docs/scaling.md`. This is the rest, failures included. Every figure is a single run.
+replicas. **Neither was met.** The first is below this network's floor. The second is beyond one apply
+thread. The largest fleet that passed every check is 200,000 in a blip, and 150,000 with a failover.
+`docs/performance.md` has the runs at `269de7f`. This is the rest, failures included. Every figure is a
+single run, with 200,000 data keys unless it says otherwise.
 
 ## The machines
 
-Requests for 206 and then 31 machines were refused. Eight started, and 105 of 120 more: five voters
-of 4 cores, a coordinator of 8, 87 one-core generators, 18 replicas of 4 cores and two of 8. That left
-about 35 minutes, so all but the first two runs and the last had 200,000 data keys, not 2,000,000.
+Machines were scarce: of the second sitting's twelve requests, four were refused and three were filled in
+part. At most there were 130, with 366 cores: five voters and a coordinator of 4 cores, 58 one-core
+generators where 200 were planned, and 61 machines of 4 cores and five of 8 for replicas and more
+generators. 400,000 would have needed about twice that, and 200,000 had already failed.
 
-Their network is a tunnel, with one thread on each machine. On a loaded node, everything but the
-server used 1.2 to 1.9 cores and the server 1.0 to 1.3. Nodes topped out at 80,000 to 160,000 packets
-a second, in and out together.
+Their network is a tunnel whose two threads run at a high priority on the machine's own cores. A loaded
+voter spent 1.1 to 1.3 cores in the server and 1.3 to 1.5 in everything else, and the five never got more
+than about 3.4 of their 4 cores.
 
-## Every run, in order
+## Power cuts
 
-| Commit | Fleet | Outcome |
-|---|---|---|
-| `de39ba2` | 40,000 on the voters, 2 GB, from two 8-core generators, started in 15 s | Failed before the blip. 24,652 sessions lost. One generator's tunnel dropped 858,885 packets |
-| `de39ba2` | The same from 87 generators, in 20 s | Failed before the blip. 1,114 sessions lost, 21,981 never ready. The voters' tunnels were full, and voters lost touch with each other |
-| `de39ba2` | 40,000, 5,000, 10,000 and 20,000 on 20 replicas | Passed. Ready p99 3,736, 199, 287 and 791 ms |
-| `de39ba2` | 100,000 on 20 replicas, in 30 s | Not up 10 s after the ramp; 113 never ready. No session lost |
-| `de39ba2` | `failover`, 40,000 | Void: I had left too little time before the planned fault |
-| `03800d7` | 40,000 on 20 replicas | Passed. Ready p50 430 ms, p99 3,539 ms, lag 0.53 s |
-| `03800d7` | The same, leader and four replicas killed | Passed. Ready p99 4,522 ms, lag 2.73 s |
-| `03800d7` | 100,000 on 20 replicas, in 40 s | Not up 30 s after the ramp, though all were ready when evidence was taken. No session lost. Why it was late is unknown: the drill did not yet say what it had been waiting for |
-| `03800d7` | 40,000 on the voters, in 30 s | Failed before the blip. 2,450 sessions lost, 5,448 never ready, 53,357 background puts unanswered |
-| `03800d7` | 10,000 on the voters: `blip`, `burst`, two voters cut off, power loss | Passed |
-| etcd 3.7.5 | 10,000 on the same voters | The first fleet came up. The second had not settled 15 s after its ramp, and I stopped the checks 55 s later, so there are no figures. Not tried with 8 cores |
-| `75213a4` | 40,000 on the voters, in 30 s | Passed, no session lost. Ready p50 2,015 ms, p99 9,634 ms, lag 0.88 s, put p99 3,064 ms |
-| `75213a4` | The same with 2 GB | Passed, no session lost. Ready p50 2,245 ms, p99 13,369 ms, lag 1.44 s, put p99 3,916 ms |
+The released build, `1ae0ada`, with a checkpoint every 500 writes and 10 MB of unchanging data so that
+deltas form. All five voters lost power, and their unsynced writes, 28 times in 165 s under the fault
+test's load: 442,268 calls and some 600 checkpoints on each node. Every promise held, no node rejected a
+checkpoint or repaired anything, and the longest time without a write was 1.49 s. That confirms `75ffb76`.
 
-In no run was an event, list or write wrong, a lease ended early, or a leader elected without a fault.
-In the failed runs on the voters, many watches were still behind at the end.
+## Bottleneck 1: small packets
 
-## What limits it
+In the first sitting, 40,000 on the voters lost thousands of sessions in three runs, until `488730e` made
+admission follow renewals; it then passed at 9.6 s, and 13.4 s with 2 GB. Two 8-core generators were a
+wrong guess, since the network's limit is for each machine. On 20 replicas 40,000 took 3.5 s, and 100,000
+did not come up in two tries.
 
-**Packets, on the nodes that hold clients.** With 40,000 on 20 replicas, a put through the voters kept
-a p99 of 16 ms while ready p99 was 3.7 s. A bare TCP connect, which no code of ours takes part in, had
-a p99 of 124 ms, against 9 ms with 5,000. The generators' timers were 72 ms late too, since each
-shares its one core with its tunnel. But 10,000 on the voters is the same 2,000 a node with punctual
-generators (2 ms), and took 1.35 s. So the nodes' tunnels account for at least that much.
+I had put the 3.5 s down to the replicas' links, which at 2,000 instances each was suspicious. The code
+showed the cause: each *shard* could make 16,000 early writes a second however few clients it had. More
+replicas therefore meant more packets for the same events, to generators of one core. Once new watchers
+shrank that allowance (`082ddc3`), 40,000 on 12 replicas took 401 ms, and neither replicas nor generators
+were full. I did not run the old build on these machines to isolate it.
 
-**My wrong guess** was that a few large generators would do, since the drill needs only six cores.
-The limit is for each machine, so the first run measured two tunnels.
+[full-network.md](full-network.md) has the packets by kind, and what the node now does when its own link is
+full. That includes three failed runs on the voters: 168 sessions lost in a burst, and with two voters cut
+off, 144 instances late and then 38 sessions lost.
 
-**What it showed in the design.** Fan-out batched harder only when the server's own CPU was short. Here
-the server had cores to spare and kept sending small packets into a full network. `b70ce6e` backs off
-while renewals are slow, and did not save the next run. Renewal delay stood at 0.1 to 0.3 s for some
-20 s, then jumped to between 1 and 4 s and stayed there. My reading is that the state sustains itself:
-at that delay clients give up on their node, and each move costs a handshake and 20 resumed watches.
-The drill's clients move sooner than a stock Go client would, so they may make it worse. Either way,
-"load alone costs no live session" did not hold when the load saturated the network.
+## Bottleneck 2: bytes
 
-What worked was never entering that state. With `488730e`, a node whose renewals are slow admits one
-new client for each round of read confirmation, so admission slows with the network itself. Renewal
-delay then mostly stayed at or under 0.3 s, and both later runs kept every session, with the fleet 9
-and 11 s late. They were given longer to come up than the failed ones (60 and 75 s past the ramp), and
-needed 10. Whether a node can leave the collapsed state once in it was not tested, and the runs with
-replicas were not repeated on this commit.
+With the packets halved, five voters still needed 1.2 to 2.5 s. Each sent 44 MB/s on average and about
+75 at the end of the ramp, where the tunnel queues. These are the lists and events that the clients asked
+for, so only more nodes help.
 
-**Two voters cut off** cost 8.5 s of leadership lag, against 2.7 s for a killed leader. A dead node
-refuses a connection at once, but a cut-off one costs each client a time-out of 2.5 s, and there were
-two to try. I did not separate that from the lease clock's holds.
+## Bottleneck 3: a second tier that was not one
 
-**The leader is not the limit.** From 5,000 to 100,000 instances it went from 0.59 to 1.0 cores and
-from 16,000 to 22,000 packets a second. Its bytes are four copies of the log. On one machine, with
-4,000 instances and 3,000 puts a second, it sent 5.75, 5.65 and 5.41 MB/s with 0, 5 and 20 replicas.
+At 150,000, with 15 of 30 replicas pointed at the other 15, followers sent up to 85 MB/s. A replica chose a
+member before it knew who was at its sources' URLs, and stayed. The tests and the simulator both name
+the sources before the first poll, so neither could see it. Fixed in `df28939`, with a story that fails
+without it. The choice is still random, so one follower can feed three times as many as another.
+
+## Bottleneck 4: apply, in the expiry
+
+| Instances | Replicas | Ready p99 | Leadership lag | |
+|---|---|---|---|---|
+| 80,000, two runs | 19 | 1,860; 3,064 ms | 2.91; 2.28 s | The second under `perf` |
+| 100,000 | 19 | 7,471 ms | 13.1 s | |
+| 100,000 | 25 | 3,736 ms | 5.77 s | With a failover: 3,326 ms, 5.18 s |
+| 150,000 | 30 | 8,651 ms | 8.46 s | |
+| 200,000 | 27 | 46,924 ms | 52.5 s | **314 live sessions lost** |
+| 200,000 | 38 | 27,132 ms | 12.7 s | |
+| 200,000 | 48 | 29,229 ms | 13.1 s | With a failover: **2 live sessions lost** |
+
+Ten more replicas changed nothing. At 100,000 the slow instances are those due 5 to 12 s into the blip,
+when the replicas' links show no queue. There the apply thread ran 70% of the time and waited for a core
+27%, so the state's lock was not the cause, as I had guessed. Two thirds of its profile is searching the key
+tree, `memcmp` and `memmove`. At 200,000 even the voters, which held only the background puts, lagged by
+1.4 s, and the slowest replica that I looked at lagged by 5.7 s.
+
+A lagging node holds the lease clock for up to 3 s, which pauses the expiry and shows as leadership lag. When
+that is spent, the expiry resumes, replicas fall 3 s behind and stop serving, and their clients move to
+others in the same state. I take that to be how the sessions were lost, but did not trace one. **So past 150,000,
+load alone can cost a live session, and that is not fixed.**
+
+**What failed.** The tree's floors were whole keys, on the heap when over 32 bytes. Shortest separators
+(`974229e`) should have saved a cache miss at each step. Expiring one lease of 400,000 took 8.25 and 8.21 µs
+before, and 7.57 and 9.68 after. It was removed.
+
+**Not built.** The leader could slow the lease clock smoothly to the pace of apply, so that expiry is late
+and nobody stops serving. That trades away the stated bound on late expiry, or lets one slow replica set it.
+Deleting each lease's keys on several threads needs a tree that several can write.
 
 ## What would limit 4,000,000
 
-On paper, from the 40,000 run times a hundred. Clients scale out: 500 or more replicas in three tiers.
-What does not is whatever every node must do.
+From `cargo bench -p tidewater-state` on a quiet machine: 14 µs to start an instance, 1 µs to renew,
+8.2 µs to expire one, and 3.8 µs for a background put. The separate machines took two to three times that.
+Clients scale out, to some 500 or 1,000 replicas in three tiers. What does not is whatever every node must do.
 
 | Every node | 40,000 | 400,000 | 4,000,000 |
 |---|---|---|---|
-| Writes a second: five for each start, and the background | 9,700 | 97,000 | 970,000 |
-| Renewals a second | 15,000 | 150,000 | 1,500,000 |
-| Keys expired a second, for 2.7 s | 60,000 | 600,000 | 6,000,000 |
-| Log | 2.9 MB/s | 29 MB/s | 290 MB/s |
-| The leader sends | 12 MB/s | 120 MB/s | 1.2 GB/s |
+| Cores of apply, for renewals and background puts | 0.03 | 0.26 | 2.6 |
+| And for starts, over 30 s | 0.02 | 0.19 | 1.9 |
+| And for the expiry, over 2.7 s | 0.12 | 1.2 | 12 |
+| Log, from the 100,000 run | 2.6 MB/s | 26 MB/s | 260 MB/s |
+| The leader sends | 10 MB/s | 100 MB/s | 1 GB/s |
 | Leased keys in memory | 160,000 | 1,600,000 | 16,000,000 |
 
-1. **The one apply thread goes first, in the expiry.** Even at 1 µs a key, 16 million deletions take
-   16 s on every node, and writes wait behind them. At 400,000 the same sum is 1.6 s within a window of
-   2.7 s, so tenfold is already near that edge, and it is the first thing to measure.
-2. **Matching.** Every shard of every replica looks at every change, whether or not its clients care.
-3. **Disk and the leader's link.** 290 MB/s synced on each node, and again into history, is a terabyte
-   an hour. The leader alone would fill 10 Gbit/s.
+1. **Apply goes first.** 400,000 needs about 1.5 cores of one thread during the expiry, so even that
+   machine would fall over a second behind. 4,000,000 could not even idle.
+2. **History and checkpoints.** At 100,000 they took another 0.5 and 0.3 of a core in the expiry, and they
+   grow in proportion. 260 MB/s, synced and then written again, is a terabyte an hour.
+3. **The leader's link** would fill 10 Gbit/s, unless it fed two followers and they the rest.
+4. **Matching.** Every shard of every replica looks at every change, whether or not its clients care.
 
-More replicas help none of these. The way on is to stop giving every node everything: replicas that
-follow only some prefixes, and then several groups, which gives up the one order of revisions.
+More replicas help none of these. The way on is to stop giving every node everything: renewals kept out
+of the replicas' logs, replicas that follow only some prefixes, and then several groups, which gives up
+the one order of revisions.
