@@ -19,4 +19,45 @@
 - etcd's Go client 3.7.5 panics ("send on closed channel") if a requested progress notice arrives on a stream where a watch is being cancelled. The load now keeps the two on separate streams.
 - Raw streams did not ask for `prev_kv` although their record said so. The checker reported it at once.
 
-After the fix for a copied folder, at `4a0e7d4`, all of these tests were run again once, at the small size, and passed.
+## The check at `df28939`
+
+Checks were added for what had changed since `1ae0ada`: lists in every shape, watches on nested prefixes, range deletions, refusals, TLS, slow disks, risky changes of membership, a node that starts alone, late expiry and backups. `risky-change` and the slow-disk test fail on `1ae0ada`, as they should. The flood of handshakes does not, so it has not been shown to guard the admission of handshakes.
+
+Each row ran once. No record broke a promise.
+
+| What ran | Result |
+|---|---|
+| The 17 tests of CI, started on two cores | Passed |
+| The 26 known faults, at the small size | Passed |
+| Every fault once, seed 174505 | Passed |
+| 8 minutes of all 30 faults; 5 voters, 2 replicas, 400 instances; seed 174501 | Passed: 77 rounds, 1,306,062 calls |
+| The same with TLS, 3 replicas and 300 instances; seed 174502 | Passed: 70 rounds, 1,230,233 calls |
+| The same with 3 voters, 1 replica, 200 instances and no compaction; seed 174503 | Passed: 77 rounds, 756,950 calls |
+| 8 minutes of changes of membership, blackouts and restarts; 3 replicas, 400 instances; seed 174504 | Passed: 94 rounds, 1,482,085 calls |
+| 150 s of faults on a cluster of `1ae0ada`, whose nodes come back as the new build after 40 s; seed 174506 | Passed |
+| At full size: the storm, timely events, handshakes, refusals, the deletion of 1,000,000 keys, and known faults 3, 4, 5, 13, 14, 25 and 26 | Passed |
+| At full size: overload | **Failed** |
+
+The other tests were not run at full size.
+
+- **Overload at full size** has 15,000 writers of 64 KiB on disks with a 200 ms sync. A bystander's watch got no event for 1.23 s, against a limit of 1 s. `1ae0ada` fails the same line, with 1.44 s. The events came with their writes' replies; it was the bystanders' writes that took up to 1.6 s. There was no election and no lost session. The limit stands, and the miss is open.
+- **200 unread streams on one connection** silenced the watches that the same connection did read, with no error, here (at `df7a6c5`) and on `1ae0ada`. They fill the connection's 4 MiB. The architecture page now says so, and the test has four unread streams.
+- **A failover on very slow disks can take two elections.** With syncs of 1.6 to 2 s at `af538fd`, two of three did. The first commit came after 12 to 25 s, and in a fourth run after 40 s.
+
+## Changes to other tests since `1ae0ada`
+
+| Change | As strict? |
+|---|---|
+| `a_removed_leader_stays_until_the_others_know` waits 5 ms, not 2 | Yes. Its unchanged assertions fail if the cut comes too early or too late. |
+| `witnesses_also_meet_the_majority_that_committed_the_last_change` delays two replies | Yes. It still requires that the change commits. It also shows that a reply sent before a change was asked for can count as an answer. |
+| `only_peers_get_in` | Stricter. It still requires the complaint, and no longer passes by a race. The node that must stay out now has no peer's certificate at all. |
+| The lane's first round is `a, x`, not `x, a` | Yes. The bystander still leaves in that round. |
+| The checkpoint's crash test runs until a write finishes | Yes for safety. It allows 100 steps, where it allowed 13. |
+| The simulator; the clients' checks; the drill's check of withdrawn candidates | The same or stricter. Code moved, and cases were added. |
+| The drill excuses an election for each leader that it stops | Yes. Only `rolling-restart` has any. |
+| `overload` | Stricter. The flood and its targets are unchanged, and a surge follows. |
+| `raw` moves its lone client from node to node | The same checks. Its figures cannot be compared with earlier ones. |
+| `catch-up`'s clients have threads of their own, at low priority | The same checks and targets, but an easier measure of put p99. The gain from 165 ms to 11 was the drill's, not the store's. |
+| `catch-up` compacts once nine in ten watches exist, not after 250 ms | More load, and fewer watches that start too late. Neither form requires that compaction meets a catch-up under way. |
+| The drill's own calls avoid a node that says it is not serving | Easier on put latency while a node is unhealthy. The checks are the same. |
+| The drill's certificates are P-256, not P-384 | Easier, and what the code's comment always said. Gains in `blip-secure` since `1ae0ada` are partly the cheaper curve. |
