@@ -38,7 +38,7 @@ Each row ran once. No record broke a promise.
 | At full size: the storm, timely events, handshakes, refusals, the deletion of 1,000,000 keys, and known faults 3, 4, 5, 13, 14, 25 and 26 | Passed |
 | At full size: overload | **Failed** |
 
-The other tests were not run at full size.
+The other tests were not run at full size. Each of the six planted bugs still fails its run.
 
 - **Overload at full size** has 15,000 writers of 64 KiB on disks with a 200 ms sync. A bystander's watch got no event for 1.23 s, against a limit of 1 s. `1ae0ada` fails the same line, with 1.44 s. The events came with their writes' replies; it was the bystanders' writes that took up to 1.6 s. There was no election and no lost session. The limit stands, and the miss is open.
 - **200 unread streams on one connection** silenced the watches that the same connection did read, with no error, here (at `df7a6c5`) and on `1ae0ada`. They fill the connection's 4 MiB. The architecture page now says so, and the test has four unread streams.
