@@ -73,9 +73,22 @@ that have waited 2 s, and closes their connections. The run then passed, with al
 the drill as it was, although the Rust client shuffles its endpoints.
 
 It is not free. When every node is full the moves are useless, and `burst` went from 33.7 to 44.0 s,
-with 95,370 refusals. A lost session is worse than a late start, so it stays. Sending away the newest
+with 95,370 refusals. With 2,000,000 keys it took 63.4 s. A lost session is worse than a late start, so it stays. Sending away the newest
 would keep the line fair, but the same few would be refused again and again until a Go client ran out of
 retries.
+
+**And it is not enough.** The last run with two voters cut off, at `269de7f` with 2,000,000 keys, collapsed
+about 40 s into the blip. The three survivors moved 60,000 to 140,000 packets a second for only 10 MB/s,
+their queues reached 600 ms, and they had not recovered 90 s later. The fleet was not up within the drill's
+100 s, and I stopped the checks 36 s after that, so how many sessions were lost is unknown. Such small
+packets are presumably health checks, refusals and reconnections, which grow with the clients that wait and
+which no step here reduces; step 5 adds to them. The host was also withholding two thirds of a core from
+each. So the one pass was marginal. What I would try next is to send a client away only to a peer that is
+known to have room, and to hand leadership to the node with the shortest queue, since every follower takes
+the leader's queue for its own.
+
+A `blackout` on that build was still admitting clients slowly 64 s after the cut, with a queue on every
+node, when my next run's start ended it. I did not find the cause. A second one passed, all ready in 33.7 s.
 
 ## A wrong guess
 

@@ -2,7 +2,7 @@
 
 The goals were ready p99 of 100 ms for 40,000 instances on five voters, and 250 ms for 400,000 with
 replicas. **Neither was met.** The first is below this network's floor. The second is beyond one apply
-thread. The largest fleet that passed every check is 200,000 in a blip, and 150,000 with a failover.
+thread. Nor did every run pass: 40,000 on three voters did not. The largest fleet that passed every check is 200,000 in a blip, and 150,000 with a failover.
 `docs/performance.md` has the runs at `269de7f`. This is the rest, failures included. Every figure is a
 single run, with 200,000 data keys unless it says otherwise.
 
@@ -38,8 +38,8 @@ shrank that allowance (`082ddc3`), 40,000 on 12 replicas took 401 ms, and neithe
 were full. I did not run the old build on these machines to isolate it.
 
 [full-network.md](full-network.md) has the packets by kind, and what the node now does when its own link is
-full. That includes three failed runs on the voters: 168 sessions lost in a burst, and with two voters cut
-off, 144 instances late and then 38 sessions lost.
+full. That includes four failed runs on the voters: 168 sessions lost in a burst, and with two voters cut
+off, 144 instances late, then 38 sessions lost, and after one pass a collapse that **is not fixed**.
 
 ## Bottleneck 2: bytes
 
