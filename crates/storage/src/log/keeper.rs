@@ -75,7 +75,12 @@ impl LogKeeper {
         }
         while segments.spare_count() < MIN_SPARES {
             let file = segments.disk.create(&scratch)?;
-            if let Err(error) = fill_with_zeroes(&*file, segments.options.segment_bytes) {
+            // On a slow disk the writer can fill a segment before this does. Left without a spare,
+            // it would hold up every commit for the syncs that it takes to make its own.
+            let newest = segments.newest_used();
+            let is_wanted = || segments.spare_count() == 0 && segments.newest_used() != newest;
+            if let Err(error) = fill_with_zeroes(&*file, segments.options.segment_bytes, is_wanted)
+            {
                 segments.disk.remove(&scratch)?;
                 return Err(error);
             }
@@ -124,6 +129,10 @@ impl Segments {
         oldest.filter(|&number| number < lists.oldest_needed)
     }
 
+    fn newest_used(&self) -> Option<u64> {
+        self.lists.lock().used.back().copied()
+    }
+
     fn spare_count(&self) -> usize {
         self.lists.lock().spares.len()
     }
@@ -147,13 +156,17 @@ impl Segments {
     }
 }
 
-fn fill_with_zeroes(file: &dyn DiskFile, size: u64) -> Result<()> {
+/// Stops short once the file `is_wanted`. It then has to grow, like an empty one.
+fn fill_with_zeroes(file: &dyn DiskFile, size: u64, is_wanted: impl Fn() -> bool) -> Result<()> {
     for offset in (0..size).step_by(PAGE_BYTES) {
         let len = PAGE_BYTES.min((size - offset) as usize);
         file.write(offset, &[0; PAGE_BYTES][..len])?;
         let end = offset + len as u64;
         if end == size || end.is_multiple_of(ZEROES_PER_SYNC_BYTES) {
             file.sync()?;
+            if is_wanted() {
+                break;
+            }
         }
     }
     Ok(())
