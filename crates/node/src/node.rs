@@ -112,7 +112,8 @@ impl Node {
     }
 
     /// Queues a proposal at once, and resolves when it has been applied here. Proposals are
-    /// applied in the order of the calls, except that one with only renewals may overtake.
+    /// applied in the order of the calls, except that one with only renewals may overtake, and so
+    /// may a small one while large ones wait for room.
     ///
     /// It waits out an election. [`errors::TIMED_OUT`] means that the outcome is unknown, and any
     /// other error that nothing was applied. The node fills in the proposal's quota.

@@ -15,7 +15,7 @@
 //! | Queue | Bound | When full |
 //! |---|---|---|
 //! | writes not yet proposed | 64 MiB, and 4 s | refused with a retry hint |
-//! | writes proposed and not applied | 2 MiB | the next ones wait; renewals pass |
+//! | writes proposed and not applied | 2 MiB | the next ones wait; renewals and small ones pass |
 //! | reads | one for each caller, and 7 s | timed out |
 //! | entries to sync, entries to apply | 32 MiB each, counted by consensus | it holds them back |
 //! | history not yet on disk | set by storage | writes are paced; then apply waits |

@@ -28,6 +28,9 @@ const COMMAND_WEIGHT: usize = 256;
 /// apply. That is all that can stand in the log ahead of a renewal, and it makes a node that
 /// applies slowly propose slowly.
 const WINDOW_WEIGHT: usize = 2 << 20;
+/// A batch this light passes heavier ones, and may fill the window twice over. A node with many
+/// shards holds several windows' worth of a flood, and each window is a round of syncs.
+const LIGHT_WEIGHT: usize = 4 << 10;
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
@@ -61,8 +64,8 @@ struct Read {
 
 #[derive(Default)]
 pub struct Waiters {
-    /// Writes that wait for room in the window, oldest first.
-    backlog: VecDeque<Write>,
+    /// The light and the heavy writes that wait for room in the window, oldest first.
+    backlogs: [VecDeque<Write>; 2],
     proposed: BTreeMap<Seq, Proposed>,
     proposed_weight: usize,
     unconfirmed: VecDeque<(Ticket, Read)>,
@@ -76,7 +79,8 @@ impl Waiters {
         if write.commands == 0 {
             self.propose(write, propose);
         } else {
-            self.backlog.push_back(write);
+            let heavy = Write::weight(&write.payload, write.commands) > LIGHT_WEIGHT;
+            self.backlogs[usize::from(heavy)].push_back(write);
         }
     }
 
@@ -87,13 +91,21 @@ impl Waiters {
         now: Duration,
         mut propose: impl FnMut(Bytes) -> Option<Seq>,
     ) {
-        while self.proposed_weight < WINDOW_WEIGHT
-            && now >= pace.next_write()
-            && let Some(write) = self.backlog.pop_front()
+        while now >= pace.next_write()
+            && let Some(write) = self.next_with_room()
         {
             pace.charge(now, Write::weight(&write.payload, write.commands));
             self.propose(write, &mut propose);
         }
+    }
+
+    /// The oldest write that the window has room for.
+    fn next_with_room(&mut self) -> Option<Write> {
+        let windows = [2 * WINDOW_WEIGHT, WINDOW_WEIGHT];
+        let with_room = std::iter::zip(&mut self.backlogs, windows)
+            .filter(|(backlog, window)| !backlog.is_empty() && self.proposed_weight < *window);
+        let (oldest, _) = with_room.min_by_key(|(backlog, _)| backlog[0].arrived)?;
+        oldest.pop_front()
     }
 
     fn propose(&mut self, write: Write, propose: impl FnOnce(Bytes) -> Option<Seq>) {
@@ -151,20 +163,21 @@ impl Waiters {
     }
 
     pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty()
+        self.backlogs.iter().any(|backlog| !backlog.is_empty())
     }
 
     pub fn pending_writes(&self) -> usize {
-        self.backlog.len() + self.proposed.len()
+        self.backlogs.iter().map(VecDeque::len).sum::<usize>() + self.proposed.len()
     }
 
     /// Turns away everyone who has waited too long.
     pub fn expire(&mut self, now: Instant) {
-        while let Some(write) = self
-            .backlog
-            .pop_front_if(|write| now - write.arrived > BACKLOG_TIMEOUT)
-        {
-            reply(write.answer, Err(errors::refused(RETRY_AFTER)));
+        for backlog in &mut self.backlogs {
+            while let Some(write) =
+                backlog.pop_front_if(|write| now - write.arrived > BACKLOG_TIMEOUT)
+            {
+                reply(write.answer, Err(errors::refused(RETRY_AFTER)));
+            }
         }
         while let Some((&seq, oldest)) = self.proposed.first_key_value()
             && now - oldest.since > WRITE_TIMEOUT
@@ -228,6 +241,27 @@ mod tests {
             Some(errors::refused(RETRY_AFTER))
         );
         assert_eq!((waiters.pending_writes(), waiters.proposed_weight), (0, 0));
+    }
+
+    #[test]
+    fn a_light_write_passes_those_that_wait_for_a_full_window() {
+        let mut waiters = Waiters::default();
+        let (first, second) = (heavy_write().0, heavy_write().0);
+        let light = Write {
+            payload: "light".into(),
+            commands: 1,
+            ..heavy_write().0
+        };
+        for write in [first, second, light] {
+            waiters.add_write(write, |_| unreachable!("only renewals skip the backlog"));
+        }
+        let mut proposed = Vec::new();
+        waiters.admit(&mut Pace::default(), Duration::ZERO, |payload| {
+            proposed.push(payload);
+            Some(Seq(proposed.len() as u64))
+        });
+        assert_eq!(proposed, ["", "light"]);
+        assert!(waiters.has_backlog());
     }
 
     #[test]
