@@ -40,7 +40,10 @@ Each row ran once. No record broke a promise.
 
 The other tests were not run at full size. Each of the six planted bugs still fails its run.
 
-- **Overload at full size** has 15,000 writers of 64 KiB on disks with a 200 ms sync. A bystander's watch got no event for 1.23 s, against a limit of 1 s. `1ae0ada` fails the same line, with 1.44 s. The events came with their writes' replies; it was the bystanders' writes that took up to 1.6 s. There was no election and no lost session. The limit stands, and the miss is open.
+- **Overload at full size** has 15,000 writers of 64 KiB on disks with a 200 ms sync. A bystander's watch got no event for 1.23 s, against a limit of 1 s. `1ae0ada` fails the same line, with 1.44 s. The events came with their writes' replies; it was the bystanders' writes that took up to 1.6 s. There was no election and no lost session. The limit stands. It took three fixes, each followed by one run:
+  - The log ran out of spare segments, and its writer made its own while every commit waited. A spare is now handed over unfinished. Still 1.25 s.
+  - With 26 shards, three windows of large writes queued at the node, ahead of the bystanders'. Small batches now pass them, and the bystanders' median fell from 787 to 386 ms. Still 1.26 s, but only once, as the flood began.
+  - A quarter of the small writes had shared a round with a large one, and the first spare was late too. With both mended, the test passed.
 - **200 unread streams on one connection** silenced the watches that the same connection did read, with no error, here (at `df7a6c5`) and on `1ae0ada`. They fill the connection's 4 MiB. The architecture page now says so, and the test has four unread streams.
 - **A failover on very slow disks can take two elections.** With syncs of 1.6 to 2 s at `af538fd`, two of three did. The first commit came after 12 to 25 s, and in a fourth run after 40 s.
 

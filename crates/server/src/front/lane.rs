@@ -213,6 +213,7 @@ impl<I, O: 'static> Lane<I, O> {
         let extra_slots = Arc::new(Semaphore::new(EXTRA_ROUNDS_OUT));
         let limits = self.limits;
         let round_bytes = Rc::new(Cell::new(limits.round_bytes));
+        let mut was_small = false;
         loop {
             while self.queue.borrow().waiters.is_empty() {
                 self.filled.notified().await;
@@ -224,7 +225,13 @@ impl<I, O: 'static> Lane<I, O> {
             let (slot, (items, replies)) = tokio::select! {
                 biased;
                 slot = Arc::clone(&slots).acquire_owned() => {
-                    (slot, self.take_round(round_bytes.get()))
+                    // A round with a large request may wait at the node, so small ones go apart.
+                    // They take every other round at most, or large ones could starve.
+                    let small = (!was_small && self.oldest_exceeds(round_bytes.get()))
+                        .then(|| self.take_extra_round())
+                        .filter(|(items, _)| !items.is_empty());
+                    was_small = small.is_some();
+                    (slot, small.unwrap_or_else(|| self.take_round(round_bytes.get())))
                 }
                 slot = extra_slot => (slot, self.take_extra_round()),
             };
@@ -249,6 +256,15 @@ impl<I, O: 'static> Lane<I, O> {
                 let _ = tokio::time::timeout(self.limits.spacing, self.hurried.notified()).await;
             }
         }
+    }
+
+    fn oldest_exceeds(&self, bytes: usize) -> bool {
+        let queue = self.queue.borrow();
+        queue
+            .waiters
+            .values()
+            .next()
+            .is_some_and(|oldest| oldest.bytes > bytes)
     }
 
     fn take_round(&self, round_bytes: usize) -> (Vec<I>, Vec<Reply<O>>) {
@@ -278,7 +294,7 @@ impl<I, O: 'static> Lane<I, O> {
     fn take_extra_round(&self) -> (Vec<I>, Vec<Reply<O>>) {
         let queue = &mut *self.queue.borrow_mut();
         queue.refuse_overdue(self.limits.queued_for);
-        let near = queue.front + self.limits.slow_round_bytes as u64;
+        let near = queue.front + (WAITER_BYTES + self.limits.slow_round_bytes) as u64;
         let (mut round, mut bytes) = ((Vec::new(), Vec::new()), 0);
         while round.0.len() < self.limits.round_items
             && bytes < self.limits.slow_round_bytes

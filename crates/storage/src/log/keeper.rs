@@ -77,8 +77,7 @@ impl LogKeeper {
             let file = segments.disk.create(&scratch)?;
             // On a slow disk the writer can fill a segment before this does. Left without a spare,
             // it would hold up every commit for the syncs that it takes to make its own.
-            let newest = segments.newest_used();
-            let is_wanted = || segments.spare_count() == 0 && segments.newest_used() != newest;
+            let is_wanted = || segments.spare_count() == 0;
             if let Err(error) = fill_with_zeroes(&*file, segments.options.segment_bytes, is_wanted)
             {
                 segments.disk.remove(&scratch)?;
@@ -127,10 +126,6 @@ impl Segments {
         let lists = self.lists.lock();
         let oldest = lists.used.front().copied();
         oldest.filter(|&number| number < lists.oldest_needed)
-    }
-
-    fn newest_used(&self) -> Option<u64> {
-        self.lists.lock().used.back().copied()
     }
 
     fn spare_count(&self) -> usize {
