@@ -64,3 +64,19 @@ The other tests were not run at full size. Each of the six planted bugs still fa
 | `catch-up` compacts once nine in ten watches exist, not after 250 ms | More load, and fewer watches that start too late. Neither form requires that compaction meets a catch-up under way. |
 | The drill's own calls avoid a node that says it is not serving | Easier on put latency while a node is unhealthy. The checks are the same. |
 | The drill's certificates are P-256, not P-384 | Easier, and what the code's comment always said. Gains in `blip-secure` since `1ae0ada` are partly the cheaper curve. |
+
+## The check at `82957f0`
+
+The three fixes for overload changed the log's spare segments and the order of writes, so a tester who wrote none of the code repeated the check. Each row ran once, beside the others on a busy machine. No record broke a promise.
+
+| What ran | Result |
+|---|---|
+| 5 minutes of all 30 faults; 5 voters, 2 replicas, 400 instances; seed 183801 | Passed: 46 rounds, 739,556 calls |
+| 4 minutes of crashes, power cuts, blackouts, and stalled and slow disks; 5 voters, 200 instances; seed 183802 | Passed: 35 rounds, 380,941 calls |
+| The 26 known faults, at the small size; seed 183803 | Passed |
+| At full size: overload; seed 183804 | Passed: 432,695 calls. The bystanders' put p99 was 1.26 s. |
+| 8 blackouts during a flood of 64 KiB and small writes, with syncs of 100 to 300 ms; 3 voters, 1 replica; seed 183805 | Passed: 97,939 calls |
+
+The last row was a one-off test, and is not in the repository. The usual load writes at most 16 KiB at a time, so it may seldom reach the changed code. In this test, the node whose files were listed had a newest segment of only 2 or 3 MiB, out of 16, at every cut.
+
+Faults under TLS, the upgrade from `1ae0ada`, the planted bugs and the other tests at full size were not repeated.
