@@ -80,3 +80,39 @@ in all. These were not alternated with the baseline. Each passed all 15 checks.
 | 3339333270 | 22.8 | 117 | 0.34 | 16.6 | 183 | 223 | 9.82 | 3,569 |
 
 Then, with 200,000 keys, `blip-secure` had a ready p99 of 1,303 ms on 13.3 cores, and `blip-password` 56.6 ms.
+
+## After the second pass
+
+Alternately on a shared host, all driven by 269de7f's drill, with the default warm-up at 40,000 and 15 s at
+4,000. All passed every check. The withheld time covers a row's two runs.
+
+| Server at 40,000 | Ready p50 | p99 | Cores | Server at 4,000 | Ready p50 | p99 | Cores | Withheld, s |
+|---|---|---|---|---|---|---|---|---|
+| cf7f7e2 | 135 | 3,473 | 12.1 | etcd | 22.8 | 1,057 | 7.08 | 210 |
+| 269de7f | 24.5 | 65.5 | 10.6 | 269de7f | 14.3 | 23.2 | 3.24 | 98 |
+| cf7f7e2 | 55.0 | 2,310 | 12.4 | etcd | 24.1 | 1,229 | 7.19 | 7 |
+| 269de7f | 20.2 | 43.0 | 10.0 | 269de7f | 13.6 | 22.5 | 3.12 | 25 |
+| cf7f7e2 | 59.9 | 2,327 | 12.4 | etcd | 26.6 | 1,745 | 7.49 | 14 |
+| 269de7f | 20.0 | 41.7 | 10.0 | 269de7f | 13.3 | 20.7 | 3.09 | 6 |
+
+An earlier sitting compared 1ae0ada with ce5df0e on a host that was very uneven, and shows little. In
+particular it shows no gain in `burst`. The withheld time covers everything in the row.
+
+| Commit | `blip` p99 | `burst`, s | Also in that run | Withheld, s |
+|---|---|---|---|---|
+| 1ae0ada | Failed 5 checks | Failed | | 4,097 |
+| ce5df0e | Failed 1: the first fleet was late | 41.5 | `steady` put p99 15.6, global key 240; `blip-silent` 121 | 2,114 |
+| 1ae0ada | 105 | 12.7 | | 25 |
+| ce5df0e | 85.5 | 15.1 | `blip-secure` 1,180; `blip-password` 219 | 395 |
+| 1ae0ada | 118 | 13.4 | | 41 |
+| ce5df0e | 52.0 | 11.9 | 60,000: 897; 70,000: 1,090 | 155 |
+
+The published table is 82957f0 on the quiet machine, with no time withheld: three blips (seeds 3189599663,
+72268155 and 4082910377) and `blip-secure` with the default warm-up; `steady`, three bursts, `blip-silent` and
+`blip-password` with 15 s; the faults and `renewal-storm` with 10 s. Its other rows are from earlier commits of
+the same day, listed in [history.md](history.md), [admission.md](admission.md), [raw.md](raw.md),
+[fan-out.md](fan-out.md) and [go-fleet.md](go-fleet.md). The soak was not repeated after 4a0e7d4.
+
+Also at 82957f0, on a shared host: `slow-watchers` 2,097 ms with 571 s withheld, 50,000 instances 2,720 ms with
+269 s, and the fleet in waves 987 ms with 41 s. To tell noise from a fault I repeated the first on the quiet
+machine, with 200,000 keys to save time: 25 ms. There 60,000 instances took 49 ms. All passed every check.
