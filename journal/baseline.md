@@ -115,4 +115,4 @@ the same day, listed in [history.md](history.md), [admission.md](admission.md), 
 
 Also at 82957f0, on a shared host: `slow-watchers` 2,097 ms with 571 s withheld, 50,000 instances 2,720 ms with
 269 s, and the fleet in waves 987 ms with 41 s. To tell noise from a fault I repeated the first on the quiet
-machine, with 200,000 keys to save time: 25 ms. There 60,000 instances took 49 ms. All passed every check.
+machine, with 200,000 keys to save time: 25 ms. There 60,000 instances took 49 ms, and 72,000 took 221. All passed every check.
