@@ -2,7 +2,7 @@
 
 use std::{io, process::ExitCode};
 
-use tidewater_client::Error;
+use tidewater_client::{Error, wire::errors};
 
 /// The key does not exist, or the lock is taken.
 pub const NOT_THERE: u8 = 3;
@@ -24,6 +24,16 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         return signalled(nix::libc::SIGPIPE);
     }
     eprintln!("error: {error:#}");
+    // A refusal is worded for etcd's Go client, and a person would look for a network fault.
+    if let Some(Error::Unavailable(status)) = error.downcast_ref()
+        && status.is(&errors::REFUSED)
+        && status.retry_after.is_some()
+    {
+        eprintln!(
+            "A node answered, but asked to try later: it is busy, has no leader, or was just \
+             restored. See `tidewater status`."
+        );
+    }
     ExitCode::from(match error.downcast_ref() {
         Some(Error::OutcomeUnknown(_)) => OUTCOME_UNKNOWN,
         Some(Error::Compacted { .. }) => COMPACTED,

@@ -8,13 +8,10 @@ mod job;
 mod output;
 mod progress;
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use commands::{backup, dev, found, keys, lock, service, status, watch};
+use commands::{backup, completions, dev, found, keys, lock, service, status, watch};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -85,12 +82,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
-        Command::Completions { shell } => {
-            let mut script = Vec::new();
-            clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);
-            io::stdout().write_all(&script)?;
-            Ok(ExitCode::SUCCESS)
-        }
+        Command::Completions { shell } => completions::print(shell, &Command::command()),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The commands, each with its arguments.
 
 pub mod backup;
+pub mod completions;
 pub mod dev;
 pub mod found;
 pub mod keys;

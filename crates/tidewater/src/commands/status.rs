@@ -63,7 +63,10 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
         return show_queue(&client, name, args.format).await;
     }
     let client = client.with_timeout(args.connect.timeout().min(NODE_TIMEOUT));
-    let answers = ask_all(&client, &args).await;
+    let (answers, gaps) = ask_all(&client, &args).await;
+    for gap in &gaps {
+        eprintln!("warning: {gap}");
+    }
     let statuses = answers
         .iter()
         .filter_map(|(_, status)| status.as_ref().ok());
@@ -71,7 +74,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
 
     let mut rows = vec![Node::HEADINGS.map(String::from).to_vec()];
     let mut printer = args.format.printer();
-    let mut healthy = true;
+    let mut healthy = gaps.is_empty();
     for (endpoint, answer) in answers {
         let object = match answer {
             Ok(status) => {
@@ -105,8 +108,9 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// The given endpoints, then each member that none of them turned out to be.
-async fn ask_all(client: &Client, args: &StatusArgs) -> Vec<Answer> {
+/// The given endpoints, then each member that none of them turned out to be. Also says why any
+/// members could not be asked.
+async fn ask_all(client: &Client, args: &StatusArgs) -> (Vec<Answer>, Vec<String>) {
     let ask = async |endpoint: Endpoint| {
         let status = client
             .ask(&endpoint, Method::Status, &pb::StatusRequest {})
@@ -120,26 +124,27 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> Vec<Answer> {
         .filter_map(|(endpoint, status)| Some((endpoint, status.as_ref().ok()?.header?.member_id)));
     let (sources, seen): (Vec<_>, HashSet<_>) = reachable.unzip();
     let Some(source) = sources.first().filter(|_| !args.only_endpoints) else {
-        return answers;
+        return (answers, Vec::new());
     };
+    let mut gaps = Vec::new();
     let request = pb::MemberListRequest::default();
     let list: Result<pb::MemberListResponse, _> =
         client.ask(source, Method::MemberList, &request).await;
     let members = list.map(|list| list.members).unwrap_or_else(|error| {
-        eprintln!("warning: cannot list the other members: {error}");
+        gaps.push(format!("cannot list the other members: {error}"));
         Vec::new()
     });
     let mut others = Vec::new();
     for member in members.iter().filter(|member| !seen.contains(&member.id)) {
         match member.client_ur_ls.iter().find_map(|url| url.parse().ok()) {
             Some(endpoint) => others.push(args.connect.secured(endpoint)),
-            None => eprintln!("warning: member {} has not started", NodeId(member.id)),
+            None => gaps.push(format!("member {} has not started", NodeId(member.id))),
         }
     }
     others.retain(|endpoint| !given.contains(endpoint));
     others.sort_by_key(Endpoint::to_string);
     answers.extend(join_all(others.into_iter().map(ask)).await);
-    answers
+    (answers, gaps)
 }
 
 impl Node {

@@ -171,8 +171,10 @@ async fn discover_follows_instances_that_leave_or_die() {
 async fn status_finds_every_member_and_fails_if_one_is_down() {
     let mut cluster = TestCluster::start(3).await;
     let args = ["status", "--json", "--endpoints", &cluster.client_url(0)];
-    eventually(async || json_lines(&cluster.run(&args)).len() == 3).await;
+    // A member announces its client URL a moment after it starts to serve.
+    eventually(async || cluster.tidewater(&args).output().unwrap().status.success()).await;
     let nodes = json_lines(&cluster.run(&args));
+    assert_eq!(nodes.len(), 3);
     assert_eq!(
         nodes.iter().filter(|node| node["role"] == "leader").count(),
         1
@@ -253,6 +255,8 @@ fn dev_runs_five_nodes_and_cleans_up() {
 #[test]
 fn completions_cover_the_commands() {
     for shell in ["bash", "zsh", "fish"] {
-        assert!(succeed(&mut tidewater(["completions", shell])).contains("position-file"));
+        let script = succeed(&mut tidewater(["completions", shell]));
+        assert!(script.contains("position-file") && script.contains("replica-of"));
+        assert!(!script.contains("force-new-cluster"), "a refused flag");
     }
 }

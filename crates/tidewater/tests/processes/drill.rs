@@ -44,6 +44,22 @@ fn a_blip_passes_every_check_and_writes_its_reports() {
     assert!(fs::read_to_string(html).unwrap().contains("<polyline"));
 }
 
+#[tokio::test]
+async fn a_nodes_log_is_structured_and_a_blip_adds_no_line_for_each_client() {
+    let cluster = TestCluster::start(1).await;
+    let log = || json_lines(&fs::read_to_string(cluster.log_path(0)).unwrap());
+    let before = log().len();
+    let options = format!("blip --endpoints {}", cluster.client_url(0));
+    assert_eq!(passes(&options), 1);
+
+    let lines = log();
+    for field in ["timestamp", "level", "message"] {
+        assert!(lines.iter().all(|line| line[field].is_string()), "{field}");
+    }
+    // 40 instances connected, and 20 of them were reset and expired.
+    assert!(before > 0 && lines.len() - before < 10, "{lines:#?}");
+}
+
 #[test]
 fn an_unusual_fleet_survives_a_silent_blip() {
     let shape = "--campaign call --stream-per-watch --key-style deep --service-skew 1 --waves 2";

@@ -71,6 +71,9 @@ async fn a_dead_member_is_replaced_through_a_learner() {
             .unwrap_err()
             .is(&errors::LEARNER_NOT_READY)
     );
+    let status = ["status", "--endpoints", &cluster.client_url(0)];
+    let complaint = fail(&mut tidewater(status), 1);
+    assert!(complaint.contains("has not started"), "{complaint}");
     let _process = join(&cluster, &newcomer);
     eventually(async || promote(&client, id).await.is_ok()).await;
     let members = members(&client).await;

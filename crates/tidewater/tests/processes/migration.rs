@@ -228,6 +228,26 @@ async fn a_restored_cluster_says_why_it_grants_nothing() {
     let status = cluster.run(&["status"]);
     assert!(status.contains("grants no lease or lock for 3"), "{status}");
     eventually(async || cluster.log_tail(0).contains("no lease or lock is granted")).await;
+    // On a slow disk the time may run out before the first refusal.
+    let mut lock = cluster.tidewater(&["lock", "l", "--timeout=1s"]);
+    eventually(async || {
+        String::from_utf8_lossy(&lock.output().unwrap().stderr).contains("was just restored")
+    })
+    .await;
+}
+
+#[test]
+fn an_import_shows_its_progress_apart_from_its_result() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut import = tidewater(["import", "--json"]);
+    import.arg(fixture("3.7.db".into())).current_dir(&dir);
+    let output = import.output().unwrap();
+    let progress = String::from_utf8(output.stderr).unwrap();
+    for stage in ["reading: ", "writing: "] {
+        assert!(progress.contains(stage), "{progress}");
+    }
+    let result = json_lines(str::from_utf8(&output.stdout).unwrap());
+    assert_eq!(result[0]["revision"], 74);
 }
 
 #[tokio::test]

@@ -16,6 +16,11 @@ use crate::{
     web_client::get,
 };
 
+fn has_series(metrics: &str, name: &str) -> bool {
+    let mut names = metrics.lines().map(|line| line.split([' ', '{']).next());
+    names.any(|found| found == Some(name))
+}
+
 /// A free port on the first node's own loopback address.
 fn spare_address(cluster: &TestCluster) -> SocketAddr {
     TcpListener::bind((cluster.client_address(0).ip(), 0))
@@ -215,12 +220,7 @@ async fn the_metrics_port_has_every_series_that_the_alerts_and_dashboard_use_and
             .iter()
             .any(|prefix| word.starts_with(prefix))
     }) {
-        assert!(
-            metrics
-                .lines()
-                .any(|line| line.split([' ', '{']).next() == Some(name)),
-            "{name}"
-        );
+        assert!(has_series(&metrics, name), "{name}");
     }
     assert!(metrics.contains(r#"grpc_server_started_total{grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"} 1"#));
     assert_eq!(
@@ -229,6 +229,32 @@ async fn the_metrics_port_has_every_series_that_the_alerts_and_dashboard_use_and
             .status(),
         405
     );
+}
+
+#[tokio::test]
+async fn a_member_has_every_series_that_etcds_stock_alerts_use() {
+    let cluster = TestCluster::start(3).await;
+    cluster.client_of(&[0]).put("key", "value").await.unwrap();
+    let metrics = async || get(cluster.client_address(0), "/metrics").await.1;
+    // The peers' series appear with the first round trip.
+    eventually(async || metrics().await.contains("round_trip_time_seconds_count")).await;
+    let metrics = metrics().await;
+    for name in [
+        "etcd_disk_backend_commit_duration_seconds_bucket",
+        "etcd_disk_wal_fsync_duration_seconds_bucket",
+        "etcd_mvcc_db_total_size_in_bytes",
+        "etcd_mvcc_db_total_size_in_use_in_bytes",
+        "etcd_network_peer_round_trip_time_seconds_bucket",
+        "etcd_network_peer_sent_failures_total",
+        "etcd_server_has_leader",
+        "etcd_server_leader_changes_seen_total",
+        "etcd_server_proposals_failed_total",
+        "etcd_server_quota_backend_bytes",
+        "grpc_server_handled_total",
+        "grpc_server_handling_seconds_bucket",
+    ] {
+        assert!(has_series(&metrics, name), "{name}");
+    }
 }
 
 #[tokio::test]
