@@ -20,11 +20,16 @@ type etcdctl struct {
 	nodes  []*cluster.Node
 }
 
-func TestEtcdctl(t *testing.T) {
+func newEtcdctl(t *testing.T) etcdctl {
 	r := newRig(t)
 	ctl := etcdctl{r, filepath.Join(t.TempDir(), "etcdctl"), r.Nodes()}
 	r.output(exec.Command("go", "build", "-o", ctl.binary, "../cmd/etcdctl"))
+	return ctl
+}
 
+func TestEtcdctl(t *testing.T) {
+	ctl := newEtcdctl(t)
+	r := ctl.rig
 	ctl.exercise("before")
 	watch := r.start(ctl.cmd("watch", "signal", fmt.Sprint("--rev=", ctl.revision()+1)))
 	ctl.nodes = r.killLeader()
