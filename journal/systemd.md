@@ -1,0 +1,18 @@
+# The unit under a real systemd
+
+A test with a stand-in for the notification socket said nothing about the unit's own options. So the release archive was installed, as the operations guide says, in a Debian 12 guest (systemd 252, QEMU with software emulation, loopback only). The unit ran one member of five with mutual TLS, and the other four ran beside it. This was done by hand; CI does not repeat it.
+
+| Check | Result |
+|---|---|
+| `systemd-analyze verify` | Clean |
+| Readiness | `activating` while alone, `active` once a majority was up |
+| Sandbox and limits | Founds, serves and recovers its folder under them; 1,048,576 descriptors, OOM score −500, thread priorities set |
+| SIGKILL, SIGABRT | Restarted, with its data |
+| SIGHUP, SIGTERM from outside systemd | **Stayed down**; restarted after the change below |
+| `systemctl restart`, `stop` | 2.9 s until caught up; 0.3 s and exit code 0 |
+| A folder from `import` or `restore` | Served |
+| The guide as it stood | **Failed twice**: the user `tidewater` could read neither the keys nor etcdctl's snapshot, which are written with mode 0600. The guide now installs the keys for its group, and imports as root. |
+
+## When to restart
+
+systemd counts SIGHUP and SIGTERM as clean exits, so `Restart=on-failure` let one stray signal take a member out for good. `Restart=always` costs nothing, since `systemctl stop` still stops it. Under either, a removed member starts and fails again every few seconds until its unit is disabled, as the guide says.
