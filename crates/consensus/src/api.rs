@@ -168,6 +168,29 @@ pub enum Fate {
     Unknown,
 }
 
+/// Where the apply thread's time went, over some entries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ApplyTime {
+    /// How far they moved the lease clock.
+    pub advance: Duration,
+    pub busy: Duration,
+    /// The part of `busy` that went on ending leases.
+    pub expiring: Duration,
+    /// How long the last of them had waited for the thread.
+    pub waited: Duration,
+}
+
+impl ApplyTime {
+    pub fn then(self, later: Self) -> Self {
+        Self {
+            advance: self.advance + later.advance,
+            busy: self.busy + later.busy,
+            expiring: self.expiring + later.expiring,
+            waited: later.waited,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub role: Role,

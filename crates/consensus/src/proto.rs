@@ -3,6 +3,8 @@
 //! raft-rs has protobuf types of its own, but their parser recurses without limit on unknown
 //! fields. Peers' bytes are parsed by prost into these types instead, and copied field by field.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
@@ -201,7 +203,7 @@ pub struct Read {
 }
 
 /// How the clients of a node, and of the replicas behind it, are doing.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message)]
 pub struct Load {
     #[prost(bool, tag = "1")]
     pub has_clients: bool,
@@ -214,6 +216,24 @@ pub struct Load {
     /// The sender itself answers no clients, and so takes no renewals.
     #[prost(bool, tag = "4")]
     pub not_serving: bool,
+    /// Absent from a node of an earlier release.
+    #[prost(message, optional, tag = "5")]
+    pub census: Option<Census>,
+}
+
+/// What a node, and the replicas behind it, need of the lease clock.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Census {
+    /// How many of those with clients need each stretch. Stretches are rounded to under a hundred
+    /// values, so this does not grow with the number of replicas.
+    #[prost(btree_map = "uint32, uint32", tag = "1")]
+    pub stretches: BTreeMap<u32, u32>,
+    /// How many more are serving, but have no clients.
+    #[prost(uint32, tag = "2")]
+    pub idle: u32,
+    /// How many with clients have lately fallen silent.
+    #[prost(uint32, tag = "3")]
+    pub silent: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -35,7 +35,7 @@ use self::upstream::Upstream;
 use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
-use crate::{Config, Event, Message, Origin, Output, Recovered, Role, Status};
+use crate::{ApplyTime, Config, Event, Message, Origin, Output, Recovered, Role, Status};
 
 /// A node that misses this many heartbeats has fallen silent.
 const SILENT_HEARTBEATS: u32 = 3;
@@ -220,6 +220,12 @@ impl Core {
     /// Reports lapse, so send one about every heartbeat.
     pub fn report_front_end(&mut self, lag: Duration, has_clients: bool) {
         self.loads.report_own(self.now, lag, has_clients);
+    }
+
+    /// Lets the leader end leases no faster than this node can follow. Report each entry once.
+    pub fn report_apply(&mut self, time: ApplyTime, now: Duration) {
+        self.observe(now);
+        self.loads.report_apply(self.now, time);
     }
 
     pub fn origin(&self) -> Origin {

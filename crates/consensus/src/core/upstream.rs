@@ -20,6 +20,8 @@ use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 const MAX_HOPS: u32 = 8;
 /// Batches that have seen no progress for this many heartbeats are sent again.
 const RESEND_HEARTBEATS: u32 = 3;
+/// A load that has changed is reported this soon, since the leader paces an expiry by it.
+const REPORT_GAP: Duration = Duration::from_millis(10);
 
 pub struct Upstream {
     pub pending: Pending,
@@ -28,8 +30,9 @@ pub struct Upstream {
     relayed_bytes: usize,
     pacer: Pacer,
     peer: Option<NodeId>,
-    next_report: Duration,
-    reported_recovering: bool,
+    /// The last report of load, and when it was sent.
+    reported: Load,
+    reported_at: Duration,
 }
 
 impl Upstream {
@@ -40,8 +43,8 @@ impl Upstream {
             relayed_bytes: 0,
             pacer: Pacer::default(),
             peer: None,
-            next_report: Duration::ZERO,
-            reported_recovering: false,
+            reported: Load::default(),
+            reported_at: Duration::ZERO,
         }
     }
 }
@@ -107,7 +110,17 @@ impl Core {
         while let Some((seq, fate)) = self.upstream.pending.pop_expired(now) {
             self.abandon(seq, fate);
         }
-        let moved = std::mem::replace(&mut self.upstream.peer, peer) != peer;
+        let former = std::mem::replace(&mut self.upstream.peer, peer);
+        let moved = former != peer;
+        if let Some(former) = former.filter(|_| moved && self.source.is_some()) {
+            self.loads.note_moved(now);
+            // Or the former source would take the silence for a death, and hold the lease clock.
+            let farewell = Load {
+                has_clients: false,
+                ..self.upstream.reported.clone()
+            };
+            self.send(former, Body::Load(farewell));
+        }
         if moved
             || self
                 .upstream
@@ -119,6 +132,7 @@ impl Core {
         // A renewal is acknowledged only once it is applied, and many clients send no other before.
         let lag = self.upstream.pending.lag(now).max(self.apply_lag());
         self.loads.report_own(now, lag, false);
+        self.loads.note_serving(now, self.is_current());
         let Some(peer) = peer else {
             (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
             while self.leading.is_some() && self.upstream.pending.can_send(term) {
@@ -128,16 +142,27 @@ impl Core {
             return;
         };
         self.forward(peer);
-        let recovering = self.recovery.is_some();
-        let changed =
-            std::mem::replace(&mut self.upstream.reported_recovering, recovering) != recovering;
-        if moved || changed || now >= self.upstream.next_report {
-            self.upstream.next_report = now + self.config.heartbeat;
-            let load = Load {
-                recovering,
-                not_serving: !self.is_current(),
-                ..self.loads.sum(now)
-            };
+        self.report_load(peer, moved);
+    }
+
+    fn report_load(&mut self, peer: NodeId, moved: bool) {
+        let (recovering, age) = (
+            self.recovery.is_some(),
+            self.now - self.upstream.reported_at,
+        );
+        let is_owed = moved
+            || recovering != self.upstream.reported.recovering
+            || age >= self.config.heartbeat;
+        if !is_owed && age < REPORT_GAP {
+            return;
+        }
+        let load = Load {
+            recovering,
+            not_serving: !self.is_current(),
+            ..self.loads.sum(self.now)
+        };
+        if is_owed || load != self.upstream.reported {
+            (self.upstream.reported, self.upstream.reported_at) = (load.clone(), self.now);
             self.send(peer, Body::Load(load));
         }
     }

@@ -124,6 +124,19 @@ impl Cluster {
         cluster
     }
 
+    /// Five voters, long settled. Half of the replicas copy from followers, and the rest from them.
+    pub fn with_two_tiers(replicas: u64) -> Self {
+        let mut cluster = Self::new(5);
+        for n in 0..replicas {
+            let first_tier = n.checked_sub(replicas.div_ceil(2));
+            let source = first_tier.map_or(2 + n % 4, |n| REPLICA + n);
+            cluster.start(REPLICA + n);
+            cluster.core(REPLICA + n).set_sources(vec![NodeId(source)]);
+        }
+        cluster.run(10 * SECOND);
+        cluster
+    }
+
     pub fn start(&mut self, id: u64) {
         self.starts += 1;
         let disk = self.disks.entry(id).or_insert_with(Disk::empty);
@@ -233,6 +246,11 @@ impl Cluster {
             .iter()
             .flat_map(|entry| &entry.batches)
             .map(|batch| &batch.content)
+    }
+
+    pub fn lease_clock(&self, id: u64) -> Duration {
+        let entries = self.nodes[&id].applied.iter();
+        entries.map(|entry| entry.advance).sum()
     }
 
     pub fn payloads(&self, id: u64) -> Vec<String> {

@@ -1,36 +1,29 @@
 use std::time::Duration;
 
-use crate::cluster::*;
+use tidewater_consensus::ApplyTime;
+use tidewater_wire::NodeId;
 
-fn clock(cluster: &Cluster, id: u64) -> Duration {
-    cluster.nodes[&id]
-        .applied
-        .iter()
-        .map(|entry| entry.advance)
-        .sum()
-}
+use crate::cluster::*;
 
 /// How far node 3's lease clock falls behind in `time`, while `each` runs every tenth of a second.
 fn lost_in(cluster: &mut Cluster, time: Duration, mut each: impl FnMut(&mut Cluster)) -> Duration {
-    let before = clock(cluster, 3);
+    let before = cluster.lease_clock(3);
     for _ in 0..time.as_millis() / 100 {
         each(cluster);
         cluster.run(100 * MS);
     }
-    time.saturating_sub(clock(cluster, 3) - before)
+    time.saturating_sub(cluster.lease_clock(3) - before)
 }
 
 fn settled() -> Cluster {
-    let mut cluster = Cluster::new(5);
-    cluster.run(10 * SECOND);
-    cluster
+    Cluster::with_two_tiers(0)
 }
 
 #[test]
 fn it_follows_real_time_from_just_behind() {
     let mut cluster = settled();
     assert!(lost_in(&mut cluster, 20 * SECOND, |_| {}) < 100 * MS);
-    assert!(clock(&cluster, 3) < cluster.now);
+    assert!(cluster.lease_clock(3) < cluster.now);
 }
 
 #[test]
@@ -101,4 +94,163 @@ fn voters_that_do_not_apply_hold_it_only_until_their_clients_are_sent_elsewhere(
         let lost = lost_in(&mut cluster, 30 * SECOND, |_| {});
         assert!((2 * SECOND..3 * SECOND).contains(&lost), "{lost:?}");
     }
+}
+
+/// Gives each of `nodes` that is up and serving clients, and the first `lagging` of them a lag.
+fn report(cluster: &mut Cluster, nodes: &[u64], lagging: usize, lag: Duration) {
+    for (place, &id) in nodes.iter().enumerate() {
+        if cluster.nodes.contains_key(&id) && cluster.status(id).serving {
+            let lag = lag * u32::from(place < lagging);
+            cluster.core(id).report_front_end(lag, true);
+        }
+    }
+}
+
+fn replicas(count: u64) -> Vec<u64> {
+    (REPLICA..REPLICA + count).collect()
+}
+
+/// The most that the budget can hold in 30 s: its 3 s, and a quarter of the time that then runs.
+const BUDGET_IN_30_S: Duration = Duration::from_millis(8500);
+
+#[test]
+fn it_stands_still_for_free_while_most_nodes_are_stuck() {
+    let mut cluster = Cluster::with_two_tiers(8);
+    let nodes = replicas(8);
+    let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
+        report(cluster, &nodes, 5, 2 * SECOND)
+    });
+    assert!(lost > 29_800 * MS, "{lost:?}");
+
+    let lost = lost_in(&mut cluster, 3 * SECOND, |cluster| {
+        report(cluster, &nodes, 1, 2 * SECOND)
+    });
+    assert!(lost > 2900 * MS, "the budget was touched: {lost:?}");
+}
+
+#[test]
+fn it_stands_still_for_the_survivors_of_a_split_whose_links_are_full() {
+    let mut cluster = settled();
+    cluster.separate(&[1, 2, 3], &[4, 5]);
+    let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
+        report(cluster, &[1, 2, 3], 2, 2400 * MS)
+    });
+    assert!(lost > 29_500 * MS, "{lost:?}");
+}
+
+/// A cluster that spans the world may be this slow for ever, and its locks must still pass on.
+#[test]
+fn it_runs_at_a_quarter_while_renewals_are_slow_but_get_through() {
+    let mut cluster = settled();
+    let lost = lost_in(&mut cluster, 20 * SECOND, |cluster| {
+        report(cluster, &[1, 2, 3, 4, 5], 5, 600 * MS)
+    });
+    assert!(lost.abs_diff(15 * SECOND) < 200 * MS, "{lost:?}");
+}
+
+#[test]
+fn stuck_nodes_whose_clients_could_move_hold_it_only_within_the_budget() {
+    let cases = [
+        (replicas(8), 4),
+        (replicas(3), 1),
+        (replicas(1), 1),
+        (replicas(2), 2),
+        (vec![1, 2], 2),
+    ];
+    for (nodes, stuck) in cases {
+        let mut cluster = Cluster::with_two_tiers(8);
+        let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
+            report(cluster, &nodes, stuck, 10 * SECOND)
+        });
+        assert!(lost < BUDGET_IN_30_S, "{nodes:?}: {lost:?}");
+    }
+}
+
+#[test]
+fn one_stuck_replica_that_keeps_changing_source_counts_once() {
+    let mut cluster = Cluster::new(3);
+    cluster.start(REPLICA);
+    cluster.run(10 * SECOND);
+    let mut tenths = 0;
+    let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
+        tenths += 1;
+        cluster.cut.clear();
+        cluster.separate(&[REPLICA], &[2 + tenths / 7 % 2]);
+        report(cluster, &[REPLICA, 2], 2, 10 * SECOND);
+    });
+    assert!(lost < BUDGET_IN_30_S, "{lost:?}");
+}
+
+#[test]
+fn replicas_that_have_sent_their_clients_away_count_for_twenty_seconds() {
+    let mut cluster = Cluster::with_two_tiers(8);
+    let nodes = replicas(8);
+    let with_clients = |cluster: &mut Cluster| report(cluster, &nodes, 0, Duration::ZERO);
+    lost_in(&mut cluster, SECOND, with_clients);
+    for &id in &nodes {
+        cluster.node(id).apply_stalled = true;
+    }
+    let lost = lost_in(&mut cluster, 60 * SECOND, with_clients);
+    assert!((21 * SECOND..23 * SECOND).contains(&lost), "{lost:?}");
+}
+
+#[test]
+fn dead_replicas_count_only_while_their_clients_move() {
+    let mut cluster = Cluster::with_two_tiers(8);
+    let nodes = replicas(8);
+    let with_clients = |cluster: &mut Cluster| report(cluster, &nodes, 0, Duration::ZERO);
+    lost_in(&mut cluster, SECOND, with_clients);
+    nodes.iter().for_each(|&id| cluster.stop(id));
+    let lost = lost_in(&mut cluster, 10 * SECOND, with_clients);
+    assert!(lost.abs_diff(2 * SECOND) < 200 * MS, "{lost:?}");
+}
+
+/// A client of one may try the other before it finds a live node.
+#[test]
+fn two_nodes_that_fall_silent_together_hold_it_twice_as_long() {
+    let nodes = [vec![1, 2, 3, 4, 5], replicas(4)].concat();
+    for silent in [[4, 5], [REPLICA + 2, REPLICA + 3], [5, REPLICA + 3]] {
+        let mut cluster = Cluster::with_two_tiers(4);
+        let with_clients = |cluster: &mut Cluster| report(cluster, &nodes, 0, Duration::ZERO);
+        lost_in(&mut cluster, SECOND, with_clients);
+        silent.iter().for_each(|&id| cluster.stop(id));
+        let lost = lost_in(&mut cluster, 10 * SECOND, with_clients);
+        assert!(lost.abs_diff(2 * SECOND) < 200 * MS, "{silent:?}: {lost:?}");
+    }
+}
+
+#[test]
+fn replicas_that_leave_a_new_leader_are_not_taken_for_dead() {
+    let mut cluster = Cluster::with_two_tiers(16);
+    let nodes = replicas(16);
+    let with_clients = |cluster: &mut Cluster| report(cluster, &nodes, 0, Duration::ZERO);
+    lost_in(&mut cluster, SECOND, with_clients);
+    cluster
+        .core(1)
+        .transfer_leadership(Some(NodeId(2)))
+        .unwrap();
+    let lost = lost_in(&mut cluster, 10 * SECOND, with_clients);
+    assert!(lost < 1200 * MS, "{lost:?}");
+}
+
+#[test]
+fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
+    let mut cluster = settled();
+    let expiring = |cluster: &mut Cluster| {
+        report(cluster, &[1, 2, 3, 4, 5], 0, Duration::ZERO);
+        for (id, expiring) in [(1, 70 * MS), (2, 200 * MS), (3, 70 * MS)] {
+            let time = ApplyTime {
+                advance: 100 * MS,
+                busy: expiring,
+                expiring,
+                waited: Duration::ZERO,
+            };
+            let now = cluster.now;
+            cluster.core(id).report_apply(time, now);
+        }
+    };
+    assert!(lost_in(&mut cluster, 20 * SECOND, expiring) > 4 * SECOND);
+    [4, 5].into_iter().for_each(|id| cluster.stop(id));
+    let lost = lost_in(&mut cluster, 2200 * MS, expiring);
+    assert!(lost > 1900 * MS, "{lost:?}");
 }

@@ -4,6 +4,7 @@ mod batches;
 mod cluster;
 mod elections;
 mod lease_clock;
+mod mass_expiry;
 mod members;
 mod messages;
 mod reads;

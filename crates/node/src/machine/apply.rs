@@ -4,7 +4,7 @@
 //! revision R can watch from R + 1. The write lock is given up between slices of a long entry:
 //! each command is atomic, so a reader sees a state that some prefix of the log produced.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
@@ -49,8 +49,14 @@ impl Applier {
         Self { store, origin }
     }
 
-    /// Applies the next entry, and appends the answers to this node's batches in it.
-    pub fn apply(&self, entry: Committed, outcomes: &mut Vec<Outcome>) -> Result<(), Fatal> {
+    /// Applies the next entry, and appends the answers to this node's batches in it. Returns how
+    /// long ending leases took by `clock`.
+    pub fn apply(
+        &self,
+        entry: Committed,
+        outcomes: &mut Vec<Outcome>,
+        clock: impl Fn() -> Duration,
+    ) -> Result<Duration, Fatal> {
         let store = &*self.store;
         let mut point = store.point.lock();
         let index = entry.position.index;
@@ -97,7 +103,9 @@ impl Applier {
             };
             outcomes.extend(ours.then_some((seq, result)));
         }
+        let started = clock();
         writer.expire();
+        let expiring = clock() - started;
         writer.publish();
         point.position = entry.position;
         point.work += writer.work;
@@ -113,7 +121,7 @@ impl Applier {
             notes.hashes.pop_front();
         }
         notes.hashes.push_back(hash);
-        Ok(())
+        Ok(expiring)
     }
 
     /// Replaces the state with the checkpoint at `position`, which came from a peer.

@@ -35,7 +35,7 @@ pub fn salvage(disks: Disks) -> Result<Image, StartError> {
         for entry in log::read(&store.log, store.applied().next(), last, READ_BYTES)? {
             let entry = Committed::decode(&entry)
                 .map_err(|error| Fatal::unreadable(format!("log entry {}", entry.index), error))?;
-            applier.apply(entry, &mut Vec::new())?;
+            applier.apply(entry, &mut Vec::new(), Default::default)?;
         }
     }
     Ok(store.capture())

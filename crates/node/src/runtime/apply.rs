@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_consensus::{Committed, Position};
+use tidewater_consensus::{ApplyTime, Committed, Position};
 use tidewater_wire::{LogIndex, Revision};
 use tokio::sync::oneshot;
 
@@ -33,6 +33,8 @@ pub struct Progress {
     pub needs_ticks: bool,
     /// Consensus is holding something back until more is applied, and wants to be woken.
     pub awaited: bool,
+    /// Since consensus last took it.
+    pub time: Option<ApplyTime>,
 }
 
 pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(), Fatal> {
@@ -40,24 +42,30 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
         shared,
         outcomes: Vec::new(),
         revisions: Default::default(),
+        time: ApplyTime::default(),
     };
     for job in jobs {
         match job {
             Job::Entries(entries, queued) => {
+                let mut announced = Instant::now();
                 while shared.store.history.is_backlogged() && shared.pause(BACKLOG_PAUSE) {}
                 let started = Instant::now();
                 shared
                     .apply_lag_micros
                     .store((started - queued).as_micros() as u64, Relaxed);
-                let mut announced = started;
-                for entry in entries {
-                    if announced.elapsed() > ANSWER_INTERVAL {
+                let mut entries = entries.into_iter().peekable();
+                while let Some(entry) = entries.next() {
+                    let time = &mut announcer.time;
+                    time.advance += entry.advance;
+                    time.expiring +=
+                        applier.apply(entry, &mut announcer.outcomes, || shared.now())?;
+                    let now = Instant::now();
+                    if now - announced > ANSWER_INTERVAL || entries.peek().is_none() {
+                        (time.busy, time.waited) = (now - announced, announced - queued);
                         announcer.announce();
-                        announced = Instant::now();
+                        announced = now;
                     }
-                    applier.apply(entry, &mut announcer.outcomes)?;
                 }
-                announcer.announce();
                 shared
                     .metrics
                     .apply
@@ -82,6 +90,8 @@ struct Announcer<'a> {
     outcomes: Vec<Outcome>,
     /// Of the keys and of the access rules, and whether those are in force, as last announced.
     revisions: (Revision, u64, bool),
+    /// Since the last announcement.
+    time: ApplyTime,
 }
 
 impl Announcer<'_> {
@@ -116,12 +126,16 @@ impl Announcer<'_> {
             shared.revision.send_replace(revisions.0);
         }
 
-        let progress = Progress {
-            applied,
-            needs_ticks,
-            awaited: false,
+        let before = {
+            let (mut progress, time) = (shared.progress.lock(), std::mem::take(&mut self.time));
+            let after = Progress {
+                applied,
+                needs_ticks,
+                awaited: false,
+                time: Some(progress.time.unwrap_or_default().then(time)),
+            };
+            std::mem::replace(&mut *progress, after)
         };
-        let before = std::mem::replace(&mut *shared.progress.lock(), progress);
         if before.awaited || has_backlog || before.needs_ticks != needs_ticks {
             shared.send(Input::Wake);
         }

@@ -169,12 +169,15 @@ impl Driver {
     }
 
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
-        let (applied, needs_ticks) = {
+        let (applied, needs_ticks, time) = {
             let mut progress = self.shared.progress.lock();
             let behind = self.core.committed().0.saturating_sub(progress.applied.0);
             progress.awaited = !self.status.serving || behind > APPLY_BEHIND_ENTRIES;
-            (progress.applied, progress.needs_ticks)
+            (progress.applied, progress.needs_ticks, progress.time.take())
         };
+        if let Some(time) = time {
+            self.core.report_apply(time, now);
+        }
         if self.applied.replace(applied) != Some(applied) {
             self.core.handle_applied(applied, needs_ticks);
         }

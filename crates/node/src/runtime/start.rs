@@ -125,6 +125,7 @@ pub fn start(
             applied: store.applied(),
             needs_ticks,
             awaited: false,
+            time: None,
         }),
         wanted_snapshot: Mutex::default(),
         started: Instant::now(),

@@ -225,7 +225,11 @@ impl World {
                 .apply_jobs
                 .pop_front_if(|_| !store.history.is_backlogged())
             {
-                Some(ApplyJob::Entry(entry)) => process.applier.apply(entry, &mut outcomes)?,
+                Some(ApplyJob::Entry(entry)) => {
+                    _ = process
+                        .applier
+                        .apply(entry, &mut outcomes, Duration::default)?
+                }
                 Some(ApplyJob::Install(position)) => {
                     process.applier.install(position)?;
                     process.offering = false;

@@ -6,7 +6,7 @@ use prost::Message as _;
 use raft::eraftpb::{self};
 
 use crate::flow::FULL_ROUND_BYTES;
-use crate::lease_clock::Renewals;
+use crate::lease_clock::{Hold, Stretch};
 use crate::log::weight;
 use crate::membership::Condition;
 use crate::proto::{Content, EntryBody};
@@ -49,15 +49,15 @@ impl Core {
             if body.batches.is_empty() && self.lead().intake.front().is_some() {
                 return;
             }
-            let renewals = match (stalled, self.loads.sum(now).lagging) {
-                (true, _) => Renewals::Stalled,
-                (false, true) => Renewals::Lagging,
-                (false, false) => Renewals::Flowing,
+            let hold = if stalled {
+                Hold::Free(Stretch::STOPPED)
+            } else {
+                self.loads.hold(now)
             };
-            if renewals != Renewals::Flowing {
+            if hold.slows() {
                 self.count(Event::LeaseClockHeld);
             }
-            body.advance_ms = self.lead().stamper.stamp(now, renewals);
+            body.advance_ms = self.lead().stamper.stamp(now, hold);
             let entry = eraftpb::Entry {
                 data: body.encode_to_vec().into(),
                 ..Default::default()

@@ -1,0 +1,211 @@
+//! What the nodes need of the lease clock, summed on the way to the leader.
+//!
+//! Each node with clients names a [`Stretch`], and a report counts the nodes that named each.
+//!
+//! ```text
+//! the nodes need            most need   the clock runs at
+//! 0.3  0.3  0.4  0.5  0.6      0.4      full speed
+//! 0.5  0.6  0.8  1.0  1.5      0.8      1/1.5, while the budget lasts
+//! 2    2    3    4    4        3        1/4
+//! 2    2    3    4    stop     3        1/9
+//! 0    0    stop stop stop     stop     a standstill
+//! ```
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_wire::NodeId;
+
+use super::apply_meter::ApplyMeter;
+use super::{Hold, Stretch};
+use crate::ApplyTime;
+use crate::proto::{Census, Load};
+
+/// A node this far behind may be sitting on renewals that are about to be needed.
+const LAG_THAT_HOLDS: Duration = Duration::from_millis(500);
+/// Its renewals do get through, and a distant cluster may always be that slow, so its leases must
+/// still end. It asks for this many times as long.
+const LAGGING_STRETCH: f64 = 4.0;
+const LAG_THAT_STOPS: Duration = Duration::from_secs(2);
+/// For how many election timeouts a node that has sent its clients away still counts as having them.
+const SHED_TIMEOUTS: u32 = 20;
+/// When several nodes fall silent together, a client may wait for each in turn before it finds a
+/// live one, and gets this many times the grace.
+const LONG_GRACES: u32 = 2;
+/// A node that needs more than this many times what most do is sick, and does not set the pace.
+const SPREAD: u32 = 3;
+/// Idle nodes could take a slow one's clients, so they are counted too until there are this many.
+const LEAST_COUNTED: u32 = 5;
+
+/// Sums up this node and the nodes that report to it.
+#[derive(Default)]
+pub struct Loads {
+    has_clients_until: Duration,
+    lagging_until: Duration,
+    stuck_until: Duration,
+    serving: bool,
+    /// Until when this node counts, if it is not serving.
+    shed_until: Duration,
+    /// Until then, the source that this replica has left may still be counting it.
+    counted_elsewhere_until: Duration,
+    apply: ApplyMeter,
+    below: BTreeMap<NodeId, (Load, Duration)>,
+    /// A report older than this means that its sender has fallen silent.
+    silence: Duration,
+    /// How long a silent node's clients get to move.
+    grace: Duration,
+}
+
+impl Loads {
+    pub fn new(silence: Duration, grace: Duration) -> Self {
+        Self {
+            silence,
+            grace,
+            ..Self::default()
+        }
+    }
+
+    pub fn report_own(&mut self, now: Duration, lag: Duration, has_clients: bool) {
+        if has_clients {
+            self.has_clients_until = now + self.grace;
+        }
+        if lag >= LAG_THAT_HOLDS {
+            self.lagging_until = now + self.silence;
+        }
+        if lag >= LAG_THAT_STOPS {
+            self.stuck_until = now + self.silence;
+        }
+    }
+
+    pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
+        self.apply.record(now, time);
+    }
+
+    pub fn note_serving(&mut self, now: Duration, serving: bool) {
+        self.serving = serving;
+        if serving {
+            let has_clients = now < self.has_clients_until;
+            self.shed_until = now + self.grace * SHED_TIMEOUTS * u32::from(has_clients);
+        }
+    }
+
+    /// Counted at two sources, one slow replica could pass for several.
+    pub fn note_moved(&mut self, now: Duration) {
+        self.counted_elsewhere_until = now + self.silence + self.grace;
+    }
+
+    pub fn report(&mut self, now: Duration, from: NodeId, load: Load) {
+        self.below.insert(from, (load, now));
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.below.remove(&node);
+    }
+
+    /// The report for the next node up.
+    pub fn sum(&mut self, now: Duration) -> Load {
+        self.below
+            .retain(|_, (_, at)| now < *at + self.silence + self.grace * LONG_GRACES);
+        let mut sum = Load {
+            has_clients: now < self.has_clients_until,
+            lagging: now < self.lagging_until,
+            ..Load::default()
+        };
+        let mut census = Census::default();
+        match (self.serving, now < self.shed_until) {
+            (_, true) => census.count(self.own_stretch(now), 1),
+            (true, false) => census.idle += 1,
+            (false, false) => {}
+        }
+        for (load, at) in self.below.values() {
+            let is_missed = load.has_clients && now >= *at + self.silence;
+            census.silent = census.silent.saturating_add(is_missed.into());
+            if now < *at + self.silence + self.grace {
+                sum.has_clients |= load.has_clients;
+                sum.lagging |= is_missed || load.lagging && now < *at + self.silence;
+                census.add(load, is_missed);
+            }
+        }
+        sum.lagging |= census.silent > 1;
+        if now < self.counted_elsewhere_until {
+            census = Census::default();
+        }
+        sum.census = Some(census);
+        sum
+    }
+
+    /// On the leader: what to do about it all.
+    pub fn hold(&mut self, now: Duration) -> Hold {
+        let sum = self.sum(now);
+        let census = sum.census.unwrap_or_default();
+        let most = census.what_most_need();
+        // Clients or none, a leader that falls far enough behind stops logging.
+        let slowest = census.slowest().max(self.own_stretch(now));
+        let pace = slowest.min(most.times(SPREAD));
+        if most > Stretch::REAL_TIME {
+            Hold::Free(pace)
+        } else if sum.lagging {
+            Hold::Rescue
+        } else {
+            Hold::Pace(pace)
+        }
+    }
+
+    fn own_stretch(&self, now: Duration) -> Stretch {
+        if !self.serving || now < self.stuck_until {
+            Stretch::STOPPED
+        } else if now < self.lagging_until {
+            Stretch::of(self.apply.need().max(1.0) * LAGGING_STRETCH)
+        } else {
+            Stretch::of(self.apply.need())
+        }
+    }
+}
+
+impl Census {
+    fn count(&mut self, stretch: Stretch, nodes: u32) {
+        let count = self.stretches.entry(stretch.0).or_default();
+        *count = count.saturating_add(nodes);
+    }
+
+    fn add(&mut self, load: &Load, is_missed: bool) {
+        // A node of an earlier release cannot say how many lag, so it holds only within the budget.
+        let Some(census) = &load.census else {
+            return match load.has_clients {
+                true => self.count(Stretch::AT_EASE, 1),
+                false => self.idle += 1,
+            };
+        };
+        self.idle = self.idle.saturating_add(census.idle);
+        self.silent = self.silent.saturating_add(census.silent);
+        // Silence speaks for one node. Those behind it will find another source.
+        let mut stopped = u32::from(is_missed);
+        for (&stretch, &nodes) in &census.stretches {
+            let taken = std::mem::take(&mut stopped).min(nodes);
+            for (stretch, nodes) in [(Stretch::STOPPED, taken), (Stretch(stretch), nodes - taken)] {
+                if nodes > 0 {
+                    self.count(stretch, nodes);
+                }
+            }
+        }
+    }
+
+    fn slowest(&self) -> Stretch {
+        let last = self.stretches.keys().next_back();
+        last.map_or(Stretch::AT_EASE, |&stretch| Stretch(stretch))
+    }
+
+    /// The stretch that more than half need at least.
+    fn what_most_need(&self) -> Stretch {
+        let with_clients: u64 = self.stretches.values().map(|&nodes| u64::from(nodes)).sum();
+        let all = with_clients + u64::from(self.idle);
+        let counted = with_clients.max(all.min(LEAST_COUNTED.into()));
+        let mut slower = 0;
+        let mut stretches = self.stretches.iter().rev();
+        let found = stretches.find(|&(_, &nodes)| {
+            slower += u64::from(nodes);
+            slower > counted / 2
+        });
+        found.map_or(Stretch::AT_EASE, |(&stretch, _)| Stretch(stretch))
+    }
+}

@@ -1,0 +1,111 @@
+//! How far each entry moves the lease clock.
+//!
+//! Leases expire by a clock that is the sum of the advances in the log. Each advance stands for
+//! real time that passed on the leader between two of its own entries, so the intervals never
+//! overlap, even if a deposed leader's entries commit late. The clock can therefore fall behind
+//! real time, which delays expiry, but it cannot run ahead.
+//!
+//! It is held back on purpose when renewals may be stuck, or when it ends leases faster than nodes
+//! can apply that. `loads` tells the leader what the nodes need. A few nodes in trouble may be sick,
+//! and their clients can move, so what is held for them comes out of a budget. When most are in
+//! trouble it is load, their clients have nowhere to go, and holding is free.
+
+mod apply_meter;
+mod loads;
+mod stretch;
+
+use std::time::Duration;
+
+use tidewater_wire::planted::Bug;
+
+pub use self::loads::Loads;
+pub use self::stretch::Stretch;
+
+/// A longer gap between entries means that the leader was not taking renewals.
+const MAX_ADVANCE: Duration = Duration::from_millis(200);
+/// The budget for holds, in election timeouts.
+const BUDGET_TIMEOUTS: u32 = 3;
+/// Pacing leaves this many of them, since a node may die in the middle of an expiry.
+const RESERVE_TIMEOUTS: u32 = 2;
+/// The budget regains this fraction of the time for which the clock runs.
+const REFILL_DIVISOR: u32 = 4;
+/// The leader's own clock may be this fraction fast. NTP slews by at most half as much.
+const DRIFT_DIVISOR: u32 = 1000;
+
+/// The leader's side, for one term.
+pub struct Stamper {
+    stamped_at: Duration,
+    grace_ends: Duration,
+    budget: Duration,
+    max_budget: Duration,
+    reserve: Duration,
+    /// Less than a millisecond, still to be logged.
+    carry: Duration,
+}
+
+/// How slowly the clock should run, and for whose sake.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Hold {
+    /// For a few nodes that end leases slowly, from what the budget can spare.
+    Pace(Stretch),
+    /// A stop for clients that must move, while the budget lasts.
+    Rescue,
+    /// For most nodes, or because nothing can be renewed at all.
+    Free(Stretch),
+}
+
+impl Hold {
+    pub fn slows(self) -> bool {
+        match self {
+            Self::Pace(stretch) | Self::Free(stretch) => stretch > Stretch::REAL_TIME,
+            Self::Rescue => true,
+        }
+    }
+}
+
+impl Stamper {
+    pub fn new(now: Duration, election_timeout: Duration) -> Self {
+        let max_budget = election_timeout * BUDGET_TIMEOUTS;
+        let carry = if Bug::EarlyExpiry.is_planted() {
+            max_budget * 2
+        } else {
+            Duration::ZERO
+        };
+        Self {
+            stamped_at: now,
+            grace_ends: now + election_timeout,
+            budget: max_budget,
+            max_budget,
+            reserve: election_timeout * RESERVE_TIMEOUTS,
+            carry,
+        }
+    }
+
+    pub fn stamped_at(&self) -> Duration {
+        self.stamped_at
+    }
+
+    /// The advance, in milliseconds, for an entry made now.
+    pub fn stamp(&mut self, now: Duration, hold: Hold) -> u64 {
+        let mut passed = (now - self.stamped_at).min(MAX_ADVANCE);
+        self.stamped_at = now;
+        if let Hold::Free(stretch) = hold {
+            passed = stretch.advance_in(passed);
+        }
+        let held = match hold {
+            _ if hold == Hold::Rescue || now < self.grace_ends => passed.min(self.budget),
+            Hold::Pace(stretch) => {
+                let spare = self.budget.saturating_sub(self.reserve);
+                spare.min(passed - stretch.advance_in(passed))
+            }
+            _ => Duration::ZERO,
+        };
+        self.budget -= held;
+        passed -= held;
+        self.budget = (self.budget + passed / REFILL_DIVISOR).min(self.max_budget);
+        self.carry += passed - passed / DRIFT_DIVISOR;
+        let advance_ms = self.carry.as_millis() as u64;
+        self.carry -= Duration::from_millis(advance_ms);
+        advance_ms
+    }
+}
