@@ -141,13 +141,11 @@ impl Loads {
         let most = census.what_most_need();
         // Clients or none, a leader that falls far enough behind stops logging.
         let slowest = census.slowest().max(self.own_stretch(now));
-        let pace = slowest.min(most.times(SPREAD));
-        if most > Stretch::REAL_TIME {
-            Hold::Free(pace)
-        } else if sum.lagging {
-            Hold::Rescue
-        } else {
-            Hold::Pace(pace)
+        let most_lag = most >= Stretch::of(LAGGING_STRETCH);
+        Hold {
+            pace: slowest.min(most.times(SPREAD)),
+            is_free: most > Stretch::REAL_TIME,
+            rescue: sum.lagging && (census.silent > 0 || !most_lag),
         }
     }
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 use tidewater_wire::planted::Bug;
 
 pub use self::loads::Loads;
-pub use self::stretch::Stretch;
+use self::stretch::Stretch;
 
 /// A longer gap between entries means that the leader was not taking renewals.
 const MAX_ADVANCE: Duration = Duration::from_millis(200);
@@ -43,23 +43,26 @@ pub struct Stamper {
     carry: Duration,
 }
 
-/// How slowly the clock should run, and for whose sake.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Hold {
-    /// For a few nodes that end leases slowly, from what the budget can spare.
-    Pace(Stretch),
-    /// A stop for clients that must move, while the budget lasts.
-    Rescue,
-    /// For most nodes, or because nothing can be renewed at all.
-    Free(Stretch),
+/// How slowly the clock should run.
+#[derive(Clone, Copy)]
+pub struct Hold {
+    pub pace: Stretch,
+    /// Whether most nodes need a slower pace. If not, it lasts while the budget can spare it.
+    pub is_free: bool,
+    /// Stop for clients that must move, while the budget lasts.
+    pub rescue: bool,
 }
 
 impl Hold {
+    /// Nothing commits or no voter serves, so nothing can be renewed.
+    pub const STALLED: Self = Self {
+        pace: Stretch::STOPPED,
+        is_free: true,
+        rescue: false,
+    };
+
     pub fn slows(self) -> bool {
-        match self {
-            Self::Pace(stretch) | Self::Free(stretch) => stretch > Stretch::REAL_TIME,
-            Self::Rescue => true,
-        }
+        self.rescue || self.pace > Stretch::REAL_TIME
     }
 }
 
@@ -89,16 +92,14 @@ impl Stamper {
     pub fn stamp(&mut self, now: Duration, hold: Hold) -> u64 {
         let mut passed = (now - self.stamped_at).min(MAX_ADVANCE);
         self.stamped_at = now;
-        if let Hold::Free(stretch) = hold {
-            passed = stretch.advance_in(passed);
+        let paced = hold.pace.advance_in(passed);
+        if hold.is_free {
+            passed = paced;
         }
-        let held = match hold {
-            _ if hold == Hold::Rescue || now < self.grace_ends => passed.min(self.budget),
-            Hold::Pace(stretch) => {
-                let spare = self.budget.saturating_sub(self.reserve);
-                spare.min(passed - stretch.advance_in(passed))
-            }
-            _ => Duration::ZERO,
+        let held = if hold.rescue || now < self.grace_ends {
+            passed.min(self.budget)
+        } else {
+            (passed - paced).min(self.budget.saturating_sub(self.reserve))
         };
         self.budget -= held;
         passed -= held;

@@ -251,6 +251,6 @@ fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
     };
     assert!(lost_in(&mut cluster, 20 * SECOND, expiring) > 4 * SECOND);
     [4, 5].into_iter().for_each(|id| cluster.stop(id));
-    let lost = lost_in(&mut cluster, 2200 * MS, expiring);
-    assert!(lost > 1900 * MS, "{lost:?}");
+    let lost = lost_in(&mut cluster, 2400 * MS, expiring);
+    assert!(lost > 2 * SECOND, "{lost:?}");
 }

@@ -6,7 +6,7 @@ use prost::Message as _;
 use raft::eraftpb::{self};
 
 use crate::flow::FULL_ROUND_BYTES;
-use crate::lease_clock::{Hold, Stretch};
+use crate::lease_clock::Hold;
 use crate::log::weight;
 use crate::membership::Condition;
 use crate::proto::{Content, EntryBody};
@@ -50,7 +50,7 @@ impl Core {
                 return;
             }
             let hold = if stalled {
-                Hold::Free(Stretch::STOPPED)
+                Hold::STALLED
             } else {
                 self.loads.hold(now)
             };
