@@ -85,4 +85,10 @@ record took any deletion of a leased key for its lease's end. But when a waiting
 its connection, the server deletes that one key, as etcd does, and a blip cuts off 39,200 of them. The
 check was wrong. With `--campaign call` the record now tells the two apart. The first version excused any
 early deletion of a candidate's key, which an independent review found looser than the old check. Now
-the candidate must not have won, and must have died or left a connection.
+the candidate must not have won, and must have died or had a Campaign call cut off.
+
+For a while any failed connection excused all of an instance's withdrawals. That hid the very fault
+that the check is for: a server that drops a waiter also fails its call, and the instance then moves.
+Each call that was cut off now excuses one withdrawal, and none that was seen before the call was sent. A
+call that was refused, or told that its key had gone, excuses nothing. There is no upper bound in time,
+since a paused node may withdraw a key at any time later.

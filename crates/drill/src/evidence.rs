@@ -130,8 +130,6 @@ pub struct InstanceEvidence {
     /// When it died in the blip, or gave its evidence.
     pub alive_until: Moment,
     pub killed: bool,
-    /// It has given up on a connection, and so on the calls that were open on it.
-    pub moved: bool,
     /// More than one only if a session was lost.
     pub sessions: Vec<Session>,
     pub writes: Vec<Write>,
@@ -152,7 +150,6 @@ impl InstanceEvidence {
             stages: Default::default(),
             alive_until: due,
             killed: false,
-            moved: false,
             sessions: Vec::new(),
             writes: Vec::new(),
             views: Vec::new(),
@@ -182,6 +179,8 @@ pub struct Session {
     /// When the cluster said that the lease was gone.
     pub told_gone: Option<Moment>,
     pub win: Option<Win>,
+    /// When each Campaign call was sent that was then cut off, oldest first.
+    pub cut_campaigns: Vec<Moment>,
 }
 
 /// An instance was told that it leads.

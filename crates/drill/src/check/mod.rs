@@ -179,13 +179,17 @@ impl Case<'_> {
     }
 
     /// A candidate's key may go before its lease only if it had not won and its call was cut off.
+    /// Each such call accounts for one withdrawal, which may come late but not before the call.
     fn dropped_from_line(&self, instance: &InstanceEvidence, session: &Session) -> bool {
         let line = self.record.line(instance.service).iter();
         let mut own = line.filter(|candidacy| candidacy.lease == session.lease);
+        let mut cut_calls = session.cut_campaigns.iter();
         own.any(|candidacy| {
             self.record.withdrawal(candidacy).is_some_and(|left| {
-                let dead = instance.killed && left.at + self.clock_error >= instance.alive_until;
-                candidacy.was_won_by(session) || !(dead || instance.moved)
+                let left_by = left.at + self.clock_error;
+                let dead = instance.killed && left_by >= instance.alive_until;
+                let excused = dead || cut_calls.next().is_some_and(|&sent| sent <= left_by);
+                candidacy.was_won_by(session) || !excused
             })
         })
     }

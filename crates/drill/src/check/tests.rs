@@ -54,6 +54,7 @@ impl Story {
                 safe_until: at_ms(safe_ms),
                 told_gone: None,
                 win: Some(win),
+                cut_campaigns: Vec::new(),
             });
             InstanceEvidence {
                 alive_until: at_ms(alive_ms),
@@ -232,6 +233,34 @@ fn only_a_waiter_in_a_campaign_call_may_lose_its_key_before_its_lease() {
         ["no lease expired early", "one leader at a time"]
     );
     assert!(withdrawal("recipe", false, 500).contains(&"no lease expired early"));
+}
+
+#[test]
+fn a_call_that_was_cut_off_excuses_one_withdrawal_and_no_earlier_one() {
+    const B_VOTE: &[u8] = b"/election/00000000/b";
+    // B's key goes at 2 s and at 4 s, and is put back each time.
+    let withdrawn_twice = |cut_calls_sent_ms: &[u64]| {
+        failures_after(|story| {
+            story.campaign = "call";
+            story.history.truncate(4);
+            story.history.extend([
+                (deletion(B_VOTE, 6), at_ms(2000)),
+                (Entry::put(B_VOTE, b"4", B, 7), at_ms(3000)),
+                (deletion(B_VOTE, 8), at_ms(4000)),
+                (Entry::put(B_VOTE, b"4", B, 9), at_ms(5000)),
+                (deletion(A_VOTE, 10), at_ms(8100)),
+                (deletion(A_KEY, 10), at_ms(8100)),
+            ]);
+            story.deliver_to_b(&[2, 9]);
+            (story.b_win().token, story.b_win().revision) = (9, None);
+            story.b.sessions[0].cut_campaigns =
+                cut_calls_sent_ms.iter().copied().map(at_ms).collect();
+        })
+    };
+    assert!(withdrawn_twice(&[1000, 3000]).is_empty());
+    for too_few in [&[][..], &[1000], &[1000, 4500], &[2500, 3000]] {
+        assert_eq!(withdrawn_twice(too_few), ["no lease expired early"]);
+    }
 }
 
 #[test]

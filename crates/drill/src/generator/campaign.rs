@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
 use tidewater_wire::pb::range_request::{SortOrder, SortTarget};
 use tidewater_wire::pb::request_op::Request;
-use tidewater_wire::{Code, KeyRange, Method, Status, electionpb, pb};
+use tidewater_wire::{Code, KeyRange, Method, Status, electionpb, errors, pb};
 
 use super::instance::Instance;
 use super::watches::Streams;
@@ -50,9 +50,7 @@ impl Instance {
                     lease,
                     value,
                 };
-                let reply: electionpb::CampaignResponse =
-                    link.call(Method::Campaign, &request).await?;
-                (reply.leader.unwrap_or_default().rev, None)
+                (self.call_campaign(link, &request).await?, None)
             }
         };
         if let Some(mut session) = self.session() {
@@ -64,6 +62,25 @@ impl Instance {
             self.count(|progress| progress.leaders += 1);
         }
         Ok(())
+    }
+
+    /// Returns the token.
+    async fn call_campaign(
+        &self,
+        link: &Link,
+        request: &electionpb::CampaignRequest,
+    ) -> Result<i64, Status> {
+        self.open_campaign.set(Some(self.world.clock.now()));
+        let reply: Result<electionpb::CampaignResponse, _> =
+            link.call(Method::Campaign, request).await;
+        // A refused call put no key. One that is told that its key has gone must not excuse that.
+        let was_cut_off = reply.as_ref().is_err_and(|status| {
+            !status.is(&errors::REFUSED) && !status.is(&errors::SESSION_EXPIRED)
+        });
+        if !was_cut_off {
+            self.open_campaign.set(None);
+        }
+        Ok(reply?.leader.unwrap_or_default().rev)
     }
 
     /// Puts the candidate's key unless it is there, and returns the revision that created it.

@@ -41,6 +41,8 @@ pub(super) struct Instance {
     pub served: Cell<bool>,
     /// While this is in the future, the instance reads no watch.
     pub stalled_until: Cell<Moment>,
+    /// When the Campaign call that may still hold a place in line was sent.
+    pub open_campaign: Cell<Option<Moment>>,
     link: RefCell<Weak<Link>>,
     /// In a silent blip, a second handle that keeps the socket open after the instance is dead.
     socket: RefCell<Option<Socket>>,
@@ -62,6 +64,7 @@ impl Instance {
             keys_put: Cell::new(0),
             served: Cell::new(false),
             stalled_until: Cell::default(),
+            open_campaign: Cell::new(None),
             link: RefCell::default(),
             socket: RefCell::new(None),
         }
@@ -81,7 +84,9 @@ impl Instance {
         loop {
             let Err(failure) = self.work_at(endpoint).await;
             self.socket.take();
-            self.evidence.borrow_mut().moved = true;
+            if let Some(mut session) = self.session() {
+                session.cut_campaigns.extend(self.open_campaign.take());
+            }
             self.world.measures.borrow_mut().failures.note(&failure);
             if failure.is(&errors::LEASE_NOT_FOUND) {
                 self.lose_session();

@@ -49,6 +49,7 @@ impl Instance {
             safe_until: sent + ttl,
             told_gone: None,
             win: None,
+            cut_campaigns: Vec::new(),
         };
         self.evidence.borrow_mut().sessions.push(session);
         self.keys_put.set(0);

@@ -449,6 +449,7 @@ mod tests {
             safe_until: at_ms(safe_ms),
             told_gone: None,
             win,
+            cut_campaigns: Vec::new(),
         });
         instance
     }
