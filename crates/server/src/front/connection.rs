@@ -60,6 +60,7 @@ pub(crate) struct Connection {
     /// Through the shard's entrance.
     pub passage: Passage,
     pub intake: Intake,
+    pub(super) read_in_turn: Cell<usize>,
     pub(super) writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
@@ -161,6 +162,7 @@ impl Connection {
             is_tls,
             intake: Intake::new(Rc::clone(&shard.usage)),
             passage: Passage::default(),
+            read_in_turn: Cell::new(0),
             writes: Flow::default(),
             backlogs: Backlogs::default(),
             heavy_reads: Semaphore::new(HEAVY_READS),

@@ -65,7 +65,7 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
             Poll::Ready(Order::Close) => return Poll::Ready(()),
             Poll::Pending => {}
         }
-        cork.begin_turn();
+        connection.begin_turn();
         while let Poll::Ready(accepted) = h2.poll_accept(cx) {
             match accepted {
                 Some(Ok((request, respond))) => start_call(connection, request, respond),

@@ -40,7 +40,6 @@ pub(crate) struct Socket {
     io: Box<dyn Io>,
     /// What was read to tell the protocols apart.
     start: Bytes,
-    read_in_turn: usize,
     /// The client has hung up, and the connection waits for its turn to hear of it.
     leaving: Option<MaybeDone<LocalBoxFuture<'static, io::Result<()>>>>,
     connection: Rc<Connection>,
@@ -51,7 +50,6 @@ impl Socket {
         Self {
             io,
             start,
-            read_in_turn: 0,
             leaving: None,
             connection,
         }
@@ -63,6 +61,15 @@ impl Socket {
             None | Some(MaybeDone::Gone) => Poll::Ready(()),
             Some(leaving) => leaving.poll_unpin(cx),
         }
+    }
+}
+
+impl Connection {
+    /// Lets the socket be read again. Call it whenever the driver is polled. h2 reads again for each
+    /// call that it hands over, so a socket that began its own turns would take in a flood's whole
+    /// backlog before any of it was counted.
+    pub fn begin_turn(&self) {
+        self.read_in_turn.set(0);
     }
 }
 
@@ -82,7 +89,7 @@ impl AsyncRead for Socket {
         if let Some(leaving) = &mut self.leaving {
             return Poll::Ready(Pin::new(leaving).take_output().unwrap_or(Ok(())));
         }
-        let read_in_turn = std::mem::take(&mut self.read_in_turn);
+        let read_in_turn = self.connection.read_in_turn.get();
         if read_in_turn >= self.connection.intake.turn_bytes() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
@@ -104,7 +111,7 @@ impl AsyncRead for Socket {
             return self.poll_read(cx, buf);
         }
         outcome?;
-        self.read_in_turn = read_in_turn + read;
+        self.connection.read_in_turn.set(read_in_turn + read);
         self.connection.heard();
         let shard = &self.connection.shard;
         shard.load().bytes_received.add(read as u64);
@@ -146,8 +153,6 @@ struct Corked {
     written: usize,
     /// TLS may still hold bytes that it has accepted.
     needs_flush: bool,
-    /// Whether the present turn has read all that it may. The handshake has no turns.
-    turn_is_over: Option<bool>,
     probe: BandwidthProbe,
 }
 
@@ -158,15 +163,8 @@ impl Cork {
             held: Vec::new(),
             written: 0,
             needs_flush: false,
-            turn_is_over: None,
             probe: BandwidthProbe::default(),
         })))
-    }
-
-    /// Call it whenever the driver is polled. h2 reads again for each call that it hands over, so
-    /// one turn would otherwise take in a flood's whole backlog before any of it was counted.
-    pub fn begin_turn(&self) {
-        self.0.borrow_mut().turn_is_over = Some(false);
     }
 
     /// Sends everything that has been written.
@@ -202,14 +200,7 @@ impl AsyncRead for Cork {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let corked = &mut *self.0.borrow_mut();
-        // The read that ended the turn has arranged the next.
-        if corked.turn_is_over == Some(true) {
-            return Poll::Pending;
-        }
-        let read = Pin::new(&mut corked.socket).poll_read(cx, buf);
-        corked.turn_is_over = corked.turn_is_over.and(Some(read.is_pending()));
-        read
+        Pin::new(&mut self.0.borrow_mut().socket).poll_read(cx, buf)
     }
 }
 

@@ -9,6 +9,7 @@ mod probes;
 
 use std::{
     convert::Infallible,
+    future::poll_fn,
     pin::{Pin, pin},
     rc::Rc,
     time::Duration,
@@ -39,8 +40,12 @@ pub(crate) async fn serve(connection: Rc<Connection>, socket: Socket) {
         service_fn(|request| async { Ok::<_, Infallible>(route(&connection, request).await) });
     let mut serving = pin!(http1().serve_connection(TokioIo::new(socket), service));
     loop {
+        let driving = poll_fn(|cx| {
+            connection.begin_turn();
+            serving.as_mut().poll(cx)
+        });
         tokio::select! {
-            _ = &mut serving => return,
+            _ = driving => return,
             order = connection.next_order() => match order {
                 Order::Ping => {}
                 Order::WindDown => serving.as_mut().graceful_shutdown(),
