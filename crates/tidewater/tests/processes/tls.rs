@@ -1,16 +1,16 @@
 //! TLS on both ports: who gets in, as whom, and what happens when the files change.
 
-use std::{ffi::OsString, fs};
+use std::{ffi::OsString, fs, io::Write, net::TcpStream, time::Duration};
 
 use serde_json::json;
 use tidewater_client::{
     transport::{Options, TlsFiles},
     wire::{Method, errors},
 };
-use tidewater_cluster::Spec;
+use tidewater_cluster::{Spec, allowed_cores};
 
 use crate::{
-    calls::{Caller, under},
+    calls::{Caller, Replies, under},
     certificates::Authority,
     support::{TestCluster, eventually, spec},
     web_client::get,
@@ -30,13 +30,14 @@ fn client_hosts(cluster: &TestCluster) -> [String; 1] {
 
 /// One node that demands certificates from the authority "ca", which has made one for root.
 async fn mutual_tls() -> (TestCluster, Authority) {
-    mutual_tls_admitting("--client-cert-allowed-cn=root,owner,unknown,intruder,newcomer").await
+    let names = "--client-cert-allowed-cn=root,owner,unknown,intruder,newcomer";
+    mutual_tls_admitting(spec(1), names).await
 }
 
-async fn mutual_tls_admitting(restriction: &str) -> (TestCluster, Authority) {
+async fn mutual_tls_admitting(spec: Spec, restriction: &str) -> (TestCluster, Authority) {
     let mut cluster = TestCluster::stopped(Spec {
         client_tls: true,
-        ..spec(1)
+        ..spec
     });
     let authority = Authority::new(cluster.dir(), "ca");
     authority.issue("server", &client_hosts(&cluster));
@@ -150,8 +151,11 @@ async fn certificates_authorities_and_revocations_change_without_a_restart() {
 
 #[tokio::test]
 async fn a_client_certificate_must_be_valid_for_an_allowed_hostname() {
-    let (cluster, authority) =
-        mutual_tls_admitting("--client-cert-allowed-hostname=root.example,10.1.2.3").await;
+    let (cluster, authority) = mutual_tls_admitting(
+        spec(1),
+        "--client-cert-allowed-hostname=root.example,10.1.2.3",
+    )
+    .await;
     for (name, host, admitted) in [
         ("by-address", "10.1.2.3", true),
         ("below", "a.root.example", false),
@@ -276,4 +280,41 @@ async fn peers_can_encrypt_without_any_files() {
         start_peer(&mut cluster, node, vec!["--peer-auto-tls".into()]);
     }
     cluster.client().put("key", "value").await.unwrap();
+}
+
+/// Judged by order, not by time. A paused node is sent a wave of handshakes and then one call, and
+/// the call's reply says how many of the handshakes were still to be done.
+#[tokio::test]
+async fn a_call_does_not_wait_for_a_wave_of_handshakes_that_came_before_it() {
+    const WAVE: u64 = 200;
+    // One core means one shard, which the call must share with the wave.
+    let one_shard = Spec {
+        cores: vec![allowed_cores().unwrap()[..1].to_vec()],
+        ..spec(1)
+    };
+    let (cluster, _) = mutual_tls_admitting(one_shard, "--client-cert-allowed-cn=root").await;
+    let root = connect(&cluster, "ca", Some("root")).await.unwrap();
+    let ask = || root.open(Method::Status, &json!({})).unwrap();
+    let others = async |mut reply: Replies| {
+        let status = reply.next().await.unwrap();
+        let connections = status["node"]["connections"].as_str().unwrap();
+        connections.parse::<u64>().unwrap() - 1
+    };
+    eventually(async || others(ask()).await == 0).await;
+    let dial = |_| TcpStream::connect(cluster.client_address(0)).unwrap();
+    let mut wave: Vec<_> = (0..WAVE).map(dial).collect();
+    eventually(async || others(ask()).await == WAVE).await;
+
+    cluster.pause(0).unwrap();
+    for socket in &mut wave {
+        // The handshake fails as soon as the node starts on it, which ends the connection.
+        socket.write_all(b"not a ClientHello").unwrap();
+    }
+    let reply = ask();
+    // This thread sends the call before it can wake again.
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    cluster.resume(0).unwrap();
+    let still_waiting = others(reply).await;
+    assert!(still_waiting > WAVE / 2, "only {still_waiting} waited");
+    eventually(async || others(ask()).await == 0).await;
 }
