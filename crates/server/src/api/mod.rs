@@ -75,7 +75,7 @@ async fn serve(
     let status = match outcome {
         Ok(()) => Status::OK,
         Err(status) if status.is(&errors::REFUSED) => {
-            Box::pin(admission::refuse(&call.connection)).await
+            Box::pin(admission::refuse(&call.connection, status.retry_after)).await
         }
         Err(status) => status,
     };
@@ -85,6 +85,9 @@ async fn serve(
 
 async fn admit(call: &Call) -> Result<(), Status> {
     let shard = call.shard();
+    if call.method == Method::HealthCheck {
+        call.connection.note_health_check();
+    }
     if is_local(call.method) {
         return Ok(());
     }
@@ -94,10 +97,9 @@ async fn admit(call: &Call) -> Result<(), Status> {
     let passage = &call.connection.passage;
     if call.method == Method::LeaseKeepAlive {
         // A client with a session is not new, whatever its connection is.
-        passage.waive();
-    } else if !passage.is_passed() && !Box::pin(passage.pass(&shard.entrance)).await {
-        call.connection.wind_down();
-        return Err(errors::REFUSED);
+        passage.go_first();
+    } else if !passage.is_passed() {
+        Box::pin(call.connection.enter()).await?;
     }
     if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);

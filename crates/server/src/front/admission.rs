@@ -5,7 +5,7 @@
 //! | Limit | Protects | When it is reached |
 //! |---|---|---|
 //! | [`Seats`] | Descriptors for the disk and the peers | Silent and idle connections are shed; then new ones are closed |
-//! | [`open_door`], the shard's `entrance` | Instances that are part-way up | New clients wait their turn |
+//! | [`open_door`], the shard's `gates` | Instances that are part-way up | New clients wait their turn |
 //! | [`Intake`] | Other connections, and memory | The connection is not read until some of its calls finish |
 //! | A lane's queue | Latency, and memory | The request is refused before it is proposed: see [`refuse`] |
 //! | [`reply_permit`] | Memory | A read is refused while too many replies wait for their clients |
@@ -113,7 +113,7 @@ pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival
 
 /// The answer to a request that was not proposed, and is safe to send again. Until it is given, the
 /// call counts against its connection, which slows a client that retries without a pause.
-pub(crate) async fn refuse(connection: &Connection) -> Status {
+pub(crate) async fn refuse(connection: &Connection, hint: Option<Duration>) -> Status {
     let (shard, _admitted) = (&connection.shard, connection.intake.admit(0));
     shard.load().refusals.add(1);
     let hold_ms = match shard.usage.get().calls < BUSY_SHARD_CALLS {
@@ -121,7 +121,7 @@ pub(crate) async fn refuse(connection: &Connection) -> Status {
         false => BUSY_REFUSAL_HOLD_MS,
     };
     tokio::time::sleep(Duration::from_millis(rand::random_range(hold_ms))).await;
-    errors::refused(Duration::from_millis(rand::random_range(RETRY_HINT_MS)))
+    errors::refused(hint.unwrap_or(Duration::from_millis(rand::random_range(RETRY_HINT_MS))))
 }
 
 /// Leave to send a reply of `len` bytes that holds `held` of memory, to be kept until it is sent.

@@ -23,13 +23,17 @@ const TOLERATED_QUEUE: Duration = Duration::from_millis(3);
 /// Each beat moves the hold by this many times the queue's distance from what is tolerated. A hold
 /// that shrinks sends two beats' streams in one, so shrinking much faster would refill the link.
 const GAIN: u32 = 3;
-/// Past this, events are few beside requests and renewals, and a longer hold saves little.
-const MOST_FOR_A_QUEUE: Duration = Duration::from_secs(1);
+/// Past this, events are few beside requests, so a longer hold needs a longer queue: one part in
+/// `HOLD_PER_QUEUE` of the difference.
+const LONG_HOLD: Duration = Duration::from_secs(1);
+const HOLD_PER_QUEUE: u32 = 200;
+/// Sessions of the usual length renew within this, and events that leave with the answer cost no
+/// packet at all.
+const MOST_EXTRA_HOLD: Duration = Duration::from_secs(3);
 
 /// While renewals are slow, sessions are at stake, and the hold grows at once by this many times
 /// their extra delay. That also serves a node with no peers to time.
 const RENEWAL_FACTOR: u32 = 8;
-const MOST_FOR_RENEWALS: Duration = Duration::from_millis(1840);
 
 /// New clients pause for as long as the queue is beyond this.
 const CROWDED_QUEUE: Duration = Duration::from_millis(6);
@@ -53,7 +57,7 @@ pub(super) struct Congestion {
 impl Congestion {
     /// `renewal_delay` is how much longer than usual renewals have lately taken.
     pub fn extra_hold(&self, renewal_delay: Duration) -> Duration {
-        let for_renewals = MOST_FOR_RENEWALS.min(renewal_delay * RENEWAL_FACTOR);
+        let for_renewals = MOST_EXTRA_HOLD.min(renewal_delay * RENEWAL_FACTOR);
         self.for_queue.get().max(for_renewals)
     }
 
@@ -71,9 +75,10 @@ impl Congestion {
                 None => wanted.max(pause.mul_f64(PAUSE_KEPT)),
             });
         self.for_queue.update(|hold| {
-            let moved = (hold + queue * GAIN).saturating_sub(TOLERATED_QUEUE * GAIN);
+            let tolerated = TOLERATED_QUEUE + hold.saturating_sub(LONG_HOLD) / HOLD_PER_QUEUE;
+            let moved = (hold + queue * GAIN).saturating_sub(tolerated * GAIN);
             // A hold that grows as fast as time passes has already stopped every delivery.
-            moved.min(hold + BEAT).min(MOST_FOR_A_QUEUE)
+            moved.min(hold + BEAT).min(MOST_EXTRA_HOLD)
         });
     }
 }
@@ -91,9 +96,11 @@ mod tests {
         };
         assert_eq!(hold_after(100, TOLERATED_QUEUE), Duration::ZERO);
         assert_eq!(hold_after(1, Duration::from_secs(5)), BEAT);
-        assert_eq!(hold_after(100, 5 * TOLERATED_QUEUE), MOST_FOR_A_QUEUE);
-        assert!(hold_after(20, Duration::ZERO) > MOST_FOR_A_QUEUE / 2);
-        assert_eq!(hold_after(100, Duration::ZERO), Duration::ZERO);
+        let slight = TOLERATED_QUEUE + Duration::from_millis(1);
+        assert!((LONG_HOLD..LONG_HOLD * 5 / 4).contains(&hold_after(1000, slight)));
+        assert_eq!(hold_after(100, 10 * TOLERATED_QUEUE), MOST_EXTRA_HOLD);
+        assert!(hold_after(20, Duration::ZERO) > MOST_EXTRA_HOLD / 2);
+        assert_eq!(hold_after(300, Duration::ZERO), Duration::ZERO);
     }
 
     #[test]

@@ -30,13 +30,13 @@ use tokio::{
 
 use super::{
     admission::{CONNECTION_REPLY_BYTES, Intake},
+    gates::Passage,
     grpc,
     lane::Flow,
     listener::Arrival,
     outbox::Outbox,
     shard::{Service, Shard},
     socket::{Io, Socket},
-    turnstile::Passage,
 };
 use crate::{auth::Credentials, call::Backlogs};
 
@@ -107,7 +107,7 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
                 stream.readable().await?;
-                shard.handshakes.pass().await;
+                shard.gates.handshakes.pass().await;
                 if stream.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }

@@ -43,7 +43,7 @@ impl Schedule {
 impl Connection {
     /// Call it before queueing a reply, so that the streams run first and share that write.
     pub fn release_events(&self) {
-        self.outbox.release_early(USUAL_HOLD);
+        self.outbox.release_early(self.shard.hold());
     }
 }
 
@@ -54,6 +54,11 @@ pub(super) fn start(shard: &Rc<Shard>) {
 }
 
 impl Shard {
+    /// How long events may wait for others to share their write.
+    fn hold(&self) -> Duration {
+        USUAL_HOLD + self.congestion.extra_hold(self.rounds.congestion())
+    }
+
     /// Brings the hub nearer to history's head, and says whether it has further to go.
     pub(super) fn follow(&self) -> bool {
         let mut hub = self.hub.borrow_mut();
@@ -109,7 +114,7 @@ async fn serve_connections(shard: Rc<Shard>) {
         }
         let oldest = line.occupied().await;
         let now = Instant::now();
-        let hold = USUAL_HOLD + shard.congestion.extra_hold(shard.rounds.congestion());
+        let hold = shard.hold();
         let scale = USUAL_HOLD.div_duration_f64(hold).powi(2);
         allowance.update(now, shard.activity.take(), scale);
         shard
@@ -132,7 +137,7 @@ async fn serve_connections(shard: Rc<Shard>) {
         }
         schedule.written_bytes.set(0);
         yield_now().await;
-        let rush = shard.entrance.waiting() >= RUSH_NEWCOMERS;
+        let rush = shard.gates.entrance.waiting() >= RUSH_NEWCOMERS;
         slice.resize(now.elapsed(), served, schedule.written_bytes.get(), rush);
     }
 }

@@ -10,6 +10,7 @@ mod bandwidth_probe;
 mod congestion;
 pub(crate) mod connection;
 mod fan_out;
+mod gates;
 mod grpc;
 mod lane;
 mod listener;

@@ -103,7 +103,7 @@ impl AsyncRead for Socket {
             let streams = Rc::clone(&self.connection.backlogs.streams);
             let leaving = async move {
                 streams.set_paused(true);
-                shard.exit.pass().await;
+                shard.gates.exit.pass().await;
                 streams.set_paused(false);
                 outcome
             };

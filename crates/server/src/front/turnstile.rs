@@ -10,15 +10,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::sync::{Notify, OnceCell, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 /// However long a pass is, it lets one client through for each of these.
 const SLOWEST_PACE: Duration = Duration::from_millis(20);
 
+type Waiter = (Instant, oneshot::Sender<()>);
+
 /// Each connection waits at most once at a time, which bounds the queue.
 #[derive(Default)]
 pub(crate) struct Turnstile {
-    queue: RefCell<VecDeque<(Instant, oneshot::Sender<()>)>>,
+    queue: RefCell<VecDeque<Waiter>>,
     filled: Notify,
     newest_first_after: Option<Duration>,
 }
@@ -33,8 +35,16 @@ impl Turnstile {
         }
     }
 
-    /// False if the client was [sent away](Self::send_away).
-    pub async fn pass(&self) -> bool {
+    pub async fn pass(&self) {
+        self.wait(VecDeque::push_back).await;
+    }
+
+    /// Goes ahead of everyone who is in line now.
+    pub async fn pass_first(&self) {
+        self.wait(VecDeque::push_front).await;
+    }
+
+    async fn wait(&self, join: fn(&mut VecDeque<Waiter>, Waiter)) {
         let (open, opened) = oneshot::channel();
         {
             let mut queue = self.queue.borrow_mut();
@@ -43,20 +53,12 @@ impl Turnstile {
                 let live = queue.len();
                 queue.reserve(live);
             }
-            queue.push_back((Instant::now(), open));
+            join(&mut queue, (Instant::now(), open));
         }
         self.filled.notify_one();
-        opened.await.is_ok()
-    }
-
-    /// Ends the wait of up to `most` of those who have stood for `patience`, without letting them in.
-    pub(super) fn send_away(&self, most: usize, patience: Duration) {
-        let mut queue = self.queue.borrow_mut();
-        let overdue = || queue.pop_front_if(|(since, _)| since.elapsed() >= patience);
-        std::iter::from_fn(overdue)
-            .filter(|(_, waiter)| !waiter.is_closed())
-            .take(most)
-            .for_each(drop);
+        opened
+            .await
+            .expect("the queue drops only those who have left");
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -96,36 +98,6 @@ impl Turnstile {
     }
 }
 
-/// One connection's way through a turnstile, which all its calls share.
-#[derive(Default)]
-pub(crate) struct Passage {
-    passed: OnceCell<()>,
-    waived: Notify,
-}
-
-impl Passage {
-    pub fn is_passed(&self) -> bool {
-        self.passed.initialized()
-    }
-
-    pub async fn pass(&self, turnstile: &Turnstile) -> bool {
-        let wait = async || {
-            tokio::select! {
-                biased;
-                () = self.waived.notified() => Ok(()),
-                passed = turnstile.pass() => passed.then_some(()).ok_or(()),
-            }
-        };
-        self.passed.get_or_try_init(wait).await.is_ok()
-    }
-
-    /// Also frees calls that are already in line. A client that has lost its node resumes its
-    /// watches and its renewals together, and either may arrive first.
-    pub fn waive(&self) {
-        self.waived.notify_one();
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
@@ -142,31 +114,6 @@ mod tests {
         drop(gone);
         assert_eq!(turnstile.turn(async || {}).now_or_never(), None);
         [first, second].map(|waiter| waiter.now_or_never().is_some())
-    }
-
-    #[tokio::test]
-    async fn only_so_many_of_those_who_have_waited_long_are_sent_away() {
-        let turnstile = Turnstile::default();
-        let waiters = [(); 2].map(|()| {
-            let mut waiter = Box::pin(turnstile.pass());
-            assert_eq!((&mut waiter).now_or_never(), None);
-            waiter
-        });
-        turnstile.send_away(2, Duration::MAX);
-        turnstile.send_away(1, Duration::ZERO);
-        assert_eq!(waiters.map(FutureExt::now_or_never), [Some(false), None]);
-    }
-
-    #[tokio::test]
-    async fn a_waiver_frees_calls_whether_they_came_before_it_or_after() {
-        let (turnstile, early, late) =
-            (Turnstile::default(), Passage::default(), Passage::default());
-        let mut waiting = Box::pin(early.pass(&turnstile));
-        assert_eq!((&mut waiting).now_or_never(), None);
-        early.waive();
-        assert_eq!(waiting.now_or_never(), Some(true));
-        late.waive();
-        assert_eq!(late.pass(&turnstile).now_or_never(), Some(true));
     }
 
     #[tokio::test]
