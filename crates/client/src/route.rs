@@ -24,7 +24,7 @@ use tidewater_wire::{
 use tokio::{
     sync::{Mutex, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -36,8 +36,10 @@ use crate::{
 const DIAL_STAGGER: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// While a call waits, the node is asked this often whether it is alive.
+/// Once a call has waited this long, the node is asked whether it is alive.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
+const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 const LEFT: Status = Status::constant(Code::Unavailable, "the node stopped answering");
@@ -65,7 +67,8 @@ pub(crate) struct Route {
 struct Link {
     connection: Connection,
     left: watch::Sender<bool>,
-    prober: Mutex<()>,
+    /// When the node last answered a probe. Held while asking, so that waiting calls share one.
+    probed_at: Mutex<Instant>,
 }
 
 impl Router {
@@ -144,7 +147,7 @@ impl Router {
                     return Ok(Arc::new(Link {
                         connection,
                         left: watch::Sender::new(false),
-                        prober: Mutex::new(()),
+                        probed_at: Mutex::new(Instant::now()),
                     }));
                 }
                 Ok(Some(Ok((_, Err(status))))) => failure = status,
@@ -215,13 +218,20 @@ impl Route {
     }
 
     async fn leave_when_dead(&self) -> Infallible {
-        sleep(PROBE_INTERVAL).await;
-        let _only_prober = self.link.prober.lock().await;
-        while let Ok(Ok(())) = timeout(PROBE_TIMEOUT, Box::pin(probe(self.connection()))).await {
-            sleep(PROBE_INTERVAL).await;
+        let mut interval = PROBE_INTERVAL;
+        loop {
+            sleep(interval).await;
+            let mut probed_at = self.link.probed_at.lock().await;
+            if probed_at.elapsed() >= PROBE_INTERVAL {
+                let answer = timeout(PROBE_TIMEOUT, Box::pin(probe(self.connection()))).await;
+                if !matches!(answer, Ok(Ok(()))) {
+                    self.leave();
+                    return pending().await;
+                }
+                *probed_at = Instant::now();
+            }
+            interval = LONGEST_PROBE_INTERVAL.min(interval * 2);
         }
-        self.leave();
-        pending().await
     }
 }
 
