@@ -12,6 +12,7 @@ mod api;
 mod auth;
 mod call;
 pub mod config;
+mod counted;
 mod front;
 mod logging;
 mod metrics;

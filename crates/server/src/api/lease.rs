@@ -3,10 +3,7 @@
 //! An acknowledgement is written only while it is fresh (see `front::rounds`). One that has been
 //! held up, by an election or by a client that was not reading, is earned again first.
 
-use std::{
-    cell::Cell,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
@@ -16,6 +13,7 @@ use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
+    counted::Counted,
     front::rounds::Fresh,
 };
 
@@ -138,22 +136,6 @@ fn renew<'a>(
         }
         let ttl = call.shard().renew(lease).await?;
         Ok((lease, ttl, call.node().revision(), counted))
-    }
-}
-
-/// One of a count, until it is dropped.
-struct Counted<'a>(&'a Cell<usize>);
-
-impl<'a> Counted<'a> {
-    fn among(count: &'a Cell<usize>) -> Self {
-        count.update(|count| count + 1);
-        Self(count)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.update(|count| count - 1);
     }
 }
 

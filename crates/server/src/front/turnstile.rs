@@ -5,12 +5,14 @@
 //! make passes last seconds, and renewals wait for a pass too.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
 use tokio::sync::{Notify, oneshot};
+
+use crate::counted::Counted;
 
 /// However long a pass is, it lets one client through for each of these.
 const SLOWEST_PACE: Duration = Duration::from_millis(20);
@@ -21,6 +23,8 @@ type Waiter = (Instant, oneshot::Sender<()>);
 #[derive(Default)]
 pub(crate) struct Turnstile {
     queue: RefCell<VecDeque<Waiter>>,
+    /// The queue also holds the places of those who have left.
+    waiting: Cell<usize>,
     filled: Notify,
     newest_first_after: Option<Duration>,
 }
@@ -56,13 +60,14 @@ impl Turnstile {
             join(&mut queue, (Instant::now(), open));
         }
         self.filled.notify_one();
+        let _counted = Counted::among(&self.waiting);
         opened
             .await
             .expect("the queue drops only those who have left");
     }
 
     pub(super) fn waiting(&self) -> usize {
-        self.queue.borrow().len()
+        self.waiting.get()
     }
 
     fn next(&self) -> Option<oneshot::Sender<()>> {
@@ -82,7 +87,7 @@ impl Turnstile {
     pub(super) async fn turn(&self, before_each: impl AsyncFn()) {
         let mut quota = 1;
         loop {
-            while self.waiting() == 0 {
+            while self.queue.borrow().is_empty() {
                 self.filled.notified().await;
             }
             before_each().await;
@@ -112,6 +117,7 @@ mod tests {
             waiter
         });
         drop(gone);
+        assert_eq!(turnstile.waiting(), 2);
         assert_eq!(turnstile.turn(async || {}).now_or_never(), None);
         [first, second].map(|waiter| waiter.now_or_never().is_some())
     }
