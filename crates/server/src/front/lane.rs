@@ -11,8 +11,7 @@
 //! service to the rate of one of a thousand flooders, and its backlog would grow without end.
 //!
 //! Past the lane a request waits first come, first served, and cannot be taken back. So rounds
-//! shrink while they are slow, and the queue stands here. Small requests at the front do not wait
-//! long for a slow round to come back: they leave in an extra one.
+//! shrink while they are slow, and the queue stands here.
 
 use std::{
     cell::{Cell, RefCell},
@@ -45,9 +44,6 @@ pub(super) struct LaneLimits {
 const WAITER_BYTES: usize = 2 << 10;
 /// A flow with less than this waiting is modest.
 const MODEST_BYTES: u64 = 64 << 10;
-/// When no round has come back for this long, an extra one may leave, with this many out at most.
-const EXTRA_ROUND_AFTER: Duration = Duration::from_millis(50);
-const EXTRA_ROUNDS_OUT: usize = 4;
 /// Several times what a commit takes on a healthy cluster, even across regions.
 const SLOW_ROUND: Duration = Duration::from_millis(250);
 
@@ -210,31 +206,14 @@ impl<I, O: 'static> Lane<I, O> {
         R: IntoIterator<Item = Result<O, Status>>,
     {
         let slots = Arc::new(Semaphore::new(self.limits.rounds_out));
-        let extra_slots = Arc::new(Semaphore::new(EXTRA_ROUNDS_OUT));
         let limits = self.limits;
         let round_bytes = Rc::new(Cell::new(limits.round_bytes));
-        let mut was_small = false;
         loop {
             while self.queue.borrow().waiters.is_empty() {
                 self.filled.notified().await;
             }
-            let extra_slot = async {
-                tokio::time::sleep(EXTRA_ROUND_AFTER).await;
-                Arc::clone(&extra_slots).acquire_owned().await
-            };
-            let (slot, (items, replies)) = tokio::select! {
-                biased;
-                slot = Arc::clone(&slots).acquire_owned() => {
-                    // A round with a large request may wait at the node, so small ones go apart.
-                    // They take every other round at most, or large ones could starve.
-                    let small = (!was_small && self.oldest_exceeds(round_bytes.get()))
-                        .then(|| self.take_extra_round())
-                        .filter(|(items, _)| !items.is_empty());
-                    was_small = small.is_some();
-                    (slot, small.unwrap_or_else(|| self.take_round(round_bytes.get())))
-                }
-                slot = extra_slot => (slot, self.take_extra_round()),
-            };
+            let slot = Arc::clone(&slots).acquire_owned().await;
+            let (items, replies) = self.take_round(round_bytes.get());
             if items.is_empty() {
                 continue;
             }
@@ -258,15 +237,6 @@ impl<I, O: 'static> Lane<I, O> {
         }
     }
 
-    fn oldest_exceeds(&self, bytes: usize) -> bool {
-        let queue = self.queue.borrow();
-        queue
-            .waiters
-            .values()
-            .next()
-            .is_some_and(|oldest| oldest.bytes > bytes)
-    }
-
     fn take_round(&self, round_bytes: usize) -> (Vec<I>, Vec<Reply<O>>) {
         let queue = &mut *self.queue.borrow_mut();
         let limits = self.limits;
@@ -288,25 +258,6 @@ impl<I, O: 'static> Lane<I, O> {
         round.sort_by_cached_key(|&(arrival, _)| arrival);
         let parts = round.into_iter().map(|(_, w)| (w.item, w.reply));
         parts.unzip()
-    }
-
-    /// Takes only what ends near the front, which no large request and no long backlog does.
-    fn take_extra_round(&self) -> (Vec<I>, Vec<Reply<O>>) {
-        let queue = &mut *self.queue.borrow_mut();
-        queue.refuse_overdue(self.limits.queued_for);
-        let near = queue.front + (WAITER_BYTES + self.limits.slow_round_bytes) as u64;
-        let (mut round, mut bytes) = ((Vec::new(), Vec::new()), 0);
-        while round.0.len() < self.limits.round_items
-            && bytes < self.limits.slow_round_bytes
-            && queue.places.first().is_some_and(|&(end, _)| end <= near)
-            && let Some((_, waiter)) = queue.pop_first_place()
-        {
-            if !waiter.reply.is_closed() {
-                bytes += waiter.bytes;
-                round.extend([(waiter.item, waiter.reply)]);
-            }
-        }
-        round
     }
 }
 
@@ -370,29 +321,6 @@ mod tests {
         assert_eq!(refused, Some(Err(errors::REFUSED)));
         let rounds = [(); 2].map(|()| String::from_iter(lane.take_round(usize::MAX).0));
         assert_eq!(rounds, ["ab", "cx"]);
-    }
-
-    #[tokio::test(flavor = "local")]
-    async fn a_small_request_leaves_while_a_floods_round_is_still_out() {
-        let (lane, flood, bystander) = (Lane::new(LIMITS), Flow::default(), Flow::default());
-        let _flood = ['a', 'b', 'c'].map(|item| queued(&lane, &flood, item, ITEM_BYTES));
-        let sent = RefCell::new(Vec::new());
-        let mut running = std::pin::pin!(lane.run(|items| {
-            let is_stuck = items != ['x'];
-            sent.borrow_mut().push(String::from_iter(items));
-            async move {
-                if is_stuck {
-                    std::future::pending::<()>().await;
-                }
-                Ok([Ok(())])
-            }
-        }));
-        assert_eq!((&mut running).now_or_never(), None);
-        tokio::select! {
-            outcome = lane.submit(&bystander, 'x', 10) => assert_eq!(outcome, Ok(())),
-            () = running => unreachable!("it runs for ever"),
-        }
-        assert_eq!(*sent.borrow(), ["ab", "x"]);
     }
 
     #[test]
