@@ -11,7 +11,11 @@
 //! service to the rate of one of a thousand flooders, and its backlog would grow without end.
 //!
 //! Past the lane a request waits first come, first served, and cannot be taken back. So rounds
-//! shrink while they are slow, and the queue stands here.
+//! shrink while they are slow, and the queue stands here. Small requests at the front do not wait
+//! long for a slow round to come back: they leave in an extra one.
+//!
+//! A large request, one that overfills a shrunken round by itself, may wait seconds for room at the
+//! node. So large and small ones have a queue and rounds each, and share only the limit on bytes.
 
 use std::{
     cell::{Cell, RefCell},
@@ -26,6 +30,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LaneLimits {
+    /// For each [`Size`].
     pub rounds_out: usize,
     /// The least time from one round's start to the next, unless the lane is hurried.
     pub spacing: Duration,
@@ -44,6 +49,9 @@ pub(super) struct LaneLimits {
 const WAITER_BYTES: usize = 2 << 10;
 /// A flow with less than this waiting is modest.
 const MODEST_BYTES: u64 = 64 << 10;
+/// When no round has come back for this long, an extra one may leave, with this many out at most.
+const EXTRA_ROUND_AFTER: Duration = Duration::from_millis(50);
+const EXTRA_ROUNDS_OUT: usize = 4;
 /// Several times what a commit takes on a healthy cluster, even across regions.
 const SLOW_ROUND: Duration = Duration::from_millis(250);
 
@@ -60,14 +68,21 @@ impl LaneLimits {
 
 pub(super) struct Lane<I, O> {
     limits: LaneLimits,
-    queue: RefCell<Queue<I, O>>,
-    filled: Notify,
+    /// These two are by [`Size`].
+    queues: [RefCell<Queue<I, O>>; 2],
+    filled: [Notify; 2],
     hurried: Notify,
 }
 
-/// One source of requests, such as a connection: where its last one ends in a lane.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Size {
+    Small,
+    Large,
+}
+
+/// One source of requests, such as a connection: where its last one of each [`Size`] ends in a lane.
 #[derive(Debug, Default)]
-pub(crate) struct Flow(Cell<u64>);
+pub(crate) struct Flow([Cell<u64>; 2]);
 
 struct Queue<I, O> {
     /// By the number of their arrival.
@@ -101,6 +116,16 @@ impl<I, O> Waiter<I, O> {
 }
 
 impl<I, O> Queue<I, O> {
+    fn new() -> Self {
+        Self {
+            waiters: BTreeMap::new(),
+            places: BTreeSet::new(),
+            front: 0,
+            arrivals: 0,
+            bytes: 0,
+        }
+    }
+
     fn remove(&mut self, arrival: u64) -> Option<(u64, Waiter<I, O>)> {
         let waiter = self.waiters.remove(&arrival)?;
         self.places.remove(&(waiter.end, arrival));
@@ -134,17 +159,10 @@ impl<I, O> Queue<I, O> {
 
 impl<I, O: 'static> Lane<I, O> {
     pub fn new(limits: LaneLimits) -> Self {
-        let queue = Queue {
-            waiters: BTreeMap::new(),
-            places: BTreeSet::new(),
-            front: 0,
-            arrivals: 0,
-            bytes: 0,
-        };
         Self {
             limits,
-            queue: RefCell::new(queue),
-            filled: Notify::new(),
+            queues: [(); 2].map(|()| RefCell::new(Queue::new())),
+            filled: Default::default(),
             hurried: Notify::new(),
         }
     }
@@ -159,18 +177,24 @@ impl<I, O: 'static> Lane<I, O> {
     pub async fn submit(&self, flow: &Flow, item: I, bytes: usize) -> Result<O, Status> {
         let (reply, answer) = oneshot::channel();
         self.enqueue(flow, item, bytes, reply);
+        self.refuse_excess();
         answer.await.unwrap_or(Err(errors::TIMED_OUT))
     }
 
     fn enqueue(&self, flow: &Flow, item: I, bytes: usize, reply: Reply<O>) {
-        let queue = &mut *self.queue.borrow_mut();
+        let size = match bytes > self.limits.slow_round_bytes {
+            true => Size::Large,
+            false => Size::Small,
+        } as usize;
+        let queued_bytes: usize = self.queues.iter().map(|queue| queue.borrow().bytes).sum();
+        let last_end = &flow.0[size];
+        let queue = &mut *self.queues[size].borrow_mut();
         if queue.waiters.is_empty() {
-            self.filled.notify_one();
+            self.filled[size].notify_one();
         }
         // A flow whose requests were refused has places that nothing took up. It is not made to
         // wait those out, beyond one queue's worth.
-        let start = flow
-            .0
+        let start = last_end
             .get()
             .clamp(queue.front, queue.front + queue.bytes as u64);
         let waiter = Waiter {
@@ -182,18 +206,26 @@ impl<I, O: 'static> Lane<I, O> {
         };
         // Busy flows are refused alike. By place, the busiest would get every refusal.
         if start - queue.front >= MODEST_BYTES
-            && queue.bytes + waiter.cost() > self.limits.queued_bytes
+            && queued_bytes + waiter.cost() > self.limits.queued_bytes
         {
             return waiter.refuse();
         }
-        flow.0.set(waiter.end);
+        last_end.set(waiter.end);
         queue.arrivals += 1;
         queue.bytes += waiter.cost();
         queue.places.insert((waiter.end, queue.arrivals));
         queue.waiters.insert(queue.arrivals, waiter);
-        while queue.bytes > self.limits.queued_bytes
-            && queue.waiters.len() > 1
-            && let Some((_, last)) = queue.pop_last_place()
+    }
+
+    /// The fuller queue gives way. A request that waits alone stays, however large.
+    fn refuse_excess(&self) {
+        let [mut small, mut large] = self.queues.each_ref().map(RefCell::borrow_mut);
+        while small.bytes + large.bytes > self.limits.queued_bytes
+            && small.waiters.len() + large.waiters.len() > 1
+            && let Some((_, last)) = match small.bytes > large.bytes {
+                true => small.pop_last_place(),
+                false => large.pop_last_place(),
+            }
         {
             last.refuse();
         }
@@ -205,15 +237,36 @@ impl<I, O: 'static> Lane<I, O> {
         F: Future<Output = Result<R, Status>> + 'static,
         R: IntoIterator<Item = Result<O, Status>>,
     {
+        tokio::join!(
+            self.run_size(Size::Small, &round),
+            self.run_size(Size::Large, &round)
+        );
+    }
+
+    async fn run_size<F, R>(&self, size: Size, round: impl Fn(Vec<I>) -> F)
+    where
+        F: Future<Output = Result<R, Status>> + 'static,
+        R: IntoIterator<Item = Result<O, Status>>,
+    {
         let slots = Arc::new(Semaphore::new(self.limits.rounds_out));
+        let extra_slots = Arc::new(Semaphore::new(EXTRA_ROUNDS_OUT));
         let limits = self.limits;
         let round_bytes = Rc::new(Cell::new(limits.round_bytes));
         loop {
-            while self.queue.borrow().waiters.is_empty() {
-                self.filled.notified().await;
+            while self.queues[size as usize].borrow().waiters.is_empty() {
+                self.filled[size as usize].notified().await;
             }
-            let slot = Arc::clone(&slots).acquire_owned().await;
-            let (items, replies) = self.take_round(round_bytes.get());
+            let extra_slot = async {
+                tokio::time::sleep(EXTRA_ROUND_AFTER).await;
+                Arc::clone(&extra_slots).acquire_owned().await
+            };
+            let (slot, (items, replies)) = tokio::select! {
+                biased;
+                slot = Arc::clone(&slots).acquire_owned() => {
+                    (slot, self.take_round(size, round_bytes.get()))
+                }
+                slot = extra_slot, if size == Size::Small => (slot, self.take_extra_round()),
+            };
             if items.is_empty() {
                 continue;
             }
@@ -237,8 +290,8 @@ impl<I, O: 'static> Lane<I, O> {
         }
     }
 
-    fn take_round(&self, round_bytes: usize) -> (Vec<I>, Vec<Reply<O>>) {
-        let queue = &mut *self.queue.borrow_mut();
+    fn take_round(&self, size: Size, round_bytes: usize) -> (Vec<I>, Vec<Reply<O>>) {
+        let queue = &mut *self.queues[size as usize].borrow_mut();
         let limits = self.limits;
         queue.refuse_overdue(limits.queued_for);
         let mut round = Vec::with_capacity(queue.waiters.len().min(limits.round_items));
@@ -258,6 +311,25 @@ impl<I, O: 'static> Lane<I, O> {
         round.sort_by_cached_key(|&(arrival, _)| arrival);
         let parts = round.into_iter().map(|(_, w)| (w.item, w.reply));
         parts.unzip()
+    }
+
+    /// Takes only what ends near the front, which no long backlog does.
+    fn take_extra_round(&self) -> (Vec<I>, Vec<Reply<O>>) {
+        let queue = &mut *self.queues[Size::Small as usize].borrow_mut();
+        queue.refuse_overdue(self.limits.queued_for);
+        let near = queue.front + (WAITER_BYTES + self.limits.slow_round_bytes) as u64;
+        let (mut round, mut bytes) = ((Vec::new(), Vec::new()), 0);
+        while round.0.len() < self.limits.round_items
+            && bytes < self.limits.slow_round_bytes
+            && queue.places.first().is_some_and(|&(end, _)| end <= near)
+            && let Some((_, waiter)) = queue.pop_first_place()
+        {
+            if !waiter.reply.is_closed() {
+                bytes += waiter.bytes;
+                round.extend([(waiter.item, waiter.reply)]);
+            }
+        }
+        round
     }
 }
 
@@ -291,6 +363,23 @@ mod tests {
         pending
     }
 
+    fn next_round(lane: &Lane<char, ()>) -> Vec<char> {
+        lane.take_round(Size::Small, usize::MAX).0
+    }
+
+    #[test]
+    fn large_requests_have_rounds_of_their_own_and_give_way_in_a_full_lane() {
+        let (lane, flow) = (Lane::new(LIMITS), Flow::default());
+        let others = [(); 2].map(|()| Flow::default());
+        let _a = queued(&lane, &flow, 'a', 2 * ITEM_BYTES);
+        let _x = queued(&lane, &flow, 'x', 10);
+        let b = queued(&lane, &others[0], 'b', 2 * ITEM_BYTES);
+        let _y = queued(&lane, &others[1], 'y', ITEM_BYTES);
+        assert_eq!(b.now_or_never(), Some(Err(errors::REFUSED)));
+        assert_eq!(next_round(&lane), ['x', 'y']);
+        assert_eq!(lane.take_round(Size::Large, usize::MAX).0, ['a']);
+    }
+
     #[test]
     fn a_bystander_passes_a_flood_and_the_flood_is_refused() {
         let (lane, flood, bystander) = (Lane::new(LIMITS), Flow::default(), Flow::default());
@@ -298,8 +387,8 @@ mod tests {
             ['a', 'b', 'c', 'd'].map(|item| queued(&lane, &flood, item, ITEM_BYTES));
         let _small = queued(&lane, &bystander, 'x', 10);
         assert_eq!(last.now_or_never(), Some(Err(errors::REFUSED)));
-        assert_eq!(lane.take_round(usize::MAX).0, ['a', 'x']);
-        assert_eq!(lane.take_round(usize::MAX).0, ['b', 'c']);
+        assert_eq!(next_round(&lane), ['a', 'x']);
+        assert_eq!(next_round(&lane), ['b', 'c']);
     }
 
     #[test]
@@ -308,7 +397,7 @@ mod tests {
         let crowd = [(); 8].map(|()| Flow::default());
         let _early = ['a', 'b', 'c', 'd'].map(|item| queued(&lane, &busy, item, 10));
         let _late = crowd.each_ref().map(|flow| queued(&lane, flow, 'x', 10));
-        let rounds = [(); 3].map(|()| String::from_iter(lane.take_round(usize::MAX).0));
+        let rounds = [(); 3].map(|()| String::from_iter(next_round(&lane)));
         assert_eq!(rounds, ["ab", "cx", "dx"]);
     }
 
@@ -319,8 +408,31 @@ mod tests {
         let _second = queued(&lane, &busy, 'x', ITEM_BYTES);
         let refused = lane.submit(&busy, 'y', ITEM_BYTES).now_or_never();
         assert_eq!(refused, Some(Err(errors::REFUSED)));
-        let rounds = [(); 2].map(|()| String::from_iter(lane.take_round(usize::MAX).0));
+        let rounds = [(); 2].map(|()| String::from_iter(next_round(&lane)));
         assert_eq!(rounds, ["ab", "cx"]);
+    }
+
+    #[tokio::test(flavor = "local")]
+    async fn a_small_request_leaves_while_a_floods_round_is_still_out() {
+        let (lane, flood, bystander) = (Lane::new(LIMITS), Flow::default(), Flow::default());
+        let _flood = ['a', 'b', 'c'].map(|item| queued(&lane, &flood, item, ITEM_BYTES));
+        let sent = RefCell::new(Vec::new());
+        let mut running = std::pin::pin!(lane.run(|items| {
+            let is_stuck = items != ['x'];
+            sent.borrow_mut().push(String::from_iter(items));
+            async move {
+                if is_stuck {
+                    std::future::pending::<()>().await;
+                }
+                Ok([Ok(())])
+            }
+        }));
+        assert_eq!((&mut running).now_or_never(), None);
+        tokio::select! {
+            outcome = lane.submit(&bystander, 'x', 10) => assert_eq!(outcome, Ok(())),
+            () = running => unreachable!("it runs for ever"),
+        }
+        assert_eq!(*sent.borrow(), ["ab", "x"]);
     }
 
     #[test]
@@ -339,7 +451,7 @@ mod tests {
         let flow = Flow::default();
         let lane = Lane::new(LIMITS);
         drop(queued(&lane, &flow, 'a', 1));
-        assert_eq!(lane.take_round(usize::MAX).0, []);
+        assert_eq!(next_round(&lane), []);
 
         let lane = Lane::new(LaneLimits {
             queued_for: Duration::ZERO,
@@ -347,7 +459,7 @@ mod tests {
         });
         let overdue = queued(&lane, &flow, 'b', 1);
         std::thread::sleep(Duration::from_millis(1));
-        assert_eq!(lane.take_round(usize::MAX).0, []);
+        assert_eq!(next_round(&lane), []);
         assert_eq!(overdue.now_or_never(), Some(Err(errors::REFUSED)));
     }
 }

@@ -1,4 +1,4 @@
-//! A shard's lanes to the node: small writes, large writes, renewals and read confirmations.
+//! A shard's three lanes to the node: writes, renewals and read confirmations.
 //!
 //! Renewals have a lane of their own, so that no queue of writes delays them.
 //!
@@ -34,8 +34,6 @@ const WRITES: LaneLimits = LaneLimits {
     // Longer than an election, which clients should feel only as a delay.
     queued_for: Duration::from_secs(2),
 };
-/// A write over this goes by a lane of its own, since its round may wait for room at the node.
-const SMALL_WRITE_BYTES: usize = 2 << 10;
 const READS: LaneLimits = LaneLimits {
     // Consensus gathers them. A read that waited here too would take two of its rounds.
     rounds_out: 8,
@@ -66,8 +64,7 @@ const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 const CURRENT_FOR: Duration = Duration::from_millis(50);
 
 pub(crate) struct Rounds {
-    /// The small and the large.
-    writes: [Lane<Command, Fresh<Reply>>; 2],
+    writes: Lane<Command, Fresh<Reply>>,
     renewals: Lane<LeaseId, Fresh<i64>>,
     reads: Lane<(), ()>,
     /// The longest that an acknowledgement has lately taken.
@@ -104,12 +101,10 @@ pub(crate) struct Window {
 impl Rounds {
     pub(super) fn new(shards: usize) -> Self {
         Self {
-            writes: [(); 2].map(|()| {
-                Lane::new(LaneLimits {
-                    round_bytes: WRITES.round_bytes / shards,
-                    slow_round_bytes: WRITES.slow_round_bytes / shards,
-                    ..WRITES
-                })
+            writes: Lane::new(LaneLimits {
+                round_bytes: WRITES.round_bytes / shards,
+                slow_round_bytes: WRITES.slow_round_bytes / shards,
+                ..WRITES
             }),
             renewals: Lane::new(RENEWALS),
             reads: Lane::new(READS),
@@ -120,14 +115,11 @@ impl Rounds {
     }
 
     pub(super) fn start(shard: &Rc<Shard>) {
-        for size in 0..shard.rounds.writes.len() {
-            let shard = Rc::clone(shard);
-            spawn_local(async move {
-                let round = |commands| write_round(&shard, commands);
-                shard.rounds.writes[size].run(round).await;
-            });
-        }
-        let [for_renewals, for_reads] = [(); 2].map(|()| Rc::clone(shard));
+        let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(shard));
+        spawn_local(async move {
+            let round = |commands| write_round(&for_writes, commands);
+            for_writes.rounds.writes.run(round).await;
+        });
         spawn_local(async move {
             let round = |leases| renewal_round(Rc::clone(&for_renewals), leases);
             for_renewals.rounds.renewals.run(round).await;
@@ -181,10 +173,7 @@ impl Connection {
     /// Commits and applies a command of about `bytes`.
     pub async fn write(&self, command: Command, bytes: usize) -> Result<Fresh<Reply>, Status> {
         let rounds = &self.shard.rounds;
-        let size = usize::from(bytes > SMALL_WRITE_BYTES);
-        let reply = rounds.writes[size]
-            .submit(&self.writes[size], command, bytes)
-            .await?;
+        let reply = rounds.writes.submit(&self.writes, command, bytes).await?;
         rounds
             .current_at
             .update(|at| at.max(Some(reply.window.proposed)));
