@@ -1,9 +1,8 @@
 //! What every thread of the front end shares.
 
-use std::{io, num::NonZero, time::Duration};
+use std::{io, num::NonZero};
 
 use tidewater_node::Node;
-use tidewater_state::Limits;
 use tokio::sync::watch;
 
 use crate::{
@@ -18,40 +17,9 @@ use crate::{
 /// than they give.
 const MAX_SHARDS: usize = 16;
 
-/// What the operator decides about the client API.
-#[derive(Clone, Debug)]
-pub(crate) struct Settings {
-    pub limits: Limits,
-    pub max_streams: Option<u32>,
-    pub progress_interval: Duration,
-}
-
-impl From<&Config> for Settings {
-    fn from(config: &Config) -> Self {
-        let limits = &config.limits;
-        Self {
-            max_streams: limits.max_concurrent_streams,
-            limits: Limits {
-                max_request_bytes: limits.max_request_bytes,
-                max_txn_ops: limits.max_txn_ops,
-            },
-            progress_interval: limits.watch_progress_interval,
-        }
-    }
-}
-
-impl Settings {
-    /// The largest message that is read at all. As in etcd, one a little over
-    /// `max_request_bytes` gets the error that clients know.
-    pub fn max_message_bytes(&self) -> usize {
-        self.limits.max_request_bytes.saturating_add(512 << 10)
-    }
-}
-
 pub(crate) struct Server {
     pub node: Node,
     pub config: Config,
-    pub settings: Settings,
     pub passwords: Passwords,
     pub metrics: Metrics,
     pub seats: Seats,
@@ -68,7 +36,6 @@ impl Server {
         Ok(Self {
             metrics: Metrics::new(&node),
             node,
-            settings: Settings::from(&config),
             config,
             passwords: Passwords::start()?,
             seats: Seats::within_descriptor_limit(),

@@ -90,7 +90,7 @@ pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, 
     if !is_read_only(&request) {
         return call.commit(Op::Txn(request)).await;
     }
-    validate_txn(&request, &call.server().settings.limits)?;
+    validate_txn(&request, &call.server().config.limits.requests)?;
     let serializable = is_serializable(&request);
     let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
     let read = move |state: &State, caller: &Caller| state.read_txn(caller, &request);

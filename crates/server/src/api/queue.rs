@@ -79,7 +79,7 @@ pub(super) async fn acquire(
         prev_kv: true,
         ..Default::default()
     });
-    tidewater_state::validate(&put, &call.server().settings.limits)?;
+    tidewater_state::validate(&put, &call.server().config.limits.requests)?;
     let command = Command {
         caller: caller.clone(),
         op: put,

@@ -107,7 +107,7 @@ impl Stream<'_> {
 
     fn start_progress_timer(&mut self) {
         // The jitter keeps streams that opened together from reporting together.
-        let interval = self.call.server().settings.progress_interval;
+        let interval = self.call.server().config.limits.watch_progress_interval;
         let jittered = interval.mul_f64(rand::random_range(1.0..1.1));
         self.progress_timer = Some(Box::pin(sleep(jittered)));
     }

@@ -41,7 +41,7 @@ impl Inbound {
     pub fn grpc(connection: &Rc<Connection>, stream: RecvStream) -> Self {
         Self(Source::Grpc(GrpcBody {
             stream,
-            deframer: Deframer::new(connection.shard.server.settings.max_message_bytes()),
+            deframer: Deframer::new(connection.shard.server.config.limits.max_message_bytes()),
             connection: Rc::clone(connection),
             buffered: 0,
         }))
@@ -98,7 +98,8 @@ impl GrpcBody {
             ..BUSY_SHARD_BYTES => BUFFERED_MESSAGES,
             _ => 1,
         };
-        self.connection.buffered_bytes.get() > messages * shard.server.settings.max_message_bytes()
+        self.connection.buffered_bytes.get()
+            > messages * shard.server.config.limits.max_message_bytes()
     }
 
     fn set_buffered(&mut self, bytes: usize) {

@@ -172,7 +172,7 @@ impl Call {
 
     /// Checks, commits and applies `op` on the caller's behalf.
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
-        tidewater_state::validate(&op, &self.server().settings.limits)?;
+        tidewater_state::validate(&op, &self.server().config.limits.requests)?;
         let caller = self.caller()?;
         let compared = match &op {
             Op::Txn(txn) => self.keys_compared(txn),

@@ -49,8 +49,7 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Limits {
-    pub max_request_bytes: usize,
-    pub max_txn_ops: usize,
+    pub requests: tidewater_state::Limits,
     pub max_concurrent_streams: Option<u32>,
     pub watch_progress_interval: Duration,
 }
@@ -154,18 +153,27 @@ impl Config {
 }
 
 impl Limits {
+    /// The largest message that is read at all. As in etcd, one a little over
+    /// `max_request_bytes` gets the error that clients know.
+    pub fn max_message_bytes(&self) -> usize {
+        self.requests.max_request_bytes.saturating_add(512 << 10)
+    }
+
     fn read(settings: &Settings) -> Result<Self, ConfigError> {
         let defaults = tidewater_state::Limits::default();
         let progress = settings
             .get("watch-progress-notify-interval", parse_duration)?
             .filter(|interval| !interval.is_zero());
-        Ok(Self {
+        let requests = tidewater_state::Limits {
             max_request_bytes: settings
                 .number("max-request-bytes", 1..=LARGEST_MAX_REQUEST_BYTES)?
                 .unwrap_or(defaults.max_request_bytes),
             max_txn_ops: settings
                 .number("max-txn-ops", 1..=u32::MAX as usize)?
                 .unwrap_or(defaults.max_txn_ops),
+        };
+        Ok(Self {
+            requests,
             max_concurrent_streams: settings.number("max-concurrent-streams", 1..=u32::MAX)?,
             watch_progress_interval: progress
                 .unwrap_or(DEFAULT_PROGRESS_INTERVAL)

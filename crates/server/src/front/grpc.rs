@@ -39,7 +39,7 @@ const SMALL_FRAME_BUDGET: usize = 16 << 20;
 pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
     let cork = Cork::new(socket);
 
-    let max_streams = connection.shard.server.settings.max_streams;
+    let max_streams = connection.shard.server.config.limits.max_concurrent_streams;
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(max_streams.unwrap_or(MAX_STREAMS))
         .max_pending_accept_reset_streams(MAX_STREAMS as usize)

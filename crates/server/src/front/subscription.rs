@@ -75,7 +75,7 @@ impl Subscription {
         let shard = self.shard();
         Output::new(
             shard.header(Revision(0)),
-            shard.server.settings.limits.max_request_bytes,
+            shard.server.config.limits.requests.max_request_bytes,
         )
     }
 

@@ -61,7 +61,7 @@ pub(super) async fn respond(
     let call = Call::new(Rc::clone(connection), method, token, require_leader);
 
     // Base64 takes four bytes for three.
-    let max_len = call.server().settings.max_message_bytes() / 3 * 4;
+    let max_len = call.server().config.limits.max_message_bytes() / 3 * 4;
     let requests = Requests {
         method,
         body,
