@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use http::{HeaderMap, HeaderName, header::AUTHORIZATION};
 use tidewater_node::Node;
 use tidewater_state::{Body, Caller, Command, Op, Reply, State};
 use tidewater_wire::{Method, Revision, Status, errors, pb};
@@ -42,19 +43,29 @@ pub(crate) struct Call {
     has_proposed: Cell<bool>,
 }
 
+/// The headers that carry a call's metadata, which gRPC and the gateway name differently.
+pub(crate) struct MetadataNames {
+    pub token: HeaderName,
+    pub require_leader: HeaderName,
+}
+
 impl Call {
     pub fn new(
         connection: Rc<Connection>,
         method: Method,
-        token: Option<Bytes>,
-        require_leader: bool,
+        headers: &HeaderMap,
+        names: &MetadataNames,
     ) -> Self {
+        let token = headers
+            .get(&names.token)
+            .or_else(|| headers.get(AUTHORIZATION));
+        let require_leader = headers.get(&names.require_leader);
         connection.open_calls.update(|calls| calls + 1);
         Self {
             connection,
             method,
-            token,
-            require_leader,
+            token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
+            require_leader: require_leader.is_some_and(|value| value == "true"),
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
         }

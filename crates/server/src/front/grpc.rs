@@ -6,9 +6,8 @@ use std::{
     task::{Poll, ready},
 };
 
-use bytes::Bytes;
 use h2::{RecvStream, server::SendResponse};
-use http::{HeaderMap, HeaderName, Request, header::AUTHORIZATION};
+use http::{HeaderName, Request};
 use tidewater_wire::{Code, Method, Status};
 
 use super::{
@@ -17,11 +16,13 @@ use super::{
 };
 use crate::{
     api,
-    call::{self, Call, Chunk, Inbound, Outbound},
+    call::{self, Call, Chunk, Inbound, MetadataNames, Outbound},
 };
 
-const TOKEN: HeaderName = HeaderName::from_static("token");
-const REQUIRE_LEADER: HeaderName = HeaderName::from_static("hasleader");
+static METADATA: MetadataNames = MetadataNames {
+    token: HeaderName::from_static("token"),
+    require_leader: HeaderName::from_static("hasleader"),
+};
 
 /// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
 const MAX_STREAMS: u32 = 16_384;
@@ -90,21 +91,7 @@ fn start_call(
         let message = format!("unknown method {}", head.uri.path());
         return call::reject(respond, &Status::new(Code::Unimplemented, message));
     };
-    let require_leader = head
-        .headers
-        .get(REQUIRE_LEADER)
-        .is_some_and(|value| value == "true");
-    let call = Call::new(
-        Rc::clone(connection),
-        method,
-        token(&head.headers),
-        require_leader,
-    );
+    let call = Call::new(Rc::clone(connection), method, &head.headers, &METADATA);
     let outbound = Outbound::grpc(&call, respond);
     api::spawn(call, Inbound::grpc(connection, body), outbound);
-}
-
-fn token(headers: &HeaderMap) -> Option<Bytes> {
-    let value = headers.get(TOKEN).or_else(|| headers.get(AUTHORIZATION))?;
-    Some(Bytes::copy_from_slice(value.as_bytes()))
 }

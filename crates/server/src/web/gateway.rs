@@ -4,10 +4,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, stream};
-use http::{
-    HeaderMap, HeaderName, Request, Response, StatusCode,
-    header::{AUTHORIZATION, RETRY_AFTER},
-};
+use http::{HeaderMap, HeaderName, Request, Response, StatusCode, header::RETRY_AFTER};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use serde_json::json;
@@ -17,13 +14,15 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use super::{Body, JSON, json, objects::Objects, page, whole};
 use crate::{
     api,
-    call::{Call, Chunk, Inbound, Outbound},
+    call::{Call, Chunk, Inbound, MetadataNames, Outbound},
     front::{connection::Connection, workers::Length},
     server::Server,
 };
 
-const TOKEN: HeaderName = HeaderName::from_static("grpc-metadata-token");
-const REQUIRE_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader");
+static METADATA: MetadataNames = MetadataNames {
+    token: HeaderName::from_static("grpc-metadata-token"),
+    require_leader: HeaderName::from_static("grpc-metadata-hasleader"),
+};
 const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
 
 /// How long a request may pause in the middle of an object.
@@ -49,16 +48,7 @@ pub(super) async fn respond(
     request: Request<Incoming>,
 ) -> Response<Body> {
     let (head, body) = request.into_parts();
-    let token = head
-        .headers
-        .get(TOKEN)
-        .or_else(|| head.headers.get(AUTHORIZATION));
-    let token = token.map(|value| Bytes::copy_from_slice(value.as_bytes()));
-    let require_leader = head
-        .headers
-        .get(REQUIRE_LEADER)
-        .is_some_and(|value| value == "true");
-    let call = Call::new(Rc::clone(connection), method, token, require_leader);
+    let call = Call::new(Rc::clone(connection), method, &head.headers, &METADATA);
 
     // Base64 takes four bytes for three.
     let max_len = call.server().config.limits.max_message_bytes() / 3 * 4;
