@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_state::{
-    AuthOp, Caller, Change, Chunk, Command, Credentials, Delta, Op, Past, Proposal, Record, State,
+    AuthOp, Caller, Change, Chunk, Credentials, Delta, Op, Past, Proposal, Record, State,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
@@ -237,11 +237,6 @@ fn sample_proposal() -> Proposal {
         renewals: vec![LeaseId(1)],
         slack: Duration::from_millis(150),
         quota_bytes: 10_000,
-        commands: ops
-            .map(|op| Command {
-                caller: caller.clone(),
-                op,
-            })
-            .into(),
+        ..Proposal::of(caller, ops)
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use tidewater_node::{Node, NodeConfig, Role};
-use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_state::{Caller, Op, Proposal};
 use tidewater_wire::{Status, pb};
 
 #[global_allocator]
@@ -93,18 +93,14 @@ async fn start(configs: &[NodeConfig]) -> Result<Vec<Node>, Box<dyn Error>> {
 
 fn puts(keys: impl Iterator<Item = usize>, value_bytes: usize) -> Proposal {
     let value = Bytes::from(vec![b'v'; value_bytes]);
-    let commands = keys.map(|key| Command {
-        caller: Caller::Anonymous,
-        op: Op::Put(pb::PutRequest {
+    let put = |key| {
+        Op::Put(pb::PutRequest {
             key: format!("/data/{key:010}").into(),
             value: value.clone(),
             ..Default::default()
-        }),
-    });
-    Proposal {
-        commands: commands.collect(),
-        ..Proposal::default()
-    }
+        })
+    };
+    Proposal::of(Caller::Anonymous, keys.map(put))
 }
 
 async fn latency(call: impl AsyncFn() -> Result<(), Status>) -> Result<String, Status> {

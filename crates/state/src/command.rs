@@ -161,6 +161,18 @@ const CALLER_CERTIFICATE: u32 = 15;
 const CALLER_SERVER: u32 = 16;
 
 impl Proposal {
+    /// One command of `caller`'s for each of `ops`, and nothing else.
+    pub fn of(caller: Caller, ops: impl IntoIterator<Item = Op>) -> Self {
+        let command = |op| Command {
+            caller: caller.clone(),
+            op,
+        };
+        Self {
+            commands: ops.into_iter().map(command).collect(),
+            ..Self::default()
+        }
+    }
+
     pub fn terms(&self) -> Terms {
         Terms {
             slack: self.slack,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_state::{Caller, Op, Proposal};
 use tidewater_storage::{LogKeeper, StorageError};
 use tidewater_wire::pb;
 use tokio::sync::oneshot;
@@ -109,20 +109,8 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
             }));
         }
         if !ops.is_empty() {
-            let commands = ops
-                .into_iter()
-                .map(|op| Command {
-                    caller: Caller::Server,
-                    op,
-                })
-                .collect();
             // Whatever did not take effect is due again next time.
-            let _ = shared
-                .write(Proposal {
-                    commands,
-                    ..Proposal::default()
-                })
-                .await;
+            let _ = shared.write(Proposal::of(Caller::Server, ops)).await;
         }
         let _ = tokio::time::timeout(COMPACTION_INTERVAL, health.changed()).await;
     }

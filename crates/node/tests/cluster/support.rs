@@ -10,7 +10,7 @@ use tidewater_node::{
     Fatal, Node, NodeConfig, Role, StartError,
     machine::{Disks, Tuning},
 };
-use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_state::{Caller, Op, Proposal};
 use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, Query, StorageError};
 use tidewater_wire::{KeyRange, Revision, Status, pb};
 
@@ -229,14 +229,7 @@ pub fn history(node: &Node) -> Option<Vec<Vec<u8>>> {
 }
 
 pub fn proposal(ops: impl IntoIterator<Item = Op>) -> Proposal {
-    let commands = ops.into_iter().map(|op| Command {
-        caller: Caller::Anonymous,
-        op,
-    });
-    Proposal {
-        commands: commands.collect(),
-        ..Proposal::default()
-    }
+    Proposal::of(Caller::Anonymous, ops)
 }
 
 pub fn put_op(key: &str) -> Op {

@@ -5,7 +5,7 @@ mod checks;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_state::{Caller, Op, Proposal};
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
 use tidewater_wire::{LeaseId, Revision, pb};
 
@@ -86,14 +86,7 @@ fn lock_key(lease: LeaseId) -> Bytes {
 }
 
 fn proposal(ops: impl IntoIterator<Item = Op>) -> Proposal {
-    let commands = ops.into_iter().map(|op| Command {
-        caller: Caller::Anonymous,
-        op,
-    });
-    Proposal {
-        commands: commands.collect(),
-        ..Proposal::default()
-    }
+    Proposal::of(Caller::Anonymous, ops)
 }
 
 fn put_if(key: Bytes, target: CompareTarget, value: TargetUnion, put: pb::PutRequest) -> Op {
