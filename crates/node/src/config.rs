@@ -1,8 +1,17 @@
 //! What an operator decides about a node.
 
-use std::{fmt, net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
+use tidewater_storage::RealDisk;
+
+use crate::{StartError, machine::Disks};
 
 /// A node's settings. The default is one node on loopback.
 #[derive(Clone, Debug)]
@@ -62,6 +71,22 @@ impl NodeConfig {
     /// Whether an empty node has to find a running cluster.
     pub(crate) fn must_join(&self) -> bool {
         self.cluster_state_existing || !self.replica_of.is_empty()
+    }
+
+    /// The log's folder, unless that is the data folder.
+    pub(crate) fn separate_wal_dir(&self) -> Option<&Path> {
+        self.wal_dir.as_deref().filter(|dir| *dir != self.data_dir)
+    }
+
+    pub(crate) fn open_disks(&self) -> Result<Disks, StartError> {
+        let data = RealDisk::open(&self.data_dir)?;
+        Ok(match self.separate_wal_dir() {
+            Some(dir) => Disks {
+                data,
+                log: RealDisk::open(dir)?,
+            },
+            None => Disks::new(data)?,
+        })
     }
 
     pub(crate) fn founding_members(&self) -> Vec<(String, Vec<String>)> {

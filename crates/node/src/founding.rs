@@ -120,12 +120,7 @@ impl Founding {
     }
 
     fn commit(mut self) -> Result<(), StartError> {
-        let wal_dir = self
-            .config
-            .wal_dir
-            .as_deref()
-            .filter(|dir| *dir != self.config.data_dir);
-        let mut wal = wal_dir.map(Claim::new).transpose()?;
+        let mut wal = self.config.separate_wal_dir().map(Claim::new).transpose()?;
         let mut log = Log::open(self.config.open_disks()?.log, self.tuning.log)?;
         let first_write = Write {
             id: WriteId(0),

@@ -10,7 +10,7 @@ use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::{Member, MemberChange};
 use tidewater_state::{Auth, Proposal, State};
-use tidewater_storage::{History, RealDisk};
+use tidewater_storage::History;
 use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
 use tokio::sync::{oneshot, watch};
 
@@ -294,25 +294,6 @@ impl Node {
             .ok()
             .and_then(|fatal| fatal.clone())
             .expect("we hold the sender")
-    }
-}
-
-impl NodeConfig {
-    pub(crate) fn open_disks(&self) -> Result<Disks, StartError> {
-        let data = RealDisk::open(&self.data_dir)?;
-        Ok(
-            match self
-                .wal_dir
-                .as_ref()
-                .filter(|folder| **folder != self.data_dir)
-            {
-                Some(folder) => Disks {
-                    data,
-                    log: RealDisk::open(folder)?,
-                },
-                None => Disks::new(data)?,
-            },
-        )
     }
 }
 
