@@ -238,6 +238,13 @@ impl Link {
         }))
     }
 
+    /// Whether a node, Tidewater or etcd, turned the call away for load. A connection that has
+    /// closed refuses calls too.
+    pub fn was_turned_away(&self, failure: &Status) -> bool {
+        (failure.is(&errors::REFUSED) && !self.is_closed())
+            || failure.is(&errors::TOO_MANY_REQUESTS)
+    }
+
     /// Fails every call in progress.
     pub fn cut(&self) {
         self.connection.abort();

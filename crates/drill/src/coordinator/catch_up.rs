@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use rand::RngExt;
-use tidewater_wire::{KeyRange, Method, Status, errors, pb};
+use tidewater_wire::{KeyRange, Method, Status, pb};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -310,13 +310,7 @@ async fn write_share(
         let reply: pb::PutResponse = loop {
             match link.call(Method::Put, &put).await {
                 // After any other failure we would not know what the history holds.
-                Err(refusal)
-                    if !link.is_closed()
-                        && (refusal.is(&errors::REFUSED)
-                            || refusal.is(&errors::TOO_MANY_REQUESTS)) =>
-                {
-                    backoff.wait(&refusal).await
-                }
+                Err(refusal) if link.was_turned_away(&refusal) => backoff.wait(&refusal).await,
                 outcome => break outcome?,
             }
         };

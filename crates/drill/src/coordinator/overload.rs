@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tidewater_wire::{Method, errors, frame};
+use tidewater_wire::{Method, frame};
 use tokio::task::JoinSet;
 
 use super::Run;
@@ -200,7 +200,7 @@ impl Client {
                 biased;
                 Some((due, outcome)) = outstanding.next() => match outcome {
                     Ok(_) => tally.useful += u64::from(clock.now() <= end.min(due + USEFUL_WITHIN)),
-                    Err(refusal) if (refusal.is(&errors::REFUSED) && !link.is_closed()) || refusal.is(&errors::TOO_MANY_REQUESTS) => {
+                    Err(refusal) if link.was_turned_away(&refusal) => {
                         tally.refused += 1;
                         tally.unhinted += u64::from(refusal.retry_after.is_none());
                     }

@@ -77,9 +77,7 @@ pub async fn restart_in_turn(run: &Run<'_>, origin: Moment) -> anyhow::Result<Fi
         let name = run.site.stop(node).await?;
         let stopped = clock.now();
         run.site.mend()?;
-        let serves = wait_for(OWN_START_LIMIT, async || {
-            Ok(run.pool.serving(&run.site.prefix).await == nodes)
-        });
+        let serves = all_serve(run);
         ensure!(serves.await?, "{name} does not serve after its restart");
         let served = clock.now();
         run.status.announce(format!("restarted {name}"));
@@ -88,11 +86,7 @@ pub async fn restart_in_turn(run: &Run<'_>, origin: Moment) -> anyhow::Result<Fi
         findings.handovers.extend(leads.then_some(asked..served));
     }
     let ended = clock.now();
-    // A session that was harmed shows it only when its TTL runs out.
-    let shape = &run.fleet.shape;
-    clock
-        .sleep_until((origin + shape.duration).max(ended + shape.ttl))
-        .await;
+    see_out(run, origin, ended).await;
 
     let seconds = |name, time: Duration| Figure::new(name, time.as_secs_f64(), Unit::Seconds);
     findings.figures = vec![
@@ -111,21 +105,17 @@ pub async fn rebuild(
     history: History,
     origin: Moment,
 ) -> anyhow::Result<Findings> {
-    let (clock, nodes) = (run.clock, run.pool.dialer.endpoints.len());
+    let clock = run.clock;
     let began = leave_alone(run, origin).await;
     let node = run.site.wipe_follower(&run.pool)?;
     run.status.announce("wiped a follower".into());
-    let serves = wait_for(OWN_START_LIMIT, async || {
-        Ok(run.pool.serving(&run.site.prefix).await == nodes)
-    });
+    let serves = all_serve(run);
     ensure!(serves.await?, "the wiped node does not serve");
     let served = clock.now().seconds_after(began);
     run.status.announce("it serves again".into());
     let mut findings = history.resume_on(node, run, auditor).await?;
-    let (ended, shape) = (clock.now(), &run.fleet.shape);
-    clock
-        .sleep_until((origin + shape.duration).max(ended + shape.ttl))
-        .await;
+    let ended = clock.now();
+    see_out(run, origin, ended).await;
 
     let served = Figure::new("serving after the wipe", served, Unit::Seconds);
     findings.figures.push(served.headline());
@@ -137,4 +127,20 @@ async fn leave_alone(run: &Run<'_>, origin: Moment) -> Moment {
     let until = origin + run.fleet.shape.duration / 3;
     run.clock.sleep_until(until).await;
     until
+}
+
+/// Says whether every node came to serve in time.
+async fn all_serve(run: &Run<'_>) -> anyhow::Result<bool> {
+    let nodes = run.pool.dialer.endpoints.len();
+    wait_for(OWN_START_LIMIT, async || {
+        Ok(run.pool.serving(&run.site.prefix).await == nodes)
+    })
+    .await
+}
+
+/// A session that was harmed by work that `ended` then shows it only when its TTL runs out.
+async fn see_out(run: &Run<'_>, origin: Moment, ended: Moment) {
+    let shape = &run.fleet.shape;
+    let until = (origin + shape.duration).max(ended + shape.ttl);
+    run.clock.sleep_until(until).await;
 }
