@@ -118,8 +118,28 @@ Its events stalled because the two rules for holding them met. Slow renewals str
 
 With twelve copies at once, both versions fail now and then: after these changes, 3 of 6, then 5 of 12, then 0 of 12. In the five failures I sampled the nodes. No shard was over 0.1 s late, no event was held, and no round of renewals took over 0.5 s. The test's own process spent 9 to 11 s in the kernel, against 4 to 7 s in the round that passed. I suspect the first touch of a virtual machine's memory, and did not prove it.
 
+## Small writes beside a flood
+
+Three devices kept small writes apart from a flood: extra rounds, giving them every other ordinary round, and a second backlog at the node. I asked whether one split into small and large lanes would serve.
+
+The figures are from a copy of the overload test that ran for 20 s, with the flood's size as a setting: three voters of 16 shards, with syncs of 200 ms. Up to three builds ran side by side, with the machine otherwise idle. Each figure is one run.
+
+| Design | 2,400 writers of 64 KiB: longest gap in the bystanders' events | 15,000 of 1 KiB: bystanders' median put | 300 of 1 MB: longest gap in all writes |
+|---|---|---|---|
+| All three devices (`82957f0`) | 0.63, 0.83, 0.87, 1.04 s | 381, 383 ms | 2.4, 3.0 s |
+| Two lanes and no extra rounds (`30b6255`) | 0.43, 0.61 s | 546 ms | 0.64, 0.75 s |
+| One queue, and an extra round ahead of each large write | 0.55, 0.63 s | 379 ms | 3.4 s |
+| One queue, and a large write sent apart from the rest of its round | 0.88 s | | 1.5 s |
+| Two lanes, each with extra rounds | 0.45 s | | 0.63 s |
+| Two queues in one lane, and extra rounds for the small (`9ca55ea`), kept | 0.44, 0.45 s | 376 ms | 1.0 s |
+
+So the split replaces only the alternation. With one queue, a small write sooner or later shares a round, or waits for a round's place, with a large one that stands at the node for seconds. But the split does nothing for a bystander whose writes are the size of the flood's, and the extra rounds do. The node's second backlog stays too, untried: 16 shards with four rounds of 1 MB each hold 32 windows' worth, and only the node can put a small round ahead of them. Two whole lanes would each have needed the 64 MiB of queue, or would have refused sooner, so the two queues share it. The code is no shorter than before.
+
+The margin at full size is still unknown. With 15,000 writers of 64 KiB the kept design passed the test itself, and failed the copy with a gap of 1.27 s; `82957f0` failed a 30 s copy with 2.0 s. In that run the machine spent up to 84% of its time in the kernel. In another, the test's own process grew to 17 GB and used 63 s of kernel time, against 19 s for the three nodes together, so such gaps may be the client's.
+
 ## Still open
 
+- Beside the flood of 1 MB values, in every design, some bystanders' puts took 4 s or were refused. They are probably those of 16 KiB, which count as large, and large rounds wait in one line at the node.
 - Useful throughput over a minute misses 90% on the shared disk, and has not been measured with a disk for each node. The log's spare segments are filled with zeroes when a flood outruns the recycled ones, which may be a fifth of the bytes.
 - A connection that asks for as much as a flooder is treated as one. On a full shard it gets about an equal share, so a surge that lasted would leave the background puts behind again. Priorities by user would tell them apart.
 - On a full shard, calls beyond the 32,768 still wait unread, for as long as their client lets them, and so do renewals on the same connection.
