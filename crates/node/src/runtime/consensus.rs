@@ -15,7 +15,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use super::{
     Input, Shared, apply, log,
     pace::{Pace, Price},
-    waiters::{RETRY_AFTER, reply},
+    waiters::reply,
 };
 use crate::{
     Fatal, Health, Role,
@@ -244,7 +244,7 @@ impl Driver {
             }
             Output::Abandoned { seq, fate } => {
                 let error = match fate {
-                    Fate::NotApplied => errors::refused(RETRY_AFTER),
+                    Fate::NotApplied => errors::REFUSED,
                     Fate::Unknown => errors::TIMED_OUT,
                 };
                 if let Some(answer) = shared.waiters.lock().take(seq) {

@@ -14,7 +14,7 @@
 //!
 //! | Queue | Bound | When full |
 //! |---|---|---|
-//! | writes not yet proposed | 64 MiB, and 4 s | refused with a retry hint |
+//! | writes not yet proposed | 64 MiB, and 4 s | refused |
 //! | writes proposed and not applied | 2 MiB | the next ones wait; renewals and small ones pass |
 //! | reads | one for each caller, and 7 s | timed out |
 //! | entries to sync, entries to apply | 32 MiB each, counted by consensus | it holds them back |
@@ -46,7 +46,7 @@ use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 pub use waiters::Answer;
-use waiters::{RETRY_AFTER, Waiters, Write, reply};
+use waiters::{Waiters, Write, reply};
 
 use crate::{Applied, Fatal, Health, NodeConfig, machine::Store, metrics::Metrics};
 
@@ -160,7 +160,7 @@ impl Shared {
                 answer,
                 _room,
             })),
-            Err(_) => reply(answer, Err(errors::refused(RETRY_AFTER))),
+            Err(_) => reply(answer, Err(errors::REFUSED)),
         }
     }
 

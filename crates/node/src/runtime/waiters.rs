@@ -31,7 +31,6 @@ const WINDOW_WEIGHT: usize = 2 << 20;
 /// A batch this light passes heavier ones, and may fill the window twice over. A node with many
 /// shards holds several windows' worth of a flood, and each window is a round of syncs.
 const LIGHT_WEIGHT: usize = 4 << 10;
-pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
 
@@ -116,7 +115,7 @@ impl Waiters {
     /// Waits for the batch `seq`, or refuses the caller if consensus did not take it.
     pub fn track(&mut self, seq: Option<Seq>, weight: usize, answer: Answer<Applied>) {
         let Some(seq) = seq else {
-            return reply(answer, Err(errors::refused(RETRY_AFTER)));
+            return reply(answer, Err(errors::REFUSED));
         };
         let since = Instant::now();
         self.proposed_weight += weight;
@@ -176,7 +175,7 @@ impl Waiters {
             while let Some(write) =
                 backlog.pop_front_if(|write| now - write.arrived > BACKLOG_TIMEOUT)
             {
-                reply(write.answer, Err(errors::refused(RETRY_AFTER)));
+                reply(write.answer, Err(errors::REFUSED));
             }
         }
         while let Some((&seq, oldest)) = self.proposed.first_key_value()
@@ -236,10 +235,7 @@ mod tests {
 
         waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT);
         assert_eq!(proposed.try_recv().unwrap().err(), Some(errors::TIMED_OUT));
-        assert_eq!(
-            queued.try_recv().unwrap().err(),
-            Some(errors::refused(RETRY_AFTER))
-        );
+        assert_eq!(queued.try_recv().unwrap().err(), Some(errors::REFUSED));
         assert_eq!((waiters.pending_writes(), waiters.proposed_weight), (0, 0));
     }
 
