@@ -1,0 +1,312 @@
+//! What a blip costs the apply thread: `cargo bench -p tidewater-node [-- INSTANCES]`.
+//!
+//! The entries are made up and come in real time. The rest is a node's: history is indexed and
+//! sealed, checkpoints hold snapshots, and two threads follow the change feed. It writes about
+//! 6 GB to `TMPDIR`. The final hash depends only on the number of instances.
+
+use std::{
+    hint::black_box,
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
+use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
+use tidewater_node::{
+    NodeConfig,
+    machine::{self, Applier, Call, Checkpointer, Disks, Identity, Peers, Progress, Store, Tuning},
+};
+use tidewater_state::{Caller, Command, Op, Proposal};
+use tidewater_storage::RealDisk;
+use tidewater_wire::{LeaseId, NodeId, pb};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+const DATA_KEYS: u64 = 2_000_000;
+const TICK: Duration = Duration::from_millis(2);
+const RAMP_TICKS: u64 = 15_000;
+const RENEWAL_TICKS: u64 = 1_333;
+/// Long enough for the dead fleet's leases to end.
+const BLIP_TICKS: u64 = 4_500;
+/// An entry has a batch from each of several nodes.
+const BATCHES: usize = 8;
+/// A grant, three puts and a campaign, a tick apart.
+const STEPS: u64 = 5;
+
+static VALUE: [u8; 1024] = [7; 1024];
+
+fn main() {
+    let instances = std::env::args().find_map(|arg| arg.parse().ok());
+    let size = instances.unwrap_or(400_000);
+    let folder = tempfile::tempdir().unwrap();
+    let disks = Disks::new(RealDisk::open(folder.path()).unwrap()).unwrap();
+    let identity = || Identity::founder(&NodeConfig::default(), 0);
+    let recovery = machine::recover(disks, Tuning::default(), identity).unwrap();
+    let (store, done, began) = (&recovery.store, AtomicBool::new(false), Instant::now());
+
+    let mut checkpointer = Checkpointer::new(Arc::clone(store));
+    thread::scope(|scope| {
+        let repeat = |name: &str, mut step: Box<dyn FnMut() -> u64 + Send>| {
+            let done = &done;
+            let run = move || {
+                while !done.load(Relaxed) {
+                    thread::sleep(Duration::from_millis(step()));
+                }
+            };
+            let thread = thread::Builder::new().name(name.into());
+            thread.spawn_scoped(scope, run).unwrap();
+        };
+        let history = Arc::clone(&store.history);
+        let maintain = move || history.maintain(began.elapsed()).map(|()| 20).unwrap();
+        repeat("history", Box::new(maintain));
+        let checkpoint = move || match checkpointer.step(&NoPeers, began.elapsed()).unwrap() {
+            Progress::Idle => 100,
+            _ => 0,
+        };
+        repeat("checkpoint", Box::new(checkpoint));
+        for _ in 0..2 {
+            let history = Arc::clone(&store.history);
+            let mut seen = history.head();
+            let follow = move || {
+                let read = history.feed(seen, usize::MAX, |changes, through| {
+                    for change in changes {
+                        black_box(xxh3_64(change.record.key()));
+                    }
+                    through
+                });
+                seen = read.unwrap_or_else(|| history.head());
+                1
+            };
+            repeat("feed", Box::new(follow));
+        }
+        blip(store, size);
+        done.store(true, Relaxed);
+    });
+}
+
+fn blip(store: &Arc<Store>, size: u64) {
+    let mut log = Log {
+        store,
+        applier: Applier::new(Arc::clone(store), Origin::default()),
+        position: Position::default(),
+    };
+    for first in (0..DATA_KEYS).step_by(1000) {
+        let puts = (first..first + 1000).map(|number| put(data_key(number), 1024, 0));
+        log.commands(puts.map(Op::Put).collect());
+    }
+    let [dead, new] = [0, size].map(|first| Fleet { first, size });
+    for tick in 0..RAMP_TICKS + STEPS {
+        log.commands(dead.starts(tick));
+        log.renewals(dead.renewals(tick));
+        log.tick();
+    }
+    thread::sleep(Duration::from_secs(3));
+
+    println!("the blip begins");
+    let [mut puts, mut starts, mut renewals, mut expiries] = [Cost::default(); 4];
+    let (began, mut lag) = (Instant::now(), Duration::ZERO);
+    let puts_per_tick = (size * 3 / 20_000).max(1);
+    for tick in 0..BLIP_TICKS {
+        let due = TICK * tick as u32;
+        thread::sleep(due.saturating_sub(began.elapsed()));
+        lag = lag.max(began.elapsed().saturating_sub(due));
+        let background = (0..puts_per_tick).map(|n| background_put(tick * puts_per_tick + n));
+        puts.add(log.commands(background.collect()));
+        starts.add(log.commands(new.starts(tick)));
+        renewals.add(log.renewals(new.renewals(tick)));
+        expiries.add(log.tick());
+    }
+    assert_eq!(expiries.count, size);
+    starts.count /= STEPS;
+    println!("hash {:016x}, at most {lag:.2?} behind", store.state().hash());
+    for (what, cost) in [
+        ("put", puts),
+        ("start", starts),
+        ("renew", renewals),
+        ("expire", expiries),
+    ] {
+        println!("{what:<8}{:.2?}", cost.cpu / cost.count as u32);
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    count: u64,
+    cpu: Duration,
+}
+
+impl Cost {
+    fn add(&mut self, other: Self) {
+        if other.count > 0 {
+            self.count += other.count;
+            self.cpu += other.cpu;
+        }
+    }
+}
+
+struct Log<'a> {
+    store: &'a Store,
+    applier: Applier,
+    position: Position,
+}
+
+impl Log<'_> {
+    fn commands(&mut self, ops: Vec<Op>) -> Cost {
+        self.propose(&ops, |ops| Proposal {
+            commands: (ops.iter().cloned())
+                .map(|op| Command {
+                    caller: Caller::Anonymous,
+                    op,
+                })
+                .collect(),
+            ..Proposal::default()
+        })
+    }
+
+    fn renewals(&mut self, leases: Vec<LeaseId>) -> Cost {
+        self.propose(&leases, |leases| Proposal {
+            renewals: leases.to_vec(),
+            ..Proposal::default()
+        })
+    }
+
+    fn propose<T>(&mut self, items: &[T], proposal: impl Fn(&[T]) -> Proposal) -> Cost {
+        let shares = items.chunks(items.len().div_ceil(BATCHES).max(1));
+        let batches = shares.zip(0..).map(|(share, node)| Batch {
+            origin: Origin {
+                node: NodeId(node),
+                incarnation: 0,
+            },
+            seq: Seq(0),
+            content: Content::Payload(proposal(share).encode()),
+        });
+        Cost {
+            count: items.len() as u64,
+            cpu: self.apply(Duration::ZERO, batches.collect()),
+        }
+    }
+
+    /// Moves the lease clock, and counts the leases that end.
+    fn tick(&mut self) -> Cost {
+        let before = self.store.state().lease_count();
+        let cpu = self.apply(TICK, Vec::new());
+        let count = (before - self.store.state().lease_count()) as u64;
+        Cost { count, cpu }
+    }
+
+    fn apply(&mut self, advance: Duration, batches: Vec<Batch>) -> Duration {
+        while self.store.history.is_backlogged() {
+            thread::sleep(TICK);
+        }
+        self.position.index = self.position.index.next();
+        let entry = Committed {
+            position: self.position,
+            advance,
+            batches,
+        };
+        let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let before = cpu();
+        self.applier.apply(entry, &mut Vec::new()).unwrap();
+        cpu() - before
+    }
+}
+
+/// Instances that start evenly over the ramp, with the drill's keys.
+struct Fleet {
+    first: u64,
+    size: u64,
+}
+
+impl Fleet {
+    fn due(&self, tick: u64) -> Range<u64> {
+        let started = |tick: u64| self.first + self.size * tick.min(RAMP_TICKS) / RAMP_TICKS;
+        started(tick)..started(tick + 1)
+    }
+
+    fn starts(&self, tick: u64) -> Vec<Op> {
+        let steps = (0..STEPS.min(tick + 1)).flat_map(|step| {
+            let instances = self.due(tick - step);
+            instances.map(move |instance| self.step(instance, step))
+        });
+        steps.collect()
+    }
+
+    fn step(&self, instance: u64, step: u64) -> Op {
+        let (lease, id) = (lease(instance).0, scatter(instance));
+        let (service, host) = (id % (self.size / 50), (id >> 32) % (self.size * 3 / 10));
+        let key = match step {
+            0 => return Op::LeaseGrant(pb::LeaseGrantRequest { id: lease, ttl: 8 }),
+            1 => format!("/services/{service:08}/{id:016x}"),
+            2 => format!("/hosts/{host:08}/{id:016x}"),
+            3 => format!("/status/{id:016x}"),
+            _ => return campaign(put(format!("/election/{service:08}/{lease:x}"), 16, lease)),
+        };
+        Op::Put(put(key, 200, lease))
+    }
+
+    fn renewals(&self, tick: u64) -> Vec<LeaseId> {
+        let rounds = 1..=tick / RENEWAL_TICKS;
+        let instances = rounds.flat_map(|round| self.due(tick - round * RENEWAL_TICKS));
+        let mut leases: Vec<_> = instances.map(lease).collect();
+        leases.sort_by_key(|lease| scatter(lease.0 as u64));
+        leases
+    }
+}
+
+fn lease(instance: u64) -> LeaseId {
+    LeaseId((1 << 60) + instance as i64)
+}
+
+fn scatter(number: u64) -> u64 {
+    xxh3_64(&number.to_le_bytes())
+}
+
+fn data_key(number: u64) -> String {
+    format!("/data/{number:08}")
+}
+
+/// To a key whose rank follows Zipf's law.
+fn background_put(number: u64) -> Op {
+    let rank = (DATA_KEYS as f64).powf(scatter(number) as f64 / u64::MAX as f64);
+    Op::Put(put(data_key(scatter(rank as u64) % DATA_KEYS), 256, 0))
+}
+
+fn put(key: String, value_bytes: usize, lease: i64) -> pb::PutRequest {
+    pb::PutRequest {
+        key: key.into(),
+        value: Bytes::from_static(&VALUE[..value_bytes]),
+        lease,
+        ..Default::default()
+    }
+}
+
+fn campaign(put: pb::PutRequest) -> Op {
+    let is_absent = pb::Compare {
+        key: put.key.clone(),
+        target: pb::compare::CompareTarget::Create.into(),
+        ..Default::default()
+    };
+    let request = Some(pb::request_op::Request::RequestPut(put));
+    Op::Txn(pb::TxnRequest {
+        compare: vec![is_absent],
+        success: vec![pb::RequestOp { request }],
+        failure: Vec::new(),
+    })
+}
+
+struct NoPeers;
+
+impl Peers for NoPeers {
+    fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
+        Err(io::ErrorKind::NotConnected.into())
+    }
+}
