@@ -137,6 +137,11 @@ impl Leases {
         (deadline_ms < self.clock_ms).then_some(id)
     }
 
+    pub fn due(&self) -> impl Iterator<Item = LeaseId> {
+        let due = |(deadline_ms, _): &&(u64, _)| *deadline_ms < self.clock_ms;
+        self.by_deadline.iter().take_while(due).map(|(_, id)| *id)
+    }
+
     /// Files `record` under its lease. Returns false if it names one that does not exist.
     pub fn attach(&mut self, record: &Record) -> bool {
         record.lease().0 == 0

@@ -35,6 +35,7 @@ mod keys;
 mod lease;
 mod list_cache;
 mod listings;
+mod lookahead;
 mod past;
 mod range;
 mod record;

@@ -4,7 +4,7 @@
 //! revision R can watch from R + 1. The write lock is given up between slices of a long entry:
 //! each command is atomic, so a reader sees a state that some prefix of the log produced.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
@@ -65,12 +65,22 @@ impl Applier {
             point.position.index.next(),
             "entries are applied in order"
         );
+        let mut proposals = VecDeque::new();
+        for batch in &entry.batches {
+            if let Content::Payload(payload) = &batch.content {
+                point.work += payload.len() as u64;
+                let proposal = Proposal::decode(payload.clone())
+                    .map_err(|error| Fatal::unreadable(format!("log entry {index}"), error))?;
+                proposals.push_back(proposal);
+            }
+        }
         let mut writer = Writer {
             store,
             state: store.state.write(),
             changes: Vec::new(),
             work: ENTRY_WORK,
             work_at_slice: 0,
+            prepared: 0,
         };
         let compacted = writer.state.compact_revision();
         writer.state.advance_clock(entry.advance);
@@ -82,11 +92,9 @@ impl Applier {
         {
             let ours = origin == self.origin;
             let result = match content {
-                Content::Payload(payload) => {
-                    point.work += payload.len() as u64;
-                    let proposal = Proposal::decode(payload)
-                        .map_err(|error| Fatal::unreadable(format!("log entry {index}"), error))?;
-                    Ok(writer.propose(proposal, ours))
+                Content::Payload(_) => {
+                    let proposal = proposals.pop_front().expect("one for each payload");
+                    Ok(writer.propose(proposal, &proposals, ours))
                 }
                 Content::Membership(membership) => {
                     writer.forget_all_but(&membership);
@@ -171,10 +179,12 @@ struct Writer<'a> {
     changes: Vec<Change>,
     work: u64,
     work_at_slice: u64,
+    /// How many of the coming commands the state has looked ahead to.
+    prepared: usize,
 }
 
 impl Writer<'_> {
-    fn propose(&mut self, proposal: Proposal, ours: bool) -> Applied {
+    fn propose(&mut self, proposal: Proposal, later: &VecDeque<Proposal>, ours: bool) -> Applied {
         let terms = proposal.terms();
         let mut applied = Applied::default();
         for lease in proposal.renewals {
@@ -182,7 +192,14 @@ impl Writer<'_> {
             applied.ttls.extend(ours.then_some(ttl));
             self.spend(RENEWAL_WORK, 0);
         }
-        for command in proposal.commands {
+        let mut commands = proposal.commands.into_iter();
+        while let Some(command) = commands.next() {
+            if self.prepared == 0 {
+                let later = later.iter().flat_map(|proposal| &proposal.commands);
+                let coming = [&command].into_iter().chain(commands.as_slice());
+                self.prepared = self.state.look_ahead(coming.chain(later));
+            }
+            self.prepared -= 1;
             let before = self.changes.len();
             let changes_rules = matches!(command.op, Op::Auth(_));
             let mut sweep = None;
@@ -215,10 +232,12 @@ impl Writer<'_> {
     }
 
     fn expire(&mut self) {
-        let mut before = self.changes.len();
-        while self.state.expire_next(&mut self.changes) {
-            self.spend(COMMAND_WORK, self.changes.len() - before);
-            before = self.changes.len();
+        while let due @ 1.. = self.state.look_ahead_to_expiry() {
+            for _ in 0..due {
+                let before = self.changes.len();
+                self.state.expire_next(&mut self.changes);
+                self.spend(COMMAND_WORK, self.changes.len() - before);
+            }
         }
     }
 

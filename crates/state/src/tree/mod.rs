@@ -11,6 +11,8 @@
 //! rise with time, as they do when the store picks the lease ids. In the middle of a shuffled
 //! queue it reads every leaf's revisions, though never a record.
 
+mod warm;
+
 use std::ops::{Range, RangeInclusive};
 
 use smallvec::SmallVec;
@@ -331,8 +333,12 @@ impl Tree {
     }
 }
 
+fn fingerprint(key: &[u8]) -> u64 {
+    xxh3_64(key)
+}
+
 fn find(entries: &[Entry], key: &[u8]) -> Option<usize> {
-    let fingerprint = xxh3_64(key);
+    let fingerprint = fingerprint(key);
     entries
         .iter()
         .position(|entry| entry.fingerprint == fingerprint && entry.record.key() == key)
@@ -470,7 +476,7 @@ impl From<Record> for Entry {
     fn from(record: Record) -> Self {
         Self {
             created: record.create_revision(),
-            fingerprint: xxh3_64(record.key()),
+            fingerprint: fingerprint(record.key()),
             record,
         }
     }
