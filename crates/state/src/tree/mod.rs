@@ -11,6 +11,7 @@
 //! rise with time, as they do when the store picks the lease ids. In the middle of a shuffled
 //! queue it reads every leaf's revisions, though never a record.
 
+mod heads;
 mod warm;
 
 use std::ops::{Range, RangeInclusive};
@@ -20,6 +21,7 @@ use tidewater_wire::{KeyRange, Revision};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::{heads::Heads, warm::touch};
 use crate::Record;
 
 /// A node that reaches this many entries or children splits.
@@ -54,10 +56,10 @@ pub(crate) struct Child {
     tree: Tree,
 }
 
-#[derive(Clone)]
 enum Node {
     Leaf(Vec<Entry>),
-    Branch(Vec<Child>),
+    /// With the heads of every floor but the first.
+    Branch(Vec<Child>, Box<Heads>),
 }
 
 #[derive(Clone)]
@@ -79,7 +81,7 @@ impl Tree {
     /// Builds the branches above leaves that are in key order.
     pub fn from_leaves(mut level: Vec<Child>) -> Self {
         while level.len() > 1 {
-            level = group(level.into_iter(), Node::Branch);
+            level = group(level.into_iter(), Node::branch);
         }
         level.pop().map(|root| root.tree).unwrap_or_default()
     }
@@ -91,7 +93,7 @@ impl Tree {
     pub fn get(&self, key: &[u8]) -> Option<&Record> {
         match &*self.root {
             Node::Leaf(entries) => find(entries, key).map(|at| &entries[at].record),
-            Node::Branch(children) => children[route(children, key)].tree.get(key),
+            Node::Branch(children, heads) => children[route(children, heads, key)].tree.get(key),
         }
     }
 
@@ -131,7 +133,7 @@ impl Tree {
                 floor: SmallVec::new(),
                 tree: std::mem::take(self),
             };
-            *self = Self::from(Node::Branch(vec![left, right]));
+            *self = Self::from(Node::branch(vec![left, right]));
         }
         replaced
     }
@@ -157,10 +159,10 @@ impl Tree {
     }
 
     fn lower_root(&mut self) {
-        if self.len() == 0 && matches!(*self.root, Node::Branch(_)) {
+        if self.len() == 0 && matches!(*self.root, Node::Branch(..)) {
             *self = Self::default();
         }
-        while let Node::Branch(children) = &*self.root
+        while let Node::Branch(children, _) = &*self.root
             && let [only] = &children[..]
         {
             *self = only.tree.clone();
@@ -182,7 +184,7 @@ impl Tree {
                 .filter(|entry| window.contains(&entry.created))
                 .map(Entry::summary)
                 .sum(),
-            Node::Branch(children) => overlapping(children, span)
+            Node::Branch(children, _) => overlapping(children, span)
                 .map(|(tree, span)| tree.summarize(span, window))
                 .sum(),
         }
@@ -198,7 +200,7 @@ impl Tree {
                 .iter()
                 .find(|entry| entry.created == revision)
                 .map(|entry| &entry.record),
-            Node::Branch(children) => {
+            Node::Branch(children, _) => {
                 overlapping(children, span).find_map(|(tree, span)| tree.created_at(span, revision))
             }
         }
@@ -211,8 +213,8 @@ impl Tree {
                 Ok(at) => (at, true),
                 Err(at) => (at, false),
             },
-            Node::Branch(children) => {
-                let at = route(children, key);
+            Node::Branch(children, heads) => {
+                let at = route(children, heads, key);
                 let before: usize = children[..at].iter().map(|child| child.tree.len()).sum();
                 let (within, found) = children[at].tree.position(key);
                 (before + within, found)
@@ -224,7 +226,7 @@ impl Tree {
     fn leaf_from(&self, position: usize) -> &[Entry] {
         match &*self.root {
             Node::Leaf(entries) => &entries[position..],
-            Node::Branch(children) => {
+            Node::Branch(children, _) => {
                 let (tree, span) = overlapping(children, position..position + 1)
                     .next()
                     .expect("the position is within the tree");
@@ -252,11 +254,12 @@ impl Tree {
                     (entries[at].created, None)
                 }
             },
-            Node::Branch(children) => {
-                let at = route(children, key);
+            Node::Branch(children, heads) => {
+                let at = route(children, heads, key);
                 let outcome = children[at].tree.upsert_below(key, make);
                 if let Some(right) = children[at].tree.split_if_full() {
                     children.insert(at + 1, right);
+                    **heads = heads_of(children);
                 }
                 outcome
             }
@@ -273,11 +276,12 @@ impl Tree {
         let node = Arc::make_mut(&mut self.root);
         let removed = match node {
             Node::Leaf(entries) => entries.remove(find(entries, key)?).record,
-            Node::Branch(children) => {
-                let at = route(children, key);
+            Node::Branch(children, heads) => {
+                let at = route(children, heads, key);
                 let removed = children[at].tree.remove_below(key)?;
                 if children[at].is_sparse() && children.len() > 1 {
                     merge(children, at.saturating_sub(1));
+                    **heads = heads_of(children);
                 }
                 removed
             }
@@ -294,7 +298,7 @@ impl Tree {
         let node = Arc::make_mut(&mut self.root);
         match node {
             Node::Leaf(entries) => removed.extend(entries.drain(span).map(|entry| entry.record)),
-            Node::Branch(children) => {
+            Node::Branch(children, heads) => {
                 let mut next = 0;
                 children.retain_mut(|Child { tree, .. }| {
                     let part = part_of(&span, &mut next, tree);
@@ -308,6 +312,7 @@ impl Tree {
                 {
                     merge(children, at.saturating_sub(1));
                 }
+                **heads = heads_of(children);
             }
         }
         self.summary = node.summary();
@@ -326,7 +331,11 @@ impl Tree {
                 entries.shrink_to_fit();
                 Node::Leaf(right)
             }
-            Node::Branch(children) => Node::Branch(children.split_off(width / 2)),
+            Node::Branch(children, heads) => {
+                let right = children.split_off(width / 2);
+                **heads = heads_of(children);
+                Node::branch(right)
+            }
         };
         self.summary = node.summary();
         Some(right.into())
@@ -349,8 +358,13 @@ fn search(entries: &[Entry], key: &[u8]) -> Result<usize, usize> {
     find(entries, key).ok_or_else(|| entries.partition_point(|entry| entry.record.key() < key))
 }
 
-fn route(children: &[Child], key: &[u8]) -> usize {
-    children[1..].partition_point(|child| &child.floor[..] <= key)
+fn route(children: &[Child], heads: &Heads, key: &[u8]) -> usize {
+    let undecided = heads.undecided(key);
+    undecided.start + children[1..][undecided].partition_point(|child| &child.floor[..] <= key)
+}
+
+fn heads_of(children: &[Child]) -> Heads {
+    Heads::new(children.iter().skip(1).map(|child| &child.floor[..]))
 }
 
 /// The children that `span` touches, each with its own part of the span.
@@ -381,10 +395,11 @@ fn merge(children: &mut Vec<Child>, left: usize) {
         Arc::unwrap_or_clone(right.tree.root),
     ) {
         (Node::Leaf(entries), Node::Leaf(more)) => entries.extend(more),
-        (Node::Branch(children), Node::Branch(mut more)) => {
+        (Node::Branch(children, heads), Node::Branch(mut more, _)) => {
             // This child stops being a first one, so its floor starts to count.
             more[0].floor = right.floor;
             children.extend(more);
+            **heads = heads_of(children);
         }
         _ => unreachable!("every leaf is at the same depth"),
     }
@@ -407,17 +422,38 @@ fn group<T>(mut items: impl ExactSizeIterator<Item = T>, node: fn(Vec<T>) -> Nod
 }
 
 impl Node {
+    fn branch(children: Vec<Child>) -> Self {
+        let heads = Box::new(heads_of(&children));
+        Self::Branch(children, heads)
+    }
+
     fn width(&self) -> usize {
         match self {
             Self::Leaf(entries) => entries.len(),
-            Self::Branch(children) => children.len(),
+            Self::Branch(children, _) => children.len(),
         }
     }
 
     fn summary(&self) -> Summary {
         match self {
             Self::Leaf(entries) => entries.iter().map(Entry::summary).sum(),
-            Self::Branch(children) => children.iter().map(|child| child.tree.summary).sum(),
+            Self::Branch(children, _) => children.iter().map(|child| child.tree.summary).sum(),
+        }
+    }
+}
+
+/// Raising a count waits for its cache line before the next is asked for, so all are asked for first.
+impl Clone for Node {
+    fn clone(&self) -> Self {
+        match self {
+            Self::Leaf(entries) => {
+                entries.iter().for_each(|entry| touch(entry.record.create_revision()));
+                Self::Leaf(entries.clone())
+            }
+            Self::Branch(children, heads) => {
+                children.iter().for_each(|child| touch(Arc::count(&child.tree.root)));
+                Self::Branch(children.clone(), heads.clone())
+            }
         }
     }
 }
@@ -441,7 +477,7 @@ impl From<Node> for Child {
     fn from(node: Node) -> Self {
         let floor = match &node {
             Node::Leaf(entries) => SmallVec::from_slice(entries[0].record.key()),
-            Node::Branch(children) => children[0].floor.clone(),
+            Node::Branch(children, _) => children[0].floor.clone(),
         };
         Self {
             floor,

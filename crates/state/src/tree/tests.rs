@@ -24,9 +24,10 @@ fn record(number: u16, created: i64) -> Record {
 fn check_shape(tree: &Tree) -> usize {
     assert_eq!(tree.summary, tree.root.summary());
     assert!(tree.root.width() < FULL);
-    let Node::Branch(children) = &*tree.root else {
+    let Node::Branch(children, heads) = &*tree.root else {
         return 1;
     };
+    assert_eq!(**heads, heads_of(children));
     for pair in children.windows(2) {
         let floor = &pair[1].floor[..];
         assert!(pair[0].tree.iter().all(|record| record.key() < floor));

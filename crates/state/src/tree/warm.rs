@@ -45,7 +45,7 @@ fn bisect(searches: &mut [Search]) {
         }
         keys.clear();
         keys.extend(open.iter().map(|search| search.node.key(search.middle())));
-        keys.iter().for_each(|key| touch(key.last().copied()));
+        keys.iter().for_each(|key| touch((key.first().copied(), key.last().copied())));
         for (search, key) in open.iter_mut().zip(&keys) {
             let (middle, Range { start, end }) = (search.middle(), search.open.clone());
             let (above, below) = (middle + 1..end, start..middle);
@@ -62,7 +62,10 @@ impl Search<'_> {
                 let found = entries.iter().position(|entry| entry.fingerprint == wanted);
                 found.map_or(0..entries.len(), |at| at..at + 1)
             }
-            Node::Branch(children) => 1..children.len(),
+            Node::Branch(_, heads) => {
+                let undecided = heads.undecided(self.key);
+                undecided.start + 1..undecided.end + 1
+            }
         };
     }
 
@@ -72,7 +75,7 @@ impl Search<'_> {
 
     /// False at a leaf.
     fn descend(&mut self) -> bool {
-        let Node::Branch(children) = self.node else {
+        let Node::Branch(children, _) = self.node else {
             return false;
         };
         self.node = &children[self.open.start - 1].tree.root;
@@ -84,14 +87,14 @@ impl Node {
     fn key(&self, at: usize) -> &[u8] {
         match self {
             Self::Leaf(entries) => entries[at].record.key(),
-            Self::Branch(children) => &children[at].floor,
+            Self::Branch(children, _) => &children[at].floor,
         }
     }
 
     fn touch_index(&self) {
         match self {
             Self::Leaf(entries) => entries.iter().step_by(2).for_each(|entry| touch(entry.fingerprint)),
-            Self::Branch(_) => {}
+            Self::Branch(_, heads) => heads.touch(),
         }
     }
 }
