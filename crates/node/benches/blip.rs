@@ -127,7 +127,10 @@ fn blip(store: &Arc<Store>, size: u64) {
     }
     assert_eq!(expiries.count, size);
     starts.count /= STEPS;
-    println!("hash {:016x}, at most {lag:.2?} behind", store.state().hash());
+    println!(
+        "hash {:016x}, at most {lag:.2?} behind",
+        store.state().hash()
+    );
     for (what, cost) in [
         ("put", puts),
         ("start", starts),

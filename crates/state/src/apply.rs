@@ -8,8 +8,8 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms, state::LEASE_BYTES,
-    validate::require, write::Writer,
+    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms, lease::Lease,
+    state::LEASE_BYTES, tree::BATCH_KEYS, validate::require, write::Writer,
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
@@ -29,8 +29,23 @@ impl State {
 
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
     pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
-        let due = self.leases.next_due();
-        due.is_some_and(|id| self.end_lease(id, changes))
+        let ended = self.leases.remove_due();
+        self.delete_keys_of(ended.as_slice(), changes);
+        ended.is_some()
+    }
+
+    /// Does what some calls of [`State::expire_next`] would, at less cost, and returns how many.
+    /// 0 if no lease is due.
+    pub fn expire_some(&mut self, changes: &mut Vec<Change>) -> usize {
+        let (mut ended, mut keys) = (Vec::new(), 0);
+        while keys < BATCH_KEYS
+            && let Some(lease) = self.leases.remove_due()
+        {
+            keys += lease.keys.len().max(1);
+            ended.push(lease);
+        }
+        self.delete_keys_of(&ended, changes);
+        ended.len()
     }
 
     /// Applies one command, and appends what it did to keys to `changes`. Without `want_reply`
@@ -84,7 +99,8 @@ impl State {
             Op::LeaseRevoke(request) => {
                 let id = LeaseId(request.id);
                 self.may_renew(&caller, id)?;
-                require(self.end_lease(id, changes), errors::LEASE_NOT_FOUND)?;
+                let lease = self.leases.remove(id).ok_or(errors::LEASE_NOT_FOUND)?;
+                self.delete_keys_of(&[lease], changes);
             }
             Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
             Op::Auth(change) => {
@@ -130,17 +146,20 @@ impl State {
         })
     }
 
-    /// Deletes a lease and its keys. False if there is no such lease.
-    fn end_lease(&mut self, id: LeaseId, changes: &mut Vec<Change>) -> bool {
-        let Some(lease) = self.leases.remove(id) else {
-            return false;
-        };
-        let no_sweep = &mut None;
-        let mut writer = Writer::new(self, false, changes, no_sweep);
-        for record in lease.keys.iter() {
-            writer.remove(record.key());
+    /// Deletes the keys of leases that have been removed, in one revision for each that has any.
+    fn delete_keys_of(&mut self, ended: &[Lease], changes: &mut Vec<Change>) {
+        if ended.is_empty() {
+            return;
         }
-        true
+        let subsets = ended.iter().map(|lease| &lease.keys);
+        let mut removed = self.keys.tree.remove_all(subsets).into_iter();
+        for lease in ended.iter().filter(|lease| lease.keys.len() > 0) {
+            self.revision = self.revision.next();
+            for prev in removed.by_ref().take(lease.keys.len()) {
+                self.keys.totals.subtract(&prev);
+                changes.push(Change::deletion(prev, self.revision));
+            }
+        }
     }
 
     /// Refuses puts that would grow the live data past the quota. Nothing latches, so writes

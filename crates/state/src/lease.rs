@@ -132,14 +132,9 @@ impl Leases {
     }
 
     /// The clock must have passed the deadline, because it counts in whole milliseconds.
-    pub fn next_due(&self) -> Option<LeaseId> {
+    pub fn remove_due(&mut self) -> Option<Lease> {
         let &(deadline_ms, id) = self.by_deadline.get_min()?;
-        (deadline_ms < self.clock_ms).then_some(id)
-    }
-
-    pub fn due(&self) -> impl Iterator<Item = LeaseId> {
-        let due = |(deadline_ms, _): &&(u64, _)| *deadline_ms < self.clock_ms;
-        self.by_deadline.iter().take_while(due).map(|(_, id)| *id)
+        (deadline_ms < self.clock_ms).then(|| self.remove(id))?
     }
 
     /// Files `record` under its lease. Returns false if it names one that does not exist.

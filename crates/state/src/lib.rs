@@ -3,7 +3,7 @@
 //! [`State`] is a pure function of the log. It has no I/O, clock or randomness, and the one thread
 //! that applies entries is its only writer. For each entry that thread calls
 //! [`State::advance_clock`], then [`State::renew`] and [`State::apply`] for what the entry's
-//! proposals hold, then [`State::expire_next`] until nothing is due.
+//! proposals hold, then [`State::expire_some`] until nothing is due.
 //!
 //! Only the present lives here. Each write hands out its [`Change`]s, storage keeps them, and a
 //! read at an old revision undoes them through [`Past`].
@@ -42,6 +42,7 @@ mod record;
 mod reply;
 mod state;
 mod sweep;
+mod touch;
 mod tree;
 mod txn;
 mod validate;

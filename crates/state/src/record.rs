@@ -13,6 +13,8 @@ use tidewater_wire::{LeaseId, Revision};
 use triomphe::ThinArc;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::touch::touch;
+
 /// One version of one key, or its deletion. Cloning copies a pointer.
 #[derive(Clone)]
 pub struct Record(ThinArc<Fields, u8>);
@@ -172,6 +174,12 @@ impl Record {
     #[inline]
     pub fn is_tombstone(&self) -> bool {
         self.version() == 0
+    }
+
+    /// Asks for the numbers and the start of the key to be brought into the cache.
+    #[inline]
+    pub(crate) fn touch(&self) {
+        touch(self.wire().first().copied());
     }
 
     /// Whether the two are clones. It reads neither.

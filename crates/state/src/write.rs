@@ -123,12 +123,6 @@ impl<'a> Writer<'a> {
         }
     }
 
-    pub fn remove(&mut self, key: &[u8]) {
-        if let Some(prev) = self.state.keys.tree.remove(key) {
-            self.bury(prev);
-        }
-    }
-
     fn bury(&mut self, prev: Record) {
         self.forget(&prev);
         self.record(Change::deletion(prev, self.revision));

@@ -232,12 +232,10 @@ impl Writer<'_> {
     }
 
     fn expire(&mut self) {
-        while let due @ 1.. = self.state.look_ahead_to_expiry() {
-            for _ in 0..due {
-                let before = self.changes.len();
-                self.state.expire_next(&mut self.changes);
-                self.spend(COMMAND_WORK, self.changes.len() - before);
-            }
+        let mut before = self.changes.len();
+        while let ended @ 1.. = self.state.expire_some(&mut self.changes) {
+            self.spend(COMMAND_WORK * ended as u64, self.changes.len() - before);
+            before = self.changes.len();
         }
     }
 

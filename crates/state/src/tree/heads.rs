@@ -13,50 +13,63 @@ use std::{cmp::Ordering, ops::Range};
 
 use smallvec::SmallVec;
 
-use super::{FULL, warm::touch};
+use super::{Child, FULL, touch};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// Leaves out the first child, whose floor means nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Heads {
     prefix: SmallVec<[u8; 64]>,
-    heads: SmallVec<[u64; FULL]>,
+    width: usize,
+    /// By child. The first is 0 and the spare ones are the highest number, so all are in order.
+    heads: [u64; FULL],
 }
 
 impl Heads {
-    /// `keys` are in order.
-    pub fn new<'a>(keys: impl DoubleEndedIterator<Item = &'a [u8]> + Clone) -> Self {
-        let Some((first, last)) = keys.clone().next().zip(keys.clone().next_back()) else {
-            return Self::default();
-        };
-        let shared = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+    /// Of no use if there are more than [`FULL`] children, but such a branch is about to split.
+    pub fn new(children: &[Child]) -> Self {
+        let (mut heads, mut prefix) = ([u64::MAX; FULL], &[][..]);
+        heads[0] = 0;
+        if let [_, floors @ ..] = children
+            && let Some((first, last)) = floors.first().zip(floors.last())
+        {
+            let pairs = first.floor.iter().zip(&last.floor);
+            prefix = &first.floor[..pairs.take_while(|(a, b)| a == b).count()];
+            for (slot, child) in heads[1..].iter_mut().zip(floors) {
+                *slot = head(&child.floor[prefix.len()..]);
+            }
+        }
         Self {
-            prefix: SmallVec::from_slice(&first[..shared]),
-            heads: keys.map(|key| head(&key[shared..])).collect(),
+            prefix: SmallVec::from_slice(prefix),
+            width: children.len(),
+            heads,
         }
     }
 
-    /// The keys that may be on either side of `key`. Those before are lower, those after higher.
+    /// The children whose floors may be on either side of `key`, which never include the first.
+    /// The floors before are lower, and those after are higher.
+    #[inline]
     pub fn undecided(&self, key: &[u8]) -> Range<usize> {
         let (start, rest) = key.split_at(self.prefix.len().min(key.len()));
         match start.cmp(&self.prefix) {
-            Ordering::Less => 0..0,
-            Ordering::Greater => self.heads.len()..self.heads.len(),
+            Ordering::Less => 1..1,
+            Ordering::Greater => self.width..self.width,
             Ordering::Equal => {
                 let wanted = head(rest);
-                let lower = self.heads.partition_point(|head| *head < wanted);
-                let equal = self.heads[lower..].iter().take_while(|head| **head == wanted);
-                lower..lower + equal.count()
+                let start = self.heads.partition_point(|head| *head < wanted);
+                let end = self.heads.partition_point(|head| *head <= wanted);
+                start.max(1)..end.min(self.width)
             }
         }
     }
 
     pub fn touch(&self) {
-        touch(self.prefix.first().copied());
-        self.heads.iter().step_by(8).copied().for_each(touch);
-        touch(self.heads.last().copied());
+        touch((self.prefix.len(), self.width, self.heads[FULL - 1]));
+        (self.heads.chunks(8)).for_each(|line| touch(line[0]));
     }
 }
 
 /// Padding with zeros can make unequal keys tie, but never reverses their order.
+#[inline]
 fn head(rest: &[u8]) -> u64 {
     match rest.first_chunk() {
         Some(bytes) => u64::from_be_bytes(*bytes),

@@ -11,18 +11,22 @@
 //! rise with time, as they do when the store picks the lease ids. In the middle of a shuffled
 //! queue it reads every leaf's revisions, though never a record.
 
+mod batch;
 mod heads;
-mod warm;
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    hint::select_unpredictable,
+    ops::{Range, RangeInclusive},
+};
 
 use smallvec::SmallVec;
 use tidewater_wire::{KeyRange, Revision};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::{heads::Heads, warm::touch};
-use crate::Record;
+pub(crate) use self::batch::BATCH_KEYS;
+use self::heads::Heads;
+use crate::{Record, touch::touch};
 
 /// A node that reaches this many entries or children splits.
 const FULL: usize = 32;
@@ -58,7 +62,6 @@ pub(crate) struct Child {
 
 enum Node {
     Leaf(Vec<Entry>),
-    /// With the heads of every floor but the first.
     Branch(Vec<Child>, Box<Heads>),
 }
 
@@ -143,7 +146,15 @@ impl Tree {
     }
 
     pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
-        let removed = self.remove_below(key);
+        self.remove_chosen(&mut |node| match node {
+            Node::Leaf(entries) => find(entries, key),
+            Node::Branch(children, heads) => Some(route(children, heads, key)),
+        })
+    }
+
+    /// Removes the entry that `choose` leads to, by naming a position in each node.
+    fn remove_chosen(&mut self, choose: &mut impl FnMut(&Node) -> Option<usize>) -> Option<Record> {
+        let removed = self.remove_below(choose);
         self.lower_root();
         removed
     }
@@ -259,7 +270,7 @@ impl Tree {
                 let outcome = children[at].tree.upsert_below(key, make);
                 if let Some(right) = children[at].tree.split_if_full() {
                     children.insert(at + 1, right);
-                    **heads = heads_of(children);
+                    **heads = Heads::new(children);
                 }
                 outcome
             }
@@ -272,16 +283,16 @@ impl Tree {
         (created, replaced)
     }
 
-    fn remove_below(&mut self, key: &[u8]) -> Option<Record> {
+    fn remove_below(&mut self, choose: &mut impl FnMut(&Node) -> Option<usize>) -> Option<Record> {
+        let at = choose(&self.root)?;
         let node = Arc::make_mut(&mut self.root);
         let removed = match node {
-            Node::Leaf(entries) => entries.remove(find(entries, key)?).record,
+            Node::Leaf(entries) => entries.remove(at).record,
             Node::Branch(children, heads) => {
-                let at = route(children, heads, key);
-                let removed = children[at].tree.remove_below(key)?;
+                let removed = children[at].tree.remove_below(choose)?;
                 if children[at].is_sparse() && children.len() > 1 {
                     merge(children, at.saturating_sub(1));
-                    **heads = heads_of(children);
+                    **heads = Heads::new(children);
                 }
                 removed
             }
@@ -312,7 +323,7 @@ impl Tree {
                 {
                     merge(children, at.saturating_sub(1));
                 }
-                **heads = heads_of(children);
+                **heads = Heads::new(children);
             }
         }
         self.summary = node.summary();
@@ -333,7 +344,7 @@ impl Tree {
             }
             Node::Branch(children, heads) => {
                 let right = children.split_off(width / 2);
-                **heads = heads_of(children);
+                **heads = Heads::new(children);
                 Node::branch(right)
             }
         };
@@ -355,16 +366,25 @@ fn find(entries: &[Entry], key: &[u8]) -> Option<usize> {
 
 /// Where `key` is, or else where it belongs.
 fn search(entries: &[Entry], key: &[u8]) -> Result<usize, usize> {
-    find(entries, key).ok_or_else(|| entries.partition_point(|entry| entry.record.key() < key))
+    find(entries, key).ok_or_else(|| bisect(0..entries.len(), |at| entries[at].record.key() < key))
 }
 
 fn route(children: &[Child], heads: &Heads, key: &[u8]) -> usize {
-    let undecided = heads.undecided(key);
-    undecided.start + children[1..][undecided].partition_point(|child| &child.floor[..] <= key)
+    bisect(heads.undecided(key), |at| &children[at].floor[..] <= key) - 1
 }
 
-fn heads_of(children: &[Child]) -> Heads {
-    Heads::new(children.iter().skip(1).map(|child| &child.floor[..]))
+/// The first position for which `is_before` is false.
+fn bisect(mut open: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    while !open.is_empty() {
+        halve(&mut open, &is_before);
+    }
+    open.start
+}
+
+/// One step of a bisection. A [`batch`] takes the same ones, so it warms the right records.
+fn halve(open: &mut Range<usize>, is_before: impl Fn(usize) -> bool) {
+    let middle = open.start.midpoint(open.end);
+    *open = select_unpredictable(is_before(middle), middle + 1..open.end, open.start..middle);
 }
 
 /// The children that `span` touches, each with its own part of the span.
@@ -399,7 +419,7 @@ fn merge(children: &mut Vec<Child>, left: usize) {
             // This child stops being a first one, so its floor starts to count.
             more[0].floor = right.floor;
             children.extend(more);
-            **heads = heads_of(children);
+            **heads = Heads::new(children);
         }
         _ => unreachable!("every leaf is at the same depth"),
     }
@@ -423,7 +443,7 @@ fn group<T>(mut items: impl ExactSizeIterator<Item = T>, node: fn(Vec<T>) -> Nod
 
 impl Node {
     fn branch(children: Vec<Child>) -> Self {
-        let heads = Box::new(heads_of(&children));
+        let heads = Box::new(Heads::new(&children));
         Self::Branch(children, heads)
     }
 
@@ -447,11 +467,15 @@ impl Clone for Node {
     fn clone(&self) -> Self {
         match self {
             Self::Leaf(entries) => {
-                entries.iter().for_each(|entry| touch(entry.record.create_revision()));
+                entries
+                    .iter()
+                    .for_each(|entry| touch(entry.record.create_revision()));
                 Self::Leaf(entries.clone())
             }
             Self::Branch(children, heads) => {
-                children.iter().for_each(|child| touch(Arc::count(&child.tree.root)));
+                children
+                    .iter()
+                    .for_each(|child| touch(Arc::count(&child.tree.root)));
                 Self::Branch(children.clone(), heads.clone())
             }
         }

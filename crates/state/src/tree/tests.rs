@@ -27,7 +27,7 @@ fn check_shape(tree: &Tree) -> usize {
     let Node::Branch(children, heads) = &*tree.root else {
         return 1;
     };
-    assert_eq!(**heads, heads_of(children));
+    assert_eq!(**heads, Heads::new(children));
     for pair in children.windows(2) {
         let floor = &pair[1].floor[..];
         assert!(pair[0].tree.iter().all(|record| record.key() < floor));

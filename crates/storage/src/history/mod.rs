@@ -57,6 +57,9 @@ use crate::{Disk, error::Result};
 const EMPTY_STORE: Revision = Revision(1);
 /// This many segments' worth of unsealed changes means that the disk is not keeping up.
 const BACKLOG_SEGMENTS: u64 = 4;
+const LOOSE_CHUNKS_PER_GROWTH: usize = 8;
+/// Readers scan the chunk that is being filled, even after the rush has passed.
+const MAX_CHUNK_GROWTH: usize = 16;
 
 /// The store's changes. Any thread may call any method.
 pub struct History {
@@ -212,7 +215,7 @@ impl History {
             let rest = changes.as_slice().iter();
             let count = rest.take_while(|change| revision(change) == next).count();
             if chunk.room() < count || weight - chunk.weight_before > self.max_run_weight() {
-                let capacity = count.max(self.options.chunk_changes);
+                let capacity = count.max(self.chunk_capacity());
                 *chunk = Arc::new(Chunk::new(chunk.next_number(), head, weight, capacity));
                 self.update(|view| view.tail.loose.push(chunk.clone()));
             }
@@ -303,6 +306,14 @@ impl History {
 
     fn appended_weight(&self) -> u64 {
         self.weight.load(Ordering::Relaxed)
+    }
+
+    /// Each new chunk copies the list of those not yet indexed. So that the writer does not slow
+    /// down just when the background has fallen behind, chunks grow with that list. A vast
+    /// revision must still fit in none.
+    fn chunk_capacity(&self) -> usize {
+        let growth = 1 + self.view.load().tail.loose.len() / LOOSE_CHUNKS_PER_GROWTH;
+        self.options.chunk_changes * growth.min(MAX_CHUNK_GROWTH).min(self.options.vast_chunks)
     }
 
     /// Runs are the unit in which the tail leaves memory.

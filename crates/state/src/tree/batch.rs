@@ -1,0 +1,165 @@
+//! Searching for many keys at once.
+//!
+//! One search is a chain of a dozen cache misses, each waiting for the last. The chains of
+//! different keys are independent, so here they advance in step: a tight loop asks for the next
+//! link of each, and the processor fetches those together, at a tenth of the cost or less. Such a
+//! loop must not branch unpredictably on what it loads, or the fetches queue up again.
+
+use std::ops::Range;
+
+use super::{Node, Tree, fingerprint, halve, touch};
+use crate::Record;
+
+/// What this many searches read stays in the core's own cache.
+pub(crate) const BATCH_KEYS: usize = 128;
+
+/// The child or entry to take at each level. Any change to the tree may make it wrong.
+type Path = [u8; 8];
+
+/// A search that has come as far as `node`.
+struct Search<'a> {
+    key: &'a [u8],
+    node: &'a Node,
+    /// The floors or entries that are still to be compared with the key.
+    open: Range<usize>,
+    path: Path,
+}
+
+impl Tree {
+    /// Brings into the cache what writes to these keys will read.
+    pub fn warm(&self, keys: &[&[u8]]) {
+        self.search_all(keys.iter().copied());
+    }
+
+    /// Takes out the keys of the records in `subsets`, and returns their records in that order.
+    ///
+    /// # Panics
+    /// If one is absent.
+    pub fn remove_all<'a>(
+        &mut self,
+        subsets: impl Iterator<Item = &'a Tree> + Clone,
+    ) -> Vec<Record> {
+        subsets.clone().for_each(|tree| touch(tree.root.width()));
+        subsets.clone().for_each(|tree| tree.root.touch());
+        let records: Vec<_> = subsets.flat_map(Tree::iter).collect();
+        let mut removed = Vec::with_capacity(records.len());
+        for batch in records.chunks(BATCH_KEYS) {
+            batch.iter().for_each(|record| record.touch());
+            let searches = self.search_all(batch.iter().map(|record| record.key()));
+            let paths: Vec<_> = searches.iter().map(|search| search.path).collect();
+            for (record, path) in batch.iter().zip(paths) {
+                let found = (self.remove_at(path, record)).or_else(|| self.remove(record.key()));
+                removed.push(found.expect("the key is present"));
+            }
+        }
+        removed
+    }
+
+    /// Removes `record` if `path` still leads to it.
+    fn remove_at(&mut self, path: Path, record: &Record) -> Option<Record> {
+        let mut steps = path.into_iter().map(usize::from);
+        self.remove_chosen(&mut |node| {
+            steps.next().filter(|at| match node {
+                Node::Leaf(entries) => {
+                    (entries.get(*at)).is_some_and(|at| at.record.is_same(record))
+                }
+                Node::Branch(children, _) => *at < children.len(),
+            })
+        })
+    }
+
+    fn search_all<'a>(&'a self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<Search<'a>> {
+        let start = |key| Search {
+            key,
+            node: &self.root,
+            open: 0..0,
+            path: Path::default(),
+        };
+        let mut searches: Vec<_> = keys.map(start).collect();
+        for level in 0..size_of::<Path>() {
+            searches
+                .iter()
+                .for_each(|search| touch(search.node.width()));
+            searches.iter().for_each(|search| search.node.touch());
+            searches.iter_mut().for_each(Search::open);
+            bisect(&mut searches);
+            // Every leaf is at the same depth.
+            let is_last = !matches!(
+                searches.first().map(|first| first.node),
+                Some(Node::Branch(..))
+            );
+            searches.iter_mut().for_each(|search| search.descend(level));
+            if is_last {
+                break;
+            }
+        }
+        searches
+    }
+}
+
+fn bisect(searches: &mut [Search]) {
+    let is_open = |search: &&mut Search| !search.open.is_empty();
+    let mut open: Vec<_> = searches.iter_mut().filter(is_open).collect();
+    while !open.is_empty() {
+        open.iter().for_each(|search| search.touch_middle());
+        open.iter().for_each(|search| {
+            let middle = search.node.key(search.middle());
+            touch((middle.first().copied(), middle.last().copied()));
+        });
+        for search in &mut open {
+            halve(&mut search.open, |at| search.node.key(at) <= search.key);
+        }
+        open.retain(is_open);
+    }
+}
+
+impl Search<'_> {
+    /// Narrows the search as far as it can without reading a key.
+    fn open(&mut self) {
+        self.open = match self.node {
+            Node::Leaf(entries) => {
+                let wanted = fingerprint(self.key);
+                let found = entries.iter().position(|entry| entry.fingerprint == wanted);
+                found.map_or(0..entries.len(), |at| at..at + 1)
+            }
+            Node::Branch(_, heads) => heads.undecided(self.key),
+        };
+    }
+
+    fn middle(&self) -> usize {
+        self.open.start.midpoint(self.open.end)
+    }
+
+    fn touch_middle(&self) {
+        match self.node {
+            Node::Leaf(entries) => entries[self.middle()].record.touch(),
+            Node::Branch(children, _) => touch(children[self.middle()].floor.len()),
+        }
+    }
+
+    fn descend(&mut self, level: usize) {
+        let at = self.open.start.saturating_sub(1);
+        self.path[level] = at as u8;
+        if let Node::Branch(children, _) = self.node {
+            touch(children[at].tree.summary);
+            self.node = &children[at].tree.root;
+        }
+    }
+}
+
+impl Node {
+    fn key(&self, at: usize) -> &[u8] {
+        match self {
+            Self::Leaf(entries) => entries[at].record.key(),
+            Self::Branch(children, _) => &children[at].floor,
+        }
+    }
+
+    /// Asks for what [`Search::open`] reads.
+    fn touch(&self) {
+        match self {
+            Self::Leaf(entries) => (entries.chunks(2)).for_each(|pair| touch(pair[0].fingerprint)),
+            Self::Branch(_, heads) => heads.touch(),
+        }
+    }
+}
