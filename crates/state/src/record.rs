@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
+use prost::encoding::{decode_varint, encoded_len_varint};
 use smallvec::SmallVec;
 use tidewater_wire::{LeaseId, Revision};
 use triomphe::ThinArc;
@@ -233,9 +233,13 @@ fn number_len(number: i64) -> usize {
 
 fn put_number(out: &mut Scratch, tag: u8, number: i64) {
     if number != 0 {
-        let mut field = [tag; 11];
-        encode_varint(number as u64, &mut &mut field[1..]);
-        out.extend_from_slice(&field[..number_len(number)]);
+        out.push(tag);
+        let mut rest = number as u64;
+        while rest >= 0x80 {
+            out.push(rest as u8 | 0x80);
+            rest >>= 7;
+        }
+        out.push(rest as u8);
     }
 }
 

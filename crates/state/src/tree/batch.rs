@@ -11,7 +11,7 @@ use super::{Node, Tree, fingerprint, halve, touch};
 use crate::Record;
 
 /// What this many searches read stays in the core's own cache.
-pub(crate) const BATCH_KEYS: usize = 128;
+pub(crate) const BATCH_KEYS: usize = 32;
 
 /// The child or entry to take at each level. Any change to the tree may make it wrong.
 type Path = [u8; 8];

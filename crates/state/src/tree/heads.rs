@@ -63,7 +63,7 @@ impl Heads {
     }
 
     pub fn touch(&self) {
-        touch((self.prefix.len(), self.width, self.heads[FULL - 1]));
+        touch((self.prefix.first().copied(), self.width, self.heads[FULL - 1]));
         (self.heads.chunks(8)).for_each(|line| touch(line[0]));
     }
 }
