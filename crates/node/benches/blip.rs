@@ -35,10 +35,11 @@ const DATA_KEYS: u64 = 2_000_000;
 const TICK: Duration = Duration::from_millis(2);
 const RAMP_TICKS: u64 = 15_000;
 const RENEWAL_TICKS: u64 = 1_333;
+const STEADY_TICKS: u64 = 3_000;
 /// Long enough for the dead fleet's leases to end.
 const BLIP_TICKS: u64 = 4_500;
-/// An entry has a batch from each of several nodes.
-const BATCHES: usize = 8;
+/// An entry has a batch from each of many shards.
+const BATCHES: usize = 150;
 /// A grant, three puts and a campaign, a tick apart.
 const STEPS: u64 = 5;
 
@@ -103,7 +104,7 @@ fn blip(store: &Arc<Store>, size: u64) {
         let puts = (first..first + 1000).map(|number| put(data_key(number), 1024, 0));
         log.commands(puts.map(Op::Put).collect());
     }
-    let [dead, new] = [0, size].map(|first| Fleet { first, size });
+    let [dead, new] = [0, size].map(|first| Fleet::new(first, size));
     for tick in 0..RAMP_TICKS + STEPS {
         log.commands(dead.starts(tick));
         log.renewals(dead.renewals(tick));
@@ -111,19 +112,24 @@ fn blip(store: &Arc<Store>, size: u64) {
     }
     thread::sleep(Duration::from_secs(3));
 
-    println!("the blip begins");
+    println!("the fleet runs");
     let [mut puts, mut starts, mut renewals, mut expiries] = [Cost::default(); 4];
     let (began, mut lag) = (Instant::now(), Duration::ZERO);
     let puts_per_tick = (size * 3 / 20_000).max(1);
-    for tick in 0..BLIP_TICKS {
+    for tick in 0..STEADY_TICKS + BLIP_TICKS {
         let due = TICK * tick as u32;
         thread::sleep(due.saturating_sub(began.elapsed()));
         lag = lag.max(began.elapsed().saturating_sub(due));
         let background = (0..puts_per_tick).map(|n| background_put(tick * puts_per_tick + n));
         puts.add(log.commands(background.collect()));
-        starts.add(log.commands(new.starts(tick)));
-        renewals.add(log.renewals(new.renewals(tick)));
-        expiries.add(log.tick());
+        if let Some(tick) = tick.checked_sub(STEADY_TICKS) {
+            starts.add(log.commands(new.starts(tick)));
+            log.renewals(new.renewals(tick));
+            expiries.add(log.tick());
+        } else {
+            renewals.add(log.renewals(dead.renewals(RAMP_TICKS + STEPS + tick)));
+            renewals.cpu += log.tick().cpu;
+        }
     }
     assert_eq!(expiries.count, size);
     starts.count /= STEPS;
@@ -149,10 +155,8 @@ struct Cost {
 
 impl Cost {
     fn add(&mut self, other: Self) {
-        if other.count > 0 {
-            self.count += other.count;
-            self.cpu += other.cpu;
-        }
+        self.count += other.count;
+        self.cpu += other.cpu;
     }
 }
 
@@ -218,7 +222,9 @@ impl Log<'_> {
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let before = cpu();
-        self.applier.apply(entry, &mut Vec::new()).unwrap();
+        self.applier
+            .apply(entry, &mut Vec::new(), Duration::default)
+            .unwrap();
         cpu() - before
     }
 }
@@ -227,9 +233,19 @@ impl Log<'_> {
 struct Fleet {
     first: u64,
     size: u64,
+    /// Who renews in each tick of the period. Over time that bears no relation to who started when.
+    rota: Vec<Vec<u64>>,
 }
 
 impl Fleet {
+    fn new(first: u64, size: u64) -> Self {
+        let mut rota = vec![Vec::new(); RENEWAL_TICKS as usize];
+        for instance in first..first + size {
+            rota[(scatter(!instance) % RENEWAL_TICKS) as usize].push(instance);
+        }
+        Self { first, size, rota }
+    }
+
     fn due(&self, tick: u64) -> Range<u64> {
         let started = |tick: u64| self.first + self.size * tick.min(RAMP_TICKS) / RAMP_TICKS;
         started(tick)..started(tick + 1)
@@ -257,9 +273,10 @@ impl Fleet {
     }
 
     fn renewals(&self, tick: u64) -> Vec<LeaseId> {
-        let rounds = 1..=tick / RENEWAL_TICKS;
-        let instances = rounds.flat_map(|round| self.due(tick - round * RENEWAL_TICKS));
-        let mut leases: Vec<_> = instances.map(lease).collect();
+        let instances = self.rota[(tick % RENEWAL_TICKS) as usize].iter().copied();
+        let started = self.due(tick).start;
+        let running = instances.take_while(|instance| *instance < started);
+        let mut leases: Vec<_> = running.map(lease).collect();
         leases.sort_by_key(|lease| scatter(lease.0 as u64));
         leases
     }

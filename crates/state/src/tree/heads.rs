@@ -63,7 +63,11 @@ impl Heads {
     }
 
     pub fn touch(&self) {
-        touch((self.prefix.first().copied(), self.width, self.heads[FULL - 1]));
+        touch((
+            self.prefix.first().copied(),
+            self.width,
+            self.heads[FULL - 1],
+        ));
         (self.heads.chunks(8)).for_each(|line| touch(line[0]));
     }
 }

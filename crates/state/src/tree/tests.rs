@@ -114,6 +114,49 @@ proptest! {
     }
 }
 
+/// Keys that are prefixes of each other, end in zeros, reach the highest head, and tie for longer
+/// than a head or an inline prefix.
+fn awkward_key() -> impl Strategy<Value = Vec<u8>> {
+    let pieces: &[&[u8]] = &[&[0], &[0; 8], &[1], b"/", &[0xff], &[0xff; 8], &[b'x'; 70]];
+    prop::collection::vec(prop::sample::select(pieces), 1..8).prop_map(|pieces| pieces.concat())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn awkward_keys_are_found_and_leave_in_batches(
+        keys in prop::collection::vec((awkward_key(), 0..60usize), 0..4000),
+        probes in prop::collection::vec(awkward_key(), 200),
+        subsets_at_once in 1..20usize,
+    ) {
+        let (mut tree, mut model) = (Tree::default(), Model::new());
+        let mut subsets = vec![Tree::default(); 60];
+        for ((key, subset), created) in keys.into_iter().zip((1..).map(Revision)) {
+            let record = Record::new(&key, b"", created, created, 1, LeaseId(0));
+            if model.insert(key, record.clone()).is_none() {
+                subsets[subset].insert(record.clone());
+            }
+            // A repeated key leaves its subset with an older record, to which no path leads.
+            tree.insert(record);
+        }
+        let (snapshot, all) = (tree.clone(), model.clone());
+        for subsets in subsets.chunks(subsets_at_once) {
+            tree.warm(&probes.iter().map(Vec::as_slice).collect::<Vec<_>>());
+            for probe in &probes {
+                let lower = model.range(..probe.clone()).count();
+                prop_assert_eq!(tree.position(probe), (lower, model.contains_key(probe)));
+            }
+            let records = subsets.iter().flat_map(Tree::iter);
+            let gone: Vec<_> = records.map(|record| model.remove(record.key()).unwrap()).collect();
+            prop_assert_eq!(tree.remove_all(subsets.iter()), gone);
+            check_shape(&tree);
+            prop_assert!(tree.iter().eq(model.values()));
+        }
+        prop_assert!(snapshot.iter().eq(all.values()));
+    }
+}
+
 #[test]
 fn a_tree_that_loses_everything_at_once_takes_keys_again() {
     let mut tree = Tree::from_leaves(Tree::pack(

@@ -29,6 +29,27 @@ fn a_renewal_with_less_slack_does_not_shorten_a_lease() {
 }
 
 #[test]
+fn leases_that_end_together_end_as_they_would_one_by_one() {
+    let mut store = Store::default();
+    for lease in 1..=500 {
+        store.grant(lease, 2 + lease % 7).unwrap();
+        let keys = if lease % 100 == 0 { 300 } else { lease % 6 };
+        for key in (0..keys).map(|section| format!("/{section}/{}", lease * 7919 % 1000)) {
+            store.apply(Op::Put(put(&key, "", lease))).unwrap();
+        }
+    }
+    let mut together = store.clone();
+    let ended = store.pass(6500);
+    together.state.advance_clock(Duration::from_millis(6500));
+    let batches = std::iter::repeat_with(|| together.state.expire_some(&mut together.history));
+    let batches: Vec<_> = batches.take_while(|ended| *ended > 0).collect();
+    assert!((2..ended / 2).contains(&batches.len()) && ended < 500);
+    assert_eq!(batches.iter().sum::<usize>(), ended);
+    assert_eq!(together.history, store.history);
+    assert_eq!(together.state.hash(), store.state.hash());
+}
+
+#[test]
 fn each_expiry_is_one_revision_in_key_order() {
     let mut store = Store::default();
     store.grant(1, 3).unwrap();
