@@ -2,6 +2,9 @@
 //!
 //! The caller pulls, one answer at a time, so a slow caller costs its peer no memory beyond the
 //! snapshot that it is reading.
+//!
+//! History goes to one caller at a time. It is not urgent, and dozens of new replicas fetching it
+//! together would take the link and the cores that the log needs.
 
 use std::{io, sync::Arc};
 
@@ -12,6 +15,7 @@ use tidewater_wire::{LogIndex, NodeId, Revision};
 use super::{Identity, Store, image::Chunks};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
+const HISTORY_IS_LENT: &str = "it is sending its history to another node";
 
 /// The way to other nodes.
 pub trait Peers {
@@ -90,6 +94,15 @@ pub(super) fn hash_at(call: &mut dyn Call, index: LogIndex) -> io::Result<u64> {
 pub struct Session {
     store: Arc<Store>,
     snapshot: Option<(LogIndex, Chunks)>,
+    has_history: bool,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if self.has_history {
+            self.store.notes().history_is_lent = false;
+        }
+    }
 }
 
 impl Session {
@@ -97,6 +110,7 @@ impl Session {
         Self {
             store,
             snapshot: None,
+            has_history: false,
         }
     }
 
@@ -145,6 +159,11 @@ impl Session {
                 if store.membership().lineage != lineage {
                     return Err("it may have another cluster's data".into());
                 }
+                if !self.has_history && std::mem::replace(&mut store.notes().history_is_lent, true)
+                {
+                    return Err(HISTORY_IS_LENT.into());
+                }
+                self.has_history = true;
                 let gap = Gap {
                     after: Revision(after),
                     through: Revision(through),
@@ -159,5 +178,42 @@ impl Session {
                 Ok(Bytes::copy_from_slice(&hash.to_le_bytes()))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_storage::MemDisk;
+    use tidewater_wire::ClusterId;
+
+    use super::*;
+    use crate::machine::{Disks, Tuning, recover};
+
+    #[test]
+    fn history_goes_to_one_caller_until_it_hangs_up() {
+        let identity = Identity {
+            cluster: ClusterId(1),
+            id: NodeId(1),
+            name: "one".into(),
+            token: 0,
+            membership: Default::default(),
+            replica: false,
+            founder: true,
+            diverged: false,
+        };
+        let disks = Disks::new(MemDisk::new().disk()).unwrap();
+        let node = recover(disks, Tuning::default(), || Ok(identity)).unwrap();
+        let is_turned_away = |session: &mut Session| {
+            let question = Some(Question::History(Span::default()));
+            session.answer(Request { question }).declined.as_deref() == Some(HISTORY_IS_LENT)
+        };
+        let [mut first, mut second, mut third] = [(); 3].map(|()| Session::new(node.store.clone()));
+        assert!(!is_turned_away(&mut first));
+        assert!(is_turned_away(&mut second));
+        drop(second);
+        assert!(is_turned_away(&mut third));
+        assert!(!is_turned_away(&mut first));
+        drop(first);
+        assert!(!is_turned_away(&mut third));
     }
 }

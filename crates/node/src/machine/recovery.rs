@@ -126,6 +126,7 @@ pub fn recover(
         checkpointed: applied.index,
         checkpoint_bytes: base.as_ref().map_or(0, Base::total_bytes),
         snapshot_served: None,
+        history_is_lent: false,
     };
     let store = Arc::new(Store {
         id: identity.id,

@@ -58,6 +58,8 @@ pub(crate) struct Notes {
     pub checkpoint_bytes: u64,
     /// The oldest snapshot of which a chunk was sent since the trimmer last looked.
     pub snapshot_served: Option<LogIndex>,
+    /// Whether a caller is fetching history.
+    pub history_is_lent: bool,
 }
 
 /// Sizes that no operator needs to change. Tests shrink them to reach them.
