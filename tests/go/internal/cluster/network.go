@@ -78,6 +78,13 @@ func (n *network) Isolate(nodes ...*Node) {
 	n.Partition(nodes, Except(n.nodes(), nodes...))
 }
 
+// Delay adds a delay, each way, to all that the given nodes exchange with the others. The nodes
+// cannot tell it from a queue on their network links.
+func (n *network) Delay(delay time.Duration, nodes ...*Node) {
+	n.SetLinks(nodes, n.nodes(), Link{Delay: delay})
+	n.SetLinks(n.nodes(), nodes, Link{Delay: delay})
+}
+
 // Heal makes every link perfect.
 func (n *network) Heal() {
 	n.mu.Lock()

@@ -1,17 +1,23 @@
 package cluster
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sys/unix"
 )
 
 const logTailBytes = 4096
@@ -136,6 +142,22 @@ func (n *Node) Restart() error {
 	return n.Start()
 }
 
+// Confine pins the node, from its next start, to one of the cores that this process may use.
+func (n *Node) Confine() error {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	core := 0
+	for skip := rand.IntN(allowed.Count()); skip > 0 || !allowed.IsSet(core); core++ {
+		if allowed.IsSet(core) {
+			skip--
+		}
+	}
+	n.command = Pinned(core, 1, n.command...)
+	return nil
+}
+
 // Pause freezes the process. Its sockets stay open.
 func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 
@@ -192,6 +214,22 @@ func (n *Node) Status(ctx context.Context) (*clientv3.StatusResponse, error) {
 		return err
 	})
 	return status, err
+}
+
+// Metric returns the value of a series without labels.
+func (n *Node) Metric(name string) (float64, error) {
+	transport := &http.Transport{TLSClientConfig: TLS(n.ClientURL), DisableKeepAlives: true}
+	reply, err := (&http.Client{Transport: transport, Timeout: probeTimeout}).Get(n.ClientURL + "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	defer reply.Body.Close()
+	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+		if value, found := strings.CutPrefix(lines.Text(), name+" "); found {
+			return strconv.ParseFloat(value, 64)
+		}
+	}
+	return 0, fmt.Errorf("%s has no series %s", n.Name, name)
 }
 
 // probe uses a new connection, because gRPC backs off for long on one that has failed.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/history"
@@ -35,10 +38,13 @@ var valuesMade atomic.Int64
 
 // Client is etcd's Go client, with methods that record what they ask and are told.
 type Client struct {
-	Etcd     *clientv3.Client
+	Etcd *clientv3.Client
+	// Timeout is CallTimeout unless it is changed before the first call.
+	Timeout  time.Duration
 	recorder *history.Recorder
 	// node is the endpoint, if there is only one.
 	node string
+	hint atomic.Int64
 }
 
 // Dial returns a recording client that repeats calls as the stock one does. It connects on first use.
@@ -53,7 +59,7 @@ func DialOnce(recorder *history.Recorder, endpoint string) (*Client, error) {
 }
 
 func dial(recorder *history.Recorder, attempts uint, endpoints []string) (*Client, error) {
-	c := &Client{recorder: recorder}
+	c := &Client{Timeout: CallTimeout, recorder: recorder}
 	if len(endpoints) == 1 {
 		c.node = endpoints[0]
 	}
@@ -65,7 +71,9 @@ func dial(recorder *history.Recorder, attempts uint, endpoints []string) (*Clien
 		Logger:               zap.NewNop(),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: CallTimeout,
-		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(eagerRedial), grpc.WithChainStreamInterceptor(c.tapRenewals)},
+		DialOptions: []grpc.DialOption{
+			grpc.WithConnectParams(eagerRedial), grpc.WithChainStreamInterceptor(c.tapRenewals), grpc.WithChainUnaryInterceptor(c.tapHints),
+		},
 	})
 	return c, err
 }
@@ -112,7 +120,7 @@ func (c *Client) record(ctx context.Context, op history.Op, call func(context.Co
 
 // call is record with the usual time limit.
 func (c *Client) call(ctx context.Context, op history.Op, call func(context.Context, *history.Op) error) history.Op {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	return c.record(ctx, op, call)
 }
@@ -272,7 +280,7 @@ func (c *Client) Grant(ctx context.Context, ttl time.Duration) history.Op {
 
 // Renew renews a lease once. The stream's tap records it.
 func (c *Client) Renew(ctx context.Context, lease int64) history.Outcome {
-	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	_, err := c.Etcd.KeepAliveOnce(ctx, clientv3.LeaseID(lease))
 	return outcome(err)
@@ -295,6 +303,22 @@ func (c *Client) Inspect(ctx context.Context, lease int64) history.Op {
 		}
 		return err
 	})
+}
+
+// Hint returns how long the latest refusal that had a hint said to wait, or zero.
+func (c *Client) Hint() time.Duration { return time.Duration(c.hint.Load()) }
+
+func (c *Client) tapHints(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	var trailer metadata.MD
+	err := invoke(ctx, method, request, reply, conn, append(slices.Clip(options), grpc.Trailer(&trailer))...)
+	for _, text := range trailer.Get("grpc-retry-pushback-ms") {
+		if millis, err := strconv.ParseInt(text, 10, 64); err == nil {
+			c.hint.Store(millis * int64(time.Millisecond))
+		}
+	}
+	return err
 }
 
 // tapRenewals records renewals at the stream, since the client sends most of them by itself.
