@@ -95,11 +95,13 @@ async fn admit(call: &Call) -> Result<(), Status> {
         return Err(errors::NO_LEADER);
     }
     let passage = &call.connection.passage;
-    if call.method == Method::LeaseKeepAlive {
+    match call.method {
         // A client with a session is not new, whatever its connection is.
-        passage.go_first();
-    } else if !passage.is_passed() {
-        Box::pin(call.connection.enter()).await?;
+        Method::LeaseKeepAlive => passage.go_first(),
+        // Such a client may have to log in first. Passwords have a queue of their own.
+        Method::Authenticate => {}
+        _ if passage.is_passed() => {}
+        _ => Box::pin(call.connection.enter()).await?,
     }
     if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);
