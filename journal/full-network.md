@@ -83,7 +83,8 @@ their queues reached 600 ms, and they had not recovered 90 s later. The fleet wa
 100 s, and I stopped the checks 36 s after that, so how many sessions were lost is unknown. Such small
 packets are presumably health checks, refusals and reconnections, which grow with the clients that wait and
 which no step here reduces; step 5 adds to them. The host was also withholding two thirds of a core from
-each. So the one pass was marginal. What I would try next is to send a client away only to a peer that is
+each. So the one pass was marginal. ([collapse.md](collapse.md) has the causes and the fix, which replaced steps 4
+and 5.) What I would try next is to send a client away only to a peer that is
 known to have room, and to hand leadership to the node with the shortest queue, since every follower takes
 the leader's queue for its own.
 
