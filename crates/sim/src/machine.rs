@@ -43,6 +43,7 @@ pub struct Ailments {
     pub disk_slow_until: Duration,
     pub disk_full_until: Duration,
     pub apply_stalled_until: Duration,
+    pub overloaded_until: Duration,
     /// The power fails in a step of this task that gets further than so many disk operations.
     pub ambush: Option<(Task, u64)>,
 }

@@ -4,6 +4,7 @@
 //! 2. Only a majority is healed, and each of its nodes must commit a write.
 //! 3. Everything is healed and the load stops. Every lease must expire, every node must reach the
 //!    same state with all its history, and every watch must catch up.
+//! 4. A minority stays overloaded, and a lease must expire within the stated bound all the same.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -139,6 +140,8 @@ impl World {
                 .all(|watcher| watcher.is_current(&world.oracle))
         });
 
+        self.check_a_slow_minority_is_bounded();
+
         (0..self.machines.len()).for_each(|machine| self.stop(machine));
         self.coverage
             .add("log: entries committed", self.oracle.committed().0);
@@ -150,7 +153,7 @@ impl World {
         }
     }
 
-    fn demand(&mut self, complaint: &str, done: impl Fn(&Self) -> bool) {
+    pub fn demand(&mut self, complaint: &str, done: impl Fn(&Self) -> bool) {
         let deadline = self.now + HEALING_LIMIT;
         while !done(self) {
             assert!(self.now < deadline, "{complaint} within {HEALING_LIMIT:?}");
@@ -164,7 +167,7 @@ impl World {
             .insert((at.max(self.now), self.scheduled), event);
     }
 
-    fn run_until(&mut self, end: Duration) {
+    pub fn run_until(&mut self, end: Duration) {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), event) = next.remove_entry();
             self.set_time(at);

@@ -3,7 +3,7 @@
 use tidewater_sim::{run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 24] = [
+const RARE_PATHS: [&str; 25] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
@@ -26,6 +26,7 @@ const RARE_PATHS: [&str; 24] = [
     "node: power failed inside History",
     "node: stopped after a failed sync",
     "run: load without faults",
+    "run: the bound on late expiry was checked",
     "watch: compacted",
     "watch: read from disk",
 ];

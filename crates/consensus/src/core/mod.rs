@@ -203,6 +203,9 @@ impl Core {
                 if let Some(follower) = self.follower_if_leading(from) {
                     follower.recovering = load.recovering;
                     follower.not_serving = load.not_serving;
+                } else if self.members.current.members.contains_key(&from) {
+                    // It was held up from when this node led, and would count its sender twice.
+                    return;
                 }
                 self.loads.report(self.now, from, load);
             }

@@ -13,7 +13,7 @@ use tidewater_wire::{NodeId, Term};
 use super::Core;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer};
-use crate::proto::{Body, Content, Forward, Load, Run};
+use crate::proto::{Body, Census, Content, Forward, Load, Run};
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
 /// Ends a batch's travels if replicas have chosen each other as sources.
@@ -116,8 +116,8 @@ impl Core {
             self.loads.note_moved(now);
             // Or the former source would take the silence for a death, and hold the lease clock.
             let farewell = Load {
-                has_clients: false,
-                ..self.upstream.reported.clone()
+                census: Some(Census::default()),
+                ..Load::default()
             };
             self.send(former, Body::Load(farewell));
         }

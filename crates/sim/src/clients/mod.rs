@@ -234,6 +234,19 @@ impl World {
         self.write(machine, proposal([compact]), Intent::Other);
     }
 
+    /// Asks for a lease that nobody will renew.
+    pub fn abandon_a_lease(&mut self, machine: usize) {
+        let grant = Op::LeaseGrant(self.next_grant());
+        self.write(machine, Proposal::of([grant]), Intent::Other);
+    }
+
+    fn next_grant(&self) -> pb::LeaseGrantRequest {
+        pb::LeaseGrantRequest {
+            id: self.clients.requests as i64 + 1,
+            ttl: TTL.as_secs() as i64,
+        }
+    }
+
     /// A session renews its lease, queues for the lock, and writes under it. Now and then it
     /// resigns, or dies without a word.
     pub fn run_session(&mut self, index: usize) {
@@ -251,11 +264,8 @@ impl World {
         };
         let session = self.clients.sessions[index];
         let Some(lease) = session.lease else {
-            let lease = LeaseId(self.clients.requests as i64 + 1);
-            let grant = Op::LeaseGrant(pb::LeaseGrantRequest {
-                id: lease.0,
-                ttl: TTL.as_secs() as i64,
-            });
+            let grant = self.next_grant();
+            let (lease, grant) = (LeaseId(grant.id), Op::LeaseGrant(grant));
             let join = Op::Put(pb::PutRequest {
                 key: lock_key(lease),
                 lease: lease.0,

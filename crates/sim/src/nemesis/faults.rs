@@ -103,6 +103,9 @@ impl World {
                 self.oracle.note_clock_jump(self.now);
             }
             Fault::LagFrontEnd => self.give(victim, Input::Lag(time)),
+            Fault::Overload => right
+                .iter()
+                .for_each(|index| self.machines[*index].ailments.overloaded_until = until),
             Fault::MoveLeader => self
                 .leader()
                 .into_iter()

@@ -7,6 +7,7 @@
 
 mod faults;
 mod healing;
+mod overload;
 
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ enum Fault {
     StallApply,
     StepClock,
     LagFrontEnd,
+    /// Several nodes at once say that they lag, or cannot end leases fast enough.
+    Overload,
     MoveLeader,
     ChangeMembership,
     Wipe,

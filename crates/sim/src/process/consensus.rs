@@ -87,6 +87,7 @@ impl World {
             Input::Change(change) => _ = core.propose_change(change),
             Input::Transfer(to) => _ = core.transfer_leadership(to),
             Input::Lag(lag) => core.report_front_end(lag, true),
+            Input::Expired(time) => core.report_apply(time, now),
         }
     }
 

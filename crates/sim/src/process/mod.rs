@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{
-    Committed, Config, Core, Entry, MemberChange, Membership, Position, Role, Seq, Ticket, Write,
-    WriteId,
+    ApplyTime, Committed, Config, Core, Entry, MemberChange, Membership, Position, Role, Seq,
+    Ticket, Write, WriteId,
 };
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
@@ -41,6 +41,7 @@ pub enum Input {
     Change(MemberChange),
     Transfer(Option<NodeId>),
     Lag(Duration),
+    Expired(ApplyTime),
 }
 
 enum LogJob {
@@ -248,6 +249,9 @@ impl World {
             }
         }
         self.answer_confirmed_reads(machine);
+        if self.now < self.machines[machine].ailments.overloaded_until {
+            self.report_overload(machine);
+        }
         self.give(
             machine,
             Input::Applied(store.applied(), store.state().needs_ticks()),

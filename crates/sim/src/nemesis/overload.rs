@@ -1,0 +1,61 @@
+//! Nodes that say they are overloaded, and the bound on how long a few of them delay an expiry.
+
+use std::time::Duration;
+
+use tidewater_consensus::ApplyTime;
+
+use crate::clients::{SLACK, TTL};
+use crate::dice::{MS, SECOND};
+use crate::process::Input;
+use crate::world::World;
+
+/// As `docs/guarantees.md` states it, for one leader: the slack, a tick, the budget and its refill.
+const LATEST_EXPIRY: Duration = TTL
+    .saturating_add(SLACK)
+    .saturating_add(Duration::from_millis(
+        50 + 3000 + TTL.as_millis() as u64 / 4,
+    ));
+
+impl World {
+    /// Simulated apply takes no time, so the figures are made up.
+    pub fn report_overload(&mut self, machine: usize) {
+        let expiring = self.dice.time(MS..=SECOND);
+        let time = ApplyTime {
+            advance: self.dice.time(MS..=50 * MS),
+            busy: expiring,
+            expiring,
+            waited: self.dice.time(MS..=SECOND),
+        };
+        self.give(machine, Input::Expired(time));
+        let lag = self.dice.time(MS..=4 * SECOND);
+        self.give(machine, Input::Lag(lag));
+    }
+
+    /// Every machine must be healed and serving, and no lease alive.
+    pub fn check_a_slow_minority_is_bounded(&mut self) {
+        let mut nodes: Vec<_> = (0..self.machines.len())
+            .filter(|index| !self.machines[*index].retired)
+            .collect();
+        self.dice.shuffle(&mut nodes);
+        let (slow, healthy) = nodes.split_at((nodes.len() / 2).min(2));
+        for &index in slow {
+            self.machines[index].ailments.overloaded_until = Duration::MAX;
+        }
+        let (elections, expiries) = (self.oracle.elections(), self.oracle.expiries());
+        self.abandon_a_lease(healthy[0]);
+        self.demand("P8: a lease was not granted", |world| {
+            world.oracle.leases() > 0 || world.oracle.elections() > elections
+        });
+        // A clock may be a tenth slow.
+        self.run_until(self.now + LATEST_EXPIRY * 10 / 9);
+        if self.oracle.elections() == elections {
+            self.count("run: the bound on late expiry was checked");
+            assert!(
+                self.oracle.expiries() > expiries,
+                "P7: {} slow nodes of {} delayed an expiry past the bound",
+                slow.len(),
+                nodes.len()
+            );
+        }
+    }
+}
