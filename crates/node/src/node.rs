@@ -192,11 +192,6 @@ impl Node {
         *report = Some((worst.max(lag), any_clients || has_clients));
     }
 
-    /// Whether leases are running out faster than this node could end them with nothing else to do.
-    pub fn is_swamped_by_expiry(&self) -> bool {
-        self.shared.now() < Duration::from_millis(self.shared.swamped_until_ms.load(Relaxed))
-    }
-
     /// How long this machine's packets now stand in a queue, beyond the network's usual delay.
     pub fn network_queue(&self) -> Duration {
         self.shared.metrics.queueing.standing(Instant::now())

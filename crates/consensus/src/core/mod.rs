@@ -228,13 +228,7 @@ impl Core {
     /// Lets the leader end leases no faster than this node can follow. Report each entry once.
     pub fn report_apply(&mut self, time: ApplyTime, now: Duration) {
         self.observe(now);
-        self.loads.apply.record(self.now, time);
-    }
-
-    /// As of the last report: whether leases run out faster than this node could end them, even with
-    /// nothing else to apply. Any other work then puts off the end of the expiry.
-    pub fn is_swamped_by_expiry(&self) -> bool {
-        self.loads.apply.is_swamped()
+        self.loads.report_apply(self.now, time);
     }
 
     pub fn origin(&self) -> Origin {

@@ -18,7 +18,6 @@ use crate::ApplyTime;
 const FULL_USE: f64 = 0.9;
 /// Expiry gets this much of the thread however much else there is to do.
 const LEAST_SHARE: f64 = 0.1;
-const SWAMPING_COST: f64 = 1.0;
 /// Room is left to work off a queue in about this long.
 const CATCH_UP: Duration = Duration::from_millis(250);
 /// The cost of expiry is averaged over this much of the lease clock. Leases that were renewed in one
@@ -47,11 +46,6 @@ impl ApplyMeter {
         self.expiring
             .add(time.expiring, time.advance, EXPIRY_MEMORY);
         self.waited = time.waited;
-    }
-
-    /// Whether leases run out faster than the thread could end them with nothing else to do.
-    pub fn is_swamped(&self) -> bool {
-        self.expiring.0 / (FULL_USE - self.other_work.0).max(0.1) >= SWAMPING_COST
     }
 
     /// The seconds that this node needs for each second of the lease clock.

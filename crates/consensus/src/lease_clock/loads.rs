@@ -18,6 +18,7 @@ use tidewater_wire::NodeId;
 
 use super::apply_meter::ApplyMeter;
 use super::{Hold, Stretch};
+use crate::ApplyTime;
 use crate::proto::{Census, Load};
 
 /// A node this far behind may be sitting on renewals that are about to be needed.
@@ -47,7 +48,7 @@ pub struct Loads {
     shed_until: Duration,
     /// Until then, the source that this replica has left may still be counting it.
     counted_elsewhere_until: Duration,
-    pub apply: ApplyMeter,
+    apply: ApplyMeter,
     below: BTreeMap<NodeId, (Load, Duration)>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
@@ -74,6 +75,10 @@ impl Loads {
         if lag >= LAG_THAT_STOPS {
             self.stuck_until = now + self.silence;
         }
+    }
+
+    pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
+        self.apply.record(now, time);
     }
 
     pub fn note_serving(&mut self, now: Duration, serving: bool) {

@@ -28,8 +28,6 @@ const INPUTS_PER_ROUND: usize = 1024;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// With this many entries unapplied, the core may be holding more back.
 const APPLY_BEHIND_ENTRIES: u64 = 8;
-/// Bridges the lulls in a mass expiry.
-const SWAMPED_FOR: Duration = Duration::from_millis(250);
 /// Lets a removed node answer the call that removed it, and hand over if it led.
 const REMOVAL_GRACE: Duration = Duration::from_secs(1);
 
@@ -179,10 +177,6 @@ impl Driver {
         };
         if let Some(time) = time {
             self.core.report_apply(time, now);
-            if self.core.is_swamped_by_expiry() {
-                let until = (now + SWAMPED_FOR).as_millis() as u64;
-                self.shared.swamped_until_ms.store(until, Relaxed);
-            }
         }
         if self.applied.replace(applied) != Some(applied) {
             self.core.handle_applied(applied, needs_ticks);

@@ -78,7 +78,6 @@ pub struct Shared {
     pub term: AtomicU64,
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
-    pub swamped_until_ms: AtomicU64,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     inputs: mpsc::UnboundedSender<Input>,
@@ -169,7 +168,7 @@ impl Shared {
         self.waiters.lock().pending_writes()
     }
 
-    pub fn now(&self) -> Duration {
+    fn now(&self) -> Duration {
         self.started.elapsed()
     }
 

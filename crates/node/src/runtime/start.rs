@@ -117,7 +117,6 @@ pub fn start(
         term: recovered.state.term.0.into(),
         committed: store.applied().0.into(),
         apply_lag_micros: 0.into(),
-        swamped_until_ms: 0.into(),
         front_end: Mutex::default(),
         inputs,
         room_for_writes: Arc::new(Semaphore::new(MAX_QUEUED_WEIGHT)),

@@ -32,10 +32,6 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
 const CONGESTED: Duration = Duration::from_millis(50);
 const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
 
-/// A new client waits for a mass expiry for 30 s at most, since leases may never stop running out.
-const EXPIRY_CHECKS: u32 = 150;
-const EXPIRY_CHECK_GAP: Duration = Duration::from_millis(200);
-
 /// Standing in line for this long costs about as many packets as leaving and coming back.
 const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// Appointments are no further apart, since the pause at a storm's height does not last.
@@ -116,30 +112,11 @@ async fn clear_away_ended(shard: &Shard) {
 impl Connection {
     /// Waits until the connection is through the entrance, or has been sent away.
     pub async fn enter(&self) -> Result<(), Status> {
-        self.wait_out_expiry().await;
         let outcome = self.passage.pass(&self.shard.gates.entrance).await;
         outcome.map_err(|come_back_in| {
             self.wind_down();
             errors::refused(come_back_in)
         })
-    }
-
-    /// Every node applies a new client's writes, and each puts off the end of a mass expiry, which
-    /// the locks of the dead are waiting for. A client that brings a session does not wait.
-    async fn wait_out_expiry(&self) {
-        let (mut checks, mut lingering) = (0, 0);
-        while self.passage.is_untouched() && checks < EXPIRY_CHECKS {
-            if self.shard.node().is_swamped_by_expiry() {
-                // Let go together, those who have waited would swamp apply in their turn.
-                lingering = rand::random_range(0..=checks / 2);
-            } else if lingering == 0 {
-                return;
-            } else {
-                lingering -= 1;
-            }
-            checks += 1;
-            tokio::time::sleep(EXPIRY_CHECK_GAP).await;
-        }
     }
 
     pub fn note_health_check(&self) {
@@ -199,10 +176,6 @@ impl Passage {
     /// watches and its renewals together, and either may arrive first.
     pub fn go_first(&self) {
         self.rule(Ruling::GoFirst);
-    }
-
-    fn is_untouched(&self) -> bool {
-        !self.has_queued.get() && self.ruling.get().is_none()
     }
 
     fn is_new_and_in_line(&self) -> bool {
