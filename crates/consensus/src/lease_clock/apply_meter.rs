@@ -17,7 +17,7 @@ use crate::ApplyTime;
 /// Leases end in clumps, so a thread that was always busy would always have a queue.
 const FULL_USE: f64 = 0.9;
 /// Expiry gets this much of the thread however much else there is to do.
-const LEAST_SHARE: f64 = 0.1;
+const LEAST_SHARE: f64 = 0.25;
 /// Room is left to work off a queue in about this long.
 const CATCH_UP: Duration = Duration::from_millis(250);
 /// The cost of expiry is averaged over this much of the lease clock. Leases that were renewed in one

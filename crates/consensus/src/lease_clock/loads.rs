@@ -7,7 +7,8 @@
 //! 0.3  0.3  0.4  0.5  0.6      0.4      full speed
 //! 0.5  0.6  0.8  1.0  1.5      0.8      1/1.5, while the budget lasts
 //! 2    2    3    4    4        3        1/4
-//! 2    2    3    4    stop     3        1/9
+//! 2    2    3    4    50       3        1/9
+//! 2    2    3    4    stop     3        1/4
 //! 0    0    stop stop stop     stop     a standstill
 //! ```
 
@@ -23,10 +24,11 @@ use crate::proto::{Census, Load};
 
 /// A node this far behind may be sitting on renewals that are about to be needed.
 const LAG_THAT_HOLDS: Duration = Duration::from_millis(500);
-/// Its renewals do get through, and a distant cluster may always be that slow, so its leases must
-/// still end. It asks for this many times as long.
+/// A node this far behind is about to lose its clients.
+const LAG_THAT_STRETCHES: Duration = Duration::from_secs(2);
+/// It asks for this many times as long, and not for a stop: slow disks may keep every node that far
+/// behind for ever, and locks must still pass on.
 const LAGGING_STRETCH: f64 = 4.0;
-const LAG_THAT_STOPS: Duration = Duration::from_secs(2);
 /// For how many election timeouts a node that has sent its clients away still counts as having them.
 const SHED_TIMEOUTS: u32 = 20;
 /// When several nodes fall silent together, a client may wait for each in turn before it finds a
@@ -42,7 +44,7 @@ const LEAST_COUNTED: u32 = 5;
 pub struct Loads {
     has_clients_until: Duration,
     lagging_until: Duration,
-    stuck_until: Duration,
+    far_behind_until: Duration,
     serving: bool,
     /// Until when this node counts, if it is not serving.
     shed_until: Duration,
@@ -72,8 +74,8 @@ impl Loads {
         if lag >= LAG_THAT_HOLDS {
             self.lagging_until = now + self.silence;
         }
-        if lag >= LAG_THAT_STOPS {
-            self.stuck_until = now + self.silence;
+        if lag >= LAG_THAT_STRETCHES {
+            self.far_behind_until = now + self.silence;
         }
     }
 
@@ -106,9 +108,10 @@ impl Loads {
     pub fn sum(&mut self, now: Duration) -> Load {
         self.below
             .retain(|_, (_, at)| now < *at + self.silence + self.grace * LONG_GRACES);
+        let has_clients = now < self.has_clients_until;
         let mut sum = Load {
-            has_clients: now < self.has_clients_until,
-            lagging: now < self.lagging_until,
+            has_clients,
+            lagging: has_clients && now < self.lagging_until,
             ..Load::default()
         };
         let mut census = Census::default();
@@ -141,18 +144,19 @@ impl Loads {
         let most = census.what_most_need();
         // Clients or none, a leader that falls far enough behind stops logging.
         let slowest = census.slowest().max(self.own_stretch(now));
-        let most_lag = most >= Stretch::of(LAGGING_STRETCH);
+        // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
+        let is_slow = most >= Stretch::of(LAGGING_STRETCH);
         Hold {
-            pace: slowest.min(most.times(SPREAD)),
+            pace: slowest.clamp(most, most.times(SPREAD)),
             is_free: most > Stretch::REAL_TIME,
-            rescue: sum.lagging && (census.silent > 0 || !most_lag),
+            rescue: sum.lagging && (census.silent > 0 || !is_slow),
         }
     }
 
     fn own_stretch(&self, now: Duration) -> Stretch {
-        if !self.serving || now < self.stuck_until {
+        if !self.serving {
             Stretch::STOPPED
-        } else if now < self.lagging_until {
+        } else if now < self.far_behind_until {
             Stretch::of(self.apply.need().max(1.0) * LAGGING_STRETCH)
         } else {
             Stretch::of(self.apply.need())
@@ -188,9 +192,10 @@ impl Census {
         }
     }
 
+    /// Of those that still serve. The clients of the others have gone, or are going.
     fn slowest(&self) -> Stretch {
-        let last = self.stretches.keys().next_back();
-        last.map_or(Stretch::AT_EASE, |&stretch| Stretch(stretch))
+        let last = self.stretches.range(..Stretch::STOPPED.0).next_back();
+        last.map_or(Stretch::AT_EASE, |(&stretch, _)| Stretch(stretch))
     }
 
     /// The stretch that more than half need at least.

@@ -91,7 +91,9 @@ fn voters_that_do_not_apply_hold_it_only_until_their_clients_are_sent_elsewhere(
         for &id in stalled {
             cluster.node(id).apply_stalled = true;
         }
-        let lost = lost_in(&mut cluster, 30 * SECOND, |_| {});
+        let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
+            report(cluster, &stalled[..1], 0, Duration::ZERO)
+        });
         assert!((2 * SECOND..3 * SECOND).contains(&lost), "{lost:?}");
     }
 }
@@ -114,13 +116,13 @@ fn replicas(count: u64) -> Vec<u64> {
 const BUDGET_IN_30_S: Duration = Duration::from_millis(8500);
 
 #[test]
-fn it_stands_still_for_free_while_most_nodes_are_stuck() {
+fn it_runs_at_a_quarter_for_free_while_most_nodes_are_far_behind() {
     let mut cluster = Cluster::with_two_tiers(8);
     let nodes = replicas(8);
     let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
         report(cluster, &nodes, 5, 2 * SECOND)
     });
-    assert!(lost > 29_800 * MS, "{lost:?}");
+    assert!(lost.abs_diff(30 * SECOND * 3 / 4) < 200 * MS, "{lost:?}");
 
     let lost = lost_in(&mut cluster, 3 * SECOND, |cluster| {
         report(cluster, &nodes, 1, 2 * SECOND)
@@ -129,23 +131,23 @@ fn it_stands_still_for_free_while_most_nodes_are_stuck() {
 }
 
 #[test]
-fn it_stands_still_for_the_survivors_of_a_split_whose_links_are_full() {
+fn two_of_three_survivors_are_most() {
     let mut cluster = settled();
     cluster.separate(&[1, 2, 3], &[4, 5]);
     let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
         report(cluster, &[1, 2, 3], 2, 2400 * MS)
     });
-    assert!(lost > 29_500 * MS, "{lost:?}");
+    assert!(lost > 22 * SECOND, "{lost:?}");
 }
 
-/// A cluster that spans the world may be this slow for ever, and its locks must still pass on.
+/// A cluster that spans the world may be this slow for ever, and its renewals get through.
 #[test]
-fn it_runs_at_a_quarter_while_renewals_are_slow_but_get_through() {
+fn a_shorter_lag_holds_it_only_within_the_budget_even_on_every_node() {
     let mut cluster = settled();
-    let lost = lost_in(&mut cluster, 20 * SECOND, |cluster| {
-        report(cluster, &[1, 2, 3, 4, 5], 5, 600 * MS)
+    let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
+        report(cluster, &[1, 2, 3, 4, 5], 5, 1900 * MS)
     });
-    assert!(lost.abs_diff(15 * SECOND) < 200 * MS, "{lost:?}");
+    assert!(lost < BUDGET_IN_30_S, "{lost:?}");
 }
 
 #[test]
@@ -253,4 +255,11 @@ fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
     [4, 5].into_iter().for_each(|id| cluster.stop(id));
     let lost = lost_in(&mut cluster, 2400 * MS, expiring);
     assert!(lost > 2 * SECOND, "{lost:?}");
+}
+
+#[test]
+fn a_node_without_clients_does_not_hold_it_by_lagging() {
+    let mut cluster = settled();
+    let lag = |cluster: &mut Cluster| cluster.core(2).report_front_end(SECOND, false);
+    assert!(lost_in(&mut cluster, 10 * SECOND, lag) < 100 * MS);
 }

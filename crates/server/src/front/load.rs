@@ -12,8 +12,6 @@ use crate::{metrics::Calls, server::Server};
 
 /// How often each shard shows that it is keeping up.
 pub(super) const BEAT: Duration = Duration::from_millis(50);
-/// A renewal through a follower crosses its link four times: in, to the leader, back, and out.
-const LINK_CROSSINGS: u32 = 4;
 
 /// A number that one thread writes and others read.
 #[derive(Debug, Default)]
@@ -104,12 +102,11 @@ impl Load {
     }
 }
 
-/// Keeps the node told, so that a slow front end or a full link does not expire a live session.
+/// Keeps the node told, so that the front end's own slowness does not expire a live session.
 pub(super) async fn report(server: Arc<Server>) {
     loop {
         tokio::time::sleep(BEAT).await;
         let has_clients = server.seats.taken() > 0;
-        let lag = server.load.lag() + server.node.network_queue() * LINK_CROSSINGS;
-        server.node.report_front_end(lag, has_clients);
+        server.node.report_front_end(server.load.lag(), has_clients);
     }
 }
