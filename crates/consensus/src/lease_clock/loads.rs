@@ -108,10 +108,9 @@ impl Loads {
     pub fn sum(&mut self, now: Duration) -> Load {
         self.below
             .retain(|_, (_, at)| now < *at + self.silence + self.grace * LONG_GRACES);
-        let has_clients = now < self.has_clients_until;
         let mut sum = Load {
-            has_clients,
-            lagging: has_clients && now < self.lagging_until,
+            has_clients: now < self.has_clients_until,
+            lagging: now < self.lagging_until,
             ..Load::default()
         };
         let mut census = Census::default();

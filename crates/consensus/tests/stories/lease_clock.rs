@@ -91,9 +91,7 @@ fn voters_that_do_not_apply_hold_it_only_until_their_clients_are_sent_elsewhere(
         for &id in stalled {
             cluster.node(id).apply_stalled = true;
         }
-        let lost = lost_in(&mut cluster, 30 * SECOND, |cluster| {
-            report(cluster, &stalled[..1], 0, Duration::ZERO)
-        });
+        let lost = lost_in(&mut cluster, 30 * SECOND, |_| {});
         assert!((2 * SECOND..3 * SECOND).contains(&lost), "{lost:?}");
     }
 }
@@ -255,11 +253,4 @@ fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
     [4, 5].into_iter().for_each(|id| cluster.stop(id));
     let lost = lost_in(&mut cluster, 2400 * MS, expiring);
     assert!(lost > 2 * SECOND, "{lost:?}");
-}
-
-#[test]
-fn a_node_without_clients_does_not_hold_it_by_lagging() {
-    let mut cluster = settled();
-    let lag = |cluster: &mut Cluster| cluster.core(2).report_front_end(SECOND, false);
-    assert!(lost_in(&mut cluster, 10 * SECOND, lag) < 100 * MS);
 }
