@@ -234,6 +234,9 @@ pub struct Census {
     /// How many with clients have lately fallen silent.
     #[prost(uint32, tag = "3")]
     pub silent: u32,
+    /// How many with clients name no stretch: they are of an earlier release, or have just moved.
+    #[prost(uint32, tag = "4")]
+    pub abstaining: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

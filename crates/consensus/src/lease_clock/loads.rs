@@ -91,7 +91,8 @@ impl Loads {
         }
     }
 
-    /// Counted at two sources, one slow replica could pass for several.
+    /// Counted at two sources, one slow replica could pass for several. Not counted, it could make
+    /// a few others pass for most. So for a while it abstains.
     pub fn note_moved(&mut self, now: Duration) {
         self.counted_elsewhere_until = now + self.silence + self.grace;
     }
@@ -130,7 +131,8 @@ impl Loads {
         }
         sum.lagging |= census.silent > 1;
         if now < self.counted_elsewhere_until {
-            census = Census::default();
+            let counts = std::mem::take(&mut census.stretches).into_values();
+            census.abstaining = counts.fold(census.abstaining, u32::saturating_add);
         }
         sum.census = Some(census);
         sum
@@ -173,11 +175,12 @@ impl Census {
         // A node of an earlier release cannot say how many lag, so it holds only within the budget.
         let Some(census) = &load.census else {
             return match load.has_clients {
-                true => self.count(Stretch::AT_EASE, 1),
-                false => self.idle += 1,
+                true => self.abstaining = self.abstaining.saturating_add(1),
+                false => self.idle = self.idle.saturating_add(1),
             };
         };
         self.idle = self.idle.saturating_add(census.idle);
+        self.abstaining = self.abstaining.saturating_add(census.abstaining);
         self.silent = self.silent.saturating_add(census.silent);
         // Silence speaks for one node. Those behind it will find another source.
         let mut stopped = u32::from(is_missed);
@@ -199,7 +202,8 @@ impl Census {
 
     /// The stretch that more than half need at least.
     fn what_most_need(&self) -> Stretch {
-        let with_clients: u64 = self.stretches.values().map(|&nodes| u64::from(nodes)).sum();
+        let counts = self.stretches.values().chain([&self.abstaining]);
+        let with_clients: u64 = counts.map(|&nodes| u64::from(nodes)).sum();
         let all = with_clients + u64::from(self.idle);
         let counted = with_clients.max(all.min(LEAST_COUNTED.into()));
         let mut slower = 0;

@@ -237,11 +237,7 @@ impl World {
     /// Asks for a lease that nobody will renew.
     pub fn abandon_a_lease(&mut self, machine: usize) {
         let grant = Op::LeaseGrant(self.next_grant());
-        self.write(
-            machine,
-            Proposal::of(Caller::Anonymous, [grant]),
-            Intent::Other,
-        );
+        self.write(machine, proposal([grant]), Intent::Other);
     }
 
     fn next_grant(&self) -> pb::LeaseGrantRequest {
