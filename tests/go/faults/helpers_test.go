@@ -216,14 +216,19 @@ func (s scene) settle(followers ...*load.Follower) {
 // maxStall is the longest that a cluster with no fault may go without committing.
 func maxStall() time.Duration { return sized(3*time.Second, time.Second) }
 
-// undisturbed runs a storm beside ordinary calls and sessions on every node, requires that it
-// causes no election, lost session or long stall, and returns when it ran.
-func (s scene) undisturbed(storm func()) (from, until history.Time) {
-	s.t.Helper()
+// populate gives every node ordinary calls and a live session.
+func (s scene) populate() {
 	s.Load.Registers(pause)
 	for _, node := range s.Members() {
 		s.session(s.On(node), sessionTTL)
 	}
+}
+
+// undisturbed runs a storm beside ordinary calls and sessions on every node, requires that it
+// causes no election, lost session or long stall, and returns when it ran.
+func (s scene) undisturbed(storm func()) (from, until history.Time) {
+	s.t.Helper()
+	s.populate()
 	term, from := s.Term(), s.Load.Now()
 	storm()
 	until = s.Load.Now()

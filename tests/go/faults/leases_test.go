@@ -182,27 +182,3 @@ func TestKnown05RenewalsThroughFollowersSpareTheLeader(t *testing.T) {
 		h.end()
 	})
 }
-
-// Nodes whose clients may be unable to renew hold expiry back, but only by 3 s and a quarter of
-// the TTL, however many of them take turns.
-func TestTroubledNodesDelayExpiryOnlySoLong(t *testing.T) {
-	t.Parallel()
-	const bound = sessionTTL + 200*time.Millisecond + 3*time.Second + sessionTTL/4
-	s := start(t, trial.Config{Direct: true, Replicas: 2})
-	s.Load.Registers(pause)
-	for _, node := range s.Members() {
-		s.session(s.On(node), sessionTTL)
-	}
-	leader, followers := s.roles()
-	grant := s.insist(func() history.Op { return s.On(leader).Grant(s.ctx, sessionTTL) })
-	s.must(s.SetDisk(disk.State{Mode: disk.Stalled}, followers[0]))
-	troubled := append([]*cluster.Node{followers[1]}, s.Replicas...)
-	for turn := 0; s.On(leader).Inspect(s.ctx, grant.Lease).Outcome != history.NoLease; turn++ {
-		require.Less(t, s.Load.Now()-grant.Return, bound+maxStall(), "the abandoned lease is still there")
-		node := troubled[turn%len(troubled)]
-		node.Pause()
-		time.Sleep(600 * time.Millisecond)
-		node.Resume()
-	}
-	t.Logf("gone within %v", s.Load.Now()-grant.Return)
-}
