@@ -48,29 +48,6 @@ pub const FULL_ROUND_BYTES: usize = 8 << 10;
 /// A round that serves this many means that waiting will gather more.
 const BUSY_ROUND: usize = 3;
 
-/// A round trip this short leaves the gaps as they are.
-const QUICK_TRIP: Duration = Duration::from_millis(2);
-/// A longer one counts as this long, so that an election's does not linger.
-const SLOWEST_TRIP: Duration = Duration::from_millis(12);
-const TRIPS_AVERAGED: u32 = 8;
-
-/// How long confirming a read has lately taken, which is the network's time alone.
-///
-/// Where that is several gaps, a longer gap adds little to anyone's wait and saves most of the
-/// packets between nodes. If a full link is the cause, that shortens the trip too.
-#[derive(Clone, Copy, Default)]
-pub struct RoundTrip(Duration);
-
-impl RoundTrip {
-    pub fn observe(&mut self, trip: Duration) {
-        self.0 = (self.0 * (TRIPS_AVERAGED - 1) + trip.min(SLOWEST_TRIP)) / TRIPS_AVERAGED;
-    }
-
-    fn least_gap(self) -> Duration {
-        self.0.saturating_sub(QUICK_TRIP) / 2
-    }
-}
-
 /// Starts a round at once when idle, about once a millisecond when busy, and sooner when full.
 #[derive(Default)]
 pub struct Pacer {
@@ -81,9 +58,9 @@ pub struct Pacer {
 
 impl Pacer {
     /// When the next round may start, given whether an earlier one is still unfinished.
-    pub fn next_round(&self, unfinished: bool, trip: RoundTrip) -> Duration {
+    pub fn next_round(&self, unfinished: bool) -> Duration {
         if unfinished || self.busy {
-            self.started + self.gap.max(trip.least_gap())
+            self.started + self.gap
         } else {
             Duration::ZERO
         }
@@ -107,25 +84,10 @@ mod tests {
     #[test]
     fn only_the_round_that_is_hurried_starts_sooner() {
         let (mut pacer, now) = (Pacer::default(), Duration::from_secs(1));
-        let quick = RoundTrip::default();
         pacer.start_round(now, BUSY_ROUND);
         pacer.hurry();
-        assert_eq!(pacer.next_round(false, quick), now + SHORT_GAP);
+        assert_eq!(pacer.next_round(false), now + SHORT_GAP);
         pacer.start_round(now, BUSY_ROUND);
-        assert_eq!(pacer.next_round(false, quick), now + ROUND_GAP);
-    }
-
-    #[test]
-    fn slow_trips_lengthen_gaps_but_never_hold_up_a_lone_request() {
-        let (mut pacer, mut trip) = (Pacer::default(), RoundTrip::default());
-        let mut gap_after = |trips: Duration, served| {
-            (0..100).for_each(|_| trip.observe(trips));
-            pacer.start_round(Duration::ZERO, served);
-            pacer.next_round(false, trip)
-        };
-        let slow = Duration::from_secs(1);
-        assert!((4 * ROUND_GAP..=5 * ROUND_GAP).contains(&gap_after(slow, BUSY_ROUND)));
-        assert_eq!(gap_after(slow, 1), Duration::ZERO);
-        assert_eq!(gap_after(QUICK_TRIP, BUSY_ROUND), ROUND_GAP);
+        assert_eq!(pacer.next_round(false), now + ROUND_GAP);
     }
 }

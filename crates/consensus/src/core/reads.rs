@@ -16,7 +16,7 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
-use crate::flow::{FULL_ROUND_READS, Pacer, RoundTrip};
+use crate::flow::{FULL_ROUND_READS, Pacer};
 use crate::proto::{Body, Read};
 use crate::{Output, Ticket};
 
@@ -44,9 +44,6 @@ pub struct Reads {
     pub confirmed_at: Duration,
     relayed: VecDeque<(Ticket, NodeId, Read)>,
     pacer: Pacer,
-    pub trip: RoundTrip,
-    /// The round that is being timed, and when it left.
-    timed: Option<(Ticket, Duration)>,
     /// Clients' reads that wait for the next round.
     gathered: usize,
     /// On the leader: the voters who have answered the latest round, quickest first.
@@ -128,9 +125,6 @@ impl Core {
             return;
         }
         reads.confirmed_at = self.now;
-        if let Some((_, left_at)) = reads.timed.take_if(|(timed, _)| *timed <= through) {
-            reads.trip.observe(self.now - left_at);
-        }
         if reads.own > std::mem::replace(&mut reads.confirmed, through) {
             self.out.push(Output::ReadReady { through, index });
         }
@@ -200,16 +194,13 @@ impl Core {
         if full {
             reads.pacer.hurry();
         }
-        let start_at = reads
-            .pacer
-            .next_round(reads.asked > reads.confirmed, reads.trip);
+        let start_at = reads.pacer.next_round(reads.asked > reads.confirmed);
         let waiting = reads.issued.0 - reads.asked.max(reads.confirmed).0;
         if waiting == 0 || !self.is_due(start_at) {
             return;
         }
         let through = self.reads.issue();
         (self.reads.asked, self.reads.asked_at) = (through, self.now);
-        self.reads.timed.get_or_insert((through, self.now));
         self.reads.gathered = 0;
         self.reads.pacer.start_round(self.now, waiting as usize);
         if let Some(peer) = target.0 {

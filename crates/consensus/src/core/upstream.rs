@@ -175,13 +175,7 @@ impl Core {
         }
         let (term, upstream) = (self.term(), &self.upstream);
         let waiting = upstream.pending.can_send(term) || !upstream.relayed.is_empty();
-        if !waiting
-            || !self.is_due(
-                upstream
-                    .pacer
-                    .next_round(upstream.pending.in_flight(), self.reads.trip),
-            )
-        {
+        if !waiting || !self.is_due(upstream.pacer.next_round(upstream.pending.in_flight())) {
             return;
         }
         let upstream = &mut self.upstream;

@@ -20,7 +20,7 @@ const ROLL_CALL_HEARTBEATS: u32 = 3;
 impl Core {
     pub(super) fn append_entries(&mut self) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
-        let (unfinished, trip) = (committed < self.last_index(), self.reads.trip);
+        let unfinished = committed < self.last_index();
         let needs_lineage = self.members.current.lineage == 0 && self.may_change_members();
         let stall_limit = self.config.election_timeout / 2;
         // With apply stuck everywhere the log still commits, but every renewal is turned away.
@@ -34,7 +34,7 @@ impl Core {
         let start_at = if needs_lineage {
             now
         } else if leading.intake.front().is_some() {
-            leading.pacer.next_round(unfinished, trip)
+            leading.pacer.next_round(unfinished)
         } else if self.delivery.needs_ticks && !stalled {
             self.lead().stamper.stamped_at() + TICK
         } else {
@@ -75,7 +75,7 @@ impl Core {
             }
             if leading.intake.bytes() < limits.message {
                 if leading.intake.front().is_some() {
-                    let next_round = leading.pacer.next_round(true, trip);
+                    let next_round = leading.pacer.next_round(true);
                     self.deadline = self.deadline.min(next_round);
                 }
                 return;
