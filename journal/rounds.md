@@ -39,6 +39,20 @@ Rounds are also why the target of a fifth of etcd's CPU is missed. At 4,000 inst
 and apply take 1.5 cores over five nodes, which is the whole allowance. Meeting it would mean spacing
 rounds several milliseconds apart on a nearly idle cluster, and every user would feel that.
 
+## Longer gaps on a slow network
+
+On separate machines an idle fleet's voter still moved a third of the packets of a busy one, so I expected
+rounds spaced by half the measured round trip (`d13807c`) to free much of a full link. In `blip` with 40,000
+instances on the voters, alternating:
+
+| | Ready p50 | Ready p99 | Put p50 |
+|---|---|---|---|
+| 1 ms | 352, 371, 344 ms | 1,049, 1,196, 831 ms | 37, 37, 35 ms |
+| Up to 5 ms | 414, 383, 342 ms | 1,114, 1,376, 774 ms | 43, 40, 37 ms |
+
+The packets fell by about 3%. Each shard has only a few rounds out, so when trips are slow its rounds are already
+rare. It was removed.
+
 ## What raft-rs does that had to be worked around
 
 - It answers every heartbeat reply with an append, and widens a full window by one message. With a thousand read rounds a second, that doubles the messages and defeats flow control. My first fix allowed this once per periodic heartbeat, which is still 10 MB/s for ever to a link that may carry less. The check is now an empty append.
