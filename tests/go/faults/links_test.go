@@ -274,9 +274,9 @@ func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
 	c := cluster.StartT(t, cluster.Config{Size: 3, Dir: keptDir(t), Prepare: (*cluster.Node).Confine})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	require.NoError(t, enableAuth(ctx, c))
 	leader, err := c.Leader(ctx)
 	require.NoError(t, err)
+	require.NoError(t, enableAuth(ctx, c))
 	node := cluster.Except(c.Nodes(), leader)[0]
 	visit := func(node *cluster.Node, call func(*clientv3.Client) error) error {
 		client, err := logIn(ctx, node)
