@@ -8,8 +8,11 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms, lease::Lease,
-    state::LEASE_BYTES, tree::BATCH_KEYS, validate::require, write::Writer,
+    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
+    state::LEASE_BYTES,
+    tree::{BATCH_KEYS, Tree},
+    validate::require,
+    write::Writer,
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
@@ -30,7 +33,7 @@ impl State {
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
     pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
         let ended = self.leases.remove_due();
-        self.delete_keys_of(ended.as_slice(), changes);
+        self.delete_leased(ended.as_slice(), changes);
         ended.is_some()
     }
 
@@ -39,12 +42,12 @@ impl State {
     pub fn expire_some(&mut self, changes: &mut Vec<Change>) -> usize {
         let (mut ended, mut keys) = (Vec::new(), 0);
         while keys < BATCH_KEYS
-            && let Some(lease) = self.leases.remove_due()
+            && let Some(leased) = self.leases.remove_due()
         {
-            keys += lease.keys.len().max(1);
-            ended.push(lease);
+            keys += leased.len().max(1);
+            ended.push(leased);
         }
-        self.delete_keys_of(&ended, changes);
+        self.delete_leased(&ended, changes);
         ended.len()
     }
 
@@ -99,8 +102,8 @@ impl State {
             Op::LeaseRevoke(request) => {
                 let id = LeaseId(request.id);
                 self.may_renew(&caller, id)?;
-                let lease = self.leases.remove(id).ok_or(errors::LEASE_NOT_FOUND)?;
-                self.delete_keys_of(&[lease], changes);
+                let keys = self.leases.remove(id).ok_or(errors::LEASE_NOT_FOUND)?;
+                self.delete_leased(&[keys], changes);
             }
             Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
             Op::Auth(change) => {
@@ -147,15 +150,14 @@ impl State {
     }
 
     /// Deletes the keys of leases that have been removed, in one revision for each that has any.
-    fn delete_keys_of(&mut self, ended: &[Lease], changes: &mut Vec<Change>) {
+    fn delete_leased(&mut self, ended: &[Tree], changes: &mut Vec<Change>) {
         if ended.is_empty() {
             return;
         }
-        let subsets = ended.iter().map(|lease| &lease.keys);
-        let mut removed = self.keys.tree.remove_all(subsets).into_iter();
-        for lease in ended.iter().filter(|lease| lease.keys.len() > 0) {
+        let mut removed = self.keys.tree.remove_all(ended.iter()).into_iter();
+        for keys in ended.iter().filter(|keys| keys.len() > 0) {
             self.revision = self.revision.next();
-            for prev in removed.by_ref().take(lease.keys.len()) {
+            for prev in removed.by_ref().take(keys.len()) {
                 self.keys.totals.subtract(&prev);
                 changes.push(Change::deletion(prev, self.revision));
             }

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Record, tree::Tree};
+use crate::{Record, lease_map::LeaseMap, tree::Tree};
 
 /// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
 pub const MIN_TTL: i64 = 2;
@@ -21,7 +21,9 @@ const FIRST_PICKED_ID: i64 = 1 << 60;
 
 #[derive(Clone)]
 pub(crate) struct Leases {
-    by_id: OrdMap<LeaseId, Lease>,
+    by_id: LeaseMap<Lease>,
+    /// Of the same leases. They are apart so that a renewal after a snapshot copies only numbers.
+    keys: LeaseMap<Tree>,
     by_deadline: OrdSet<(u64, LeaseId)>,
     /// The sum of every lease's digest.
     digest: u64,
@@ -34,13 +36,13 @@ pub(crate) struct Lease {
     /// In seconds.
     pub ttl: i64,
     pub deadline_ms: u64,
-    pub keys: Tree,
 }
 
 impl Default for Leases {
     fn default() -> Self {
         Self {
-            by_id: OrdMap::new(),
+            by_id: LeaseMap::default(),
+            keys: LeaseMap::default(),
             by_deadline: OrdSet::new(),
             digest: 0,
             clock_ms: 0,
@@ -59,12 +61,12 @@ impl Leases {
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&Lease> {
-        self.by_id.get(&id)
+        self.by_id.get(id)
     }
 
     /// The leases with an id of `first` or more, in id order.
     pub fn starting_at(&self, first: LeaseId) -> impl Iterator<Item = (LeaseId, &Lease)> {
-        self.by_id.range(first..).map(|(id, lease)| (*id, lease))
+        self.by_id.starting_at(first)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
@@ -73,7 +75,12 @@ impl Leases {
 
     /// The keys attached to a lease that exists.
     pub fn keys(&self, id: LeaseId) -> Option<&Tree> {
-        self.get(id).map(|lease| &lease.keys)
+        self.keys.get(id)
+    }
+
+    pub fn keys_of_each(&self) -> impl Iterator<Item = &Tree> {
+        let all = self.keys.starting_at(LeaseId(i64::MIN));
+        all.map(|(_, keys)| keys)
     }
 
     /// Moves id picking to a stretch of 2^32 ids that `seed` chooses.
@@ -99,20 +106,17 @@ impl Leases {
     }
 
     pub fn insert(&mut self, id: LeaseId, ttl: i64, deadline_ms: u64) {
-        let lease = Lease {
-            ttl,
-            deadline_ms,
-            keys: Tree::default(),
-        };
+        let lease = Lease { ttl, deadline_ms };
         self.digest = self.digest.wrapping_add(lease.digest(id));
         self.by_deadline.insert((deadline_ms, id));
         self.by_id.insert(id, lease);
+        self.keys.insert(id, Tree::default());
     }
 
     /// Returns the TTL. A deadline never moves closer: an earlier renewal with more slack was
     /// acknowledged too.
     pub fn renew(&mut self, id: LeaseId, slack: Duration) -> Option<i64> {
-        let lease = self.by_id.get_mut(&id)?;
+        let lease = self.by_id.get_mut(id)?;
         let deadline_ms = deadline_ms(self.clock_ms, lease.ttl, slack);
         if deadline_ms > lease.deadline_ms {
             self.digest = self.digest.wrapping_sub(lease.digest(id));
@@ -124,15 +128,16 @@ impl Leases {
         Some(lease.ttl)
     }
 
-    pub fn remove(&mut self, id: LeaseId) -> Option<Lease> {
-        let lease = self.by_id.remove(&id)?;
+    /// Returns its keys.
+    pub fn remove(&mut self, id: LeaseId) -> Option<Tree> {
+        let lease = self.by_id.remove(id)?;
         self.by_deadline.remove(&(lease.deadline_ms, id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
-        Some(lease)
+        self.keys.remove(id)
     }
 
     /// The clock must have passed the deadline, because it counts in whole milliseconds.
-    pub fn remove_due(&mut self) -> Option<Lease> {
+    pub fn remove_due(&mut self) -> Option<Tree> {
         let &(deadline_ms, id) = self.by_deadline.get_min()?;
         (deadline_ms < self.clock_ms).then(|| self.remove(id))?
     }
@@ -141,17 +146,17 @@ impl Leases {
     pub fn attach(&mut self, record: &Record) -> bool {
         record.lease().0 == 0
             || self
-                .by_id
-                .get_mut(&record.lease())
-                .map(|lease| lease.keys.insert(record.clone()))
+                .keys
+                .get_mut(record.lease())
+                .map(|keys| keys.insert(record.clone()))
                 .is_some()
     }
 
     pub fn detach(&mut self, record: &Record) {
         if record.lease().0 != 0
-            && let Some(lease) = self.by_id.get_mut(&record.lease())
+            && let Some(keys) = self.keys.get_mut(record.lease())
         {
-            lease.keys.remove(record.key());
+            keys.remove(record.key());
         }
     }
 }

@@ -33,6 +33,7 @@ mod checkpoint;
 mod command;
 mod keys;
 mod lease;
+mod lease_map;
 mod list_cache;
 mod listings;
 mod lookahead;

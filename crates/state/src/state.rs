@@ -246,7 +246,7 @@ impl State {
 
     /// In id order. As in etcd, this takes read access to every leased key.
     pub fn list_leases(&self, caller: &Caller) -> Result<Reply, Status> {
-        let leased = self.leases.iter().map(|(_, lease)| &lease.keys);
+        let leased = self.leases.keys_of_each();
         self.auth.may_each(caller, Access::Read, leased)?;
         let response = pb::LeaseLeasesResponse {
             header: None,

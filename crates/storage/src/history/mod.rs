@@ -284,7 +284,9 @@ impl History {
     /// A vast deletion does not count. What it holds was in memory before, and waiting for
     /// gigabytes to be sealed would keep renewals unanswered until clients gave their sessions up.
     pub fn is_backlogged(&self) -> bool {
-        self.backlog().room() == 0
+        // The first test spares the apply thread a search of the tail for vast deletions.
+        self.unsealed_weight() >= BACKLOG_SEGMENTS * self.options.segment_bytes
+            && self.backlog().room() == 0
     }
 
     /// How far sealing is behind. Vast deletions are looked for only when they could matter.
