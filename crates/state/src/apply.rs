@@ -8,15 +8,15 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
-    state::LEASE_BYTES,
-    tree::{BATCH_KEYS, Tree},
-    validate::require,
-    write::Writer,
+    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms, state::LEASE_BYTES,
+    tree::Tree, validate::require, write::Writer,
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
 const MAX_HOLD_HINT: Duration = Duration::from_secs(1);
+/// How much of an expiry is done at a time, while readers wait.
+const EXPIRY_LEASES: usize = 16;
+const EXPIRY_KEYS: usize = 128;
 
 impl State {
     /// Moves the lease clock by whole milliseconds, rounding down.
@@ -32,21 +32,17 @@ impl State {
 
     /// Ends the lease that is longest overdue, in one revision. False if none is due.
     pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
-        let ended = self.leases.remove_due();
-        self.delete_leased(ended.as_slice(), changes);
-        ended.is_some()
+        self.expire(1, changes) > 0
     }
 
     /// Does what some calls of [`State::expire_next`] would, at less cost, and returns how many.
     /// 0 if no lease is due.
     pub fn expire_some(&mut self, changes: &mut Vec<Change>) -> usize {
-        let (mut ended, mut keys) = (Vec::new(), 0);
-        while keys < BATCH_KEYS
-            && let Some(leased) = self.leases.remove_due()
-        {
-            keys += leased.len().max(1);
-            ended.push(leased);
-        }
+        self.expire(EXPIRY_LEASES, changes)
+    }
+
+    fn expire(&mut self, max: usize, changes: &mut Vec<Change>) -> usize {
+        let ended = self.leases.remove_due(max, EXPIRY_KEYS);
         self.delete_leased(&ended, changes);
         ended.len()
     }

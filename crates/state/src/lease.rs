@@ -136,10 +136,36 @@ impl Leases {
         self.keys.remove(id)
     }
 
-    /// The clock must have passed the deadline, because it counts in whole milliseconds.
-    pub fn remove_due(&mut self) -> Option<Tree> {
-        let &(deadline_ms, id) = self.by_deadline.get_min()?;
-        (deadline_ms < self.clock_ms).then(|| self.remove(id))?
+    pub fn warm(&self, ids: impl Iterator<Item = LeaseId>) {
+        self.by_id.warm(ids, |lease| lease.deadline_ms);
+    }
+
+    /// The leases that are overdue, longest first. The clock must have passed the deadline,
+    /// because it counts in whole milliseconds.
+    fn due(&self) -> impl Iterator<Item = LeaseId> {
+        let is_due = |(deadline_ms, _): &&(u64, _)| *deadline_ms < self.clock_ms;
+        self.by_deadline
+            .iter()
+            .take_while(is_due)
+            .map(|(_, id)| *id)
+    }
+
+    /// Removes up to `max` overdue leases, and returns the keys of each. It stops early once they
+    /// have `enough_keys`.
+    pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {
+        let due: Vec<_> = self.due().take(max).collect();
+        self.warm(due.iter().copied());
+        self.keys.warm(due.iter().copied(), Tree::len);
+        let (mut ended, mut keys) = (Vec::with_capacity(due.len()), 0);
+        for id in due {
+            let leased = self.remove(id).expect("a deadline has its lease");
+            keys += leased.len();
+            ended.push(leased);
+            if keys >= enough_keys {
+                break;
+            }
+        }
+        ended
     }
 
     /// Files `record` under its lease. Returns false if it names one that does not exist.

@@ -9,6 +9,8 @@ use imbl::OrdMap;
 use tidewater_wire::LeaseId;
 use triomphe::Arc;
 
+use crate::touch::touch;
+
 const PAGE_BITS: u32 = u32::BITS.ilog2();
 
 #[derive(Clone)]
@@ -92,6 +94,17 @@ impl<T: Clone> LeaseMap<T> {
                     .zip(page.values.iter())
             });
         all.skip_while(move |(id, _)| *id < first)
+    }
+
+    /// Brings these into the cache, with the misses overlapping. `read` looks at a value.
+    pub fn warm<U: Copy>(&self, ids: impl Iterator<Item = LeaseId>, read: impl Fn(&T) -> U) {
+        let locate = |id| {
+            let page = self.pages.get(&page_of(id))?;
+            Some((&page.values, page.find(id).ok()?))
+        };
+        let places: Vec<_> = ids.filter_map(locate).collect();
+        places.iter().for_each(|(values, _)| touch(values.len()));
+        (places.iter()).for_each(|(values, at)| touch(read(&values[*at])));
     }
 }
 

@@ -2,14 +2,21 @@
 //!
 //! Doing so or not makes no difference to any result.
 
-use tidewater_wire::pb::request_op::Request;
+use tidewater_wire::{LeaseId, pb::request_op::Request};
 
 use crate::{Command, Op, State, tree::BATCH_KEYS, validate::requests};
 
+/// More would push the first ones out of the cache again.
+const MAX_RENEWALS: usize = 1024;
 /// Fewer searches overlap too little to pay for being made twice.
 const MIN_KEYS: usize = 4;
 
 impl State {
+    /// Prepares for calls of [`State::renew`].
+    pub fn look_ahead_to_renewals(&self, leases: impl Iterator<Item = LeaseId>) {
+        self.leases.warm(leases.take(MAX_RENEWALS));
+    }
+
     /// Prepares for the first of `commands`, and returns for how many.
     pub fn look_ahead<'a>(&self, commands: impl Iterator<Item = &'a Command>) -> usize {
         let mut keys: Vec<&[u8]> = Vec::new();

@@ -84,6 +84,8 @@ impl Applier {
         };
         let compacted = writer.state.compact_revision();
         writer.state.advance_clock(entry.advance);
+        let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);
+        writer.state.look_ahead_to_renewals(renewals.copied());
         for Batch {
             origin,
             seq,
