@@ -11,7 +11,7 @@ use triomphe::Arc;
 
 use crate::touch::touch;
 
-const PAGE_BITS: u32 = u32::BITS.ilog2();
+const PAGE_BITS: u32 = u128::BITS.ilog2();
 
 #[derive(Clone)]
 pub(crate) struct LeaseMap<T> {
@@ -23,7 +23,7 @@ pub(crate) struct LeaseMap<T> {
 #[derive(Clone)]
 struct Page<T> {
     /// A bit for each id that is present.
-    present: u32,
+    present: u128,
     /// In id order.
     values: Arc<Vec<T>>,
 }
@@ -89,7 +89,7 @@ impl<T: Clone> LeaseMap<T> {
             .range(page_of(first)..)
             .flat_map(|(number, page)| {
                 let ids =
-                    (0..u32::BITS).map(move |low| LeaseId(number << PAGE_BITS | i64::from(low)));
+                    (0..u128::BITS).map(move |low| LeaseId(number << PAGE_BITS | i64::from(low)));
                 ids.filter(|id| page.present & bit_of(*id) != 0)
                     .zip(page.values.iter())
             });
@@ -124,8 +124,8 @@ fn page_of(id: LeaseId) -> i64 {
     id.0 >> PAGE_BITS
 }
 
-fn bit_of(id: LeaseId) -> u32 {
-    1 << (id.0 as u32 % u32::BITS)
+fn bit_of(id: LeaseId) -> u128 {
+    1 << (id.0 as u32 % u128::BITS)
 }
 
 #[cfg(test)]
@@ -138,7 +138,7 @@ mod tests {
 
     fn id() -> impl Strategy<Value = LeaseId> {
         prop_oneof![
-            -70..70i64,
+            -140..140i64,
             i64::MIN..i64::MIN + 40,
             i64::MAX - 40..=i64::MAX
         ]
