@@ -1,0 +1,66 @@
+# The lease clock under load
+
+## The problem
+
+At 200,000 instances on separate machines, load alone cost live sessions
+([separate-machines.md](separate-machines.md), bottleneck 4). A dead fleet's leases run out within 2.7 s,
+several times faster than a replica can end them. Lag held the clock only for a budget of 3 s, which was
+meant for one sick node. After that, replicas fell 3 s behind and sent their clients to others like them.
+
+To see it on one machine, a local patch made apply sleep for each change, which stands for a slow core of
+its own. Six replicas took 0.67 to 1.33 times the given cost, and three voters half. *Overload* below is
+how many times faster the leases ran out than a middling replica could end them with nothing else to do.
+Starts and puts took about a ninth as much of the thread again. Every figure is a single run.
+
+```sh
+tidewater drill blip --nodes 3 --replicas 6 --instances 3000 --data-keys 2000 --config-keys 500 \
+  --put-rate 100 --warm-up 12 --seed 1
+```
+
+## What ships
+
+Each node times its expiries, and reports how many seconds it needs for a second of the clock. Reports
+count the nodes at each figure. The leader runs the clock for the slowest, and that is free of the budget
+when most need it. Lag, silence and having shed clients are figures on the same scale.
+
+| Overload | Ready p99, before | After | Leadership lag, before | After | Sessions lost |
+|---|---|---|---|---|---|
+| 1.3 | 2,376 ms | 137 ms | 4.2 s | 5.0 s | |
+| 2.5 | 9,896 ms | 457 ms | 8.2 s | 17.3 s | |
+| 2.5, `failover` | 8,585 ms | 864 ms | 8.0 s | 20.4 s | |
+| 4 | 21,496 ms | 2,523 ms | 10.2 s | 32.3 s | |
+| 4.5, `--ttl 4` | 20,709 ms | 15,270 ms | 11.8 s | 41.0 s | **156 before, none after** |
+
+Without the patch, 40,000 instances and 200,000 keys had a ready p99 of 26 ms and a lag of 0.20 s, as before.
+An earlier pair of `failover` runs shared 12 cores with a build and other tests. Both builds lost sessions
+there (60 before, 91 after), while the first fleet's health checks went unanswered. I took that for starved
+processes, and did not trace it.
+
+## The price is leadership lag
+
+I expected pacing to cost little, since apply is the bottleneck anyway. That was wrong. The old lag was
+short because the slower replicas were left behind and new instances stood waiting. Now starts take
+their share of every thread, and expiry gets what is left on the slowest.
+
+| At an overload of 4 | Ready p99 | Leadership lag |
+|---|---|---|
+| No pacing | 21 s | 10 s |
+| The pace of the slowest; kept | 2.5 s | 32 s |
+| The pace of the median, with its thread full | 19 s | 25 s |
+| New clients wait for the expiry (`d6df209`) | 32 s | 19 s |
+
+The median's pace gains little, because the median applies the starts too, and half the replicas shed
+their clients. Making new clients wait was worse than no pacing on both counts, also at 2.5 (16 s and 11 s).
+Only a cheaper expiry improves both.
+
+## What failed
+
+- **Pacing by lag** was not built. It needs a standing queue to keep the clock slow, and a start pays for that
+  queue 27 times. It would also slow every expiry during a flood of writes.
+- **A cost averaged over 50 ms of real time.** At a twentieth of its speed the clock covers under 3 ms in
+  that, often with no lease in it, so it kept bolting: ready p99 was 26 s. Over 30 ms of the clock it was 1.6 s.
+- **Free holds for any widespread lag of 0.5 s, with a link's queue counted as lag.** With 75 ms added each
+  way to the leader's links, a dead 8 s lease lasted 35 s instead of 9. With syncs of 1.2 s it was still there
+  after 45 s. Renewals got through in both. So the queue is left out, and it takes 2 s to slow the clock to a quarter.
+- **Counting.** The simulator had no bound on late expiry. With one, it found a member counted twice
+  through a report that was 7 s late, and a slow node that passed for most while the others changed source.
