@@ -62,5 +62,5 @@ Only a cheaper expiry improves both.
 - **Free holds for any widespread lag of 0.5 s, with a link's queue counted as lag.** With 75 ms added each
   way to the leader's links, a dead 8 s lease lasted 35 s instead of 9. With syncs of 1.2 s it was still there
   after 45 s. Renewals got through in both. So the queue is left out, and it takes 2 s to slow the clock to a quarter.
-- **Counting.** The simulator had no bound on late expiry. With one, it found a member counted twice
-  through a report that was 7 s late, and a slow node that passed for most while the others changed source.
+- **Counting.** The simulator had no bound on late expiry. With one, it found nodes counted twice
+  through reports that were 7 s late, and a slow node that passed for most while the others changed source.

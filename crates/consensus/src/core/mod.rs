@@ -203,8 +203,8 @@ impl Core {
                 if let Some(follower) = self.follower_if_leading(from) {
                     follower.recovering = load.recovering;
                     follower.not_serving = load.not_serving;
-                } else if self.members.current.members.contains_key(&from) {
-                    // It was held up from when this node led, and would count its sender twice.
+                } else if !self.feeds.contains_key(&from) {
+                    // It was held up from when its sender reported here, and would count it twice.
                     return;
                 }
                 self.loads.report(self.now, from, load);
