@@ -85,10 +85,21 @@ impl Identity {
         }
     }
 
+    /// Whether an empty node may heed this description from a member that dialled it. Any cluster
+    /// that once had a member at this address dials it, so flags that name other members must point
+    /// to this cluster: by giving its id or, for a node that must join, by a token that was chosen.
+    pub fn may_claim(&self, config: &NodeConfig) -> bool {
+        let same_id = Self::founder(config, 0).is_ok_and(|own| own.cluster == self.cluster);
+        let same_chosen_token = self.token == token(config)
+            && config.cluster_token != NodeConfig::default().cluster_token;
+        let recognised = same_id || (config.must_join() && same_chosen_token);
+        config.contact_urls().is_empty() || (recognised && self.find(config).is_some())
+    }
+
     /// The identity that the flags alone give. `lineage` tells apart clusters with equal flags
     /// that start from different data.
     pub fn founder(config: &NodeConfig, lineage: u64) -> Result<Self, StartError> {
-        let token = xxh3_64_with_seed(config.cluster_token.as_bytes(), 0);
+        let token = token(config);
         let mut membership = Membership::default();
         let mut own = None;
         for (name, urls) in config.founding_members() {
@@ -232,6 +243,10 @@ impl Identity {
             name: encoded.name,
         })
     }
+}
+
+fn token(config: &NodeConfig) -> u64 {
+    xxh3_64_with_seed(config.cluster_token.as_bytes(), 0)
 }
 
 fn sorted(urls: &[String]) -> Vec<String> {

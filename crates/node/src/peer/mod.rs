@@ -20,6 +20,9 @@ use parking_lot::Mutex;
 pub use queueing::Queueing;
 use tidewater_wire::{NodeId, Url};
 
+/// How many of those that dial it an empty node calls back. Each takes a thread.
+const MAX_OVERHEARD: usize = 16;
+
 /// A runtime that runs only on the thread that blocks on it.
 pub fn new_runtime() -> io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread()
@@ -46,20 +49,22 @@ impl Listener {
         })
     }
 
-    /// Listens for as long as it takes a running member to dial again, and returns its URL.
-    pub fn await_member(self, credentials: &Credentials) -> io::Result<Option<Url>> {
+    /// Listens for as long as it takes running members to dial again, and returns their URLs.
+    pub fn await_members(self, credentials: &Credentials) -> io::Result<Vec<Url>> {
+        let mut urls = Vec::new();
         let listening = async {
             let listener = tokio::net::TcpListener::from_std(self.socket)?;
-            loop {
+            while urls.len() < MAX_OVERHEARD {
                 let (socket, _) = listener.accept().await?;
-                if let Some(url) = credentials.overhear(socket, self.secure).await {
-                    return Ok(url);
-                }
+                let url = credentials.overhear(socket, self.secure).await;
+                urls.extend(url.filter(|url| !urls.contains(url)));
             }
+            io::Result::Ok(())
         };
         let heard = new_runtime()?
             .block_on(async { tokio::time::timeout(mesh::SLOWEST_REDIAL * 2, listening).await });
-        heard.ok().transpose()
+        heard.unwrap_or(Ok(()))?;
+        Ok(urls)
     }
 }
 

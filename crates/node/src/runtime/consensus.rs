@@ -210,7 +210,8 @@ impl Driver {
 
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.shared.waiters.lock().expire(Instant::now());
+            let timeout = self.shared.store.tuning.backlog_timeout;
+            self.shared.waiters.lock().expire(Instant::now(), timeout);
             if let Some(through) = self.trimmer.step(&self.shared.store, &mut self.core, now) {
                 hand_over(&self.queues.log, log::Job::Trim(through));
             }

@@ -19,32 +19,43 @@ const JOIN_RETRY: Duration = Duration::from_millis(250);
 
 /// Asks the peers, all at once, who this empty node is.
 pub fn discover(config: &NodeConfig, credentials: Credentials) -> Result<Identity, StartError> {
-    let mut urls = parse_urls(&config.contact_urls())?;
-    if urls.is_empty() {
-        // The first node of a cluster that has grown still has flags that name only itself. If it
-        // has been wiped, its peers are calling, and it must not found a second cluster.
-        for listener in listen(config, &credentials)? {
-            urls.extend(listener.await_member(&credentials)?);
-        }
-    }
+    let named = parse_urls(&config.contact_urls())?;
     let (caller, started) = (Caller::new(credentials), Instant::now());
     loop {
-        let answers = describe_all(&caller, &urls);
-        let reason = answers
+        let answers = describe_all(&caller, &named);
+        let mut reason = answers
             .iter()
             .find_map(|answer| answer.as_ref().err())
             .map(ToString::to_string);
-        match Identity::choose(
-            config,
-            answers.into_iter().flatten().collect(),
-            rand::random(),
-        ) {
+        let mut peers: Vec<_> = answers.into_iter().flatten().collect();
+        match Identity::choose(config, peers.clone(), rand::random()) {
+            Ok(identity) if identity.founder => {}
+            Err(StartError::NoCluster { .. }) => {}
+            settled => return settled,
+        }
+
+        // The flags may name only members that have since been replaced, or none at all. If this
+        // is a wiped member, its peers are dialling it, and it must not found a second cluster.
+        let dialling = await_members(config, &caller.credentials)?;
+        for peer in describe_all(&caller, &dialling).into_iter().flatten() {
+            if peer.may_claim(config) {
+                peers.push(peer);
+            } else {
+                reason = Some(format!(
+                    "cluster {} dials this node, but the flags do not show that it is the right \
+                     one; if it is, add one of its members to --initial-cluster",
+                    peer.cluster
+                ));
+            }
+        }
+        match Identity::choose(config, peers, rand::random()) {
             Err(StartError::NoCluster {
                 urls,
                 reason: general,
             }) => {
                 let reason = reason.unwrap_or(general);
-                if urls.is_empty() || started.elapsed() > JOIN_PATIENCE {
+                let nobody_to_ask = named.is_empty() && dialling.is_empty();
+                if nobody_to_ask || started.elapsed() > JOIN_PATIENCE {
                     return Err(StartError::NoCluster { urls, reason });
                 }
                 std::thread::sleep(JOIN_RETRY);
@@ -52,6 +63,17 @@ pub fn discover(config: &NodeConfig, credentials: Credentials) -> Result<Identit
             chosen => return chosen,
         }
     }
+}
+
+/// The URLs of the members that dial this node. None dials a replica.
+fn await_members(config: &NodeConfig, credentials: &Credentials) -> Result<Vec<Url>, StartError> {
+    let mut urls = Vec::new();
+    if config.replica_of.is_empty() {
+        for listener in listen(config, credentials)? {
+            urls.extend(listener.await_members(credentials)?);
+        }
+    }
+    Ok(urls)
 }
 
 fn describe_all(caller: &Caller, urls: &[Url]) -> Vec<io::Result<Identity>> {

@@ -20,8 +20,6 @@ use crate::Applied;
 const READ_TIMEOUT: Duration = Duration::from_secs(7);
 /// Consensus gives up on a batch before this, and may know that it was not applied.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a write may wait for room in the window before it is refused.
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(4);
 /// What applying one command costs, expressed in bytes of payload.
 const COMMAND_WEIGHT: usize = 256;
 /// The weight that a node may have proposed and not yet applied: 6,000 small puts, or 30 ms of
@@ -170,10 +168,10 @@ impl Waiters {
     }
 
     /// Turns away everyone who has waited too long.
-    pub fn expire(&mut self, now: Instant) {
+    pub fn expire(&mut self, now: Instant, backlog_timeout: Duration) {
         for backlog in &mut self.backlogs {
             while let Some(write) =
-                backlog.pop_front_if(|write| now - write.arrived > BACKLOG_TIMEOUT)
+                backlog.pop_front_if(|write| now - write.arrived > backlog_timeout)
             {
                 reply(write.answer, Err(errors::REFUSED));
             }
@@ -233,7 +231,7 @@ mod tests {
         waiters.admit(&mut Pace::default(), Duration::ZERO, |_| Some(Seq(1)));
         assert!(waiters.has_backlog());
 
-        waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT);
+        waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT, WRITE_TIMEOUT);
         assert_eq!(proposed.try_recv().unwrap().err(), Some(errors::TIMED_OUT));
         assert_eq!(queued.try_recv().unwrap().err(), Some(errors::REFUSED));
         assert_eq!((waiters.pending_writes(), waiters.proposed_weight), (0, 0));

@@ -1,6 +1,6 @@
 //! Nodes that come and go.
 
-use tidewater_node::{Fatal, Role, StartError};
+use tidewater_node::{Fatal, NodeConfig, Role, StartError};
 use tidewater_storage::MemDisk;
 use tidewater_wire::errors;
 
@@ -72,15 +72,7 @@ async fn a_cluster_grows_from_one_node_and_outlives_it() {
 async fn the_wiped_first_node_of_a_grown_cluster_founds_no_second_one() {
     let mut cluster = Cluster::start(1).await;
     for name in ["second", "third"] {
-        let mut member = joiner(&cluster, name);
-        cluster
-            .node(0)
-            .add_member(member.urls(), false)
-            .await
-            .unwrap();
-        member.start();
-        cluster.members.push(member);
-        cluster.converge().await;
+        add(&mut cluster, name).await;
     }
     cluster.fill("key", 150).await;
     cluster.members[0].stop().await;
@@ -88,6 +80,92 @@ async fn the_wiped_first_node_of_a_grown_cluster_founds_no_second_one() {
     cluster.members[0].start();
     assert_eq!(cluster.node(0).cluster_id(), cluster.node(1).cluster_id());
     cluster.assert_holds("key", 150).await;
+}
+
+async fn add(cluster: &mut Cluster, name: &str) {
+    let mut member = joiner(cluster, name);
+    member.config.cluster_token = cluster.members[0].config.cluster_token.clone();
+    let added = cluster.node(0).add_member(member.urls(), false);
+    added.await.unwrap();
+    member.start();
+    cluster.members.push(member);
+    cluster.converge().await;
+}
+
+/// Three members. The first is stopped and wiped, and its flags name neither of the others.
+async fn with_first_wiped_and_its_peers_replaced(token: &str) -> Cluster {
+    let mut cluster = Cluster::start_with(2, |config| config.cluster_token = token.into()).await;
+    for name in ["third", "fourth"] {
+        add(&mut cluster, name).await;
+    }
+    let removed = cluster.node(0).remove_member(cluster.node(1).id());
+    removed.await.unwrap();
+    cluster.members.remove(1).stop().await;
+    cluster.fill("key", 150).await;
+    cluster.members[0].stop().await;
+    cluster.members[0].disk = MemDisk::new();
+    cluster
+}
+
+/// The flags then no longer give the cluster's id, as those of a member added later never do.
+fn name_an_unknown_peer(member: &mut Member) {
+    member.config.initial_cluster[1].1 = vec![fresh_url()];
+}
+
+#[tokio::test]
+async fn a_wiped_founder_rejoins_after_all_that_it_knew_were_replaced() {
+    let token = NodeConfig::default().cluster_token;
+    let mut cluster = with_first_wiped_and_its_peers_replaced(&token).await;
+    cluster.members[0].start();
+    cluster.assert_holds("key", 150).await;
+}
+
+#[tokio::test]
+async fn a_wiped_founder_and_an_emptied_former_member_found_no_second_cluster() {
+    let mut cluster = with_first_wiped_and_its_peers_replaced("ours").await;
+    let mut former = Member::new("former");
+    former.config = cluster.members[0].config.clone();
+    let (name, urls) = former.config.initial_cluster[1].clone();
+    former.config.name = name;
+    former.config.listen_peer_urls = urls.clone();
+    former.config.advertise_peer_urls = urls;
+    former.start();
+    cluster.members[0].start();
+    cluster.assert_holds("key", 150).await;
+}
+
+#[tokio::test]
+async fn a_wiped_joiner_rejoins_after_all_that_it_knew_were_replaced() {
+    let mut cluster = with_first_wiped_and_its_peers_replaced("ours").await;
+    cluster.members[0].config.cluster_state_existing = true;
+    name_an_unknown_peer(&mut cluster.members[0]);
+    cluster.members[0].start();
+    cluster.assert_holds("key", 150).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_dials_a_recycled_address_captures_no_founder() {
+    let mut cluster = with_first_wiped_and_its_peers_replaced("shared").await;
+    let mut stranger = cluster.members.remove(0);
+    name_an_unknown_peer(&mut stranger);
+    stranger.start();
+    assert_ne!(stranger.node().cluster_id(), cluster.node(0).cluster_id());
+}
+
+#[tokio::test]
+async fn a_cluster_that_dials_a_recycled_address_captures_no_joiner() {
+    let default = NodeConfig::default().cluster_token;
+    let attempt = async |theirs, ours: &str| {
+        let mut cluster = with_first_wiped_and_its_peers_replaced(theirs).await;
+        let mut stranger = cluster.members.remove(0);
+        name_an_unknown_peer(&mut stranger);
+        stranger.config.cluster_state_existing = true;
+        stranger.config.cluster_token = ours.into();
+        let started = tokio::task::spawn_blocking(move || stranger.try_start().err());
+        let error = started.await.unwrap();
+        assert!(matches!(error, Some(StartError::NoCluster { .. })));
+    };
+    tokio::join!(attempt("theirs", "ours"), attempt(&default, &default));
 }
 
 #[tokio::test]

@@ -40,6 +40,8 @@ fn tuning() -> Tuning {
         checkpoint_work: 300_000,
         log_bytes: 1024,
         reserve_bytes: 256 << 10,
+        // A slow machine must not turn a test's queued writes into refusals.
+        backlog_timeout: PATIENCE,
         log: LogOptions {
             segment_bytes: 32 << 10,
             ..LogOptions::default()
