@@ -28,7 +28,7 @@ Rejoining under a new id needs a change of membership, so a quorum and a new ide
 
 A folder from an earlier cluster with the same flags. It has the same cluster id, member ids and early terms, so it passed the survey and served the other cluster's data. The fault test found it. The first leader now commits a random lineage that every message carries.
 
-Flags that name only members that are gone. The fault test wiped a member after all the others in its `--initial-cluster` had been replaced. It asked the dead addresses for 20 s and stopped, while the real members dialled it. A founder would have waited for ever. An empty node that the named peers do not place now listens, and asks whoever dials it. Heeding any caller with the same token was the simple option, but most clusters share the default token, and one that still lists a recycled address would capture the node. So the flags must give the caller's cluster id or, for a node that must join, a token that someone chose. A founder listens even if its named peers answer as empty founders, since those may be retired machines. The price is half a second at a cluster's first start.
+Flags that name only members that are gone. The fault test wiped a member after all the others in its `--initial-cluster` had been replaced. It asked the dead addresses for 20 s and stopped, while the real members dialled it. An empty node that the named peers do not place now listens, and asks whoever dials it. Heeding any caller with the same token was the simple option, but most clusters share the default token, and one that still lists a recycled address would capture the node. So the flags must give the caller's cluster id or, for a node that must join, a token that someone chose. I expected a wiped founder to be stuck too, but it computes the right ids and its test passed without the change. It failed once a former member was also started empty, which makes a majority of the old flags, so founders listen as well. The price is half a second at a cluster's first start.
 
 ## Is each rule needed, and is it tested?
 
