@@ -80,3 +80,60 @@ The three fixes for overload changed the log's spare segments and the order of w
 The last row was a one-off test, and is not in the repository. The usual load writes at most 16 KiB at a time, so it may seldom reach the changed code. In this test, the node whose files were listed had a newest segment of only 2 or 3 MiB, out of 16, at every cut.
 
 Faults under TLS, the upgrade from `1ae0ada`, the planted bugs and the other tests at full size were not repeated.
+
+## The check of the lease clock and of full links
+
+It covers what changed after `ae8748e`, by a tester who wrote none of that code. Each row ran once, on a busy machine. No record showed a wrong answer or an early expiry. Three faults turned up.
+
+**One slow node held expiry far past the bound.** At `061fb3c` a node's lag included four times the queue that its pings showed. But followers ping mostly the leader, and replicas their source, so one slow link made most nodes lag. Slow disks also stopped the clock for good. The queue no longer counts, and a lag now slows the clock at most. The table has the seconds for which an abandoned 8 s lease stayed. The bound for a few slow nodes is 13.2.
+
+| Trouble | `ae8748e` | `061fb3c` | `651b4e4` |
+|---|---|---|---|
+| The leader's links take 75 ms each way | 8.9 | 34.8 | 8.8 |
+| The same with 270 ms | 15.4 | over 45 | 15.3 |
+| 75 ms at the source of both replicas, with three voters | 8.3 | 32.9 | 8.2 |
+| 270 ms at one follower | | 13.1 | 13.2 |
+| The source of four replicas is paused again and again | | 13.1 | 13.1 |
+| Two of five voters are paused again and again | | 13.2 | 13.1 |
+| Two of five voters send but do not hear | | 11.3 | 11.0 |
+| All four replicas are killed | | 10.2 | 10.3 |
+| 1,500 writers of 64 KiB, with syncs of 0.2 s | | 9.6 | 8.7 |
+| Every sync takes 0.3 s | 13.6 | 20.9 | 13.6 |
+| Every sync takes 0.7 s | 15.5 | 40.0 | 17.6 |
+| Every sync takes 1.2 s | 31.3 | over 45 | 46.9 |
+
+The last row is the stated price of a quarter speed. A leader with 270 ms links exceeds 13.2 s in the release too; probably its first commits stalled for 0.5 s, but I did not prove that. `TestOneSlowLinkDelaysExpiryOnlySoLong` fails on `061fb3c`.
+
+**A client with a password lost its session when it moved to a full link,** also on `ae8748e`. etcd's Go client logs in before every stream, and the login waited behind 291 new clients, so the renewal was never sent. Logins now skip the line. `TestFullLinkRenewsASessionThatMustLogIn` fails on `061fb3c`.
+
+**A wiped member could not rejoin once all the others in its flags had been replaced.** It asked only those addresses, and exited after 20 s.
+
+| What ran | Result |
+|---|---|
+| At `4cfca73`: 200 s of all faults; 2 replicas; seed 195501 | Passed: 34 rounds, 488,849 calls |
+| The same with 3 replicas, each start being this build or the release at random; seed 195502 | Passed: 32 rounds, 506,686 calls |
+| Changes of membership, wipes and blackouts; 3 voters, 4 replicas, no compaction; seed 195503 | **Failed**: the wiped member above |
+| At `c341a21`: 150 s of all faults with TLS; 3 replicas; seed 201201 | Passed: 23 rounds, 308,385 calls |
+| Ten kinds of fault with mixed builds; 2 replicas; seed 201202 | Passed: 21 rounds, 244,452 calls |
+| The tests of full links and late expiry, on two cores | Passed. Events were held for up to 3.3 s |
+| Known faults 1–8, 10–12, 16–21 and 25, and eight tests of load and mistakes, on four cores | Passed |
+
+Nothing ran at full size, and the planted bugs were not repeated. With mixed builds only safety and eventual expiry were checked, not the bound.
+
+### Mistakes in the new tests
+
+- The full-link test reported watches that "went quiet". It waited for 400 of them in turn while writes went on, and ran out of time; each had received an event within the last second. Writes now end first.
+- It also saw no long hold, because connections with few watches are hurried. Each now has nine.
+- The test of most nodes in trouble first delayed their links, which stopped counting as lag. It now starves them, and fails on the release, as it should.
+
+### Changes to other tests since `ae8748e`
+
+| Change | As strict? |
+|---|---|
+| The drill excuses one withdrawal for each Campaign call that was cut off | Stricter. Any lost connection used to excuse all of an instance's withdrawals. |
+| `consensus::lease_clock` | The release's stories keep their assertions. Three new ones were rewritten when the rules changed, each to match `docs/guarantees.md`. |
+| The simulator's overloaded nodes, and its check of late expiry | Added. The figures that nodes report are made up, so the apply thread's own timing is not simulated. |
+| The turnstile's tests of sending away and of waivers are gone | Matched by a stated change. Only clients that check health are sent away, and a moved client's other calls take a turn. The gates' tests and the full-link test check both. |
+| `status_finds_every_member_and_fails_if_one_is_down` waits for success, not for three lines | Yes. It still requires three. |
+| `TestTroubledNodesDelayExpiryOnlySoLong` looks every 20 ms, not between pauses | Yes. The faults and the limit are the same. On two cores that limit is 3 s over the bound, as before. |
+| The lane's tests, the drill's scenarios, `etcdctl`'s tests | Code moved, and cases were added. |
