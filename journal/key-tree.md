@@ -39,7 +39,7 @@ The weak case is the middle of a queue whose key order is unrelated to its age: 
 
 ## Where it stands
 
-`cargo bench -p tidewater-state`, at raised priority on the loaded machine:
+`cargo bench -p tidewater-state`, at raised priority on the loaded machine, before [searches were batched](apply.md):
 
 | | |
 |---|---|

@@ -2,7 +2,8 @@
 //!
 //! The entries are made up and come in real time. The rest is a node's: history is indexed and
 //! sealed, checkpoints hold snapshots, and two threads follow the change feed. It writes about
-//! 6 GB to `TMPDIR`. The final hash depends only on the number of instances.
+//! 6 GB to `TMPDIR`. Set `_RJEM_MALLOC_CONF=thp:always` for huge pages, which the server uses.
+//! The final hash depends only on the number of instances.
 
 use std::{
     hint::black_box,

@@ -10,6 +10,9 @@
 //! it asks about. That is one path at either end of a queue, and anywhere in a queue whose keys
 //! rise with time, as they do when the store picks the lease ids. In the middle of a shuffled
 //! queue it reads every leaf's revisions, though never a record.
+//!
+//! A large tree's searches cost little but cache misses. [`heads`] spares some, and [`batch`]
+//! overlaps the rest.
 
 mod batch;
 mod heads;
