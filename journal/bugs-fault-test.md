@@ -106,7 +106,7 @@ The last row is the stated price of a quarter speed. A leader with 270 ms links 
 
 **A client with a password lost its session when it moved to a full link,** also on `ae8748e`. etcd's Go client logs in before every stream, and the login waited behind 291 new clients, so the renewal was never sent. Logins now skip the line. `TestFullLinkRenewsASessionThatMustLogIn` fails on `061fb3c`.
 
-**A wiped member could not rejoin once all the others in its flags had been replaced.** It asked only those addresses, and exited after 20 s.
+**A wiped member could not rejoin once all the others in its flags had been replaced.** It asked only those addresses, and exited after 20 s. It now also asks the members that dial it. A member that was added later needs a cluster token other than the default for that, as the test's clusters have.
 
 | What ran | Result |
 |---|---|
@@ -117,6 +117,10 @@ The last row is the stated price of a quarter speed. A leader with 270 ms links 
 | Ten kinds of fault with mixed builds; 2 replicas; seed 201202 | Passed: 21 rounds, 244,452 calls |
 | The tests of full links and late expiry, on two cores | Passed. Events were held for up to 3.3 s |
 | Known faults 1–8, 10–12, 16–21 and 25, and eight tests of load and mistakes, on four cores | Passed |
+| At `f011a8b`: seed 195503 again, which wiped the same member after the same removals | Passed: 40 rounds, 369,936 calls |
+| 180 s of replacements and wipes; 3 voters, 1 replica; seed 201601 | Passed: 27 rounds, 150,900 calls |
+| 180 s of all faults; 2 replicas; seed 201602 | Passed: 28 rounds, 347,456 calls |
+| The tests of full links, late expiry, folders, backups and a node that starts alone; known faults 20 and 22 | Passed |
 
 Nothing ran at full size, and the planted bugs were not repeated. With mixed builds only safety and eventual expiry were checked, not the bound.
 
@@ -136,4 +140,5 @@ Nothing ran at full size, and the planted bugs were not repeated. With mixed bui
 | The turnstile's tests of sending away and of waivers are gone | Matched by a stated change. Only clients that check health are sent away, and a moved client's other calls take a turn. The gates' tests and the full-link test check both. |
 | `status_finds_every_member_and_fails_if_one_is_down` waits for success, not for three lines | Yes. It still requires three. |
 | `TestTroubledNodesDelayExpiryOnlySoLong` looks every 20 ms, not between pauses | Yes. The faults and the limit are the same. On two cores that limit is 3 s over the bound, as before. |
+| The node's cluster tests let a queued write wait as long as the test does, not 4 s | **Looser**, with no change of promise. None of them asserted that refusal, but a write that waited over 4 s used to fail them. |
 | The lane's tests, the drill's scenarios, `etcdctl`'s tests | Code moved, and cases were added. |
