@@ -27,7 +27,9 @@ async fn a_write_on_any_node_is_read_on_every_node() {
 
 #[tokio::test]
 async fn writes_apply_in_the_order_of_the_calls_and_renewals_overtake() {
-    let cluster = Cluster::start(3).await;
+    // A slow machine must not turn the queued writes into refusals.
+    let cluster =
+        Cluster::start_members(3, |member| member.tuning.backlog_timeout = PATIENCE).await;
     let node = cluster.node((cluster.leader().await + 1) % 3);
     let grant = pb::LeaseGrantRequest { id: 7, ttl: 600 };
     run(node, Op::LeaseGrant(grant)).await.unwrap();

@@ -14,7 +14,7 @@ use tidewater_state::{Caller, Op, Proposal};
 use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, Query, StorageError};
 use tidewater_wire::{KeyRange, Revision, Status, pb};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub members: Vec<Member>,
@@ -22,6 +22,7 @@ pub struct Cluster {
 
 pub struct Member {
     pub config: NodeConfig,
+    pub tuning: Tuning,
     pub disk: MemDisk,
     pub node: Option<Node>,
 }
@@ -40,8 +41,6 @@ fn tuning() -> Tuning {
         checkpoint_work: 300_000,
         log_bytes: 1024,
         reserve_bytes: 256 << 10,
-        // A slow machine must not turn a test's queued writes into refusals.
-        backlog_timeout: PATIENCE,
         log: LogOptions {
             segment_bytes: 32 << 10,
             ..LogOptions::default()
@@ -71,6 +70,7 @@ impl Member {
         };
         Self {
             config,
+            tuning: tuning(),
             disk: MemDisk::new(),
             node: None,
         }
@@ -85,7 +85,8 @@ impl Member {
     }
 
     pub fn try_start(&self) -> Result<Node, StartError> {
-        Node::start_on(self.config.clone(), Disks::new(self.disk.disk())?, tuning())
+        let disks = Disks::new(self.disk.disk())?;
+        Node::start_on(self.config.clone(), disks, self.tuning.clone())
     }
 
     pub fn start(&mut self) {
@@ -121,6 +122,10 @@ impl Cluster {
     }
 
     pub async fn start_with(size: usize, adjust: impl Fn(&mut NodeConfig)) -> Self {
+        Self::start_members(size, |member| adjust(&mut member.config)).await
+    }
+
+    pub async fn start_members(size: usize, adjust: impl Fn(&mut Member)) -> Self {
         let mut members: Vec<_> = (0..size).map(|n| Member::new(&format!("n{n}"))).collect();
         let founders = members
             .iter()
@@ -128,7 +133,7 @@ impl Cluster {
         let founders: Vec<_> = founders.collect();
         for member in &mut members {
             member.config.initial_cluster = founders.clone();
-            adjust(&mut member.config);
+            adjust(member);
             member.start();
         }
         let cluster = Self { members };
