@@ -102,7 +102,7 @@ It covers what changed after `ae8748e`, by a tester who wrote none of that code.
 | Every sync takes 0.7 s | 15.5 | 40.0 | 17.6 |
 | Every sync takes 1.2 s | 31.3 | over 45 | 46.9 |
 
-The last row is the stated price of a quarter speed. A leader with 270 ms links exceeds 13.2 s in the release too; probably its first commits stalled for 0.5 s, but I did not prove that. `TestOneSlowLinkDelaysExpiryOnlySoLong` fails on `061fb3c`.
+The last row is the stated price of a quarter speed. A leader with 270 ms links exceeds 13.2 s in the release too. The first guess, that commits stalled for 0.5 s, was wrong: entries commit steadily, and `tidewater_expiry_lag_seconds` rises by just the budget. The 13.2 s assumes the least slack. Here a renewal takes 0.54 s, so the slack is 1.1 s, and the budget regains a quarter of that too, which makes 14.4 s. Polled on the leader without a round trip, the lease went after 11.4, 13.5 and 14.4 s. The table's figure also includes the poll, at 0.54 s a call. The stated bound now names the slack. `TestOneSlowLinkDelaysExpiryOnlySoLong` fails on `061fb3c`.
 
 **A client with a password lost its session when it moved to a full link,** also on `ae8748e`. etcd's Go client logs in before every stream, and the login waited behind 291 new clients, so the renewal was never sent. Logins now skip the line. `TestFullLinkRenewsASessionThatMustLogIn` fails on `061fb3c`.
 
