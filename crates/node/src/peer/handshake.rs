@@ -166,7 +166,8 @@ impl Credentials {
 
     /// The URL of a caller who expects a member to be listening here. It gets no answer.
     pub(super) async fn overhear(&self, socket: TcpStream, secure: bool) -> Option<Url> {
-        let (_, hello) = self.hear(socket, secure).await.ok()?;
+        let heard = timeout(GREETING_TIMEOUT, self.hear(socket, secure)).await;
+        let (_, hello) = heard.ok()?.ok()?;
         hello.url.parse().ok().filter(|_| hello.to != 0)
     }
 

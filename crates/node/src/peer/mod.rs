@@ -19,9 +19,10 @@ pub use mesh::{Arrival, Mesh};
 use parking_lot::Mutex;
 pub use queueing::Queueing;
 use tidewater_wire::{NodeId, Url};
-
-/// How many of those that dial it an empty node calls back. Each takes a thread.
-const MAX_OVERHEARD: usize = 16;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, timeout_at},
+};
 
 /// A runtime that runs only on the thread that blocks on it.
 pub fn new_runtime() -> io::Result<tokio::runtime::Runtime> {
@@ -49,22 +50,18 @@ impl Listener {
         })
     }
 
-    /// Listens for as long as it takes running members to dial again, and returns their URLs.
+    /// Listens for as long as it takes running members to dial again, and returns a URL for each
+    /// call. One that has connected in that time is heard out.
     pub fn await_members(self, credentials: &Credentials) -> io::Result<Vec<Url>> {
-        let mut urls = Vec::new();
-        let listening = async {
+        new_runtime()?.block_on(async {
             let listener = tokio::net::TcpListener::from_std(self.socket)?;
-            while urls.len() < MAX_OVERHEARD {
-                let (socket, _) = listener.accept().await?;
-                let url = credentials.overhear(socket, self.secure).await;
-                urls.extend(url.filter(|url| !urls.contains(url)));
+            let (mut calls, end) = (JoinSet::new(), Instant::now() + mesh::SLOWEST_REDIAL * 2);
+            while let Ok(accepted) = timeout_at(end, listener.accept()).await {
+                let (socket, credentials) = (accepted?.0, credentials.clone());
+                calls.spawn(async move { credentials.overhear(socket, self.secure).await });
             }
-            io::Result::Ok(())
-        };
-        let heard = new_runtime()?
-            .block_on(async { tokio::time::timeout(mesh::SLOWEST_REDIAL * 2, listening).await });
-        heard.unwrap_or(Ok(()))?;
-        Ok(urls)
+            Ok(calls.join_all().await.into_iter().flatten().collect())
+        })
     }
 }
 

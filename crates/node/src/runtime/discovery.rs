@@ -16,11 +16,15 @@ use crate::{
 /// How long a node that must join keeps asking before it gives up.
 const JOIN_PATIENCE: Duration = Duration::from_secs(20);
 const JOIN_RETRY: Duration = Duration::from_millis(250);
+/// How many of those that dial it an empty node calls back. Each takes a thread.
+const MAX_CALLED_BACK: usize = 16;
 
 /// Asks the peers, all at once, who this empty node is.
 pub fn discover(config: &NodeConfig, credentials: Credentials) -> Result<Identity, StartError> {
     let named = parse_urls(&config.contact_urls())?;
     let (caller, started) = (Caller::new(credentials), Instant::now());
+    // Members that have dialled this node, and have yet to say who they are.
+    let mut unanswered = Vec::new();
     loop {
         let answers = describe_all(&caller, &named);
         let mut reason = answers
@@ -36,32 +40,45 @@ pub fn discover(config: &NodeConfig, credentials: Credentials) -> Result<Identit
 
         // The flags may name only members that have since been replaced, or none at all. If this
         // is a wiped member, its peers are dialling it, and it must not found a second cluster.
-        let dialling = await_members(config, &caller.credentials)?;
-        for peer in describe_all(&caller, &dialling).into_iter().flatten() {
-            if peer.may_claim(config) {
-                peers.push(peer);
-            } else {
-                reason = Some(format!(
-                    "cluster {} dials this node, but the flags do not show that it is the right \
-                     one; if it is, add one of its members to --initial-cluster",
-                    peer.cluster
-                ));
+        let mut dialling = std::mem::take(&mut unanswered);
+        for url in await_members(config, &caller.credentials)? {
+            if dialling.len() < MAX_CALLED_BACK && !dialling.contains(&url) {
+                dialling.push(url);
             }
         }
-        match Identity::choose(config, peers, rand::random()) {
-            Err(StartError::NoCluster {
-                urls,
-                reason: general,
-            }) => {
-                let reason = reason.unwrap_or(general);
-                let nobody_to_ask = named.is_empty() && dialling.is_empty();
-                if nobody_to_ask || started.elapsed() > JOIN_PATIENCE {
-                    return Err(StartError::NoCluster { urls, reason });
+        for (url, answer) in dialling.iter().zip(describe_all(&caller, &dialling)) {
+            match answer {
+                Ok(peer) if peer.may_claim(config) => peers.push(peer),
+                Ok(peer) => {
+                    reason = Some(format!(
+                        "cluster {} dials this node, but the flags do not show that it is the \
+                         right one; if it is, add one of its members to --initial-cluster",
+                        peer.cluster
+                    ));
                 }
-                std::thread::sleep(JOIN_RETRY);
+                // A fellow founder. The survey waits for those.
+                Err(_) if named.contains(url) => {}
+                Err(error) => {
+                    reason = Some(format!(
+                        "{url} dials this node but does not answer: {error}"
+                    ));
+                    unanswered.push(url.clone());
+                }
             }
-            chosen => return chosen,
         }
+        let (urls, general) = match Identity::choose(config, peers, rand::random()) {
+            Ok(identity) if identity.founder && !unanswered.is_empty() => {
+                (unanswered[0].to_string(), String::new())
+            }
+            Err(StartError::NoCluster { urls, reason }) => (urls, reason),
+            chosen => return chosen,
+        };
+        let nobody_to_ask = named.is_empty() && dialling.is_empty();
+        if nobody_to_ask || started.elapsed() > JOIN_PATIENCE {
+            let reason = reason.unwrap_or(general);
+            return Err(StartError::NoCluster { urls, reason });
+        }
+        std::thread::sleep(JOIN_RETRY);
     }
 }
 

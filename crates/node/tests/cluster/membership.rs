@@ -1,5 +1,10 @@
 //! Nodes that come and go.
 
+use std::{
+    net::TcpStream,
+    time::{Duration, Instant},
+};
+
 use tidewater_node::{Fatal, NodeConfig, Role, StartError};
 use tidewater_storage::MemDisk;
 use tidewater_wire::errors;
@@ -82,11 +87,53 @@ async fn the_wiped_first_node_of_a_grown_cluster_founds_no_second_one() {
     cluster.assert_holds("key", 150).await;
 }
 
+async fn grown_to_two_and_first_wiped() -> (Member, Member) {
+    let mut cluster = Cluster::start(1).await;
+    add(&mut cluster, "second").await;
+    let (second, mut first) = (cluster.members.remove(1), cluster.members.remove(0));
+    first.stop().await;
+    first.disk = MemDisk::new();
+    (first, second)
+}
+
+#[tokio::test]
+async fn a_wiped_first_node_waits_for_a_member_that_dials_it_and_does_not_answer() {
+    let (first, mut second) = grown_to_two_and_first_wiped().await;
+    second.stop().await;
+    second.config.listen_peer_urls = vec![fresh_url()];
+    second.start();
+    let started = tokio::task::spawn_blocking(move || first.try_start().unwrap());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    second.stop().await;
+    second.config.listen_peer_urls = second.urls();
+    second.start();
+    let first = started.await.unwrap();
+    assert_eq!(first.cluster_id(), second.node().cluster_id());
+}
+
+#[tokio::test]
+async fn a_caller_that_says_nothing_hides_no_member_from_a_wiped_first_node() {
+    let (first, second) = grown_to_two_and_first_wiped().await;
+    let address = first.urls()[0].replace("http://", "");
+    let started = tokio::task::spawn_blocking(move || first.try_start().unwrap());
+    let _silent = std::iter::repeat_with(|| TcpStream::connect(&address))
+        .take_while(|_| !started.is_finished())
+        .find_map(Result::ok);
+    let first = started.await.unwrap();
+    assert_eq!(first.cluster_id(), second.node().cluster_id());
+}
+
 async fn add(cluster: &mut Cluster, name: &str) {
     let mut member = joiner(cluster, name);
     member.config.cluster_token = cluster.members[0].config.cluster_token.clone();
-    let added = cluster.node(0).add_member(member.urls(), false);
-    added.await.unwrap();
+    // The last to join may serve before the leader knows that it is sound, or miss a roll call.
+    let started = Instant::now();
+    while let Err(error) = cluster.node(0).add_member(member.urls(), false).await {
+        assert_eq!(error, errors::MEMBER_NOT_ENOUGH_STARTED);
+        assert!(started.elapsed() < PATIENCE, "cannot add {name}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     member.start();
     cluster.members.push(member);
     cluster.converge().await;
