@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use super::{connection::Connection, shard::Shard, turnstile::Turnstile};
+use crate::counted::Counted;
 
 /// Less than clients allow for connecting.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(1);
@@ -162,7 +163,8 @@ enum Ruling {
 #[derive(Default)]
 pub(crate) struct Passage {
     outcome: OnceCell<Outcome>,
-    has_queued: Cell<bool>,
+    /// A connection whose calls were cancelled must not be left with a ruling for its next one.
+    waiting_calls: Cell<usize>,
     ruling: Cell<Option<Ruling>>,
     ruled: Notify,
 }
@@ -179,7 +181,7 @@ impl Passage {
     }
 
     fn is_new_and_in_line(&self) -> bool {
-        self.has_queued.get() && self.ruling.get().is_none() && !self.outcome.initialized()
+        self.waiting_calls.get() > 0 && self.ruling.get().is_none() && !self.outcome.initialized()
     }
 
     fn rule(&self, ruling: Ruling) {
@@ -188,7 +190,7 @@ impl Passage {
     }
 
     async fn pass(&self, turnstile: &Turnstile) -> Outcome {
-        self.has_queued.set(true);
+        let _counted = Counted::among(&self.waiting_calls);
         let wait = async || {
             loop {
                 match self.ruling.get() {
@@ -246,6 +248,19 @@ mod tests {
             [Some(Err(SHORT_WAIT)); 2]
         );
         assert!(!passage.is_new_and_in_line() && !passage.is_passed());
+    }
+
+    #[tokio::test]
+    async fn a_client_is_in_line_only_until_its_last_call_is_cancelled() {
+        let (turnstile, passage) = (Turnstile::default(), Passage::default());
+        let [mut first, mut second] = [(); 2].map(|()| Box::pin(passage.pass(&turnstile)));
+        assert_eq!((&mut first).now_or_never(), None);
+        assert_eq!((&mut second).now_or_never(), None);
+        drop(first);
+        assert_eq!((&mut second).now_or_never(), None);
+        assert!(passage.is_new_and_in_line() && turnstile.waiting() == 1);
+        drop(second);
+        assert!(!passage.is_new_and_in_line() && turnstile.waiting() == 0);
     }
 
     #[test]
