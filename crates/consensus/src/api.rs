@@ -168,7 +168,8 @@ pub enum Fate {
     Unknown,
 }
 
-/// Where the apply thread's time went, over some entries.
+/// Where the apply thread's CPU time went, over some entries. By the wall clock, each moment that a
+/// busy host took from any of many nodes would pass for work, and slow the expiry for all.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ApplyTime {
     /// How far they moved the lease clock.

@@ -6,12 +6,9 @@
 //! so 1 ms of the clock needs                     4 ms
 //! ```
 //!
-//! Unlike a lag, that figure does not depend on how fast the clock now runs, so it holds steady
-//! however late it reaches the leader. It is next to nothing while few leases end, so a flood of
-//! writes alone slows no expiry.
-//!
-//! On a busy host it is also noisy and too high, and the leader heeds the worst of many. So a node
-//! asks for all of it only while entries do wait for its thread.
+//! Unlike a lag, that figure does not depend on how fast the clock now runs. So it holds steady
+//! however late it reaches the leader, and no queue has to stand to keep it up. It is next to
+//! nothing while few leases end, so a flood of writes alone slows no expiry.
 
 use std::time::Duration;
 
@@ -21,7 +18,7 @@ use crate::ApplyTime;
 const FULL_USE: f64 = 0.9;
 /// Expiry gets this much of the thread however much else there is to do.
 const LEAST_SHARE: f64 = 0.25;
-/// Room is left to work off a queue in about this long.
+/// A queue this long doubles the need. That also covers a thread that has to wait for a core.
 const CATCH_UP: Duration = Duration::from_millis(250);
 /// The cost of expiry is averaged over this much of the lease clock. Leases that were renewed in one
 /// round end together, and a shorter view would take the gap between two rounds for the end.
@@ -29,20 +26,11 @@ const EXPIRY_MEMORY: Duration = Duration::from_millis(30);
 /// Other work is averaged over this much real time.
 const WORK_MEMORY: Duration = Duration::from_millis(250);
 
-/// A node whose entries have lately waited this long asks for all that it needs.
-const BEHIND: Duration = Duration::from_millis(40);
-/// One whose entries do not wait asks for this part.
-const UNHURRIED: f64 = 0.5;
-/// But no less than this if it needs more, so that it is still counted among the loaded.
-const JUST_LOADED: f64 = 1.125;
-
 #[derive(Default)]
 pub struct ApplyMeter {
     expiring: Average,
     other_work: Average,
     waited: Duration,
-    /// How much of [`BEHIND`] entries have lately waited.
-    behind: Average,
     reported_at: Duration,
 }
 
@@ -58,17 +46,12 @@ impl ApplyMeter {
         self.expiring
             .add(time.expiring, time.advance, EXPIRY_MEMORY);
         self.waited = time.waited;
-        let behind = passed.mul_f64(time.waited.div_duration_f64(BEHIND));
-        self.behind.add(behind, passed, WORK_MEMORY);
     }
 
     /// The seconds that this node needs for each second of the lease clock.
     pub fn need(&self) -> f64 {
-        let share = FULL_USE - self.other_work.0 - self.waited.div_duration_f64(CATCH_UP);
-        let need = self.expiring.0 / share.max(LEAST_SHARE);
-        let behind = self.behind.0.max(self.waited.div_duration_f64(BEHIND));
-        let unhurried = (need * UNHURRIED).max(need.min(JUST_LOADED));
-        unhurried + (need - unhurried) * behind.min(1.0)
+        let share = LEAST_SHARE.max(FULL_USE - self.other_work.0);
+        self.expiring.0 / share * (1.0 + self.waited.div_duration_f64(CATCH_UP))
     }
 }
 

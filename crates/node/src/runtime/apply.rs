@@ -47,7 +47,7 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
     for job in jobs {
         match job {
             Job::Entries(entries, queued) => {
-                let mut announced = Instant::now();
+                let (mut announced, mut used) = (Instant::now(), cpu_time());
                 while shared.store.history.is_backlogged() && shared.pause(BACKLOG_PAUSE) {}
                 let started = Instant::now();
                 shared
@@ -57,11 +57,11 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
                 while let Some(entry) = entries.next() {
                     let time = &mut announcer.time;
                     time.advance += entry.advance;
-                    time.expiring +=
-                        applier.apply(entry, &mut announcer.outcomes, || shared.now())?;
+                    time.expiring += applier.apply(entry, &mut announcer.outcomes, cpu_time)?;
                     let now = Instant::now();
                     if now - announced > ANSWER_INTERVAL || entries.peek().is_none() {
-                        (time.busy, time.waited) = (now - announced, announced - queued);
+                        let used_before = std::mem::replace(&mut used, cpu_time());
+                        (time.busy, time.waited) = (used - used_before, announced - queued);
                         announcer.announce();
                         announced = now;
                     }
@@ -83,6 +83,12 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
         }
     }
     Ok(())
+}
+
+/// What the calling thread has used.
+fn cpu_time() -> Duration {
+    let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    used.try_into().expect("it is not negative")
 }
 
 struct Announcer<'a> {
