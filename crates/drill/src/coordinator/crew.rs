@@ -1,5 +1,7 @@
 //! The coordinator's side of its generators, whether it started them or they joined.
 
+use std::io;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -10,9 +12,9 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tidewater_cluster::Process;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, interval_at, sleep, timeout};
 
 use super::Run;
 use crate::args::{ASSIGNMENT_VARIABLE, Part};
@@ -22,8 +24,23 @@ use crate::generator::Assignment;
 use crate::meeting::{self, Cue, Progress, Remark, TIME_EXCHANGES};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(30);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 const EVIDENCE_LIMIT: Duration = Duration::from_secs(180);
 const LIFE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Generators stand in the backlog while data is loaded. One that found it full could take itself
+/// for connected, and greet too late. The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
 
 pub struct Crew {
     // First, so that they are killed before they can complain of a closed connection.
@@ -49,6 +66,7 @@ impl Crew {
         }
         let mut joined: Vec<Option<TcpStream>> = (0..size).map(|_| None).collect();
         let mut greetings = FuturesUnordered::new();
+        let mut reminders = interval_at(Instant::now() + REMINDER_INTERVAL, REMINDER_INTERVAL);
         while joined.iter().any(Option::is_none) {
             tokio::select! {
                 accepted = listener.accept() => greetings.push(timeout(GREETING_LIMIT, greet(run, accepted?.0, size))),
@@ -56,6 +74,7 @@ impl Crew {
                     Ok((part, stream)) => ensure!(joined[part.index as usize].replace(stream).is_none(), "two generators are part {}/{size}", part.index + 1),
                     Err(error) => run.status.announce(format!("turned a connection away: {error:#}")),
                 },
+                _ = reminders.tick() => run.status.announce(name_missing(&joined)),
                 () = sleep(LIFE_CHECK_INTERVAL) => {
                     run.status.show(format!("{} of {size} generators", joined.iter().flatten().count()));
                     for process in &mut processes {
@@ -121,6 +140,17 @@ impl Crew {
             .into_iter()
             .collect()
     }
+}
+
+fn name_missing<T>(joined: &[Option<T>]) -> String {
+    let missing = (1..).zip(joined).filter(|(_, joined)| joined.is_none());
+    let parts: Vec<_> = missing.map(|(part, _)| part.to_string()).collect();
+    let first = parts[..parts.len().min(5)].join(", part ");
+    format!(
+        "still waiting for {} of {}, such as part {first}",
+        parts.len(),
+        joined.len()
+    )
 }
 
 fn spawn(run: &Run<'_>, listener: &TcpListener, part: Part) -> anyhow::Result<Process> {
@@ -193,5 +223,26 @@ async fn listen(
                 bail!("generator {} spoke out of turn", index + 1)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn hundreds_of_generators_can_connect_before_any_is_accepted() {
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        for _ in 0..300 {
+            let connecting = timeout(GREETING_LIMIT, TcpStream::connect(address));
+            connecting.await.expect("the backlog is full").unwrap();
+        }
+    }
+
+    #[test]
+    fn missing_generators_are_named_as_on_their_command_lines() {
+        let message = name_missing(&[Some(()), None, Some(()), None]);
+        assert_eq!(message, "still waiting for 2 of 4, such as part 2, part 4");
     }
 }

@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::DrillArgs;
@@ -92,9 +91,7 @@ async fn run_all(
     status: &Status,
 ) -> anyhow::Result<ExitCode> {
     let address = args.split.listen.unwrap_or(([127, 0, 0, 1], 0).into());
-    let listener = TcpListener::bind(address)
-        .await
-        .with_context(|| format!("cannot listen on {address}"))?;
+    let listener = crew::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     let mut reports = Vec::new();
     for shape in shapes {
         let workload = shape.workload;
