@@ -175,7 +175,7 @@ impl Node {
             oldest_revision: store.history.oldest(),
             backfilling: !store.history.gaps().is_empty(),
             disk_full: store.is_short_of_space(),
-            apply_lag: Duration::from_micros(shared.apply_lag_micros.load(Relaxed)),
+            apply_lag: self.apply_lag(),
         }
     }
 
@@ -190,6 +190,11 @@ impl Node {
         let mut report = self.shared.front_end.lock();
         let (worst, any_clients) = report.unwrap_or_default();
         *report = Some((worst.max(lag), any_clients || has_clients));
+    }
+
+    /// How long committed entries last waited to be applied.
+    pub fn apply_lag(&self) -> Duration {
+        Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))
     }
 
     /// How long this machine's packets now stand in a queue, beyond the network's usual delay.

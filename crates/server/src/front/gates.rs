@@ -4,7 +4,8 @@
 //! a second whether the node is alive moves more packets in line than it will once it is up, so
 //! thousands of them fill a link by themselves, and the line never moves. On a full link, such a
 //! client is given a time to come back, and its connection is closed. Clients that wait in
-//! silence keep their places, which suits those that ignore hints.
+//! silence keep their places, which suits those that ignore hints. A node that is behind the log
+//! does the same, since its line hardly moves and the client will come back to another node.
 //!
 //! A client that brings a session from a failed node renews at once. Resuming its watches takes
 //! several times the packets, and a whole node's clients doing that together would make the link
@@ -121,15 +122,30 @@ impl Connection {
     }
 
     pub fn note_health_check(&self) {
-        let gates = &self.shard.gates;
+        let (shard, gates) = (&self.shard, &self.shard.gates);
         if self.passage.is_new_and_in_line()
-            && let Some(pause) = self.shard.congestion.admission_pause()
-            && pause * gates.entrance.waiting() as u32 > SHORT_WAIT
+            && let Some(pause) = spacing_of_long_line(
+                gates.entrance.waiting(),
+                shard.congestion.admission_pause(),
+                shard.node().apply_lag(),
+            )
         {
             let appointment = gates.appointments.book(Instant::now(), pause);
             self.passage.rule(Ruling::ComeBackIn(appointment));
         }
     }
+}
+
+/// How far apart new clients get in, if the line is one that they had better leave. One that is
+/// long only because the shard is busy moves as fast as any other node's would.
+fn spacing_of_long_line(
+    waiting: usize,
+    pause_for_link: Option<Duration>,
+    apply_lag: Duration,
+) -> Option<Duration> {
+    let pause_for_lag = (apply_lag >= LONGEST_CONGESTION_WAIT).then_some(LONGEST_CONGESTION_WAIT);
+    let pause = pause_for_link.max(pause_for_lag);
+    pause.filter(|&pause| pause * waiting as u32 > SHORT_WAIT)
 }
 
 /// Hands out times to come back, at about the pace at which clients are let in.
@@ -213,6 +229,17 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn only_a_full_link_or_a_lagging_node_makes_a_line_worth_leaving() {
+        let millis = Duration::from_millis;
+        let is_long = |waiting, pause_for_link: Option<u64>, apply_lag| {
+            spacing_of_long_line(waiting, pause_for_link.map(millis), millis(apply_lag)).is_some()
+        };
+        assert!(!is_long(10_000, None, 400));
+        assert!(!is_long(100, Some(10), 0) && is_long(101, Some(10), 0));
+        assert!(!is_long(2, None, 2_000) && is_long(3, None, 500));
+    }
 
     #[tokio::test]
     async fn a_client_with_a_session_waits_for_a_turn_but_gets_the_next() {
