@@ -38,6 +38,9 @@ const LONGEST_CONGESTION_WAIT: Duration = Duration::from_millis(500);
 const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// Appointments are no further apart, since the pause at a storm's height does not last.
 const LONGEST_SPACING: Duration = Duration::from_millis(8);
+/// About what a starting client costs a shard. If every node lags, those that were sent away come
+/// back as fast as they could have been let in once it ends.
+const TIME_TO_START: Duration = Duration::from_millis(2);
 const FURTHEST_APPOINTMENT: Duration = Duration::from_secs(20);
 
 /// With this many ended connections waiting, a few are cleared away between rests.
@@ -124,28 +127,29 @@ impl Connection {
     pub fn note_health_check(&self) {
         let (shard, gates) = (&self.shard, &self.shard.gates);
         if self.passage.is_new_and_in_line()
-            && let Some(pause) = spacing_of_long_line(
+            && let Some(spacing) = spacing_of_appointments(
                 gates.entrance.waiting(),
                 shard.congestion.admission_pause(),
                 shard.node().apply_lag(),
             )
         {
-            let appointment = gates.appointments.book(Instant::now(), pause);
+            let appointment = gates.appointments.book(Instant::now(), spacing);
             self.passage.rule(Ruling::ComeBackIn(appointment));
         }
     }
 }
 
-/// How far apart new clients get in, if the line is one that they had better leave. One that is
-/// long only because the shard is busy moves as fast as any other node's would.
-fn spacing_of_long_line(
+/// How far apart the appointments should be, if the line is one that clients had better leave. One
+/// that is long only because the shard is busy moves as fast as any other node's would.
+fn spacing_of_appointments(
     waiting: usize,
     pause_for_link: Option<Duration>,
     apply_lag: Duration,
 ) -> Option<Duration> {
-    let pause_for_lag = (apply_lag >= LONGEST_CONGESTION_WAIT).then_some(LONGEST_CONGESTION_WAIT);
-    let pause = pause_for_link.max(pause_for_lag);
-    pause.filter(|&pause| pause * waiting as u32 > SHORT_WAIT)
+    let is_long = |pause: Duration| pause * waiting as u32 > SHORT_WAIT;
+    let lags = apply_lag >= LONGEST_CONGESTION_WAIT && is_long(LONGEST_CONGESTION_WAIT);
+    let for_link = pause_for_link.filter(|&pause| is_long(pause));
+    for_link.or(lags.then_some(TIME_TO_START))
 }
 
 /// Hands out times to come back, at about the pace at which clients are let in.
@@ -233,12 +237,14 @@ mod tests {
     #[test]
     fn only_a_full_link_or_a_lagging_node_makes_a_line_worth_leaving() {
         let millis = Duration::from_millis;
-        let is_long = |waiting, pause_for_link: Option<u64>, apply_lag| {
-            spacing_of_long_line(waiting, pause_for_link.map(millis), millis(apply_lag)).is_some()
+        let spacing = |waiting, pause_for_link: Option<u64>, apply_lag| {
+            spacing_of_appointments(waiting, pause_for_link.map(millis), millis(apply_lag))
         };
-        assert!(!is_long(10_000, None, 400));
-        assert!(!is_long(100, Some(10), 0) && is_long(101, Some(10), 0));
-        assert!(!is_long(2, None, 2_000) && is_long(3, None, 500));
+        assert_eq!(spacing(10_000, None, 400), None);
+        assert_eq!(spacing(200, Some(5), 0), None);
+        assert_eq!(spacing(201, Some(5), 2_000), Some(millis(5)));
+        assert_eq!(spacing(2, None, 2_000), None);
+        assert_eq!(spacing(3, None, 500), Some(TIME_TO_START));
     }
 
     #[tokio::test]
