@@ -22,7 +22,7 @@ All figures are from a shared 32-core AMD EPYC virtual machine with other builds
 | First or predecessor among 40,000 | 2.1 ms | 4.4 ms | 1.7 to 3.3 µs; 162 µs at worst |
 | Build from sorted pieces in parallel | no | no | yes |
 
-Point operations are the same in all three, because cache and TLB misses are nearly all of their cost. The other rows decided it. `imbl` is still used for leases and users, which need none of those.
+Point operations are the same in all three, because cache and TLB misses are nearly all of their cost. The other rows decided it. `imbl` stayed for the smaller maps, which need none of those. Leases later got [pages of their own](apply.md).
 
 ## Finding the predecessor
 

@@ -53,6 +53,22 @@ The median's pace gains little, because the median applies the starts too, and h
 their clients. Making new clients wait was worse than no pacing on both counts, also at 2.5 (16 s and 11 s).
 Only a cheaper expiry improves both.
 
+## Real machines wanted CPU time
+
+The patch that slept made time on the wall and time at work the same. On 25 replicas with crowded hosts they
+were not. Whichever replica its host had just paused reported a huge cost, the leader heeded the worst of the
+25, and the clock sat at its floor while apply used a third of a core. `blip` of 100,000:
+
+| The meter | Leadership lag | Ready p99 |
+|---|---|---|
+| Time on the wall | 5.74 s | 1,360 ms |
+| The same, halved unless entries wait (`678869f`) | 6.75 s | 2,097 ms |
+| The thread's CPU time, and as much again for each 250 ms that entries wait (`9390ac3`); kept | 2.45 s | 2,490 ms |
+
+Halving gained nothing, presumably because a paused node's entries do wait. CPU time misses a thread that
+is short of a core, which the second factor covers. It costs the slowest starts a second, and gives every
+leader back three sooner. The local figures above were not taken again with it.
+
 ## What failed
 
 - **Pacing by lag** was not built. It needs a standing queue to keep the clock slow, and a start pays for that
