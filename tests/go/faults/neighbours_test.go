@@ -3,8 +3,12 @@ package faults
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,15 +70,31 @@ func clientHello(endpoint string) ([]byte, error) {
 
 // P8: clients that do nothing but shake hands. Most leave once the server has done its part, or
 // this one process would tire before the nodes do. A few finish, and a few never say anything.
+// The flood has a process of its own, or it would starve the clients that time the server.
 func TestHandshakeFloodCostsNoSession(t *testing.T) {
-	const oneIn = 25
+	const targets = "TIDEWATER_TEST_FLOOD"
+	if endpoints := os.Getenv(targets); endpoints != "" {
+		floodWithHandshakes(t, strings.Fields(endpoints))
+		return
+	}
 	s := start(t, trial.Config{Direct: true, Voters: 3, Replicas: 1, PlainDisks: true, TLS: true})
-	nodes, clients := s.Members(), sized(3000, 15_000)
-	hello, err := clientHello(nodes[0].ClientURL)
-	s.must(err)
+	s.undisturbed(func() {
+		flood := exec.CommandContext(s.ctx, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-full=", *full))
+		flood.Env = append(os.Environ(), targets+"="+strings.Join(cluster.Endpoints(s.Members()), " "))
+		output, err := flood.CombinedOutput()
+		t.Logf("the flood says:\n%s", output)
+		s.must(err)
+	})
+}
+
+func floodWithHandshakes(t *testing.T, endpoints []string) {
+	const oneIn = 25
+	clients := sized(3000, 15_000)
+	hello, err := clientHello(endpoints[0])
+	require.NoError(t, err)
 	var answered, finished atomic.Int64
 	shake := func(ctx context.Context, i int) {
-		endpoint := nodes[i%len(nodes)].ClientURL
+		endpoint := endpoints[i%len(endpoints)]
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", cluster.Address(endpoint))
 		if err != nil {
 			return
@@ -95,16 +115,14 @@ func TestHandshakeFloodCostsNoSession(t *testing.T) {
 			answered.Add(1)
 		}
 	}
-	s.undisturbed(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, sized(sessionTTL+2*time.Second, time.Minute))
-		defer cancel()
-		s.must(each(clients, clients, func(i int) error {
-			for ctx.Err() == nil {
-				shake(ctx, i)
-			}
-			return nil
-		}))
-	})
+	ctx, cancel := context.WithTimeout(t.Context(), sized(sessionTTL+2*time.Second, time.Minute))
+	defer cancel()
+	require.NoError(t, each(clients, clients, func(i int) error {
+		for ctx.Err() == nil {
+			shake(ctx, i)
+		}
+		return nil
+	}))
 	t.Logf("%d handshakes were answered, and %d more finished", answered.Load(), finished.Load())
 	require.Positive(t, finished.Load(), "new clients were starved")
 }
