@@ -268,6 +268,35 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 	}
 }
 
+// A health check between two calls is not one that was sent while waiting.
+func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
+	const line, clients = 40, 8
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	_, followers := s.roles()
+	node := followers[0]
+	s.narrow(node)
+	fillLink(t, s.Cluster, node)
+	endLine := s.keepLine(node, line)
+	s.must(each(clients, clients, func(i int) error {
+		c, err := s.newcomer(node)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		hurried, cancel := context.WithTimeout(s.ctx, 2*linkQueue)
+		defer cancel()
+		if put := c.Put(hurried, s.Load.Key("cancelled/%d", i), 0, 0); put.Outcome != history.Unknown {
+			return fmt.Errorf("a call did not wait in line: %v", put)
+		}
+		time.Sleep(time.Second) // For the node to hear of the cancellation.
+		if err := s.checkHealth(c); err != nil {
+			return err
+		}
+		return succeeded(c.Put(s.ctx, s.Load.Key("patient/%d", i), 0, 0))
+	}))
+	endLine()
+}
+
 // etcd's Go client logs in before every stream, so a session that moves starts with a login.
 func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
 	const line = 200
