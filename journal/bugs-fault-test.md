@@ -142,3 +142,45 @@ Nothing ran at full size, and the planted bugs were not repeated. With mixed bui
 | `TestTroubledNodesDelayExpiryOnlySoLong` looks every 20 ms, not between pauses | Yes. The faults and the limit are the same. On two cores that limit is 3 s over the bound, as before. |
 | The node's cluster tests let a queued write wait as long as the test does, not 4 s | **Looser**, with no change of promise. None of them asserted that refusal, but a write that waited over 4 s used to fail them. |
 | The lane's tests, the drill's scenarios, `etcdctl`'s tests | Code moved, and cases were added. |
+
+## The check at `9390ac3`
+
+By a tester who wrote none of the code. No record showed a wrong answer or an early expiry. Three tests failed: two were at fault themselves, and one met P8's stated limit.
+
+| What ran | Result |
+|---|---|
+| The whole suite at the small size, with the 26 known faults: 49 tests; seed 50103 | Passed |
+| 4 minutes of all faults; 2 replicas, 400 instances; seed 50111 | Passed: 37 rounds, 659,549 calls |
+| 3 minutes with TLS; 3 replicas, 300 instances; seed 50112 | Passed: 26 rounds, 582,605 calls |
+| 3 minutes of changes of membership, wipes, blackouts and restarts; 3 voters, 2 replicas, no compaction; seed 50113 | Passed: 35 rounds, 319,149 calls |
+| 3 minutes of all faults, each start being this build or `ae8748e` at random; 3 replicas; seed 50114 | Passed: 29 rounds, 557,106 calls |
+| At full size: the storm; seed 50102 | Passed |
+| At full size: overload; seed 50101 | **Failed**. Passed with the test mended |
+| At full size: handshakes; seed 50141 | **Failed**. Passed with the test mended |
+| At full size: known faults 1–5, 9–14, 16, 18–21, 25 and 26, the storm, timely events, refusals, the vast deletion, slow disks, failovers, full links and late expiry; seeds 50141 and 50142 | Passed |
+| A mass expiry on crowded cores; seed 50131 | **Failed** in one of four forms |
+| The six planted bugs; seeds 50121 to 50126 | Each failed its run |
+| The comparison with etcd, etcdctl and the Go client | Passed |
+
+The other tests did not run at full size. Of these runs, only the first two at full size came before the change to overload's buffers.
+
+**Overload timed its own page faults.** Its watch was silent for 2.11 s against a limit of 1 s, and for 1.95 s on `ae8748e`. gRPC takes 1 MiB for each 64 KiB write, so the test's heap grew to 32 GB, on a machine that needs 3 s to touch a new gigabyte. Two more runs had a second process as a witness. The first, on memory that had been touched before, passed. In the second, on untouched memory, the test's watch was silent for 3.85 s and its client gave up a session whose lease was still alive, while the witness's watch on the same node never waited over 0.43 s. The buffers now have a tier of 128 KiB, and the heap peaks at under 7 GB. The flood and the limits are unchanged. The test then passed on untouched memory, and still fails on `1ae0ada`, with 1.63 s.
+
+**The flood of handshakes starved the clients beside it.** Writes stalled for 2.07 s on a busy machine, and for 1.57 s on a quieter one, where a witness's slowest put took 0.17 s. The same flood now has a process of its own. It had 3.4 million handshakes answered in a minute, and the longest stall was 37 ms.
+
+**A mass expiry can still cost sessions when every node is starved.** In a one-off test, 60,000 leases with 16 keys each ran out together, beside 20 sessions on each of five voters and two replicas. A crowded node shared one core with seven busy loops. With no node crowded, or one, no session was lost and the keys were gone after 8.3 s. With all crowded, writes stalled for up to 4 s on this build. In the run that failed, every node stopped answering for 2 s. One node's clients, which knew no other node, had no reply for a TTL and gave up; the clock was held for 7.3 s, and no renewal was told that its lease was gone. Leadership had also changed once before the kill. Pacing by CPU time shows no difference in so few runs:
+
+| Sessions lost, in each run | `ae8748e` | `6e5558f` | `9390ac3` |
+|---|---|---|---|
+| All crowded, of 140 | 140 | 38, 0 | 0, 0 |
+| The same with a voter killed as the expiry begins, of 120 | 118 | 0, 0 | 20, 0 |
+
+Two tests are new, and both fail on `6e5558f`: `TestWipedFirstNodeFoundsNoSecondCluster` and `TestFullLinkKeepsAClientWhoseCallWasCancelled`.
+
+| Change to other tests | As strict? |
+|---|---|
+| `513579b`: only one of the node's tests lengthens the backlog's timeout | Stricter. The rest have 4 s again. |
+| `2898f1f`: the tests' `add` repeats a refused addition for up to 60 s | Slightly **looser**. It accepts only "not enough started members", but a needless refusal would now pass. Two tests were added. |
+| `3bcec72` | A test was added. |
+| `6e5558f` | No test changed. The stated bound is wider by a quarter of the slack, and the tests keep the narrower one. |
+| `678869f`, `9390ac3` | No test changed. None tells CPU time from wall time, since the stories and the simulator make their figures up. |
