@@ -179,6 +179,8 @@ pub struct ApplyTime {
     pub expiring: Duration,
     /// How long the last of them had waited for the thread.
     pub waited: Duration,
+    /// How far past them the leader may move the clock, if very many leases are about to end.
+    pub runway: Option<Duration>,
 }
 
 impl ApplyTime {
@@ -187,7 +189,7 @@ impl ApplyTime {
             advance: self.advance + later.advance,
             busy: self.busy + later.busy,
             expiring: self.expiring + later.expiring,
-            waited: later.waited,
+            ..later
         }
     }
 }

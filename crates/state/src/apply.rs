@@ -25,6 +25,12 @@ impl State {
         self.leases.clock_ms = self.leases.clock_ms.saturating_add(elapsed_ms);
     }
 
+    /// How far the lease clock must move to end `items` leases and keys together, unless they are
+    /// renewed. `None` if that is further than `within`.
+    pub fn time_until_ended(&self, items: usize, within: Duration) -> Option<Duration> {
+        self.leases.time_until_ended(items, within)
+    }
+
     /// Returns the lease's TTL, or 0 if it is gone. Front ends check [`State::may_renew`] first.
     pub fn renew(&mut self, id: LeaseId, slack: Duration) -> i64 {
         self.leases.renew(id, slack).unwrap_or(0)

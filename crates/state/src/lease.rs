@@ -150,6 +150,22 @@ impl Leases {
             .map(|(_, id)| *id)
     }
 
+    pub fn time_until_ended(&self, items: usize, within: Duration) -> Option<Duration> {
+        let time_until = |deadline_ms: u64| {
+            Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms).saturating_add(1))
+        };
+        let mut ended = 0;
+        let (deadline_ms, _) = self
+            .by_deadline
+            .iter()
+            .take_while(|(deadline_ms, _)| time_until(*deadline_ms) <= within)
+            .find(|(_, id)| {
+                ended += 1 + self.keys(*id).map_or(0, Tree::len);
+                ended >= items
+            })?;
+        Some(time_until(*deadline_ms))
+    }
+
     /// Removes up to `max` overdue leases, and returns the keys of each. It stops early once they
     /// have `enough_keys`.
     pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {

@@ -229,6 +229,9 @@ impl Core {
     pub fn report_apply(&mut self, time: ApplyTime, now: Duration) {
         self.observe(now);
         self.loads.report_apply(self.now, time);
+        if let Some(leading) = &mut self.leading {
+            leading.stamper.note_applied(time);
+        }
     }
 
     pub fn origin(&self) -> Origin {

@@ -9,6 +9,9 @@
 //! can apply that. `loads` tells the leader what the nodes need. A few nodes in trouble may be sick,
 //! and their clients can move, so what is held for them comes out of a budget. When most are in
 //! trouble it is load, their clients have nowhere to go, and holding is free.
+//!
+//! Those reports come only after the first leases have ended, and by then a sudden expiry could have
+//! committed seconds of work. So the clock also stays within a runway of the leader's own apply.
 
 mod apply_meter;
 mod loads;
@@ -20,6 +23,7 @@ use tidewater_wire::planted::Bug;
 
 pub use self::loads::Loads;
 use self::stretch::Stretch;
+use crate::ApplyTime;
 
 /// A longer gap between entries means that the leader was not taking renewals.
 const MAX_ADVANCE: Duration = Duration::from_millis(200);
@@ -41,6 +45,9 @@ pub struct Stamper {
     reserve: Duration,
     /// Less than a millisecond, still to be logged.
     carry: Duration,
+    /// Stamped, and not yet applied here.
+    ahead: Duration,
+    runway: Option<Duration>,
 }
 
 /// How slowly the clock should run.
@@ -81,7 +88,14 @@ impl Stamper {
             max_budget,
             reserve: election_timeout * RESERVE_TIMEOUTS,
             carry,
+            ahead: Duration::ZERO,
+            runway: None,
         }
+    }
+
+    pub fn note_applied(&mut self, time: ApplyTime) {
+        self.ahead = self.ahead.saturating_sub(time.advance);
+        self.runway = time.runway;
     }
 
     pub fn stamped_at(&self) -> Duration {
@@ -99,7 +113,12 @@ impl Stamper {
         let held = if hold.rescue || now < self.grace_ends {
             passed.min(self.budget)
         } else {
-            (passed - paced).min(self.budget.saturating_sub(self.reserve))
+            let room = self
+                .runway
+                .map_or(passed, |runway| runway.saturating_sub(self.ahead));
+            let for_runway = passed.saturating_sub(room).min(self.budget);
+            let for_pace = (passed - paced).min(self.budget.saturating_sub(self.reserve));
+            for_runway.max(for_pace)
         };
         self.budget -= held;
         passed -= held;
@@ -107,6 +126,7 @@ impl Stamper {
         self.carry += passed - passed / DRIFT_DIVISOR;
         let advance_ms = self.carry.as_millis() as u64;
         self.carry -= Duration::from_millis(advance_ms);
+        self.ahead += Duration::from_millis(advance_ms);
         advance_ms
     }
 }

@@ -243,7 +243,7 @@ fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
                 advance: 100 * MS,
                 busy: expiring,
                 expiring,
-                waited: Duration::ZERO,
+                ..ApplyTime::default()
             };
             let now = cluster.now;
             cluster.core(id).report_apply(time, now);
@@ -253,4 +253,29 @@ fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
     [4, 5].into_iter().for_each(|id| cluster.stop(id));
     let lost = lost_in(&mut cluster, 2400 * MS, expiring);
     assert!(lost > 2 * SECOND, "{lost:?}");
+}
+
+#[test]
+fn it_stays_within_the_leaders_runway_while_the_budget_lasts() {
+    let mut cluster = settled();
+    let report_applied = |cluster: &mut Cluster, advance, runway| {
+        let time = ApplyTime {
+            advance,
+            runway,
+            ..ApplyTime::default()
+        };
+        let now = cluster.now;
+        cluster.core(1).report_apply(time, now);
+    };
+    let moved_in = |cluster: &mut Cluster, time| time - lost_in(cluster, time, |_| {});
+    cluster.run(20 * SECOND);
+    let so_far = cluster.lease_clock(1);
+    report_applied(&mut cluster, so_far, Some(200 * MS));
+    let moved = moved_in(&mut cluster, SECOND);
+    assert!((190 * MS..=250 * MS).contains(&moved), "{moved:?}");
+    report_applied(&mut cluster, 200 * MS, Some(100 * MS));
+    let moved = moved_in(&mut cluster, SECOND);
+    assert!((90 * MS..=110 * MS).contains(&moved), "{moved:?}");
+    let lost = lost_in(&mut cluster, 4 * SECOND, |_| {});
+    assert!((SECOND..2500 * MS).contains(&lost), "{lost:?}");
 }

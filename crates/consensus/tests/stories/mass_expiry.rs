@@ -68,6 +68,7 @@ impl Replica {
                 busy: work,
                 expiring: work,
                 waited: (now - self.queue.pop_front().unwrap()).saturating_sub(work),
+                runway: None,
             };
             node.core.report_apply(time, now);
             node.core

@@ -9,7 +9,7 @@ use tidewater_consensus::{ApplyTime, Committed, Position};
 use tidewater_wire::{LogIndex, Revision};
 use tokio::sync::oneshot;
 
-use super::{Input, Shared, waiters::reply};
+use super::{Input, Shared, runway::Runway, waiters::reply};
 use crate::{
     Fatal,
     machine::{Applier, Outcome},
@@ -43,6 +43,7 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
         outcomes: Vec::new(),
         revisions: Default::default(),
         time: ApplyTime::default(),
+        runway: Runway::default(),
     };
     for job in jobs {
         match job {
@@ -98,6 +99,7 @@ struct Announcer<'a> {
     revisions: (Revision, u64, bool),
     /// Since the last announcement.
     time: ApplyTime,
+    runway: Runway,
 }
 
 impl Announcer<'_> {
@@ -114,6 +116,9 @@ impl Announcer<'_> {
             ),
             state.needs_ticks(),
         );
+        if shared.health.borrow().leader == Some(shared.store.id) {
+            self.time.runway = self.runway.after(self.time.advance, &state);
+        }
         drop(state);
 
         let mut waiters = shared.waiters.lock();

@@ -27,6 +27,7 @@ mod consensus;
 mod discovery;
 mod log;
 mod pace;
+mod runway;
 mod start;
 mod waiters;
 

@@ -29,6 +29,24 @@ fn a_renewal_with_less_slack_does_not_shorten_a_lease() {
 }
 
 #[test]
+fn the_time_until_so_much_has_ended_counts_leases_and_their_keys() {
+    let mut store = Store::default();
+    for lease in 1..=3 {
+        store.grant(lease, 2 * lease).unwrap();
+        store
+            .apply(Op::Put(put(&lease.to_string(), "", lease)))
+            .unwrap();
+    }
+    store.pass(1000);
+    let millis = Duration::from_millis;
+    let until = |items, within| store.state.time_until_ended(items, millis(within));
+    assert_eq!(until(2, 9000), Some(millis(1001)));
+    assert_eq!(until(3, 9000), Some(millis(3001)));
+    assert_eq!((until(3, 3000), until(7, 9000)), (None, None));
+    assert_eq!((store.pass(3000), store.pass(1)), (1, 1));
+}
+
+#[test]
 fn leases_that_end_together_end_as_they_would_one_by_one() {
     let mut store = Store::default();
     for lease in 1..=500 {

@@ -28,7 +28,7 @@ pub struct Leading {
     term: Term,
     elected_at: Duration,
     pub intake: Intake,
-    stamper: Stamper,
+    pub stamper: Stamper,
     pacer: Pacer,
     followers: BTreeMap<NodeId, Follower>,
     uncommitted: Window,
