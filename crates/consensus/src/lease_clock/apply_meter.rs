@@ -18,8 +18,11 @@ use crate::ApplyTime;
 const FULL_USE: f64 = 0.9;
 /// Expiry gets this much of the thread however much else there is to do.
 const LEAST_SHARE: f64 = 0.25;
-/// A queue this long doubles the need. That also covers a thread that has to wait for a core.
+/// Each this much of queue doubles the need. That also covers a thread that gets only a small part
+/// of a core, long before it is so far behind that its clients leave.
 const CATCH_UP: Duration = Duration::from_millis(250);
+/// A queue that a flood of writes made must not turn a few leases into a heavy load.
+const MOST_DOUBLINGS: f64 = 4.0;
 /// The cost of expiry is averaged over this much of the lease clock. Leases that were renewed in one
 /// round end together, and a shorter view would take the gap between two rounds for the end.
 const EXPIRY_MEMORY: Duration = Duration::from_millis(30);
@@ -51,7 +54,8 @@ impl ApplyMeter {
     /// The seconds that this node needs for each second of the lease clock.
     pub fn need(&self) -> f64 {
         let share = LEAST_SHARE.max(FULL_USE - self.other_work.0);
-        self.expiring.0 / share * (1.0 + self.waited.div_duration_f64(CATCH_UP))
+        let doublings = self.waited.div_duration_f64(CATCH_UP).min(MOST_DOUBLINGS);
+        self.expiring.0 / share * doublings.exp2()
     }
 }
 
@@ -59,5 +63,31 @@ impl Average {
     fn add(&mut self, work: Duration, span: Duration, memory: Duration) {
         self.0 =
             (self.0 * memory.as_secs_f64() + work.as_secs_f64()) / (memory + span).as_secs_f64();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_multiplies_the_need_but_only_so_far() {
+        let need = |expiring_micros, waited_millis| {
+            let (mut meter, expiring) = (
+                ApplyMeter::default(),
+                Duration::from_micros(expiring_micros),
+            );
+            let time = ApplyTime {
+                advance: Duration::from_millis(50),
+                busy: expiring,
+                expiring,
+                waited: Duration::from_millis(waited_millis),
+                runway: None,
+            };
+            meter.record(time.advance, time);
+            meter.need()
+        };
+        assert_eq!(need(50_000, 750), 8.0 * need(50_000, 0));
+        assert!(need(500, 60_000) < 1.0);
     }
 }
