@@ -184,3 +184,26 @@ Two tests are new, and both fail on `6e5558f`: `TestWipedFirstNodeFoundsNoSecond
 | `3bcec72` | A test was added. |
 | `6e5558f` | No test changed. The stated bound is wider by a quarter of the slack, and the tests keep the narrower one. |
 | `678869f`, `9390ac3` | No test changed. None tells CPU time from wall time, since the stories and the simulator make their figures up. |
+
+## The check at `171beb3`
+
+By a tester who wrote none of the code. It stopped at the first broken promise, so only the new `TestMassExpiryOnCrowdedCoresCostsNoSession` ran. That is the one-off test above, with renewals spread evenly over time, a key on each session, and 80 more clients that know every node. No record showed a wrong answer or an early expiry.
+
+| Sessions given up at full size, by clients of one node and of every node; seed 60101 | Before the runway | `171beb3` |
+|---|---|---|
+| No node crowded | 0, 0 | 0, 0 |
+| One replica crowded | 17, 0 | 20, 0 |
+| All crowded | **86, 35** | **3**, 0 |
+| All crowded, and the leader killed | **42, 13** | 0, 0 |
+
+Each ran once, and bold figures failed the test. The store still had every one of those leases when its client gave up. The small size passed on two cores in 43 s, with seed 60102.
+
+**Load alone still cost three sessions, which breaks P8.** All nodes were alike, none failed, and none stopped answering. On one voter a write took up to 2.4 s, but a renewal took 5.0 s. A stream answers in order, and renews again whatever is older than its slack. By the times in the record, each group of renewals went stale while it waited for the second round of the group before. A client that knew every node came within 0.2 s of giving up too.
+
+**The crowded replica's own clients are not promised their sessions.** The design has expiry wait only a bounded time for one node that lags, and has such a node end its streams so that clients move. The same goes for one node that falls behind after the leader's death. It does not excuse a loss when load is the only trouble.
+
+| Change to other tests | As strict? |
+|---|---|
+| `a29ed45`: a tier of 128 KiB buffers, and a process for the flood of handshakes | Yes. The floods, the limits and the assertions are the same, and a failure of the flood's process fails the test. |
+| The stories and unit tests of the runway, the doubling and the gates | Added. None runs the node's `Runway`, or the runway together with pacing. |
+| The simulator's overloaded nodes report a runway | The same checks. Only made-up advances count against it, so a leader that was once overloaded spends its whole budget for the rest of its term. |

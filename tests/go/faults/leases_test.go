@@ -65,6 +65,7 @@ func TestKnown02AbandonedLeaseExpiresDespiteElections(t *testing.T) {
 type herd struct {
 	scene
 	via    []*cluster.Node
+	ttl    time.Duration
 	mu     sync.Mutex
 	leases []int64
 	// stop ends the renewals, and returns an error if a lease was lost.
@@ -74,7 +75,7 @@ type herd struct {
 func (s scene) herd(via []*cluster.Node, every time.Duration) *herd {
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.t.Cleanup(cancel)
-	h := &herd{scene: s, via: via}
+	h := &herd{scene: s, via: via, ttl: sessionTTL}
 	var streams errgroup.Group
 	for share, node := range via {
 		client, err := node.Client()
@@ -119,7 +120,7 @@ func (h *herd) send(ctx context.Context, stream pb.Lease_LeaseKeepAliveClient, s
 func (h *herd) grow(by int) {
 	h.must(each(by, 128, func(i int) error {
 		etcd := h.On(h.via[i%len(h.via)]).Etcd
-		grant, err := etcd.Grant(h.ctx, int64(sessionTTL.Seconds()))
+		grant, err := etcd.Grant(h.ctx, int64(h.ttl.Seconds()))
 		if err != nil {
 			return err
 		}
