@@ -3,7 +3,10 @@
 //! An acknowledgement is written only while it is fresh (see `front::rounds`). One that has been
 //! held up, by an election or by a client that was not reading, is earned again first.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use bytes::{BufMut, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
@@ -22,8 +25,8 @@ const MAX_PENDING: usize = 16_384;
 /// A renewal that comes later than this after the last answer was sent by a timer.
 const PERIODIC_AFTER: Duration = Duration::from_millis(100);
 
-/// A lease, its TTL, and the revision to acknowledge it under.
-type Renewed<'a> = (LeaseId, Fresh<i64>, Revision, Counted<'a>);
+/// A lease's TTL, and the revision to acknowledge it under.
+type Renewed<'a> = (Fresh<i64>, Revision, Counted<'a>);
 
 pub(super) async fn grant(call: &Call, request: pb::LeaseGrantRequest) -> Result<Answer, Status> {
     let Fresh {
@@ -73,6 +76,8 @@ pub(super) async fn keep_alive(
 ) -> Result<(), Status> {
     // Identified once, so that a session does not break when its token's few minutes are up.
     let caller = call.caller()?;
+    let mut unanswered = VecDeque::new();
+    // One for each of those leases.
     let mut pending = FuturesOrdered::new();
     let mut reading = true;
     let mut answered_at = Instant::now();
@@ -89,22 +94,20 @@ pub(super) async fn keep_alive(
             next = next_outcome, if waiting => {
                 let mut next: Option<Result<Renewed, Status>> = next;
                 let mut answers = BytesMut::new();
-                let mut stale = Vec::new();
                 while let Some(outcome) = next {
-                    let (lease, ttl, revision, _counted) = outcome?;
-                    if stale.is_empty() && call.shard().rounds.is_fresh(ttl.window) {
-                        acknowledge(call, lease, ttl.value, revision, &mut answers);
-                    } else {
-                        stale.push(lease);
+                    let (ttl, revision, _counted) = outcome?;
+                    if !call.shard().rounds.is_fresh(ttl.window) {
+                        // Those behind it would go stale as they waited, and each need a round more.
+                        pending = unanswered.iter().map(|&lease| renew(call, &caller, lease)).collect();
+                        break;
                     }
+                    let lease = unanswered.pop_front().expect("it was pending");
+                    acknowledge(call, lease, ttl.value, revision, &mut answers);
                     next = pending.next().now_or_never().flatten();
                 }
                 call.connection.release_events();
                 outbound.send_framed(answers);
                 answered_at = Instant::now();
-                for lease in stale.into_iter().rev() {
-                    pending.push_front(renew(call, &caller, lease));
-                }
             }
             message = inbound.next(), if reading && !full => match message? {
                 Some(message) => {
@@ -112,6 +115,7 @@ pub(super) async fn keep_alive(
                     if !waiting && answered_at.elapsed() < PERIODIC_AFTER {
                         call.shard().rounds.hurry_renewals();
                     }
+                    unanswered.push_back(LeaseId(request.id));
                     pending.push_back(renew(call, &caller, LeaseId(request.id)));
                 }
                 None => reading = false,
@@ -135,7 +139,7 @@ fn renew<'a>(
                 .await?;
         }
         let ttl = call.shard().renew(lease).await?;
-        Ok((lease, ttl, call.node().revision(), counted))
+        Ok((ttl, call.node().revision(), counted))
     }
 }
 
