@@ -151,6 +151,7 @@ impl Loads {
             pace: slowest.clamp(most, most.times(SPREAD)),
             is_free: most > Stretch::REAL_TIME,
             rescue: sum.lagging && (census.silent > 0 || !is_slow),
+            keeps_runway: self.serving,
         }
     }
 

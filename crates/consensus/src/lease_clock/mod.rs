@@ -12,6 +12,7 @@
 //!
 //! Those reports come only after the first leases have ended, and by then a sudden expiry could have
 //! committed seconds of work. So the clock also stays within a runway of the leader's own apply.
+//! That is free too: a budget would be spent long before slow nodes were through.
 
 mod apply_meter;
 mod loads;
@@ -58,6 +59,8 @@ pub struct Hold {
     pub is_free: bool,
     /// Stop for clients that must move, while the budget lasts.
     pub rescue: bool,
+    /// False once the leader's own apply is so far behind that it may be stuck.
+    pub keeps_runway: bool,
 }
 
 impl Hold {
@@ -66,6 +69,7 @@ impl Hold {
         pace: Stretch::STOPPED,
         is_free: true,
         rescue: false,
+        keeps_runway: false,
     };
 
     pub fn slows(self) -> bool {
@@ -113,15 +117,13 @@ impl Stamper {
         let held = if hold.rescue || now < self.grace_ends {
             passed.min(self.budget)
         } else {
-            let room = self
-                .runway
-                .map_or(passed, |runway| runway.saturating_sub(self.ahead));
-            let for_runway = passed.saturating_sub(room).min(self.budget);
-            let for_pace = (passed - paced).min(self.budget.saturating_sub(self.reserve));
-            for_runway.max(for_pace)
+            (passed - paced).min(self.budget.saturating_sub(self.reserve))
         };
         self.budget -= held;
         passed -= held;
+        if let Some(runway) = self.runway.filter(|_| hold.keeps_runway) {
+            passed = passed.min(runway.saturating_sub(self.ahead));
+        }
         self.budget = (self.budget + passed / REFILL_DIVISOR).min(self.max_budget);
         self.carry += passed - passed / DRIFT_DIVISOR;
         let advance_ms = self.carry.as_millis() as u64;

@@ -256,7 +256,7 @@ fn pacing_for_a_slow_node_leaves_enough_budget_for_two_that_die() {
 }
 
 #[test]
-fn it_stays_within_the_leaders_runway_while_the_budget_lasts() {
+fn it_stays_within_the_leaders_runway_unless_its_apply_is_stuck() {
     let mut cluster = settled();
     let report_applied = |cluster: &mut Cluster, advance, runway| {
         let time = ApplyTime {
@@ -276,6 +276,8 @@ fn it_stays_within_the_leaders_runway_while_the_budget_lasts() {
     report_applied(&mut cluster, 200 * MS, Some(100 * MS));
     let moved = moved_in(&mut cluster, SECOND);
     assert!((90 * MS..=110 * MS).contains(&moved), "{moved:?}");
-    let lost = lost_in(&mut cluster, 4 * SECOND, |_| {});
-    assert!((SECOND..2500 * MS).contains(&lost), "{lost:?}");
+    assert!(moved_in(&mut cluster, 10 * SECOND) < 10 * MS);
+    cluster.node(1).apply_stalled = true;
+    let moved = moved_in(&mut cluster, 10 * SECOND);
+    assert!(moved > 3500 * MS, "{moved:?}");
 }

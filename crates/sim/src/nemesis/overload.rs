@@ -25,7 +25,7 @@ impl World {
             busy: expiring,
             expiring,
             waited: self.dice.time(MS..=SECOND),
-            runway: Some(expiring),
+            runway: None,
         };
         self.give(machine, Input::Expired(time));
         let lag = self.dice.time(MS..=4 * SECOND);
