@@ -25,7 +25,7 @@ use crate::{Entry, Event};
 
 /// How long a source gets to make its replica current, in election timeouts.
 const SOURCE_TIMEOUTS: u32 = 2;
-/// How long a replica stays with the leader before it tries the others again, likewise.
+/// How long a replica stays with the leader before it tries the other members again, likewise.
 const LAST_RESORT_TIMEOUTS: u32 = 10;
 
 /// A replica's side.
@@ -98,12 +98,14 @@ impl Core {
         let Some(mut source) = self.source.take() else {
             return;
         };
-        if source
-            .link
-            .as_ref()
-            .is_none_or(|link| self.should_leave(link) || self.has_better(link, &source.preferred))
+        let link = source.link.as_ref();
+        if link.is_none_or(|link| self.has_failed(link) || self.has_better(link, &source.preferred))
         {
-            self.choose_source(&mut source);
+            self.choose_source(&mut source, |_| true);
+        } else if link.is_some_and(|link| self.burdens_leader(link)) {
+            // Another replica may be fed through this one, and a working link is not worth a loop.
+            let members = self.members.current.members.clone();
+            self.choose_source(&mut source, |id| members.contains_key(id));
         }
         if let Some(link) = &mut source.link
             && (self.is_due(link.next_pull)
@@ -136,7 +138,15 @@ impl Core {
             && self.now >= link.since + self.config.heartbeat
     }
 
-    fn should_leave(&self, link: &Link) -> bool {
+    fn burdens_leader(&self, link: &Link) -> bool {
+        let stay = match link.last_resort {
+            true => self.config.election_timeout * LAST_RESORT_TIMEOUTS,
+            false => Duration::ZERO,
+        };
+        self.leader() == Some(link.peer) && self.now >= link.since + stay
+    }
+
+    fn has_failed(&self, link: &Link) -> bool {
         let (heartbeat, timeout) = (self.config.heartbeat, self.config.election_timeout);
         let silence = if link.doubted {
             heartbeat / 2
@@ -146,17 +156,11 @@ impl Core {
         // A replica that is catching up stays put, since only this source keeps the log for it.
         let fed_at = link.fed_at.max(self.reads.current_at.unwrap_or_default());
         let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
-        let stay_with_leader = if link.last_resort {
-            timeout * LAST_RESORT_TIMEOUTS
-        } else {
-            Duration::ZERO
-        };
         self.now >= link.heard_at.max(self.reads.confirmed_at) + silence
             || self.now >= useful_at + timeout * SOURCE_TIMEOUTS
-            || (self.leader() == Some(link.peer) && self.now >= link.since + stay_with_leader)
     }
 
-    fn choose_source(&mut self, source: &mut Source) {
+    fn choose_source(&mut self, source: &mut Source, is_allowed: impl Fn(&NodeId) -> bool) {
         let leader = self.leader();
         if let Some(link) = source.link.take() {
             self.count(Event::SourceChanged);
@@ -175,6 +179,7 @@ impl Core {
         ] {
             let usable = |id: &NodeId| {
                 *id != self.config.id
+                    && is_allowed(id)
                     && !source.tried.contains(id)
                     && (last_resort || Some(*id) != leader)
             };
