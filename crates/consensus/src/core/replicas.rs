@@ -225,7 +225,10 @@ impl Core {
             (link.rewind, link.next_pull, link.next_rewind) =
                 (true, now, now + self.config.heartbeat * 2);
         }
-        if feed.term >= self.raft.term
+        // A term that elected nobody is forgotten if the one voter that knew it loses its disk.
+        let finds_leader = self.leader().is_none() && feed.leader != raft::INVALID_ID;
+        let (_, committed_term) = self.raft.raft_log.commit_info();
+        if (feed.term >= self.raft.term || finds_leader && feed.term >= committed_term)
             && (feed.term, feed.leader) != (self.raft.term, self.raft.leader_id)
         {
             self.raft.become_follower(feed.term, feed.leader);
@@ -235,7 +238,6 @@ impl Core {
         }
         let mut entries = numbered(feed.after, feed.entries);
         entries.retain(|entry| entry.index > committed);
-        let (_, committed_term) = self.raft.raft_log.commit_info();
         self.raft
             .raft_log
             .maybe_append(committed, committed_term, u64::MAX, &entries);

@@ -51,11 +51,18 @@ pub struct Loads {
     /// Until then, the source that this replica has left may still be counting it.
     counted_elsewhere_until: Duration,
     apply: ApplyMeter,
-    below: BTreeMap<NodeId, (Load, Duration)>,
+    below: BTreeMap<NodeId, Report>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
     /// How long a silent node's clients get to move.
     grace: Duration,
+}
+
+struct Report {
+    load: Load,
+    at: Duration,
+    /// When its sender's reports began.
+    since: Duration,
 }
 
 impl Loads {
@@ -97,8 +104,14 @@ impl Loads {
         self.counted_elsewhere_until = now + self.silence + self.grace;
     }
 
-    pub fn report(&mut self, now: Duration, from: NodeId, load: Load) {
-        self.below.insert(from, (load, now));
+    pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
+        // Reports that come all at once may be late ones, from a node now counted elsewhere.
+        let since = self.below.get(&from).map_or(now, |report| report.since);
+        if now < since + self.silence / 4 {
+            load.census.iter_mut().for_each(Census::abstain);
+        }
+        let at = now;
+        self.below.insert(from, Report { load, at, since });
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -108,7 +121,7 @@ impl Loads {
     /// The report for the next node up.
     pub fn sum(&mut self, now: Duration) -> Load {
         self.below
-            .retain(|_, (_, at)| now < *at + self.silence + self.grace * LONG_GRACES);
+            .retain(|_, report| now < report.at + self.silence + self.grace * LONG_GRACES);
         let mut sum = Load {
             has_clients: now < self.has_clients_until,
             lagging: now < self.lagging_until,
@@ -120,7 +133,7 @@ impl Loads {
             (true, false) => census.idle += 1,
             (false, false) => {}
         }
-        for (load, at) in self.below.values() {
+        for Report { load, at, .. } in self.below.values() {
             let is_missed = load.has_clients && now >= *at + self.silence;
             census.silent = census.silent.saturating_add(is_missed.into());
             if now < *at + self.silence + self.grace {
@@ -131,8 +144,7 @@ impl Loads {
         }
         sum.lagging |= census.silent > 1;
         if now < self.counted_elsewhere_until {
-            let counts = std::mem::take(&mut census.stretches).into_values();
-            census.abstaining = counts.fold(census.abstaining, u32::saturating_add);
+            census.abstain();
         }
         sum.census = Some(census);
         sum
@@ -170,6 +182,11 @@ impl Census {
     fn count(&mut self, stretch: Stretch, nodes: u32) {
         let count = self.stretches.entry(stretch.0).or_default();
         *count = count.saturating_add(nodes);
+    }
+
+    fn abstain(&mut self) {
+        let counts = std::mem::take(&mut self.stretches).into_values();
+        self.abstaining = counts.fold(self.abstaining, u32::saturating_add);
     }
 
     fn add(&mut self, load: &Load, is_missed: bool) {

@@ -125,3 +125,28 @@ fn a_replica_moves_to_a_source_that_answers_late() {
     cluster.separate(&[REPLICA + 1], &[1, 2, 3]);
     assert!(cluster.write(REPLICA + 1, "a") < 20 * MS);
 }
+
+#[test]
+fn a_replica_does_not_leave_the_leader_for_one_that_it_feeds() {
+    let mut cluster = Cluster::new(1);
+    start_replica(&mut cluster, REPLICA, 1);
+    start_replica(&mut cluster, REPLICA + 1, REPLICA);
+    cluster.run(SECOND);
+    let both = vec![NodeId(1), NodeId(REPLICA + 1)];
+    cluster.core(REPLICA).set_sources(both);
+    for _ in 0..50 {
+        cluster.run(SECOND / 2);
+        assert!(cluster.write(REPLICA + 1, "a") < 50 * MS);
+    }
+}
+
+#[test]
+fn a_replica_gives_up_a_term_that_no_voter_remembers() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    cluster.write(REPLICA, "a");
+    cluster.stop(REPLICA);
+    cluster.disks.get_mut(&REPLICA).unwrap().state.term.0 += 1;
+    start_replica(&mut cluster, REPLICA, 2);
+    assert!(cluster.write(REPLICA, "b") < 50 * MS);
+}
