@@ -219,6 +219,9 @@ pub struct Load {
     /// Absent from a node of an earlier release.
     #[prost(message, optional, tag = "5")]
     pub census: Option<Census>,
+    /// By the sender's clock, which orders its reports.
+    #[prost(uint64, tag = "6")]
+    pub sent_ms: u64,
 }
 
 /// What a node, and the replicas behind it, need of the lease clock.

@@ -119,7 +119,7 @@ impl Core {
                 census: Some(Census::default()),
                 ..Load::default()
             };
-            self.send(former, Body::Load(farewell));
+            self.send_load(former, farewell);
         }
         if moved
             || self
@@ -163,8 +163,13 @@ impl Core {
         };
         if is_owed || load != self.upstream.reported {
             (self.upstream.reported, self.upstream.reported_at) = (load.clone(), self.now);
-            self.send(peer, Body::Load(load));
+            self.send_load(peer, load);
         }
+    }
+
+    fn send_load(&mut self, peer: NodeId, load: Load) {
+        let sent_ms = self.now.as_millis() as u64;
+        self.send(peer, Body::Load(Load { sent_ms, ..load }));
     }
 
     fn forward(&mut self, peer: NodeId) {

@@ -61,7 +61,7 @@ pub struct Loads {
 struct Report {
     load: Load,
     at: Duration,
-    /// When its sender's reports began.
+    /// When its sender's reports began, or came again after a silence.
     since: Duration,
 }
 
@@ -105,8 +105,13 @@ impl Loads {
     }
 
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
+        let last = self.below.get(&from);
+        let last = last.filter(|last| now < last.at + self.silence);
+        if last.is_some_and(|last| load.sent_ms < last.load.sent_ms) {
+            return;
+        }
         // Reports that come all at once may be late ones, from a node now counted elsewhere.
-        let since = self.below.get(&from).map_or(now, |report| report.since);
+        let since = last.map_or(now, |last| last.since);
         if now < since + self.silence / 4 {
             load.census.iter_mut().for_each(Census::abstain);
         }

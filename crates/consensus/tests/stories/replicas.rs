@@ -134,9 +134,9 @@ fn a_replica_does_not_leave_the_leader_for_one_that_it_feeds() {
     cluster.run(SECOND);
     let both = vec![NodeId(1), NodeId(REPLICA + 1)];
     cluster.core(REPLICA).set_sources(both);
-    for _ in 0..50 {
+    for round in 0..50 {
         cluster.run(SECOND / 2);
-        assert!(cluster.write(REPLICA + 1, "a") < 50 * MS);
+        assert!(cluster.write(REPLICA + 1, &round.to_string()) < 50 * MS);
     }
 }
 
