@@ -31,3 +31,18 @@ Each made a run fail to make progress. None weakened a check on safety, except a
 | 24917 at `09417e7` | A replica was emptied while its flags named only a removed member. | The operator adds a live member to replicas' flags after a removal. |
 | 3387 and 6125 at `e33dacd` | It still fed a stepped wall clock to history upkeep, which had moved to monotonic time, so a retry never came due. | It steps the monotonic clock instead, which is harsher. The check on expiry allows 200 ms for each forward jump during a lease's TTL. |
 | 5259 at `e33dacd` | Two additions used one URL, with a removal between, which left a member with no machine. | Each addition has its own URL. |
+
+## Sixteen seeds in 100,000
+
+The long simulation at `171beb3` failed 16 seeds, of which 15 also fail at `9390ac3`. The 300 fixed seeds had
+passed throughout. There were three causes, and no test was changed. At `7ee1451` all 100,000 pass.
+
+- **A loop of replicas, 14 seeds.** A replica that had only the leader to copy from tried the others every 10 s, and
+  picked one that it fed. For 2 s neither was counted, so one slow voter passed for most. It now leaves a
+  working leader only for a member. Skipping just those that it feeds would have left longer loops.
+- **A forgotten term, 1 seed.** A replica learned a term from a candidate, whose disk was then rolled back. The
+  cluster stayed in the earlier term. The replica answered reads, but sent no write, waiting for a leader that would
+  never come. With no leader of its own, it now takes its source's, even in a lower term.
+- **Late load reports, 1 seed.** One that reached a former source counted a slow replica twice. I first ignored only
+  a first report, but it had come twice; then a first burst, but two had come a second apart; and the next long run
+  found one overtaken by a newer. Reports now carry the sender's time, and count only once they have come steadily.

@@ -69,6 +69,30 @@ Halving gained nothing, presumably because a paused node's entries do wait. CPU 
 is short of a core, which the second factor covers. It costs the slowest starts a second, and gives every
 leader back three sooner. The local figures above were not taken again with it.
 
+## A sudden expiry outruns any report
+
+The independent check ended a million keys in 0.4 s of the clock, on seven nodes with an eighth of a core
+each. All of it was in the log before the first node could say that it was slow. Every node then spent five
+seconds applying it, and Go's clients gave up sessions that the store still had.
+
+I first thought of quicker feedback, and worked out that it cannot do: any signal that takes 0.4 s lets in
+0.4 s of a full core, which is over 3 s for these nodes. Predicting the cost fails too, since a thread that has
+been idle does not know how little of a core it will get. So the leader's own apply now clocks the expiry, as
+acknowledgements clock TCP. It looks ahead in the deadlines, and lets only 65,536 leases and keys be unapplied.
+
+| Build | Runs with every node starved that lost sessions | Why |
+|---|---|---|
+| `c49f583` | 6 of 6, with 40 to 133 sessions | Writes stalled for up to 5.4 s |
+| The runway, paid from the budget (`6044bb4`) | 1 of 4, with 20 | The budget ran out, and nodes stood 2 to 3 s behind |
+| And the need doubles for each 250 ms of queue (`b7a5b55`) | 2 of 10, with 20 and 3 | One node fell behind the rest; renewals took two rounds more than writes |
+| And stale renewals are redone together (`6c3be44`) | 1 of 3, with 109 | With the budget spent and the queue drained, the rest came at once |
+| And the runway is free (`2029fe8`) | See [the last check](bugs-fault-test.md) | |
+
+The runs mix two versions of the test, with and without a kill, so they show causes rather than rates. I had
+kept the runway inside the budget so as not to touch the stated bound, and that was the wrong economy: it
+failed just when it was needed, and spent the reserve for a node's death. The price is that a slow leader
+now slows a mass expiry by itself, until it is 3 s behind. None of this has run on separate machines.
+
 ## What failed
 
 - **Pacing by lag** was not built. It needs a standing queue to keep the clock slow, and a start pays for that

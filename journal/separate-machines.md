@@ -122,6 +122,14 @@ two kinds of harm:
 
 For the second, a node that lags by 0.5 s now gives waiting clients the same appointments as a full link does.
 They come back to another node. The risk is that every node lags, and clients are sent round for nothing.
+To try both, a local patch kept some replicas 1.5 s behind. These are single runs on a busy machine.
+
+| | Waiting in line | Appointments 8 ms apart (`c912e97`) | 2 ms apart; kept |
+|---|---|---|---|
+| One of four lags through a blip of 2,000: ready p99 | 14.9 s | 8.6 s | |
+| Both of two lag for 7 s, as 6,000 start in 6 s: all ready | 8.35 s | 11.9 s | 8.55 s |
+
+Those that the slow node does let in still pay its lag on every round trip, which is the 8.6 s.
 
 There was not enough machine time left to repeat 400,000 with it, or to try a fault at that size. A third of
 what the size did cost went on a coordinator that waited in silence for one generator of 200, which had met a
