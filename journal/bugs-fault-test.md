@@ -207,3 +207,34 @@ Each ran once, and bold figures failed the test. The store still had every one o
 | `a29ed45`: a tier of 128 KiB buffers, and a process for the flood of handshakes | Yes. The floods, the limits and the assertions are the same, and a failure of the flood's process fails the test. |
 | The stories and unit tests of the runway, the doubling and the gates | Added. None runs the node's `Runway`, or the runway together with pacing. |
 | The simulator's overloaded nodes report a runway | The same checks. Only made-up advances count against it, so a leader that was once overloaded spends its whole budget for the rest of its term. |
+
+## The check at `7ee1451`
+
+By a tester who wrote none of the code. It stopped once a promise had broken, so the rest of the suite, the runs of random faults, mixed builds and known faults 3 to 5 did **not** run. No record showed a wrong answer or an early expiry. Each row ran once, at full size, on 16 cores beside one other run.
+
+| What ran | Seed | Result |
+|---|---|---|
+| Mass expiry, no node crowded | 60101 | Passed |
+| One replica crowded | 60101 | Passed. Its own 20 clients gave up, which is excused |
+| All crowded | 60101, 70102, 70103 | Passed, with no session lost |
+| All crowded | 70101 | **Failed**: 20 clients of one voter gave up, and 3 that knew every node |
+| All crowded, and the leader killed | 60101 | **Failed**: one client that knew every node gave up |
+| The storm | 70104 | Passed |
+| Overload | 70105 | **Failed**: the watch was silent for 1.53 s, against 1 s |
+| Late expiry with troubled nodes, and with one slow link | 70120 | Passed |
+| Expiry while most nodes are starved | 70120 | **Failed** in two of three forms: the clock was not held |
+
+**Starved nodes no longer count as most.** Since `7ee1451`, a node's reports abstain for 75 ms after every silence of 0.3 s. A node that runs only in short bursts may send nothing later than that. It is then counted as one that keeps up, both while it runs and through its next silence, so the hold comes out of the budget. In `TestExpiryResumesWhenMostNodesAreNoLongerInTrouble` the lease was gone when it should have been held. Two builds from just before that commit passed all three forms.
+
+**Load alone still costs sessions, which breaks P8.** With seed 70101, writes took about 2 s on every node for 6 s, and up to 2.6 s on one follower. That one fell 3 s behind and stopped answering for 0.5 s. Its clients had no reply to a renewal for 10 s. When the leader was killed, its connections stayed open for 1.8 s after it fell silent, and a replica stopped answering for 0.3 s. The one client's reply came 0.1 s too late. The store still had all 24 leases. Whether the first fault contributed is not known.
+
+**The cause of overload's silence is not known.** It came as the flood began, while other writes were still being acknowledged. That is when the test starved itself before, but this run had no witness.
+
+**One slow leader now delays a mass expiry past the bound for a slow node,** as `docs/guarantees.md` says it may. In a one-off form that crowded only the leader, with seed 70121, the keys were gone after 17.1 s. That is 11.2 s with a crowded replica and 8.8 s with none, and the test allows one slow node 14.2 s. No session was lost. The delay is bounded by the work, not by a time, whereas the design has expiry wait "a bounded time for one that lags". The runway also tends to keep the leader from falling the 3 s behind that would end the wait.
+
+| Change to other tests | As strict? |
+|---|---|
+| The story of the runway | It matches the new rule, and is **looser** as the rule is. It requires 3.5 s of the clock in the 10 s after apply stalls, so it does not pin the stated 3 s. |
+| The simulator reports no runway | **Looser**. It no longer runs the runway at all, so its bound on a slow minority holds only without one. |
+| Two stories of replicas | Added. Neither has a write in flight when the term falls, nor a loop of more than two. |
+| Renewing again in one round; late and overtaken load reports | No test was added. |
