@@ -46,3 +46,4 @@ passed throughout. There were three causes, and no test was changed. At `7ee1451
 - **Late load reports, 1 seed.** One that reached a former source counted a slow replica twice. I first ignored only
   a first report, but it had come twice; then a first burst, but two had come a second apart; and the next long run
   found one overtaken by a newer. Reports now carry the sender's time, and count only once they have come steadily.
+  My first form of that forgot a node after each silence, so starved ones never counted. The simulator passed it, and the fault test did not.

@@ -78,7 +78,7 @@ seconds applying it, and Go's clients gave up sessions that the store still had.
 I first thought of quicker feedback, and worked out that it cannot do: any signal that takes 0.4 s lets in
 0.4 s of a full core, which is over 3 s for these nodes. Predicting the cost fails too, since a thread that has
 been idle does not know how little of a core it will get. So the leader's own apply now clocks the expiry, as
-acknowledgements clock TCP. It looks ahead in the deadlines, and lets only 65,536 leases and keys be unapplied.
+acknowledgements clock TCP. It looks ahead in the deadlines, and lets only a window of leases and keys be unapplied.
 
 | Build | Runs with every node starved that lost sessions | Why |
 |---|---|---|
@@ -86,7 +86,8 @@ acknowledgements clock TCP. It looks ahead in the deadlines, and lets only 65,53
 | The runway, paid from the budget (`6044bb4`) | 1 of 4, with 20 | The budget ran out, and nodes stood 2 to 3 s behind |
 | And the need doubles for each 250 ms of queue (`b7a5b55`) | 2 of 10, with 20 and 3 | One node fell behind the rest; renewals took two rounds more than writes |
 | And stale renewals are redone together (`6c3be44`) | 1 of 3, with 109 | With the budget spent and the queue drained, the rest came at once |
-| And the runway is free (`2029fe8`) | See [the last check](bugs-fault-test.md) | |
+| And the runway is free (`7ee1451`) | 2 of 5, with 23 and 1 | Every node stood 2 s behind. A new bug also kept nodes that report in bursts from being counted |
+| That bug fixed, and the window halved to 32,768 | See [the last check](bugs-fault-test.md) | |
 
 The runs mix two versions of the test, with and without a kill, so they show causes rather than rates. I had
 kept the runway inside the budget so as not to touch the stated bound, and that was the wrong economy: it

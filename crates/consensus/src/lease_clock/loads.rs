@@ -61,7 +61,7 @@ pub struct Loads {
 struct Report {
     load: Load,
     at: Duration,
-    /// When its sender's reports began, or came again after a silence.
+    /// When its sender's reports began.
     since: Duration,
 }
 
@@ -106,13 +106,17 @@ impl Loads {
 
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
         let last = self.below.get(&from);
-        let last = last.filter(|last| now < last.at + self.silence);
-        if last.is_some_and(|last| load.sent_ms < last.load.sent_ms) {
+        let is_recent = |last: &Report| now < last.at + self.silence;
+        if last.is_some_and(|last| is_recent(last) && load.sent_ms < last.load.sent_ms) {
             return;
         }
-        // Reports that come all at once may be late ones, from a node now counted elsewhere.
-        let since = last.map_or(now, |last| last.since);
-        if now < since + self.silence / 4 {
+        // Stray reports may be late ones, from a node now counted elsewhere. A node that has once
+        // reported steadily still counts if it is starved and reports only in bursts.
+        let is_steady = |since: Duration, until: Duration| until >= since + self.silence / 4;
+        let since = last
+            .filter(|last| is_recent(last) || is_steady(last.since, last.at))
+            .map_or(now, |last| last.since);
+        if !is_steady(since, now) {
             load.census.iter_mut().for_each(Census::abstain);
         }
         let at = now;
@@ -236,5 +240,42 @@ impl Census {
             slower > counted / 2
         });
         found.map_or(Stretch::AT_EASE, |(&stretch, _)| Stretch(stretch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a slow node counts, after reports that were sent and came at these milliseconds.
+    fn counts(reports: &[(u64, u64, Stretch)]) -> bool {
+        let millis = Duration::from_millis;
+        let mut loads = Loads::new(millis(300), millis(1000));
+        let mut now = Duration::ZERO;
+        for &(sent_ms, came_ms, stretch) in reports {
+            let mut census = Census::default();
+            census.count(stretch, 1);
+            let load = Load {
+                census: Some(census),
+                sent_ms,
+                ..Load::default()
+            };
+            now = millis(came_ms);
+            loads.report(now, NodeId(2), load);
+        }
+        loads.hold(now).is_free
+    }
+
+    #[test]
+    fn a_node_counts_once_it_has_reported_steadily_and_by_its_newest_report() {
+        let (slow, quick) = (Stretch::of(4.0), Stretch::AT_EASE);
+        assert!(!counts(&[(0, 0, slow), (0, 1, slow), (9, 1000, slow)]));
+        assert!(counts(&[(0, 0, quick), (100, 100, slow)]));
+        assert!(counts(&[
+            (0, 0, quick),
+            (100, 100, quick),
+            (900, 900, slow)
+        ]));
+        assert!(!counts(&[(0, 0, slow), (100, 100, quick), (50, 110, slow)]));
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_state::State;
 
-/// Leases and keys whose end may be in the log at once: about 70 ms of a quick core.
-const WINDOW: usize = 65_536;
+/// Leases and keys whose end may be in the log at once: about 35 ms of a quick core.
+const WINDOW: usize = 32_768;
 /// A node that is further behind than this holds the clock anyway.
 const LOOK_AHEAD: Duration = Duration::from_millis(500);
 /// A look can take a millisecond, so it lasts for up to this much of the clock.
