@@ -238,3 +238,32 @@ By a tester who wrote none of the code. It stopped once a promise had broken, so
 | The simulator reports no runway | **Looser**. It no longer runs the runway at all, so its bound on a slow minority holds only without one. |
 | Two stories of replicas | Added. Neither has a write in flight when the term falls, nor a loop of more than two. |
 | Renewing again in one round; late and overtaken load reports | No test was added. |
+
+## The check at `90de436`
+
+By a tester who wrote none of the code. Each row ran once, no test was changed, and **nothing failed**. Overload had the machine to itself. The rest ran two or three at a time on 32 cores.
+
+| What ran | Seed | Promises | Result |
+|---|---|---|---|
+| Overload at full size | 70105 | P3, P8 | Passed. A witness's watch never waited over 0.42 s |
+| Mass expiry at full size, all crowded | 60101, 70101, 80101, 80102 | P7, P8 | No session lost of 220. The keys were gone after 19 to 22 s |
+| The same, and the leader killed | 60101, 80103 | P7, P8 | No session lost of 200; 21 and 22 s |
+| The same, with no node crowded | 60101 | P7, P8 | No session lost; 9.1 s |
+| The same, with one replica crowded | 60101 | P7, P8 | Only one node's 20 clients gave up, the crowded replica's, which is excused; 12.0 s |
+| The storm at full size | 80104 | P8 | Passed |
+| 3 minutes of all faults; 2 replicas, 400 instances | 70111 | All | Passed: 476,661 calls |
+| 3 minutes of changes of membership, wipes, rollbacks, blackouts and restarts; 3 voters, 3 replicas, no compaction | 70112 | All | Passed: 359,957 calls |
+| 3 minutes of all faults, each start being this build or `ae8748e` at random; 3 replicas | 70113 | All | Passed: 455,822 calls |
+| The whole suite at the small size, with the 26 known faults: 50 tests | 70110 | All | Passed |
+| At full size: expiry while most nodes are starved, late expiry with troubled nodes and with one slow link, and known faults 3 to 5 | 70120 | P7, P8 | Passed |
+
+The other tests did not run at full size. Random faults with TLS, the planted bugs and the comparison with etcd did not run.
+
+**The passes do not settle two earlier failures.** A mass expiry with every node crowded lost sessions in two of five runs before and none of six now, which is too few to call it gone. Writes still stalled for up to 2 s. Nothing in this commit was aimed at overload's silence, and it did not recur, so its cause is still unknown.
+
+**The fix leaves two cases open.** Both show when made-up reports are fed to `Loads` alone. Neither was seen in a cluster, and neither can end a lease early.
+
+- A node counts only once its reports have spanned 75 ms with no gap of 0.3 s, and that is forgotten after 2.3 s of silence. So a node that runs only in shorter bursts still never counts after such a silence, or with a leader or source that is new to it. The hold for it then comes out of the budget.
+- A late report counts again if it comes 0.3 to 2.3 s after a steady sender's last one, even if it is the older of the two. A slow replica that has moved can then be counted at two sources for up to 1.3 s, which can only delay expiry.
+
+The commit adds one unit test, which covers neither case, and loosens none.
