@@ -116,3 +116,19 @@ the same day, listed in [history.md](history.md), [admission.md](admission.md), 
 Also at 82957f0, on a shared host: `slow-watchers` 2,097 ms with 571 s withheld, 50,000 instances 2,720 ms with
 269 s, and the fleet in waves 987 ms with 41 s. To tell noise from a fault I repeated the first on the quiet
 machine, with 200,000 keys to save time: 25 ms. There 60,000 instances took 49 ms, and 72,000 took 221. All passed every check.
+
+## After the work on expiry
+
+`blip` at 40,000, alternately with the release `ae8748e` on shared hosts, in three sittings. All passed every check,
+and none shows a difference: at this size apply was never the limit. Each cell has ready p99 in ms, with the seconds withheld.
+
+| New build | Release | New |
+|---|---|---|
+| `171beb3` | 130 (22), 44 (9), 59 (90) | 111 (121), 43 (15), 55 (74) |
+| `7ee1451` | 950 (148), 50 (16), 54 (11) | 40 (4), 110 (148), 60 (164) |
+| `90de436` | 237 (110), 93 (112), 55 (22) | 195 (131), 70 (39), 54 (17) |
+
+The first sitting also ran `burst`: 12.6, 10.8 and 13.6 s for the release, and 13.9, 10.8 and 9.5 s for the new build.
+
+The published `blip` and `failover` are `90de436` with a warm-up of 15 s, seeds 250375148, 149216178, 1196110079 and
+441386320, and 7 s withheld in all. The quiet machine that gave 25 ms was no longer to be had, and the release was not run beside these.

@@ -35,7 +35,7 @@ Each made a run fail to make progress. None weakened a check on safety, except a
 ## Sixteen seeds in 100,000
 
 The long simulation at `171beb3` failed 16 seeds, of which 15 also fail at `9390ac3`. The 300 fixed seeds had
-passed throughout. There were three causes, and no test was changed. At `7ee1451` all 100,000 pass.
+passed throughout. There were three causes, and no test was changed. At `90de436` all 100,000 pass.
 
 - **A loop of replicas, 14 seeds.** A replica that had only the leader to copy from tried the others every 10 s, and
   picked one that it fed. For 2 s neither was counted, so one slow voter passed for most. It now leaves a

@@ -87,7 +87,7 @@ acknowledgements clock TCP. It looks ahead in the deadlines, and lets only a win
 | And the need doubles for each 250 ms of queue (`b7a5b55`) | 2 of 10, with 20 and 3 | One node fell behind the rest; renewals took two rounds more than writes |
 | And stale renewals are redone together (`6c3be44`) | 1 of 3, with 109 | With the budget spent and the queue drained, the rest came at once |
 | And the runway is free (`7ee1451`) | 2 of 5, with 23 and 1 | Every node stood 2 s behind. A new bug also kept nodes that report in bursts from being counted |
-| That bug fixed, and the window halved to 32,768 | See [the last check](bugs-fault-test.md) | |
+| That bug fixed, and the window halved to 32,768 | 0 of 6, in [the last check](bugs-fault-test.md) | Too few to call it gone |
 
 The runs mix two versions of the test, with and without a kill, so they show causes rather than rates. I had
 kept the runway inside the budget so as not to touch the stated bound, and that was the wrong economy: it
