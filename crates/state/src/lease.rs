@@ -89,6 +89,12 @@ impl Leases {
         self.last_picked = LeaseId(FIRST_PICKED_ID + (stretch << 32) as i64);
     }
 
+    /// Moves id picking to one of 2^62 places, so that two clusters all but never meet.
+    pub fn pick_from(&mut self, lineage: u64) {
+        let offset = xxh3_64(&lineage.to_le_bytes()) >> 2;
+        self.last_picked = LeaseId(FIRST_PICKED_ID + offset.cast_signed());
+    }
+
     pub fn pick_id(&mut self) -> LeaseId {
         loop {
             self.last_picked.0 += 1;

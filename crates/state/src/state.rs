@@ -52,12 +52,25 @@ impl Default for State {
 }
 
 impl State {
-    /// An empty store. `seed` decides which lease ids it picks, so that a client left over from
-    /// another cluster does not renew a stranger's lease. All nodes must pass the same one.
+    /// An empty store. `seed` decides which lease ids it picks unless [`State::begin_lineage`]
+    /// follows, which it does not in a log of format 1. All nodes must pass the same one.
     pub fn new(seed: u64) -> Self {
         let mut state = Self::default();
         state.leases.seed(seed);
         state
+    }
+
+    /// Applies a lineage's first entry, which must carry both arguments, freshly drawn.
+    ///
+    /// Flags and files repeat when a cluster is founded again, restored or imported twice. A client
+    /// left over from the other cluster must neither renew a stranger's lease here, nor be let in
+    /// with its login token. Lease ids give `lineage` away, so `token_secret` must not follow
+    /// from it.
+    pub fn begin_lineage(&mut self, lineage: u64, token_secret: &[u8]) {
+        self.leases.pick_from(lineage);
+        if self.auth.enabled() {
+            self.auth.settings.token_secret = token_secret.to_vec();
+        }
     }
 
     pub fn revision(&self) -> Revision {

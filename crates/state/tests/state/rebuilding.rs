@@ -101,6 +101,19 @@ fn a_restore_jumps_the_revision_and_holds_grants_back() {
 }
 
 #[test]
+fn each_lineage_has_its_own_lease_ids_and_signing_secret() {
+    let begun = |lineage, secret: &[u8]| {
+        let (mut store, _) = secured();
+        store.state.begin_lineage(lineage, secret);
+        store.state = reload(&store.state);
+        assert_eq!(store.state.auth().token_secret(), secret);
+        (store.grant(0, 5).unwrap().id, store.state.hash())
+    };
+    assert_eq!(begun(1, b"one"), begun(1, b"one"));
+    assert!(begun(1, b"one").0.abs_diff(begun(2, b"two").0) > 1 << 32);
+}
+
+#[test]
 fn the_hash_of_an_old_revision_is_the_hash_that_it_had() {
     let mut store = Store::default();
     let mut hashes = Vec::new();
