@@ -26,6 +26,11 @@ pub enum StorageError {
         found: u32,
         supported: u32,
     },
+    #[error(
+        "{0} is on a read-only file system, which is how a failing disk is often left: mend or \
+         replace the volume; `tidewater backup --from-data-dir` can still read it"
+    )]
+    ReadOnly(String),
     #[error("{0} is in use by another process")]
     Locked(String),
     #[error("{0} does not exist")]
@@ -42,6 +47,10 @@ impl StorageError {
         }
     }
 
+    pub(crate) fn unreadable(file: &str, offset: u64, error: &io::Error) -> Self {
+        Self::damaged(file, format!("a read at offset {offset} failed: {error}"))
+    }
+
     /// For a file that must not be synced again.
     pub(crate) fn earlier_failure(file: &str) -> Self {
         Self::SyncFailed(file.into(), io::Error::other("an earlier attempt failed"))
@@ -50,6 +59,7 @@ impl StorageError {
     pub(crate) fn from_io(file: &str, error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full(file.into()),
+            io::ErrorKind::ReadOnlyFilesystem => Self::ReadOnly(file.into()),
             io::ErrorKind::NotFound => Self::NotFound(file.into()),
             io::ErrorKind::UnexpectedEof => Self::damaged(file, "it ends too early"),
             _ => Self::Io(file.into(), error),

@@ -16,7 +16,7 @@ mod log;
 pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
 #[cfg(feature = "sim")]
 pub use disk::MemDisk;
-pub use disk::{Disk, DiskFile, FolderLock, RealDisk};
+pub use disk::{Birthmark, Disk, DiskFile, FolderLock, RealDisk};
 pub use error::StorageError;
 pub use files::{Pace, read_small_file, write_small_file};
 pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};

@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile, FolderLock};
+use super::{Birthmark, Disk, DiskFile, FolderLock};
 use crate::{
     codec::checksum,
     error::{Result, StorageError},
@@ -42,6 +42,8 @@ struct Volume {
     capacity: Option<u64>,
     steps_until_crash: Option<u64>,
     fail_next_sync: bool,
+    /// How many noticed copies lie between this and a new disk.
+    generation: u64,
 }
 
 #[derive(Clone, Default)]
@@ -49,6 +51,7 @@ struct Inode {
     visible: Vec<u8>,
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
+    unreadable_sectors: BTreeSet<usize>,
     open_handles: usize,
 }
 
@@ -104,6 +107,11 @@ impl Volume {
         self.inodes.get_mut(&id).expect("named or open")
     }
 
+    fn birthmark(&self, inode: InodeId) -> Birthmark {
+        let born = self.generation + 1;
+        Birthmark { inode, born }
+    }
+
     fn used_bytes(&self) -> u64 {
         let sizes = self.names.values().map(|id| self.inodes[id].visible.len());
         sizes.sum::<usize>() as u64
@@ -140,7 +148,15 @@ impl MemDisk {
         Arc::new(self.clone())
     }
 
-    /// An independent copy, unsynced writes included, to roll back to.
+    /// A copy made file by file, as `cp -a` does: every [`Birthmark`] differs from the original's.
+    pub fn noticed_copy(&self) -> Self {
+        let copy = self.image();
+        copy.volume.lock().generation += 1;
+        copy
+    }
+
+    /// An independent copy, unsynced writes included, to roll back to. It is silent, like a block
+    /// snapshot: every [`Birthmark`] is the original's.
     pub fn image(&self) -> Self {
         let mut volume = self.volume.lock().clone();
         volume.locks.clear();
@@ -218,6 +234,17 @@ impl MemDisk {
                 *byte = !*byte;
             }
         }
+    }
+
+    /// Makes reads of the sector at this offset fail, until all of it is written again.
+    ///
+    /// # Panics
+    /// If there is no such file.
+    pub fn make_unreadable(&self, path: &str, offset: u64) {
+        let mut volume = self.volume.lock();
+        let id = volume.find(path).expect("the file to damage");
+        let sector = offset as usize / SECTOR_BYTES;
+        volume.inode(id).unreadable_sectors.insert(sector);
     }
 
     fn path(&self, name: &str) -> String {
@@ -309,6 +336,11 @@ impl Disk for MemDisk {
     fn available_bytes(&self) -> Result<u64> {
         Ok(self.volume.lock().available_bytes())
     }
+
+    fn birthmark(&self) -> Result<Birthmark> {
+        let inode = checksum(self.prefix.as_bytes(), 0);
+        Ok(self.volume.lock().birthmark(inode))
+    }
 }
 
 struct MemFile {
@@ -326,9 +358,19 @@ impl DiskFile for MemFile {
         Ok(self.volume.lock().inode(self.id).visible.len() as u64)
     }
 
+    fn birthmark(&self) -> Result<Birthmark> {
+        Ok(self.volume.lock().birthmark(self.id))
+    }
+
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         let mut volume = self.volume.lock();
-        let rest = volume.inode(self.id).visible.get(offset as usize..);
+        let (inode, start) = (volume.inode(self.id), offset as usize);
+        let sectors = start / SECTOR_BYTES..start.saturating_add(len).div_ceil(SECTOR_BYTES);
+        if inode.unreadable_sectors.range(sectors).next().is_some() {
+            let error = io::Error::other("injected failure");
+            return Err(StorageError::unreadable(&self.path, offset, &error));
+        }
+        let rest = inode.visible.get(start..);
         let found = rest.and_then(|rest| rest.get(..len));
         found
             .map(|found| found.clone_into(bytes))
@@ -349,6 +391,8 @@ impl DiskFile for MemFile {
             inode.visible[start..end].copy_from_slice(&bytes[..end - start]);
             let sectors = start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
             inode.dirty_sectors.extend(sectors);
+            let whole = start.div_ceil(SECTOR_BYTES)..end / SECTOR_BYTES;
+            (inode.unreadable_sectors).retain(|sector| !whole.contains(sector));
         }
         if end < wanted_end {
             return Err(StorageError::Full(self.path.clone()));

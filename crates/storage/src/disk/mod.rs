@@ -18,7 +18,25 @@ use crate::error::Result;
 /// Keeps other processes out of a folder until it is dropped.
 pub type FolderLock = Box<dyn Send + Sync>;
 
-/// One folder.
+/// Tells a file or folder from a copy of it. It survives renames, restarts and remounts, which a
+/// device number does not. A copy of the whole device, or one written over the files in place, has
+/// the original's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Birthmark {
+    pub inode: u64,
+    /// Nanoseconds since 1970, or zero where the file system or the kernel does not say.
+    pub born: u64,
+}
+
+impl Birthmark {
+    /// Unlike `==`, this does not take a kernel that has learned to report birth times for a copy.
+    pub fn matches(self, other: Self) -> bool {
+        self.inode == other.inode && (self.born == other.born || self.born.min(other.born) == 0)
+    }
+}
+
+/// One folder. It stays the same folder if its path comes to lead elsewhere, as when a volume is
+/// mounted over it.
 pub trait Disk: Send + Sync {
     /// A folder inside this one, durably created if it is missing.
     fn folder(&self, name: &str) -> Result<Arc<dyn Disk>>;
@@ -34,6 +52,7 @@ pub trait Disk: Send + Sync {
     /// Fails with [`StorageError::Locked`](crate::StorageError::Locked) if another holds it.
     fn lock(&self) -> Result<FolderLock>;
     fn available_bytes(&self) -> Result<u64>;
+    fn birthmark(&self) -> Result<Birthmark>;
     /// Leaves the core and the device to others for a moment.
     fn give_way(&self) {}
 }
@@ -43,7 +62,9 @@ pub trait DiskFile: Send + Sync {
     /// For messages.
     fn path(&self) -> &str;
     fn size(&self) -> Result<u64>;
-    /// Replaces `bytes` with exactly `len` from the file. A file that ends sooner is damaged.
+    fn birthmark(&self) -> Result<Birthmark>;
+    /// Replaces `bytes` with exactly `len` from the file. A file that ends sooner is damaged, and
+    /// so is one with a sector that cannot be read.
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()>;
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()>;
     fn truncate(&self, size: u64) -> Result<()>;

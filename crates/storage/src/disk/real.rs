@@ -1,27 +1,43 @@
 //! [`Disk`] on the operating system's files.
 
 use std::{
-    fs::{self, File, OpenOptions, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     num::NonZero,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
-use super::{Disk, DiskFile, FolderLock};
+use rustix::{
+    fs::{AtFlags, Dir, FileType, Mode, OFlags},
+    io::Errno,
+};
+
+use super::{Birthmark, Disk, DiskFile, FolderLock};
 use crate::error::{Result, StorageError};
 
 /// The files hold every value and password hash, so only their owner may read them.
 const FOLDER_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;
 const GIVE_WAY: Duration = Duration::from_millis(1);
+/// How a read reports bad media or a failed checksum: most devices and btrfs; the block layer;
+/// ext4 and XFS; ZFS.
+const UNREADABLE: [Errno; 6] = [
+    Errno::IO,
+    Errno::NODATA,
+    Errno::ILSEQ,
+    Errno::BADMSG,
+    Errno::UCLEAN,
+    Errno::BADE,
+];
 
 /// A folder of the real file system.
 pub struct RealDisk {
+    /// Only for messages.
     path: PathBuf,
-    /// Held open, so that syncing the folder works when the process is out of descriptors.
+    /// Every name is looked up in this.
     folder: File,
 }
 
@@ -44,43 +60,64 @@ impl RealDisk {
         Ok(Arc::new(Self { path, folder }))
     }
 
-    fn open_with(&self, name: &str, options: &mut OpenOptions) -> Result<Arc<dyn DiskFile>> {
-        let path = self.path.join(name);
-        let options = options.read(true).write(true).mode(FILE_MODE);
-        let file = at(&path, options.open(&path))?;
-        let path = path.display().to_string();
+    fn open_at(&self, name: &str, flags: OFlags) -> Result<File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(FILE_MODE));
+        let opened = rustix::fs::openat(&self.folder, name, flags, mode);
+        at(self.path.join(name), opened).map(File::from)
+    }
+
+    fn open_file(&self, name: &str, flags: OFlags) -> Result<Arc<dyn DiskFile>> {
+        let file = self.open_at(name, flags)?;
+        let path = self.path.join(name).display().to_string();
         Ok(Arc::new(RealFile { path, file }))
     }
 }
 
 impl Disk for RealDisk {
     fn folder(&self, name: &str) -> Result<Arc<dyn Disk>> {
-        Self::open(self.path.join(name))
+        let path = self.path.join(name);
+        match rustix::fs::mkdirat(&self.folder, name, Mode::from_raw_mode(FOLDER_MODE)) {
+            Err(Errno::EXIST) => {}
+            made => at(&path, made).and_then(|()| self.sync_folder())?,
+        }
+        let folder = self.open_at(name, OFlags::DIRECTORY)?;
+        Ok(Arc::new(Self { path, folder }))
     }
 
     fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
-        self.open_with(name, OpenOptions::new().create(true).truncate(true))
+        self.open_file(name, OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC)
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
-        self.open_with(name, &mut OpenOptions::new())
+        self.open_file(name, OFlags::RDWR)
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
-        let from = self.path.join(from);
-        at(&from, fs::rename(&from, self.path.join(to)))
+        let renamed = rustix::fs::renameat(&self.folder, from, &self.folder, to);
+        at(self.path.join(from), renamed)
     }
 
     fn remove(&self, name: &str) -> Result<()> {
-        let path = self.path.join(name);
-        at(&path, fs::remove_file(&path))
+        let removed = rustix::fs::unlinkat(&self.folder, name, AtFlags::empty());
+        at(self.path.join(name), removed)
     }
 
     fn list(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in at(&self.path, fs::read_dir(&self.path))? {
+        for entry in at(&self.path, Dir::read_from(&self.folder))? {
             let entry = at(&self.path, entry)?;
-            if !at(&self.path, entry.file_type())?.is_dir() {
+            let kind = match entry.file_type() {
+                // Some file systems keep no types in their folders.
+                FileType::Unknown => {
+                    let flags = AtFlags::SYMLINK_NOFOLLOW;
+                    match rustix::fs::statat(&self.folder, entry.file_name(), flags) {
+                        Err(Errno::NOENT) => continue,
+                        stat => FileType::from_raw_mode(at(&self.path, stat)?.st_mode),
+                    }
+                }
+                kind => kind,
+            };
+            if kind != FileType::Directory {
                 names.push(entry.file_name().to_string_lossy().into_owned());
             }
         }
@@ -95,7 +132,7 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self) -> Result<FolderLock> {
-        let folder = at(&self.path, File::open(&self.path))?;
+        let folder = self.open_at(".", OFlags::DIRECTORY)?;
         match folder.try_lock() {
             Ok(()) => Ok(Box::new(folder)),
             Err(TryLockError::WouldBlock) => {
@@ -106,8 +143,12 @@ impl Disk for RealDisk {
     }
 
     fn available_bytes(&self) -> Result<u64> {
-        let stats = rustix::fs::fstatvfs(&self.folder).map_err(io::Error::from);
+        let stats = rustix::fs::fstatvfs(&self.folder);
         at(&self.path, stats).map(|stats| stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
+    fn birthmark(&self) -> Result<Birthmark> {
+        at(&self.path, birthmark(&self.folder))
     }
 
     fn give_way(&self) {
@@ -129,9 +170,18 @@ impl DiskFile for RealFile {
         Ok(at(&self.path, self.file.metadata())?.len())
     }
 
+    fn birthmark(&self) -> Result<Birthmark> {
+        at(&self.path, birthmark(&self.file))
+    }
+
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         bytes.resize(len, 0);
-        at(&self.path, self.file.read_exact_at(bytes, offset))
+        match self.file.read_exact_at(bytes, offset) {
+            Err(error) if Errno::from_io_error(&error).is_some_and(|e| UNREADABLE.contains(&e)) => {
+                Err(StorageError::unreadable(&self.path, offset, &error))
+            }
+            read => at(&self.path, read),
+        }
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -156,7 +206,17 @@ impl DiskFile for RealFile {
     }
 }
 
+fn birthmark(file: &File) -> io::Result<Birthmark> {
+    let metadata = file.metadata()?;
+    let born = metadata.created().ok();
+    let born = born.and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+    Ok(Birthmark {
+        inode: metadata.ino(),
+        born: born.map_or(0, |born| born.as_nanos() as u64),
+    })
+}
+
 /// Names the file in an error.
-fn at<T>(path: impl AsRef<Path>, result: io::Result<T>) -> Result<T> {
-    result.map_err(|error| StorageError::from_io(&path.as_ref().to_string_lossy(), error))
+fn at<T>(path: impl AsRef<Path>, result: Result<T, impl Into<io::Error>>) -> Result<T> {
+    result.map_err(|error| StorageError::from_io(&path.as_ref().to_string_lossy(), error.into()))
 }
