@@ -239,13 +239,19 @@ impl Route {
 /// unknown outcome. So a connection counts only once the node has answered on it.
 async fn connect(endpoint: &Endpoint, options: &Options) -> Result<Connection, Status> {
     let attempt = async {
-        let connection = Connection::connect(endpoint, options).await?;
-        probe(&connection).await.map_err(|status| status.message)?;
-        Ok::<_, Box<dyn std::error::Error + Send + Sync>>(connection)
+        let (host, port) = (endpoint.host(), endpoint.port());
+        let socket = tidewater_dial::connect(host, port, options.bind, DIAL_TIMEOUT).await?;
+        let greeting = async {
+            let connection = Connection::over(socket, endpoint, options).await?;
+            probe(&connection).await.map_err(|status| status.message)?;
+            Ok::<_, Box<dyn std::error::Error + Send + Sync>>(connection)
+        };
+        timeout(DIAL_TIMEOUT, greeting)
+            .await
+            .unwrap_or_else(|_| Err("no answer".into()))
     };
-    timeout(DIAL_TIMEOUT, attempt)
+    attempt
         .await
-        .unwrap_or_else(|_| Err("no answer".into()))
         .map_err(|cause| Status::new(Code::Unavailable, format!("{endpoint}: {cause}")))
 }
 

@@ -42,6 +42,8 @@ pub struct NodeConfig {
     pub replica_of: Vec<String>,
     /// Used for every `https` peer URL.
     pub peer_tls: Option<PeerTls>,
+    /// Peers must be processes of this user on this machine, since nothing else vouches for them.
+    pub same_user_peers: bool,
 }
 
 impl Default for NodeConfig {
@@ -63,6 +65,7 @@ impl Default for NodeConfig {
             retention: Retention::default(),
             replica_of: Vec::new(),
             peer_tls: None,
+            same_user_peers: true,
         }
     }
 }
@@ -133,11 +136,18 @@ pub struct PeerTls {
     pub server: Arc<ServerConfig>,
     pub client: Arc<ClientConfig>,
     pub admits: Arc<PeerCheck>,
+    pub still_trusts: Arc<TrustCheck>,
 }
 
 /// Whether a caller with this verified certificate, at this address, is a peer. Without the
-/// check, any client certificate from a shared authority would do. It may block.
-pub type PeerCheck = dyn Fn(&CertificateDer, IpAddr) -> bool + Send + Sync;
+/// check, any client certificate from a shared authority would do.
+pub type PeerCheck = dyn Fn(&CertificateDer, IpAddr) -> Admission + Send + Sync;
+
+/// It may wait for name look-ups. A refusal says why.
+pub type Admission = std::pin::Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
+
+/// Whether a chain that passed at its handshake still passes the authorities and revocations.
+pub type TrustCheck = dyn Fn(&[CertificateDer<'static>]) -> bool + Send + Sync;
 
 impl fmt::Debug for PeerTls {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

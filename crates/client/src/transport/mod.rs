@@ -22,11 +22,7 @@ mod liveness;
 mod stream;
 mod tls;
 
-use std::{
-    io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Uri, header, uri::PathAndQuery};
@@ -34,7 +30,7 @@ use prost::Message;
 use tidewater_wire::{Code, Method, Status, errors, frame};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpSocket, TcpStream, lookup_host},
+    net::TcpStream,
 };
 use tokio_rustls::TlsConnector;
 
@@ -244,22 +240,5 @@ impl Connection {
 
 /// Opens the TCP connection that [`Connection::connect`] uses, for callers that wrap it.
 pub async fn dial(endpoint: &Endpoint, bind: Option<IpAddr>) -> io::Result<TcpStream> {
-    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
-    for address in lookup_host((endpoint.host(), endpoint.port())).await? {
-        let socket = match address {
-            SocketAddr::V4(_) => TcpSocket::new_v4()?,
-            SocketAddr::V6(_) => TcpSocket::new_v6()?,
-        };
-        if let Some(local) = bind {
-            socket.bind(SocketAddr::new(local, 0))?;
-        }
-        match socket.connect(address).await {
-            Ok(stream) => {
-                stream.set_nodelay(true)?;
-                return Ok(stream);
-            }
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+    tidewater_dial::connect(endpoint.host(), endpoint.port(), bind, Duration::MAX).await
 }

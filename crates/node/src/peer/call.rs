@@ -60,6 +60,7 @@ pub fn answer_calls(
     let mut stream = Blocking::new(connection.stream, REQUEST_TIMEOUT)?;
     loop {
         let request = frame::read_message(&mut stream.0, MAX_REQUEST_BYTES)?;
+        connection.standing.check()?;
         if is_stopping() {
             return Ok(());
         }

@@ -12,13 +12,13 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::frame;
+use super::{frame, same_user, standing::Standing};
 use crate::PeerTls;
 
 /// Raised when two versions can no longer understand each other.
 const PROTOCOL_VERSION: u32 = 1;
 const MAX_GREETING_BYTES: usize = 4096;
-/// Short, because TCP's own retries back off, and a healed link should be found at once.
+/// For each address. Short, because TCP's own retries back off, and a healed link should be found at once.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -67,6 +67,7 @@ pub struct Credentials {
     pub id: NodeId,
     pub url: String,
     pub tls: Option<PeerTls>,
+    pub same_user_only: bool,
 }
 
 pub enum Stream {
@@ -105,15 +106,15 @@ impl Stream {
 /// An open connection on which both ends know who the other is.
 pub struct Connection {
     pub stream: Stream,
+    pub standing: Standing,
     pub peer: NodeId,
     pub lane: Lane,
 }
 
 impl Credentials {
     pub async fn dial(&self, url: &Url, to: Option<NodeId>, lane: Lane) -> io::Result<Connection> {
-        let connect = TcpStream::connect((url.bare_host(), url.port));
-        let socket = timeout(CONNECT_TIMEOUT, connect).await??;
-        socket.set_nodelay(true)?;
+        let socket =
+            tidewater_dial::connect(url.bare_host(), url.port, None, CONNECT_TIMEOUT).await?;
         timeout(GREETING_TIMEOUT, async {
             let mut stream = if url.tls {
                 let name =
@@ -133,9 +134,13 @@ impl Credentials {
             };
             stream.send(&hello).await?;
             let welcome: Welcome = stream.receive().await?;
+            if welcome.refusal.is_none() {
+                self.check_user(&stream)?;
+            }
             match welcome.refusal {
                 Some(reason) => Err(refused(reason)),
                 None => Ok(Connection {
+                    standing: Standing::of(&stream, self),
                     stream,
                     peer: NodeId(welcome.id),
                     lane,
@@ -156,6 +161,7 @@ impl Credentials {
             };
             stream.send(&welcome).await?;
             Ok(Connection {
+                standing: Standing::of(&stream, self),
                 stream,
                 peer: NodeId(hello.from),
                 lane: verdict.map_err(refused)?,
@@ -178,7 +184,16 @@ impl Credentials {
             Stream::Plain(socket)
         };
         let hello = stream.receive().await?;
+        self.check_user(&stream)?;
         Ok((stream, hello))
+    }
+
+    fn check_user(&self, stream: &Stream) -> io::Result<()> {
+        match stream {
+            _ if !self.same_user_only => Ok(()),
+            Stream::Plain(socket) => same_user::require(socket),
+            Stream::Tls(stream) => same_user::require(stream.get_ref().0),
+        }
     }
 
     async fn accept_tls(&self, socket: TcpStream) -> io::Result<Stream> {
@@ -186,13 +201,7 @@ impl Credentials {
         let address = socket.peer_addr()?.ip();
         let stream = TlsAcceptor::from(server).accept(socket).await?;
         if let Some([leaf, ..]) = stream.get_ref().1.peer_certificates() {
-            let leaf = leaf.clone();
-            if !tokio::task::spawn_blocking(move || admits(&leaf, address)).await? {
-                return Err(refused(format!(
-                    "its certificate is not for a peer at {address}: add that address to it, \
-                     or use --peer-cert-allowed-cn"
-                )));
-            }
+            admits(leaf, address).await.map_err(refused)?;
         }
         Ok(Stream::Tls(Box::new(stream.into())))
     }

@@ -241,6 +241,7 @@ impl Tasks {
 
     async fn dial(self: Arc<Self>, peer: Option<NodeId>, urls: Vec<Url>, lane: Lane) {
         let mut pause = FIRST_REDIAL;
+        let mut complained: HashMap<String, Instant> = HashMap::new();
         for url in urls.iter().cycle() {
             match self.credentials.dial(url, peer, lane).await {
                 Ok(connection) => {
@@ -255,7 +256,20 @@ impl Tasks {
                     carrying.await.expect("links are never aborted");
                     pause = FIRST_REDIAL;
                 }
-                Err(error) => self.complain("cannot connect to a peer", url, &error),
+                // One lane speaks for both, and says each thing once in a while.
+                Err(error) if lane == Lane::Control => {
+                    if let Some(peer) = peer {
+                        self.metrics.peer(peer).sent_failures.inc();
+                    }
+                    complained.retain(|_, at| at.elapsed() < COMPLAINT_INTERVAL);
+                    complained
+                        .entry(format!("{url} {error}"))
+                        .or_insert_with(|| {
+                            tracing::warn!(address = %url, %error, "cannot connect to a peer");
+                            Instant::now()
+                        });
+                }
+                Err(_) => {}
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(SLOWEST_REDIAL);
@@ -272,14 +286,20 @@ impl Tasks {
         let link = Arc::new(Link::new(lane, self.metrics.peer(peer)));
         // Sending fails only when the node is stopping.
         let _ = self.events.send(Event::Opened(slot, link.clone())).await;
-        let error = link
-            .run(
-                connection.stream,
-                peer,
-                &self.events,
-                &self.metrics.queueing,
-            )
-            .await;
+        let running = link.run(
+            connection.stream,
+            peer,
+            &self.events,
+            &self.metrics.queueing,
+        );
+        let error = tokio::select! {
+            biased;
+            error = running => error,
+            error = connection.standing.lost() => {
+                tracing::warn!(%peer, %error, "closed a link to a peer");
+                error
+            }
+        };
         tracing::debug!(%peer, ?lane, %error, "a peer link closed");
         let _ = self.events.send(Event::Closed(slot, link)).await;
     }

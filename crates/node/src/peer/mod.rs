@@ -10,6 +10,8 @@ mod handshake;
 mod link;
 mod mesh;
 mod queueing;
+mod same_user;
+mod standing;
 
 use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 

@@ -38,7 +38,8 @@ fn shared_certificate() -> PeerTls {
                 .unwrap(),
         ),
         client: Arc::new(client.with_client_auth_cert(chain, key).unwrap()),
-        admits: Arc::new(|_, _| true),
+        admits: Arc::new(|_, _| Box::pin(async { Ok(()) })),
+        still_trusts: Arc::new(|_| true),
     }
 }
 
@@ -69,7 +70,7 @@ async fn entries_snapshots_and_history_travel_over_tls() {
 async fn a_certificate_that_is_not_a_peers_gets_no_data() {
     let tls = shared_certificate();
     let admits_nobody = PeerTls {
-        admits: Arc::new(|_, _| false),
+        admits: Arc::new(|_, _| Box::pin(async { Err("not a peer".to_owned()) })),
         ..tls.clone()
     };
     let mut cluster = Cluster::start_with(1, |config| secure(config, &tls)).await;

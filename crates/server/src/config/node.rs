@@ -105,6 +105,8 @@ pub fn read(
             .number("snapshot-count", 0..=u64::MAX)?
             .filter(|&count| count > 0),
         replica_of: texts(&peers.replica_of),
+        same_user_peers: settings.path("peer-trusted-ca-file").is_none()
+            && !settings.is_on("allow-unauthenticated")?,
         ..defaults
     })
 }

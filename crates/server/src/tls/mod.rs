@@ -72,10 +72,11 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
     let urls = &[];
     let provider = provider(tls)?;
     let identity = tls.dial_identity.as_ref().unwrap_or(&tls.identity);
+    let verifier = Verifier::new(tls, &provider)?;
     let mut client = ClientConfig::builder_with_provider(Arc::clone(&provider))
         .with_protocol_versions(&versions(tls))?
         .dangerous()
-        .with_custom_certificate_verifier(Verifier::new(tls, &provider)?)
+        .with_custom_certificate_verifier(verifier.clone())
         .with_client_cert_resolver(OwnCertificate::new(identity, urls, &provider)?);
     client.resumption = Resumption::disabled();
     // Where one authority signs for clients and peers alike, any client could otherwise dial the
@@ -87,8 +88,18 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
         server: Arc::new(server_config(tls, urls)?),
         client: Arc::new(client),
         admits: Arc::new(move |certificate, address| {
-            !checks_address || verify::names_address(certificate, address)
+            let certificate = certificate.clone().into_owned();
+            Box::pin(async move {
+                if checks_address && !verify::names_address(&certificate, address).await {
+                    return Err(format!(
+                        "its certificate is not for a peer at {address}: add that address to it, \
+                         or use --peer-cert-allowed-cn"
+                    ));
+                }
+                Ok(())
+            })
         }),
+        still_trusts: Arc::new(move |chain| verifier.still_trusts(chain)),
     }))
 }
 

@@ -1,11 +1,8 @@
 //! Checks the other side's certificate, against authorities and revocations that may change.
 
-use std::{
-    net::{IpAddr, ToSocketAddrs},
-    path::Path,
-    sync::Arc,
-};
+use std::{net::IpAddr, path::Path, sync::Arc};
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
@@ -56,6 +53,24 @@ impl Verifier {
             allowed_hostnames: config.allowed_hostnames.clone(),
             algorithms: provider.signature_verification_algorithms,
         }))
+    }
+
+    /// Whether a chain that passed at its handshake would pass today's files. Its dates are not
+    /// judged again.
+    pub fn still_trusts(&self, chain: &[CertificateDer<'static>]) -> bool {
+        let (Some(trust), [leaf, intermediates @ ..]) = (&self.trust, chain) else {
+            return true;
+        };
+        let verdict = trust
+            .get()
+            .clients
+            .verify_client_cert(leaf, intermediates, UnixTime::now());
+        !matches!(
+            verdict,
+            Err(Error::InvalidCertificate(
+                CertificateError::Revoked | CertificateError::UnknownIssuer
+            ))
+        )
     }
 
     fn is_allowed(&self, certificate: &CertificateDer<'_>) -> bool {
@@ -190,8 +205,8 @@ pub fn common_name(certificate: &CertificateDer<'_>) -> Option<String> {
     (!name.is_empty()).then(|| name.to_owned())
 }
 
-/// Whether the certificate names `address`, itself or through DNS. Blocks while it asks DNS.
-pub fn names_address(certificate: &CertificateDer<'_>, address: IpAddr) -> bool {
+/// Whether the certificate names `address`, itself or through DNS.
+pub async fn names_address(certificate: &CertificateDer<'_>, address: IpAddr) -> bool {
     let address = address.to_canonical();
     if is_valid_for(certificate, &address.into()) {
         return true;
@@ -202,12 +217,27 @@ pub fn names_address(certificate: &CertificateDer<'_>, address: IpAddr) -> bool 
     let Ok(Some(names)) = parsed.subject_alternative_name() else {
         return false;
     };
-    names.value.general_names.iter().any(|name| match name {
-        GeneralName::DNSName(host) => (*host, 0)
-            .to_socket_addrs()
-            .is_ok_and(|mut found| found.any(|found| found.ip() == address)),
-        _ => false,
-    })
+    // All at once: a name that is slow to fail must not hold up the one that matches.
+    let look_up = |name: &GeneralName| match name {
+        GeneralName::DNSName(host) => Some((*host).to_owned()),
+        _ => None,
+    };
+    let hosts: Vec<String> = names
+        .value
+        .general_names
+        .iter()
+        .filter_map(look_up)
+        .collect();
+    let mut answers: FuturesUnordered<_> = hosts
+        .iter()
+        .map(|host| tidewater_dial::resolve(host))
+        .collect();
+    while let Some(found) = answers.next().await {
+        if found.is_ok_and(|found| found.iter().any(|found| found.ip() == address)) {
+            return true;
+        }
+    }
+    false
 }
 
 fn is_valid_for(certificate: &CertificateDer<'_>, host: &ServerName<'_>) -> bool {
