@@ -33,7 +33,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use addresses::NodeAddresses;
-pub use process::{Process, Usage, allowed_cores, pin_this_thread};
+pub use process::{Process, Usage, allowed_cores, die_with_parent, pin_this_thread};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LOG_TAIL_LINES: usize = 12;

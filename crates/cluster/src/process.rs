@@ -89,8 +89,9 @@ impl Drop for Process {
     }
 }
 
+/// Has the kernel kill the child when the thread that spawns it ends.
 #[allow(unsafe_code)]
-fn die_with_parent(command: &mut Command) {
+pub fn die_with_parent(command: &mut Command) {
     let parent = getpid();
     let arm = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -1,6 +1,11 @@
 //! The options that every client command takes.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    ffi::OsString,
+    io,
+    path::{self, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use tidewater_client::{
@@ -83,6 +88,28 @@ impl ConnectArgs {
 
     pub fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// The variables with which a `tidewater` that we start reaches the same cluster, as the same user.
+    pub fn variables(&self) -> io::Result<Vec<(&'static str, OsString)>> {
+        let endpoints: Vec<_> = self.endpoints.iter().map(Endpoint::to_string).collect();
+        let mut variables = vec![("TIDEWATER_ENDPOINTS", endpoints.join(",").into())];
+        for (name, file) in [
+            ("TIDEWATER_CACERT", &self.cacert),
+            ("TIDEWATER_CERT", &self.cert),
+            ("TIDEWATER_KEY", &self.tls_key),
+        ] {
+            if let Some(file) = file {
+                variables.push((name, path::absolute(file)?.into()));
+            }
+        }
+        for (name, text) in [
+            ("TIDEWATER_USER", &self.user),
+            ("TIDEWATER_PASSWORD", &self.password),
+        ] {
+            variables.extend(text.as_ref().map(|text| (name, text.into())));
+        }
+        Ok(variables)
     }
 
     fn uses_tls(&self) -> bool {

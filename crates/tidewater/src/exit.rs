@@ -1,8 +1,11 @@
 //! Exit codes that scripts can act on. 1 is any other failure, and 2 is wrong usage.
 
-use std::{io, process::ExitCode};
+use std::{ffi::OsStr, io, os::unix::ffi::OsStrExt, process::ExitCode};
 
+use serde::{Deserialize, Serialize};
 use tidewater_client::{Error, wire::errors};
+
+use crate::output::escape;
 
 /// The key does not exist, or the lock is taken.
 pub const NOT_THERE: u8 = 3;
@@ -10,6 +13,32 @@ const OUTCOME_UNKNOWN: u8 = 4;
 const COMPACTED: u8 = 5;
 /// The session, lock or leadership has ended, or may have.
 pub const NO_LONGER_HELD: u8 = 6;
+
+/// Why a command did not start.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CannotRun {
+    is_missing: bool,
+    reason: String,
+}
+
+impl From<io::Error> for CannotRun {
+    fn from(error: io::Error) -> Self {
+        Self {
+            is_missing: error.kind() == io::ErrorKind::NotFound,
+            reason: error.to_string(),
+        }
+    }
+}
+
+/// Says so, and picks the code that a shell would.
+pub fn cannot_run(program: &OsStr, why: &CannotRun) -> ExitCode {
+    eprintln!(
+        "error: cannot run {}: {}",
+        escape(program.as_bytes()),
+        why.reason
+    );
+    ExitCode::from(if why.is_missing { 127 } else { 126 })
+}
 
 /// What a shell reports for a process that a signal ended.
 pub fn signalled(signal: i32) -> ExitCode {

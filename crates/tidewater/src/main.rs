@@ -11,7 +11,7 @@ mod progress;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use commands::{backup, completions, dev, found, keys, lock, service, status, watch};
+use commands::{backup, completions, dev, found, keys, lock, revoke, service, status, watch};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -59,6 +59,10 @@ enum Command {
     Import(found::FoundArgs),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
+    #[command(hide = true)]
+    Supervise(job::supervisor::SuperviseArgs),
+    #[command(hide = true)]
+    Revoke(revoke::RevokeArgs),
 }
 
 fn main() -> ExitCode {
@@ -83,6 +87,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
         Command::Completions { shell } => completions::print(shell, &Command::command()),
+        Command::Supervise(args) => block_on(job::supervisor::run(args)),
+        Command::Revoke(args) => block_on(revoke::run(args)),
     }
 }
 

@@ -18,16 +18,20 @@ pub struct Format {
 }
 
 /// Buffers many records. Nothing is certain to be out until [`Printer::flush`].
-pub struct Printer {
+pub struct Printer<W: Write = Stdout> {
     format: Format,
-    out: BufWriter<Stdout>,
+    out: BufWriter<W>,
 }
 
 impl Format {
     pub fn printer(self) -> Printer {
+        self.printer_to(io::stdout())
+    }
+
+    pub fn printer_to<W: Write>(self, out: W) -> Printer<W> {
         Printer {
             format: self,
-            out: BufWriter::with_capacity(1 << 16, io::stdout()),
+            out: BufWriter::with_capacity(1 << 16, out),
         }
     }
 
@@ -43,7 +47,7 @@ impl Format {
     }
 }
 
-impl Printer {
+impl<W: Write> Printer<W> {
     pub fn record(
         &mut self,
         text: impl FnOnce() -> String,

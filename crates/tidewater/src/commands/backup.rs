@@ -67,7 +67,7 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
     let mut interrupts = Interrupts::catch()?;
     let saved = tokio::select! {
         saved = args.save(path) => saved,
-        signal = interrupts.next() => return Ok(exit::signalled(signal as i32)),
+        interrupt = interrupts.next() => return Ok(exit::signalled(interrupt.signal() as i32)),
     };
     let bytes = saved.with_context(|| format!("cannot back up to {}", path.display()))?;
     args.format.print(

@@ -19,8 +19,9 @@ pub fn print(shell: Shell, command: &Command) -> anyhow::Result<ExitCode> {
 /// Only what `--help` lists. The generator would also offer each etcd flag that is ignored or refused.
 fn as_listed(command: &Command) -> Command {
     let flags = command.get_arguments().filter(|flag| !flag.is_hide_set());
+    let commands = command.get_subcommands().filter(|one| !one.is_hide_set());
     Command::new(command.get_name().to_owned())
         .about(command.get_about().cloned().unwrap_or_default())
         .args(flags)
-        .subcommands(command.get_subcommands().map(as_listed))
+        .subcommands(commands.map(as_listed))
 }

@@ -3,6 +3,7 @@
 use std::{
     ffi::OsString,
     io::{self, IsTerminal, Read, Write},
+    path::PathBuf,
     process::ExitCode,
 };
 
@@ -14,7 +15,7 @@ use tidewater_client::{
     wire::pb::{self, response_op::Response},
 };
 
-use super::{Keys, bytes, parse_revision};
+use super::{Keys, bytes, parse_lease, parse_revision, position::PositionFile};
 use crate::{
     connect::ConnectArgs,
     exit,
@@ -31,6 +32,9 @@ pub struct GetArgs {
     /// Read as of this revision
     #[arg(long, value_parser = parse_revision)]
     rev: Option<Revision>,
+    /// Save the revision that was read in this file, for `watch` to go on from
+    #[arg(long, value_name = "FILE")]
+    position_file: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -79,12 +83,15 @@ struct Guard {
 pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
     let mut scan = args.connect.client()?.scan(args.keys.range(), args.rev);
     let mut printer = args.format.printer();
+    let (mut code, mut read_at) = (ExitCode::SUCCESS, None);
     while let Some(page) = scan.next_page().await? {
+        let is_first = read_at.replace(page.revision).is_none();
         match &page.entries[..] {
             [] if !args.keys.prefix => {
                 eprintln!("no such key: {}", escape(&bytes(&args.keys.key)));
-                return Ok(exit::NOT_THERE.into());
+                code = exit::NOT_THERE.into();
             }
+            [] if is_first => eprintln!("no keys at revision {}", page.revision),
             [only] if !args.keys.prefix && !args.format.json => print_value(&only.value)?,
             entries => {
                 for entry in entries {
@@ -99,7 +106,11 @@ pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
         }
     }
     printer.flush()?;
-    Ok(ExitCode::SUCCESS)
+    if let Some((path, revision)) = args.position_file.as_deref().zip(read_at) {
+        let keys = &args.keys;
+        PositionFile { path, keys }.save(revision)?;
+    }
+    Ok(code)
 }
 
 /// A pipe or a file gets the exact bytes, so that `get` undoes `put`.
@@ -183,8 +194,4 @@ fn parse_fence(text: Bytes) -> Option<Fence> {
         token: parse_revision(str::from_utf8(&text[..colon]).ok()?).ok()?,
         key: text.slice(colon + 1..),
     })
-}
-
-fn parse_lease(text: &str) -> Result<LeaseId, std::num::ParseIntError> {
-    u64::from_str_radix(text, 16).map(|id| LeaseId(id.cast_signed()))
 }

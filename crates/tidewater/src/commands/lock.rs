@@ -2,42 +2,52 @@
 
 use std::{
     ffi::{OsStr, OsString},
+    future::pending,
     os::unix::ffi::OsStrExt,
-    process::{Command, ExitCode},
+    process::ExitCode,
     time::Duration,
 };
 
 use anyhow::Context;
 use serde_json::json;
-use tidewater_client::{Fence, Grant, Session, SessionState};
-use tokio::time::{Instant, timeout};
+use tidewater_client::{Client, Error, Fence, Grant, Session, SessionState};
+use tokio::time::{Instant, interval, sleep, sleep_until};
 
-use super::{Ttl, bytes};
+use super::{Ttl, Wait, bytes, revoke, when_available};
 use crate::{
     connect::{ConnectArgs, parse_duration},
     exit,
-    interrupt::Interrupts,
-    job::Job,
+    interrupt::{Interrupt, Interrupts},
+    job::{Deadline, Job, Outcome},
     output::{Format, entry_json, escape, with_bytes},
 };
 
-/// How long a command gets between SIGTERM and SIGKILL, if the lease lasts that long.
-const LONGEST_GRACE: Duration = Duration::from_secs(1);
-/// It is killed this long before the lease can expire.
-const KILL_MARGIN: Duration = Duration::from_millis(100);
+/// How often the job's supervisor is told of renewals, and a waiter whose time is up looks again.
+const POLL: Duration = Duration::from_millis(50);
+/// When `--wait` has run out, the cluster gets this long to say who holds the lock.
+const LAST_LOOK: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct LockArgs {
     /// Contenders put their keys under NAME/
     #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: String,
-    /// Give up if the lock is not free in this time; 0 tries once
-    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    /// Give up if the lock, or the cluster, cannot be had in this time; 0 tries once
+    #[arg(short, long, value_parser = parse_duration, value_name = "TIME")]
     wait: Option<Duration>,
     /// Run this while holding it, with $TIDEWATER_TOKEN and $TIDEWATER_FENCE set.
     /// Without a command, hold it until interrupted
     #[arg(last = true)]
     command: Vec<OsString>,
+    /// Exit with this if someone else holds it
+    #[arg(short = 'E', long, default_value_t = exit::NOT_THERE, value_name = "CODE")]
+    conflict_exit_code: u8,
+    /// Exit with this if it is lost
+    #[arg(long, default_value_t = exit::NO_LONGER_HELD, value_name = "CODE")]
+    lost_exit_code: u8,
+    /// Exit with this if the cluster is out of reach, or refuses
+    #[arg(long, value_name = "CODE")]
+    error_exit_code: Option<u8>,
     #[command(flatten)]
     ttl: Ttl,
     #[command(flatten)]
@@ -53,7 +63,7 @@ pub struct ElectArgs {
     #[arg(index = 2, required_unless_present = "observe")]
     value: Option<OsString>,
     /// Print each leader instead of taking part
-    #[arg(long, conflicts_with_all = ["value", "command", "wait"])]
+    #[arg(long, conflicts_with_all = ["value", "command"])]
     observe: bool,
     #[command(flatten)]
     lock: LockArgs,
@@ -70,43 +80,44 @@ pub async fn elect(args: ElectArgs) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// How this process ends, once it has given up the lock.
+enum End {
+    Code(ExitCode),
+    By(Interrupt),
+}
+
 impl LockArgs {
     async fn contend(&self, value: OsString) -> anyhow::Result<ExitCode> {
-        let session = self.connect.client()?.session(self.ttl.ttl).await?;
-        let mut interrupts = Interrupts::catch()?;
-        let outcome = async {
-            let grant = tokio::select! {
-                grant = self.acquire(&session, value) => grant?,
-                signal = interrupts.next() => return Ok(exit::signalled(signal as i32)),
-            };
-            match grant {
-                Some(grant) => self.hold(&grant, &mut interrupts).await,
-                None => {
-                    eprintln!("{} is held by someone else", escape(self.name.as_bytes()));
-                    Ok(exit::NOT_THERE.into())
-                }
-            }
-        };
-        let outcome = outcome.await;
-        // A session in doubt has just shown that the cluster is out of reach.
-        if session.state() == SessionState::Alive
-            && let Err(error) = session.close().await
-        {
-            eprintln!("warning: the session is left to expire: {error}");
+        let mut session = None;
+        let end = self.acquire_and_hold(&mut session, &value).await;
+        if let Some(session) = session {
+            self.close(&session).await;
         }
-        outcome
-    }
-
-    async fn acquire(&self, session: &Session, value: OsString) -> anyhow::Result<Option<Grant>> {
-        let campaign = session.campaign(&self.name, bytes(&value));
-        Ok(match self.wait {
-            None => Some(campaign.await?),
-            Some(Duration::ZERO) => session.try_campaign(&self.name, bytes(&value)).await?,
-            Some(limit) => timeout(limit, campaign).await.ok().transpose()?,
+        Ok(match end {
+            Ok(End::Code(code)) => code,
+            Ok(End::By(interrupt)) => interrupt.resume(),
+            Err(error) => {
+                let usual = exit::report(&error);
+                self.error_exit_code.map_or(usual, ExitCode::from)
+            }
         })
     }
 
-    async fn hold(&self, grant: &Grant, interrupts: &mut Interrupts) -> anyhow::Result<ExitCode> {
+    async fn acquire_and_hold(
+        &self,
+        session: &mut Option<Session>,
+        value: &OsString,
+    ) -> anyhow::Result<End> {
+        let client = self.connect.client()?;
+        let mut interrupts = Interrupts::catch()?;
+        let grant = tokio::select! {
+            grant = self.acquire(&client, session, value) => grant?,
+            interrupt = interrupts.next() => return Ok(End::By(interrupt)),
+        };
+        let Some(grant) = grant else {
+            eprintln!("{} is held by someone else", escape(self.name.as_bytes()));
+            return Ok(End::Code(self.conflict_exit_code.into()));
+        };
         let Fence { key, token } = grant.fence();
         // Standard output belongs to the command, unless JSON was asked for.
         if self.command.is_empty() || self.format.json {
@@ -116,34 +127,121 @@ impl LockArgs {
                 || with_bytes(json!({ "token": token.0, "lease": lease }), "key", key),
             )?;
         }
-        let mut ended = std::pin::pin!(grant.ended());
-        let Some((program, arguments)) = self.command.split_first() else {
-            return Ok(tokio::select! {
-                () = ended => self.report_loss(grant),
-                _ = interrupts.next() => ExitCode::SUCCESS,
-            });
-        };
-        let mut fence = OsString::from(format!("{token}:"));
-        fence.push(OsStr::from_bytes(key));
-        let mut command = Command::new(program);
-        command
-            .args(arguments)
-            .env("TIDEWATER_TOKEN", token.to_string())
-            .env("TIDEWATER_FENCE", fence);
-        let mut job =
-            Job::start(command).with_context(|| format!("cannot run {}", program.display()))?;
+        if !self.command.is_empty() {
+            return self.run_job(&grant, &mut interrupts).await;
+        }
+        Ok(End::Code(tokio::select! {
+            () = grant.ended() => self.report_loss(&grant),
+            _ = interrupts.next() => ExitCode::SUCCESS,
+        }))
+    }
+
+    /// `None` only if the cluster has said that someone else holds it.
+    async fn acquire(
+        &self,
+        client: &Client,
+        session: &mut Option<Session>,
+        value: &OsString,
+    ) -> anyhow::Result<Option<Grant>> {
+        let ttl = self.ttl.ttl;
+        if self.wait == Some(Duration::ZERO) {
+            let session = session.insert(client.session(ttl).await?);
+            return Ok(session.try_campaign(&self.name, bytes(value)).await?);
+        }
+        let started = Instant::now();
+        let time_is_up = self.wait.and_then(|wait| started.checked_add(wait));
+        let give_up = time_is_up.map(|up| (up + LAST_LOOK).max(started + self.connect.timeout()));
         loop {
-            tokio::select! {
-                // If both happened while we were paused, the command may have run unprotected.
-                biased;
-                () = &mut ended => {
-                    job.stop(grace(grant.session())).await;
-                    return Ok(self.report_loss(grant));
+            let opened = when_available(give_up, async || client.session(ttl).await);
+            let session = session.insert(opened.await?);
+            let outcome = tokio::select! {
+                grant = session.campaign(&self.name, bytes(value)) => grant.map(Some),
+                seen = self.held_by_another(client, session, time_is_up.zip(give_up)) => {
+                    seen.map(|()| None)
                 }
-                code = job.finished() => return Ok(code?),
-                signal = interrupts.next() => job.signal(signal),
+            };
+            // A waiter has nothing to lose with its session but its place.
+            if !matches!(outcome, Err(Error::SessionLost)) {
+                return Ok(outcome?);
             }
         }
+    }
+
+    /// From the first of the two times, looks for another holder. Fails at the second.
+    async fn held_by_another(
+        &self,
+        client: &Client,
+        ours: &Session,
+        times: Option<(Instant, Instant)>,
+    ) -> Result<(), Error> {
+        let Some((time_is_up, give_up)) = times else {
+            return pending().await;
+        };
+        sleep_until(time_is_up).await;
+        loop {
+            let client = client.with_timeout(give_up.saturating_duration_since(Instant::now()));
+            let contenders = client.contenders(&self.name).await?;
+            if contenders
+                .first()
+                .is_some_and(|holder| holder.lease != ours.id().0)
+            {
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    async fn run_job(&self, grant: &Grant, interrupts: &mut Interrupts) -> anyhow::Result<End> {
+        let Fence { key, token } = grant.fence();
+        let mut fence = OsString::from(format!("{token}:"));
+        fence.push(OsStr::from_bytes(key));
+        let mut variables = self.connect.variables()?;
+        variables.push(("TIDEWATER_TOKEN", token.to_string().into()));
+        variables.push(("TIDEWATER_FENCE", fence));
+
+        let session = grant.session();
+        let deadline = || Some(Deadline::new(session.valid_until()?, session.ttl() / 5));
+        let Some(first) = deadline() else {
+            return Ok(End::Code(self.report_loss(grant)));
+        };
+        let job = Job::start(&self.command, variables, first).await;
+        let mut job = job.context("cannot start the command's supervisor")?;
+        let mut ended = std::pin::pin!(grant.ended());
+        let mut renewals = interval(POLL);
+        let mut told = first;
+        let mut interrupted: Option<Interrupt> = None;
+        let outcome = loop {
+            tokio::select! {
+                // If both happened while we were paused, the lock may have ended under the job.
+                biased;
+                () = &mut ended => {
+                    job.stop().await;
+                    break Some(Outcome::Stopped);
+                }
+                interrupt = interrupts.next() => {
+                    interrupted = Some(interrupt);
+                    job.forward(interrupt).await;
+                }
+                outcome = job.outcome() => break outcome,
+                _ = renewals.tick() => {
+                    if let Some(next) = deadline().filter(|next| next.is_after(told)) {
+                        told = next;
+                        job.set_deadline(next).await;
+                    }
+                }
+            }
+        };
+        job.finish().await;
+        let outcome =
+            outcome.context("the command's supervisor was killed, and so was the command")?;
+        Ok(match (outcome, interrupted) {
+            (_, Some(by)) if by.from_terminal => End::By(by),
+            (Outcome::Signalled(number), Some(by)) if by.signal() as i32 == number => End::By(by),
+            (Outcome::Signalled(number), _) => End::Code(exit::signalled(number)),
+            (Outcome::Exited(code), _) => End::Code(code.into()),
+            (Outcome::Stopped, _) => End::Code(self.report_loss(grant)),
+            (Outcome::CannotRun(why), _) => End::Code(exit::cannot_run(&self.command[0], &why)),
+        })
     }
 
     fn report_loss(&self, grant: &Grant) -> ExitCode {
@@ -152,11 +250,26 @@ impl LockArgs {
             SessionState::Alive | SessionState::Lost => "its session or its key is gone",
         };
         eprintln!("error: lost {}: {cause}", escape(self.name.as_bytes()));
-        exit::NO_LONGER_HELD.into()
+        self.lost_exit_code.into()
+    }
+
+    async fn close(&self, session: &Session) {
+        // A session in doubt has just shown that the cluster is out of reach.
+        let is_closed = match session.state() {
+            SessionState::Alive => session.close().await.is_ok(),
+            SessionState::InDoubt => false,
+            SessionState::Lost => true,
+        };
+        if !is_closed && let Err(error) = revoke::in_background(session, &self.connect) {
+            eprintln!("warning: the session is left to expire: {error}");
+        }
     }
 
     async fn observe(&self) -> anyhow::Result<ExitCode> {
-        let mut leaders = self.connect.client()?.observe(&self.name).await?;
+        let client = self.connect.client()?;
+        let give_up = Wait { wait: self.wait }.give_up(&self.connect);
+        let mut leaders =
+            when_available(give_up, async || client.observe(&self.name).await).await?;
         loop {
             let leader = leaders.current();
             let token = leader.map(|leader| leader.create_revision);
@@ -170,11 +283,4 @@ impl LockArgs {
             leaders.changed().await?;
         }
     }
-}
-
-fn grace(session: &Session) -> Duration {
-    session.valid_until().map_or(LONGEST_GRACE, |expiry| {
-        let left = expiry.saturating_duration_since(Instant::now() + KILL_MARGIN);
-        left.min(LONGEST_GRACE)
-    })
 }

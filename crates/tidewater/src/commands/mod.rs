@@ -6,6 +6,8 @@ pub mod dev;
 pub mod found;
 pub mod keys;
 pub mod lock;
+mod position;
+pub mod revoke;
 pub mod service;
 pub mod status;
 pub mod watch;
@@ -13,9 +15,13 @@ pub mod watch;
 use std::{ffi::OsString, os::unix::ffi::OsStringExt, time::Duration};
 
 use bytes::Bytes;
-use tidewater_client::{KeyRange, Revision};
+use tidewater_client::{
+    Error, KeyRange, LeaseId, Revision,
+    wire::{Code, Status},
+};
+use tokio::time::{Instant, timeout_at};
 
-use crate::connect::parse_duration;
+use crate::connect::{ConnectArgs, parse_duration};
 
 /// One key, or the keys under a prefix.
 #[derive(clap::Args)]
@@ -43,6 +49,53 @@ struct Ttl {
     ttl: Duration,
 }
 
+#[derive(clap::Args)]
+struct Wait {
+    /// Give up if the cluster has not answered in this time [default: never]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    wait: Option<Duration>,
+}
+
+impl Wait {
+    fn give_up(&self, connect: &ConnectArgs) -> Option<Instant> {
+        let wait = self.wait.map(|wait| {
+            if wait.is_zero() {
+                connect.timeout()
+            } else {
+                wait
+            }
+        });
+        Instant::now().checked_add(wait?)
+    }
+}
+
+/// The first step of a command that runs on, which may well start before the cluster does.
+async fn when_available<T>(
+    give_up: Option<Instant>,
+    open: impl AsyncFn() -> Result<T, Error>,
+) -> Result<T, Error> {
+    let mut failure = None;
+    let tries = async {
+        loop {
+            match open().await {
+                Err(Error::Unavailable(status) | Error::OutcomeUnknown(status)) => {
+                    if failure.is_none() {
+                        eprintln!("waiting for the cluster: {}", status.message);
+                    }
+                    failure = Some(status);
+                }
+                outcome => return outcome,
+            }
+        }
+    };
+    let Some(give_up) = give_up else {
+        return tries.await;
+    };
+    let outcome = timeout_at(give_up, tries).await;
+    let silence = Status::constant(Code::Unavailable, "no node answered in time");
+    outcome.unwrap_or_else(|_| Err(Error::Unavailable(failure.unwrap_or(silence))))
+}
+
 fn bytes(argument: &OsString) -> Bytes {
     argument.clone().into_vec().into()
 }
@@ -50,4 +103,8 @@ fn bytes(argument: &OsString) -> Bytes {
 fn parse_revision(text: &str) -> Result<Revision, &'static str> {
     let number = text.parse().ok().filter(|&number| number > 0);
     number.map(Revision).ok_or("expected a number from 1 up")
+}
+
+fn parse_lease(text: &str) -> Result<LeaseId, std::num::ParseIntError> {
+    u64::from_str_radix(text, 16).map(|id| LeaseId(id.cast_signed()))
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde_json::json;
 use tidewater_client::{Registration, Session, SessionState};
 
-use super::{Ttl, bytes};
+use super::{Ttl, Wait, bytes, when_available};
 use crate::{
     connect::ConnectArgs,
     interrupt::Interrupts,
@@ -24,6 +24,8 @@ pub struct RegisterArgs {
     #[command(flatten)]
     ttl: Ttl,
     #[command(flatten)]
+    wait: Wait,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     connect: ConnectArgs,
@@ -36,6 +38,8 @@ pub struct DiscoverArgs {
     #[arg(long)]
     watch: bool,
     #[command(flatten)]
+    wait: Wait,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     connect: ConnectArgs,
@@ -44,9 +48,13 @@ pub struct DiscoverArgs {
 pub async fn register(args: RegisterArgs) -> anyhow::Result<ExitCode> {
     let id = args.id.unwrap_or_else(|| args.value.display().to_string());
     let client = args.connect.client()?;
-    let mut registration = client
-        .register(&args.service, &id, bytes(&args.value), args.ttl.ttl)
-        .await?;
+    let (value, ttl) = (bytes(&args.value), args.ttl.ttl);
+    let open = async || {
+        client
+            .register(&args.service, &id, value.clone(), ttl)
+            .await
+    };
+    let mut registration = when_available(args.wait.give_up(&args.connect), open).await?;
     let mut interrupts = Interrupts::catch()?;
     let outcome = tokio::select! {
         failure = report_states(&mut registration, args.format) => failure,
@@ -91,7 +99,13 @@ fn print_state(
 }
 
 pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
-    let mut service = args.connect.client()?.discover(&args.service).await?;
+    let client = args.connect.client()?;
+    let open = async || client.discover(&args.service).await;
+    let mut service = if args.watch || args.wait.wait.is_some() {
+        when_available(args.wait.give_up(&args.connect), open).await?
+    } else {
+        open().await?
+    };
     let mut printer = args.format.printer();
     let mut known = BTreeMap::<String, Bytes>::new();
     loop {

@@ -1,19 +1,23 @@
-//! `watch`, and the file in which it keeps its position.
+//! `watch`.
 
 use std::{
-    fs, io,
-    path::{Path, PathBuf},
-    process::ExitCode,
+    ffi::OsString,
+    io::Seek,
+    os::unix::process::ExitStatusExt,
+    path::PathBuf,
+    process::{Command, ExitCode},
 };
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
+use nix::{sys::signal::kill, unistd::Pid};
 use serde_json::{Value, json};
 use tidewater_client::{Client, Event, EventType, KeyRange, Revision, WatchOptions};
+use tidewater_cluster::die_with_parent;
 
-use super::{Keys, bytes, parse_revision};
+use super::{Keys, Wait, parse_revision, position::PositionFile, when_available};
 use crate::{
     connect::ConnectArgs,
+    exit,
     interrupt::Interrupts,
     output::{Format, entry_json, entry_text, escape, with_bytes},
 };
@@ -28,21 +32,18 @@ pub struct WatchArgs {
     /// Also print each key's previous value
     #[arg(long)]
     prev: bool,
-    /// Save the position in this file after printing, and resume from it
+    /// Save the position in this file after printing, or after the command succeeds, and resume from it
     #[arg(long, value_name = "FILE")]
     position_file: Option<PathBuf>,
+    /// Run this for each revision, with its changes on standard input and $TIDEWATER_REVISION set
+    #[arg(last = true)]
+    command: Vec<OsString>,
+    #[command(flatten)]
+    wait: Wait,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     connect: ConnectArgs,
-}
-
-/// Every change to these keys, up to and including `through`, has been printed.
-#[derive(Serialize, Deserialize)]
-struct Position {
-    key: String,
-    prefix: bool,
-    through: i64,
 }
 
 pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
@@ -51,13 +52,11 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
         from: args.resume_point(&client).await?.or(args.rev),
         previous_values: args.prev,
     };
-    let mut watch = client.watch(args.keys.range(), options).await?;
+    let open = async || client.watch(args.keys.range(), options).await;
+    let mut watch = when_available(args.wait.give_up(&args.connect), open).await?;
     // With a position to keep, stop only between batches, so that none is printed twice.
-    let mut interrupts = args
-        .position_file
-        .as_ref()
-        .map(|_| Interrupts::catch())
-        .transpose()?;
+    let stops_gently = args.position_file.is_some() || !args.command.is_empty();
+    let mut interrupts = stops_gently.then(Interrupts::catch).transpose()?;
     let mut printer = args.format.printer();
     loop {
         args.save_position(watch.through())?;
@@ -68,40 +67,103 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
             }
             changes = watch.next() => changes?,
         };
-        for event in &changes.events {
-            printer.record(|| event_text(event), || event_json(event))?;
+        let Some(interrupts) = interrupts.as_mut().filter(|_| !args.command.is_empty()) else {
+            for event in &changes.events {
+                printer.record(|| event_text(event), || event_json(event))?;
+            }
+            printer.flush()?;
+            continue;
+        };
+        for events in changes
+            .events
+            .chunk_by(|a, b| revision_of(a) == revision_of(b))
+        {
+            if let Some(code) = args.handle(events, interrupts).await? {
+                return Ok(code);
+            }
+            args.save_position(revision_of(&events[0]))?;
         }
-        printer.flush()?;
     }
 }
 
 impl WatchArgs {
-    fn position(&self, through: Revision) -> Position {
-        Position {
-            key: escape(&bytes(&self.keys.key)),
-            prefix: self.keys.prefix,
-            through: through.0,
+    /// Runs the command for one revision. Unless that was a success, returns our own exit code.
+    async fn handle(
+        &self,
+        events: &[Event],
+        interrupts: &mut Interrupts,
+    ) -> anyhow::Result<Option<ExitCode>> {
+        // In a file, so that the command never sees half of a revision and takes it for the whole.
+        let mut input = tempfile::tempfile().context("cannot make a temporary file")?;
+        let mut printer = self.format.printer_to(&input);
+        for event in events {
+            printer.record(|| event_text(event), || event_json(event))?;
         }
+        printer.flush()?;
+        drop(printer);
+        input.rewind()?;
+
+        let mut command = Command::new(&self.command[0]);
+        command
+            .args(&self.command[1..])
+            .envs(self.connect.variables()?)
+            .env("TIDEWATER_REVISION", revision_of(&events[0]).to_string())
+            .stdin(input);
+        die_with_parent(&mut command);
+        let mut child = match tokio::process::Command::from(command).spawn() {
+            Ok(child) => child,
+            Err(error) => return Ok(Some(exit::cannot_run(&self.command[0], &error.into()))),
+        };
+        let mut is_interrupted = false;
+        let status = loop {
+            tokio::select! {
+                biased;
+                interrupt = interrupts.next() => {
+                    is_interrupted = true;
+                    if let Some(id) = child.id().filter(|_| !interrupt.from_terminal) {
+                        kill(Pid::from_raw(id.cast_signed()), interrupt.signal())?;
+                    }
+                }
+                status = child.wait() => break status?,
+            }
+        };
+        // A command that was asked to stop may exit with 0 and not have done its work.
+        if is_interrupted {
+            return Ok(Some(ExitCode::SUCCESS));
+        }
+        if status.success() {
+            return Ok(None);
+        }
+        let revision = revision_of(&events[0]);
+        eprintln!("error: the command failed at revision {revision}: {status}");
+        Ok(Some(match status.signal() {
+            Some(number) => exit::signalled(number),
+            None => ExitCode::from(status.code().unwrap_or(1) as u8),
+        }))
+    }
+
+    fn position_file(&self) -> Option<PositionFile<'_>> {
+        let (path, keys) = (self.position_file.as_deref()?, &self.keys);
+        Some(PositionFile { path, keys })
     }
 
     async fn resume_point(&self, client: &Client) -> anyhow::Result<Option<Revision>> {
-        let Some(path) = &self.position_file else {
+        let Some(file) = self.position_file() else {
             return Ok(None);
         };
-        let unusable = || format!("cannot resume from {}", path.display());
-        let Some(saved) = Position::load(path).with_context(unusable)? else {
+        let unusable = || format!("cannot resume from {}", file.path.display());
+        let Some(through) = file.load().with_context(unusable)? else {
             return Ok(None);
         };
-        let through = Revision(saved.through);
-        let ours = self.position(through);
-        ensure!(
-            (&saved.key, saved.prefix) == (&ours.key, ours.prefix),
-            "{}: it belongs to a watch on other keys",
-            unusable()
-        );
         // A watch from the future would wait in silence, skipping everything until then.
-        let first_key = KeyRange::Key(self.keys.range().into_wire().0);
-        let now = client.list(first_key).await?.revision;
+        let first_key = async || {
+            client
+                .list(KeyRange::Key(self.keys.range().into_wire().0))
+                .await
+        };
+        let now = when_available(self.wait.give_up(&self.connect), first_key)
+            .await?
+            .revision;
         ensure!(
             through <= now || self.rev == Some(through.next()),
             "{}: it is at revision {through}, but this cluster is only at {now}",
@@ -111,36 +173,13 @@ impl WatchArgs {
     }
 
     fn save_position(&self, through: Revision) -> anyhow::Result<()> {
-        let Some(path) = &self.position_file else {
-            return Ok(());
-        };
-        let saved = self.position(through).save(path);
-        saved.with_context(|| format!("cannot save the position in {}", path.display()))
+        self.position_file()
+            .map_or(Ok(()), |file| file.save(through))
     }
 }
 
-impl Position {
-    fn load(path: &Path) -> anyhow::Result<Option<Self>> {
-        let text = match fs::read_to_string(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => text?,
-        };
-        let position = serde_json::from_str(text.trim_start_matches('\u{feff}'));
-        position.context("it is not a position file")
-    }
-
-    /// A crash leaves the old position or the new one, never half of either.
-    fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let folder = path.parent().unwrap_or(path);
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        io::Write::write_all(
-            &mut file,
-            format!("{}\n", serde_json::to_string(self)?).as_bytes(),
-        )?;
-        file.as_file().sync_data()?;
-        file.persist(path)?;
-        Ok(())
-    }
+fn revision_of(event: &Event) -> Revision {
+    Revision(event.kv.as_ref().map_or(0, |entry| entry.mod_revision))
 }
 
 fn event_text(event: &Event) -> String {

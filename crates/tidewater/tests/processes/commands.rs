@@ -97,7 +97,7 @@ async fn lock_gives_its_command_a_fence_that_ends_with_it() {
     );
     let missing = fail(
         &mut cluster.tidewater(&["lock", "l", "--", "/no/such/program"]),
-        1,
+        127,
     );
     assert!(missing.contains("cannot run"));
     assert_eq!(cluster.run(&["status", "--lock", "l"]), "nobody holds it\n");

@@ -9,6 +9,7 @@ mod commands;
 mod drill;
 mod formats;
 mod gateway;
+mod jobs;
 mod late_requests;
 mod library;
 mod membership;

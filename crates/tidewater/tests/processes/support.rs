@@ -5,6 +5,7 @@ use std::{
     ffi::{OsStr, OsString},
     io::{BufRead, BufReader},
     ops::{Deref, DerefMut},
+    os::unix::process::CommandExt,
     process::{Child, Command, Output, Stdio},
     sync::mpsc,
     thread,
@@ -12,7 +13,7 @@ use std::{
 };
 
 use nix::{
-    sys::signal::{Signal, kill},
+    sys::signal::{SigHandler, Signal, kill, signal},
     unistd::Pid,
 };
 use serde_json::Value;
@@ -180,7 +181,22 @@ pub fn tidewater(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
         command.env_remove(name);
     }
     command.args(args).stdin(Stdio::null());
+    heed_signals(&mut command);
     command
+}
+
+/// Tests that run in the background or under `nohup` would pass on what they ignore.
+#[allow(unsafe_code)]
+pub fn heed_signals(command: &mut Command) {
+    let reset = || {
+        for heeded in [Signal::SIGINT, Signal::SIGHUP] {
+            // SAFETY: no handler is installed.
+            unsafe { signal(heeded, SigHandler::SigDfl) }?;
+        }
+        Ok(())
+    };
+    // SAFETY: `reset` makes system calls only.
+    unsafe { command.pre_exec(reset) };
 }
 
 pub fn succeed(command: &mut Command) -> String {
@@ -225,8 +241,12 @@ impl Background {
         serde_json::from_str(&self.line()).unwrap()
     }
 
+    pub fn id(&self) -> Pid {
+        Pid::from_raw(self.child.id().cast_signed())
+    }
+
     pub fn signal(&self, signal: Signal) {
-        kill(Pid::from_raw(self.child.id().cast_signed()), signal).unwrap();
+        kill(self.id(), signal).unwrap();
     }
 
     /// The exit code, once every process that shares the command's output has ended too.

@@ -1,0 +1,52 @@
+//! Ending a session once the cluster is back, after its command has exited.
+//!
+//! Leases do not age during an outage. Left alone, the lock of a holder that gave up in one would
+//! stay taken for a TTL after the cluster's return.
+
+use std::{
+    io,
+    os::unix::process::CommandExt,
+    process::{ExitCode, Stdio},
+};
+
+use tidewater_client::{
+    LeaseId, Session,
+    wire::{Method, pb},
+};
+
+use super::parse_lease;
+use crate::{connect::ConnectArgs, job::this_program};
+
+/// After an outage of this many TTLs, one more adds little.
+const PATIENCE_IN_TTLS: u32 = 20;
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[arg(value_parser = parse_lease)]
+    lease: LeaseId,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+pub async fn run(args: RevokeArgs) -> anyhow::Result<ExitCode> {
+    let request = pb::LeaseRevokeRequest { id: args.lease.0 };
+    let client = args.connect.client()?;
+    let _: pb::LeaseRevokeResponse = client.read(Method::LeaseRevoke, &request).await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Leaves a process behind that keeps trying. Call it only once the session's work has stopped.
+pub fn in_background(session: &Session, connect: &ConnectArgs) -> io::Result<()> {
+    let patience = session.ttl() * PATIENCE_IN_TTLS;
+    this_program()
+        .args(["revoke", &session.id().to_string()])
+        .arg(format!("--timeout={}", patience.as_secs()))
+        .envs(connect.variables()?)
+        .current_dir("/")
+        .process_group(0)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .map(drop)
+}

@@ -1,0 +1,196 @@
+//! The command that runs while a lock is held, together with everything that it starts.
+//!
+//! ```text
+//! tidewater lock ──orders──▶ supervisor ──▶ the command ──▶ its children, and theirs
+//!    (renews)    ◀─outcome──  (adopts orphans, and keeps the deadline)
+//! ```
+//!
+//! The job has ended only when its last process has. The supervisor is a process of its own so that
+//! the job is stopped in time even if the holder is killed or paused. If the supervisor is killed,
+//! the holder adopts the job and kills it.
+//!
+//! The command stays in the caller's process group, so the terminal treats it as it would without
+//! a lock: it can read input, and Ctrl-C and Ctrl-Z reach it and the calling script alike.
+//!
+//! Out of reach are processes that we may not signal, such as those under `sudo`, and work that the
+//! job asks a daemon to do.
+
+mod descendants;
+pub mod supervisor;
+
+use std::{
+    ffi::OsString,
+    io,
+    os::{
+        fd::AsRawFd,
+        unix::{net, process::CommandExt},
+    },
+    process::Command,
+    time::Duration,
+};
+
+use nix::unistd::Pid;
+use rustix::{
+    io::{FdFlags, fcntl_setfd},
+    time::{ClockId, clock_gettime},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
+    net::{
+        UnixStream,
+        unix::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    time::{Instant, timeout},
+};
+
+use crate::{exit::CannotRun, interrupt::Interrupt};
+
+/// How long a job gets between SIGTERM and SIGKILL, if the lease lasts that long.
+const LONGEST_GRACE: Duration = Duration::from_secs(1);
+/// It is killed this long before the lease can expire.
+const KILL_MARGIN: Duration = Duration::from_millis(100);
+
+pub struct Job {
+    channel: Channel,
+    deadline: Deadline,
+    /// Children that are not the job's, such as the `tee` of a shell that became us by `exec`.
+    strangers: Vec<Pid>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Exited(u8),
+    Signalled(i32),
+    /// The job was stopped because its deadline came.
+    Stopped,
+    CannotRun(CannotRun),
+}
+
+/// When the job gets SIGTERM and SIGKILL, as times since boot, which go on counting in a suspend.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Deadline {
+    terminate: Duration,
+    kill: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Deadline(Deadline),
+    Forward(Interrupt),
+}
+
+impl Job {
+    pub async fn start(
+        command: &[OsString],
+        variables: Vec<(&str, OsString)>,
+        deadline: Deadline,
+    ) -> io::Result<Self> {
+        let strangers = descendants::ids();
+        descendants::adopt_orphans()?;
+        let (ours, theirs) = net::UnixStream::pair()?;
+        fcntl_setfd(&theirs, FdFlags::empty())?;
+        // It is reaped with the rest, in `finish`.
+        let _supervisor = this_program()
+            .args(["supervise", &theirs.as_raw_fd().to_string(), "--"])
+            .args(command)
+            .envs(variables)
+            .spawn()?;
+        let channel = Channel::new(ours)?;
+        let mut job = Self {
+            channel,
+            deadline,
+            strangers,
+        };
+        job.set_deadline(deadline).await;
+        Ok(job)
+    }
+
+    pub async fn set_deadline(&mut self, deadline: Deadline) {
+        self.deadline = deadline;
+        self.channel.send(&Order::Deadline(deadline)).await;
+    }
+
+    pub async fn forward(&mut self, interrupt: Interrupt) {
+        self.channel.send(&Order::Forward(interrupt)).await;
+    }
+
+    /// Waits until the supervisor reports or dies. Cancelling the wait loses nothing.
+    pub async fn outcome(&mut self) -> Option<Outcome> {
+        self.channel.receive().await
+    }
+
+    /// Asks the job to stop, and waits for that as long as the lease allows.
+    pub async fn stop(&mut self) {
+        self.set_deadline(self.deadline.brought_forward()).await;
+        let grace = self.deadline.kill.saturating_sub(since_boot());
+        let _ = timeout(grace, self.outcome()).await;
+    }
+
+    /// Kills whatever is left, and waits until it has gone.
+    pub async fn finish(self) {
+        descendants::kill_all(&self.strangers).await;
+    }
+}
+
+impl Deadline {
+    /// For a lease that cannot expire before `valid_until`, and is in doubt from `warning` earlier.
+    pub fn new(valid_until: Instant, warning: Duration) -> Self {
+        // The clocks are read in this order, so that a pause between them errs on the early side.
+        let expiry = since_boot() + valid_until.saturating_duration_since(Instant::now());
+        Self {
+            terminate: expiry.saturating_sub(warning.min(LONGEST_GRACE + KILL_MARGIN)),
+            kill: expiry.saturating_sub(KILL_MARGIN),
+        }
+    }
+
+    /// Two readings of one deadline differ by the time between the clocks, which this ignores.
+    pub fn is_after(self, other: Self) -> bool {
+        self.kill > other.kill + KILL_MARGIN
+    }
+
+    fn brought_forward(self) -> Self {
+        Self {
+            terminate: Duration::ZERO,
+            kill: self.kill.min(since_boot() + LONGEST_GRACE),
+        }
+    }
+}
+
+/// The running binary, even if an upgrade has replaced its file.
+pub fn this_program() -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("tidewater");
+    command
+}
+
+fn since_boot() -> Duration {
+    let time = clock_gettime(ClockId::Boottime);
+    time.try_into().expect("boot is in the past")
+}
+
+/// One end of the socket between holder and supervisor. Each line is a message in JSON.
+struct Channel {
+    incoming: Lines<BufReader<OwnedReadHalf>>,
+    outgoing: OwnedWriteHalf,
+}
+
+impl Channel {
+    fn new(socket: net::UnixStream) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let (incoming, outgoing) = UnixStream::from_std(socket)?.into_split();
+        let incoming = BufReader::new(incoming).lines();
+        Ok(Self { incoming, outgoing })
+    }
+
+    async fn send(&mut self, message: &impl Serialize) {
+        let line = serde_json::to_string(message).expect("plain data") + "\n";
+        // This fails only if the other end has gone, which `receive` reports.
+        let _ = self.outgoing.write_all(line.as_bytes()).await;
+    }
+
+    /// `None` once the other end has gone.
+    async fn receive<T: DeserializeOwned>(&mut self) -> Option<T> {
+        serde_json::from_str(&self.incoming.next_line().await.ok()??).ok()
+    }
+}

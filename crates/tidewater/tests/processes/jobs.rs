@@ -1,0 +1,267 @@
+//! `lock` and `watch` with real commands under them, and a shell's signals.
+
+use std::{
+    fs::{self, File},
+    io::{BufRead, BufReader, Write},
+    os::unix::process::ExitStatusExt,
+    process::Command,
+    time::Duration,
+};
+
+use nix::{
+    pty::openpty,
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// Prints its process id, and runs until it is killed outright.
+const STUBBORN: &str = "trap '' TERM HUP; echo $$; exec sleep 600";
+
+fn locked(cluster: &TestCluster, flags: &[&str], script: &str) -> Command {
+    let mut command = cluster.tidewater(&["lock", "l"]);
+    command.args(flags).args(["--", "sh", "-c", script, BINARY]);
+    command.env("STUBBORN", STUBBORN).current_dir(cluster.dir());
+    command
+}
+
+/// Takes the lock, and fails if process `id` is still there by then.
+fn succeeds_to(cluster: &TestCluster, id: &str) {
+    succeed(&mut locked(cluster, &[], &format!("! test -e /proc/{id}")));
+}
+
+/// A program other than ours, with our test settings.
+fn wrapped(cluster: &TestCluster, words: &[&str]) -> Command {
+    let mut command = Command::new(words[0]);
+    command.args(&words[1..]).current_dir(cluster.dir());
+    command.env("TIDEWATER_ENDPOINTS", cluster.endpoints().join(","));
+    heed_signals(&mut command);
+    command
+}
+
+#[tokio::test]
+async fn a_lock_passes_on_only_when_all_of_its_job_has_ended() {
+    let cluster = TestCluster::start(1).await;
+    let slow = "trap 'sleep 1; exit' TERM; echo $$; while :; do sleep 0.1; done";
+    for script in [
+        r#"sh -c "$SLOW"; echo done"#,
+        r#"sh -c "$SLOW" | cat"#,
+        r#"sh -c "$SLOW" &"#,
+        r#"setsid sh -c "$SLOW" &"#,
+    ] {
+        let mut command = locked(&cluster, &[], script);
+        command.env("SLOW", format!("exec 2>/dev/null; {slow}"));
+        let holder = Background::start(command);
+        let job = holder.line();
+        holder.signal(Signal::SIGTERM);
+        succeeds_to(&cluster, &job);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_lock_ends_processes_in_other_groups() {
+    let cluster = TestCluster::start(1).await;
+    for script in [
+        r#"timeout 1h sh -c "$STUBBORN"; echo done"#,
+        r#"setsid sh -c "$STUBBORN" & exit"#,
+        r#""$0" lock inner -- sh -c 'sh -c "$STUBBORN"; echo done'"#,
+    ] {
+        let holder = Background::start(locked(&cluster, &["--lost-exit-code=75"], script));
+        holder.line();
+        cluster.run(&["del", "l/", "--prefix"]);
+        assert_eq!(holder.finish(), Some(75), "{script}");
+    }
+}
+
+#[tokio::test]
+async fn a_job_ends_before_the_lock_of_a_killed_or_paused_holder() {
+    let cluster = TestCluster::start(1).await;
+    for signal in [Signal::SIGKILL, Signal::SIGSTOP] {
+        let script = r#"setsid sh -c "$STUBBORN"; echo done"#;
+        let holder = Background::start(locked(&cluster, &["--ttl=4"], script));
+        let job = holder.line();
+        holder.signal(signal);
+        succeeds_to(&cluster, &job);
+        if signal == Signal::SIGSTOP {
+            holder.signal(Signal::SIGCONT);
+            assert_eq!(holder.finish(), Some(6));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_killed_supervisor_takes_the_job_with_it_and_no_stranger() {
+    let cluster = TestCluster::start(1).await;
+    let job = format!(
+        "echo $PPID; setsid sh -c \"{}\"",
+        STUBBORN.replace('$', "\\$")
+    );
+    let script = r#"sleep 600 >/dev/null & echo $!; exec "$0" lock l -- sh -c "$1""#;
+    let holder = Background::start(wrapped(&cluster, &["sh", "-c", script, BINARY, &job]));
+    let [stranger, supervisor, _] = [(); 3].map(|()| Pid::from_raw(holder.line().parse().unwrap()));
+    kill(supervisor, Signal::SIGKILL).unwrap();
+    assert_eq!(holder.finish(), Some(1));
+    let state = fs::read_to_string(format!("/proc/{stranger}/stat")).unwrap();
+    assert!(state.contains(") S "), "{state}");
+    kill(stranger, Signal::SIGKILL).unwrap();
+}
+
+#[tokio::test]
+async fn a_hang_up_under_nohup_changes_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let script = "echo started; until test -e go; do sleep 0.05; done; echo finished";
+    let start =
+        |args: &[&str]| Background::start(wrapped(&cluster, &[&["nohup", BINARY], args].concat()));
+    let holder = start(&["lock", "l", "--", "sh", "-c", script]);
+    let instance = start(&["register", "api", "a:1"]);
+    for command in [&holder, &instance] {
+        command.line();
+        command.signal(Signal::SIGHUP);
+    }
+    sleep(Duration::from_millis(500)).await;
+    fs::write(cluster.dir().join("go"), "").unwrap();
+    assert_eq!(holder.line(), "finished");
+    assert_eq!(cluster.run(&["discover", "api"]), "a:1\ta:1\n");
+}
+
+#[tokio::test]
+async fn ctrl_c_reaches_the_job_once_and_stops_the_calling_script() {
+    let cluster = TestCluster::start(1).await;
+    let job = "trap 'echo caught >>caught' INT; read line; echo \"read $line\"; \
+               until test -e caught; do sleep 0.05; done; sleep 0.5";
+    let script = r#""$0" lock l -- sh -c "$1"; touch went-on"#;
+    let terminal = openpty(None, None).unwrap();
+    let mut shell = wrapped(
+        &cluster,
+        &["setsid", "--ctty", "bash", "-c", script, BINARY, job],
+    );
+    shell
+        .stdin(terminal.slave.try_clone().unwrap())
+        .stdout(terminal.slave);
+    let mut shell = shell.spawn().unwrap();
+    let mut keyboard = File::from(terminal.master);
+    keyboard.write_all(b"input\n").unwrap();
+    let mut screen = BufReader::new(&keyboard).lines();
+    assert!(screen.any(|line| line.unwrap().starts_with("read input")));
+    keyboard.write_all(b"\x03").unwrap();
+    assert_eq!(shell.wait().unwrap().signal(), Some(Signal::SIGINT as i32));
+    assert_eq!(
+        fs::read_to_string(cluster.dir().join("caught")).unwrap(),
+        "caught\n"
+    );
+    assert!(!cluster.dir().join("went-on").exists());
+    assert_eq!(cluster.run(&["status", "--lock", "l"]), "nobody holds it\n");
+}
+
+#[tokio::test]
+async fn a_job_reaches_the_cluster_that_the_flags_name() {
+    let cluster = TestCluster::start(1).await;
+    let put = r#""$0" put k v --fence "$TIDEWATER_FENCE""#;
+    let mut lock = locked(&cluster, &["--endpoints", &cluster.client_url(0)], put);
+    // Our own node, but not a port that it listens on.
+    let wrong = format!("{}:1", cluster.client_address(0).ip());
+    succeed(lock.env("TIDEWATER_ENDPOINTS", wrong));
+    assert_eq!(cluster.run(&["get", "k"]), "v");
+}
+
+#[tokio::test]
+async fn commands_that_start_before_the_cluster_wait_for_it() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let start = |args: &[&str]| {
+        Background::start(cluster.tidewater(&[args, &["--timeout=500ms"]].concat()))
+    };
+    let waiting = [
+        (start(&["lock", "a", "--wait=10m"]), "holding"),
+        (start(&["lock", "b"]), "holding"),
+        (start(&["elect", "c", "--observe"]), "no leader"),
+        (start(&["register", "api", "a:1"]), "registered"),
+        (start(&["discover", "api", "--watch"]), "up"),
+        (start(&["watch", "a/", "--prefix", "--rev=1"]), "put"),
+    ];
+    let impatient = [
+        "lock",
+        "l",
+        "--wait=1s",
+        "--timeout=500ms",
+        "--error-exit-code=69",
+    ];
+    assert!(fail(&mut cluster.tidewater(&impatient), 69).contains("unavailable"));
+    cluster.start_all().await;
+    for (command, expected) in waiting {
+        // With so short a timeout, a view may be stale at first on a busy machine.
+        while !command.line().contains(expected) {}
+    }
+}
+
+#[tokio::test]
+async fn a_waiter_that_is_cut_off_does_not_say_that_the_lock_is_taken() {
+    let mut cluster = TestCluster::start(1).await;
+    let holder = Background::start(cluster.tidewater(&["lock", "l", "--ttl=60"]));
+    holder.line();
+    fail(
+        &mut cluster.tidewater(&["lock", "l", "-w", "0", "-E", "9"]),
+        9,
+    );
+    let args = ["lock", "l", "--wait=5s", "--timeout=1s", "--ttl=2"];
+    let waiter = Background::start(cluster.tidewater(&args));
+    let client = cluster.client();
+    eventually(async || client.contenders("l").await.unwrap().len() == 2).await;
+    cluster.kill(0).unwrap();
+    assert_eq!(waiter.finish(), Some(1));
+}
+
+#[tokio::test]
+async fn a_holder_that_gave_up_in_an_outage_frees_its_lock_afterwards() {
+    let mut cluster = TestCluster::start(1).await;
+    let holder = Background::start(cluster.tidewater(&["lock", "l", "--ttl=10", "--json"]));
+    let lease = holder.json()["lease"].as_str().unwrap().to_owned();
+    let lease = u64::from_str_radix(&lease, 16).unwrap().cast_signed();
+    cluster.kill(0).unwrap();
+    assert_eq!(holder.finish(), Some(6));
+    cluster.start_all().await;
+    // Renewed like this it cannot expire, so only a revocation ends it.
+    let connection = cluster.connection(0).await;
+    let method = tidewater_client::wire::Method::LeaseKeepAlive;
+    let (mut requests, mut replies) = connection.stream(method, &Default::default()).unwrap();
+    eventually(async || {
+        use tidewater_client::wire::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
+        requests.send(&LeaseKeepAliveRequest { id: lease });
+        let reply: LeaseKeepAliveResponse = replies.next().await.unwrap().unwrap();
+        reply.ttl <= 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn watch_moves_its_position_only_past_what_its_command_has_handled() {
+    let cluster = TestCluster::start(1).await;
+    let position = cluster.dir().join("position");
+    let keys = [
+        "w/",
+        "--prefix",
+        "--position-file",
+        position.to_str().unwrap(),
+    ];
+    assert_eq!(cluster.run(&[&["get"], &keys[..]].concat()), "");
+    for key in ["w/1", "w/2", "w/3"] {
+        cluster.run(&["put", key, "v"]);
+    }
+    cluster.run(&["del", "w/", "--prefix"]);
+    let watch = |script: &str| {
+        let args = [&["watch"], &keys[..], &["--", "sh", "-c", script]].concat();
+        Background::start(cluster.tidewater(&args))
+    };
+    let failing = watch("test $TIDEWATER_REVISION = 2 && cat || exit 7");
+    assert_eq!(failing.line(), "2\tput\tw/1\tv");
+    assert_eq!(failing.finish(), Some(7));
+
+    let stopped = watch("trap 'exit 0' TERM; cat; while :; do sleep 0.05; done");
+    assert_eq!(stopped.line(), "3\tput\tw/2\tv");
+    stopped.signal(Signal::SIGTERM);
+    assert_eq!(stopped.finish(), Some(0));
+
+    let whole = watch("echo $TIDEWATER_REVISION $(wc -l)");
+    assert_eq!([(); 3].map(|()| whole.line()), ["3 1", "4 1", "5 3"]);
+}
