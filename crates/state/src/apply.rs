@@ -4,12 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::{
     Code, LeaseId, Revision, Status, errors,
-    pb::{self, AlarmType, alarm_request::AlarmAction},
+    pb::{self, AlarmType, alarm_request::AlarmAction, request_op::Request},
 };
 
 use crate::{
-    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms, state::LEASE_BYTES,
-    tree::Tree, validate::require, write::Writer,
+    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
+    state::LEASE_BYTES,
+    tree::Tree,
+    validate::{requests, require},
+    write::Writer,
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
@@ -97,6 +100,7 @@ impl State {
             Op::Txn(txn) => {
                 let plan = self.plan(&caller, &txn)?;
                 self.admit_puts(&plan.puts(), terms)?;
+                self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
                 return Ok(Writer::new(self, want_reply, changes, sweep).txn(&plan));
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
@@ -205,6 +209,28 @@ impl State {
             Duration::ZERO => Ok(()),
             left => Err(errors::refused(left.min(MAX_HOLD_HINT))),
         }
+    }
+
+    /// A lock's key is put if it is absent and read otherwise, so a session that a restore has
+    /// ended would find its old key and take it for its own, beside a holder from after the backup.
+    /// Only the reply changes, which keeps this safe beside nodes that do not check it.
+    fn check_no_lock_is_inherited(
+        &self,
+        txn: &pb::TxnRequest,
+        succeeded: bool,
+    ) -> Result<(), Status> {
+        if succeeded || self.check_hold().is_ok() {
+            return Ok(());
+        }
+        let only_reads = requests(&txn.failure).all(|it| matches!(it, Request::RequestRange(_)));
+        let has_ended = |request: &Request| {
+            matches!(request, Request::RequestPut(put)
+                if put.lease != 0 && self.lease_ttl(LeaseId(put.lease)).is_none())
+        };
+        require(
+            !(only_reads && requests(&txn.success).any(has_ended)),
+            errors::LEASE_NOT_FOUND,
+        )
     }
 
     fn alarmed(&self, kind: AlarmType) -> bool {

@@ -10,8 +10,8 @@ use crate::{
     lease::{Leases, millis_up},
 };
 
-/// The first state of a new cluster. It has no members and no alarms, and every lease starts
-/// with its full TTL.
+/// The first state of a new cluster. It has no members and no alarms, and every lease has its
+/// full TTL left when grants begin.
 #[derive(Clone, Default)]
 pub struct Builder {
     /// Without leases, which join their keys at the end.
@@ -73,6 +73,13 @@ impl Builder {
         self.state.compacted = self.state.compacted.max(revision);
     }
 
+    /// Raises the revision to `revision`, keeps the past, and marks what lies between as lost. This
+    /// is an import's jump.
+    pub fn skip_to(&mut self, revision: Revision) {
+        self.state.skipped = self.state.revision.next()..revision;
+        self.advance_to(revision);
+    }
+
     /// Replaces all leases with these ids and TTLs in seconds.
     pub fn set_leases(&mut self, leases: impl IntoIterator<Item = (LeaseId, i64)>) {
         self.ttls = leases.into_iter().filter(|(id, _)| id.0 != 0).collect();
@@ -109,6 +116,7 @@ impl Builder {
 
     /// Refuses new leases and new leased keys until the cluster has run for `hold`, so that
     /// holders whom a backup does not know have lapsed before anyone takes their place.
+    /// Leases last that much longer, since their owners can take no new ones meanwhile.
     pub fn hold_grants(&mut self, hold: Duration) {
         self.state.grants_from_ms = millis_up(hold);
     }
@@ -119,7 +127,7 @@ impl Builder {
         let mut leases = Leases::default();
         leases.seed(seed);
         for (id, ttl) in self.ttls {
-            leases.grant(id, ttl, Duration::ZERO);
+            leases.grant(id, ttl, self.state.grants_held());
         }
         for record in self.state.keys.tree.iter() {
             if !leases.attach(record) {

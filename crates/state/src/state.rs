@@ -1,6 +1,6 @@
 //! The state, and everything that reads it.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use prost::Message;
@@ -29,6 +29,9 @@ pub struct State {
     pub(crate) auth: Auth,
     pub(crate) revision: Revision,
     pub(crate) compacted: Revision,
+    /// The revisions that an import passed over. etcd may have used them after its snapshot, for
+    /// changes that are lost, so whoever names one must start afresh.
+    pub(crate) skipped: Range<Revision>,
     /// Until the lease clock reaches this, no lease or lock is granted. Only a restore sets it.
     pub(crate) grants_from_ms: u64,
     /// Sorted by id.
@@ -44,6 +47,7 @@ impl Default for State {
             auth: Auth::default(),
             revision: Revision(1),
             compacted: Revision(-1),
+            skipped: Range::default(),
             grants_from_ms: 0,
             members: Arc::default(),
             alarms: Arc::default(),
@@ -80,6 +84,29 @@ impl State {
     /// The oldest revision that can be read or watched from; -1 if never compacted.
     pub fn compact_revision(&self) -> Revision {
         self.compacted
+    }
+
+    /// The revisions `(after, through]` that an import passed over, none of which has a change.
+    pub fn skipped(&self) -> Option<(Revision, Revision)> {
+        let Range { start, end } = self.skipped;
+        (start < end).then(|| (start.previous(), end))
+    }
+
+    /// Where to go on from, if a watch from `start` has seen a change that an import lacks.
+    pub fn resumes_after_skip(&self, start: Revision) -> Option<Revision> {
+        let has_seen_more = self.skipped.start < start && start < self.skipped.end;
+        has_seen_more.then_some(self.skipped.end)
+    }
+
+    /// The revision `count` changes ago, not counting those that an import passed over.
+    pub fn revision_before(&self, count: u64) -> Revision {
+        let plain = self.revision.0.saturating_sub_unsigned(count);
+        match self.skipped() {
+            Some((after, through)) if plain < through.0 => {
+                Revision(plain.saturating_sub(through.0 - after.0))
+            }
+            _ => Revision(plain),
+        }
     }
 
     /// What counts against the quota: live keys and leases, with a fixed overhead for each.
@@ -212,6 +239,8 @@ impl State {
     pub(crate) fn check_readable(&self, revision: i64) -> Result<(), Status> {
         if revision > self.revision.0 {
             Err(errors::FUTURE_REVISION)
+        } else if self.skipped.contains(&Revision(revision)) {
+            Err(errors::compacted(self.skipped.end.max(self.compacted)))
         } else if revision > 0 && revision < self.compacted.0 {
             Err(errors::compacted(self.compacted))
         } else {
@@ -286,6 +315,11 @@ impl State {
             self.grants_from_ms,
         ] {
             hasher.update(&number.to_le_bytes());
+        }
+        // A state of format 1 skips nothing, and must keep its hash.
+        if !self.skipped.is_empty() {
+            hasher.update(&self.skipped.start.0.to_le_bytes());
+            hasher.update(&self.skipped.end.0.to_le_bytes());
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());

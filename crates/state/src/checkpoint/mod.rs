@@ -17,7 +17,7 @@ use std::{ops::Range, sync::Arc};
 
 use prost::{
     Message,
-    encoding::{decode_varint, encode_varint},
+    encoding::{decode_varint, encode_varint, encoded_len_varint},
 };
 use tidewater_wire::{LeaseId, Revision, authpb, pb};
 
@@ -88,6 +88,10 @@ struct Head {
     users: Vec<User>,
     #[prost(message, repeated, tag = "12")]
     roles: Vec<authpb::Role>,
+    #[prost(int64, tag = "13")]
+    skipped_from: i64,
+    #[prost(int64, tag = "14")]
+    skipped_to: i64,
 }
 
 #[derive(Message)]
@@ -145,6 +149,13 @@ impl State {
             let rest = tree.records(position..tree.len());
             encode_records(RECORDS, rest.inspect(|_| position += 1))
         }))
+    }
+
+    /// The size of each of [`State::into_chunks`], without copying any record.
+    pub fn chunk_sizes(&self) -> impl Iterator<Item = usize> {
+        let mut records = self.keys.tree.iter();
+        let preface = self.preface_chunks().map(|chunk| chunk.len());
+        preface.chain(std::iter::from_fn(move || fill_chunk(&mut records, |_| ())))
     }
 
     /// The head and the leases.
@@ -245,6 +256,8 @@ impl State {
             hash: self.hash(),
             revision: self.revision.0,
             compacted: self.compacted.0,
+            skipped_from: self.skipped.start.0,
+            skipped_to: self.skipped.end.0,
             clock_ms: self.leases.clock_ms,
             last_picked_lease: self.leases.last_picked.0,
             grants_from_ms: self.grants_from_ms,
@@ -260,6 +273,7 @@ impl State {
         let mut state = Self {
             revision: Revision(head.revision),
             compacted: Revision(head.compacted),
+            skipped: Revision(head.skipped_from)..Revision(head.skipped_to),
             grants_from_ms: head.grants_from_ms,
             members: Arc::new(head.members),
             alarms: Arc::new(head.alarms),
@@ -328,14 +342,28 @@ fn encode_records<'a>(kind: u8, records: impl Iterator<Item = &'a Record>) -> Op
     records.peek()?;
     let mut chunk = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 8);
     chunk.push(kind);
-    for record in records {
-        encode_varint(record.wire().len() as u64, &mut chunk);
-        chunk.extend_from_slice(record.wire());
-        if chunk.len() >= CHUNK_BYTES {
+    fill_chunk(records, |wire| {
+        encode_varint(wire.len() as u64, &mut chunk);
+        chunk.extend_from_slice(wire);
+    });
+    Some(chunk)
+}
+
+/// Gives `add` one chunk's records, and returns that chunk's size. `None` if there are none.
+fn fill_chunk<'a>(
+    records: impl Iterator<Item = &'a Record>,
+    mut add: impl FnMut(&[u8]),
+) -> Option<usize> {
+    const KIND_BYTES: usize = 1;
+    let mut size = KIND_BYTES;
+    for wire in records.map(Record::wire) {
+        add(wire);
+        size += encoded_len_varint(wire.len() as u64) + wire.len();
+        if size >= CHUNK_BYTES {
             break;
         }
     }
-    Some(chunk)
+    (size > KIND_BYTES).then_some(size)
 }
 
 fn decode_records(mut rest: &[u8]) -> Option<Vec<Record>> {

@@ -25,6 +25,7 @@ fn a_checkpoint_with_a_chunk_missing_repeated_or_moved_is_refused() {
     };
     let whole: Vec<_> = (0..chunks.len()).collect();
     assert!(whole.len() > 5);
+    assert!(store.state.chunk_sizes().eq(chunks.iter().map(Vec::len)));
     for at in 0..whole.len() {
         assert!(load(&[&whole[..at], &whole[at + 1..]].concat()).is_err());
         assert!(load(&[&whole[..=at], &whole[at..]].concat()).is_err());
@@ -98,6 +99,44 @@ fn a_restore_jumps_the_revision_and_holds_grants_back() {
     );
     assert_eq!(store.pass(30_000), 0, "restored leases start afresh");
     store.grant(0, 5).unwrap();
+}
+
+#[test]
+fn a_restored_lease_has_its_whole_ttl_left_when_grants_begin() {
+    let mut store = Store::default();
+    let lease = store.grant(0, 10).unwrap().id;
+    store.apply(Op::Put(put("instance", "", lease))).unwrap();
+    let mut builder = Builder::from(store.state);
+    builder.hold_grants(Duration::from_secs(60));
+    store.state = reload(&builder.finish(1));
+    assert_eq!(store.pass(70_000), 0);
+    assert_eq!(store.pass(1), 1);
+}
+
+#[test]
+fn skipped_revisions_cannot_be_read_or_resumed_from_and_are_not_counted() {
+    let mut builder = Builder::default();
+    builder.advance_to(Revision(10));
+    builder.skip_to(Revision(100));
+    let mut store = Store {
+        state: reload(&builder.finish(1)),
+        ..Store::default()
+    };
+    store.apply(Op::Put(put("k", "", 0))).unwrap();
+    let state = &store.state;
+    let read = |revision| state.hash_keys(Revision(revision), &store).err();
+    let lost = Some(errors::compacted(Revision(100)));
+    assert_eq!(
+        [10, 11, 99, 100].map(read),
+        [None, lost.clone(), lost, None]
+    );
+    let resume = |start| state.resumes_after_skip(Revision(start));
+    let afresh = Some(Revision(100));
+    assert_eq!([11, 12, 99, 100].map(resume), [None, afresh, afresh, None]);
+    assert_eq!(
+        [0, 1, 2].map(|count| state.revision_before(count).0),
+        [101, 100, 9]
+    );
 }
 
 #[test]
