@@ -232,6 +232,7 @@ impl Node {
     }
 
     pub async fn remove_member(&self, id: NodeId) -> Result<(), Status> {
+        self.shared.check_history_survives(id).await?;
         self.change(MemberChange::Remove { id }).await
     }
 
@@ -244,6 +245,7 @@ impl Node {
     }
 
     pub async fn promote_member(&self, id: NodeId) -> Result<(), Status> {
+        self.shared.check_history_arrived(id).await?;
         self.change(MemberChange::Promote { id }).await
     }
 

@@ -1,29 +1,54 @@
 //! Fetches retained history that a snapshot skipped or a disk lost.
+//!
+//! A *round* visits each other member in turn, asks what it holds, and fetches whatever of that is
+//! missing here. If every member has answered that it lacks a revision, waiting would be for ever:
+//! the revision is given up, and the leader compacts past it. One that does not answer may hold
+//! the only copy, so nothing is given up until it is back or removed.
 
 use std::{io, time::Duration};
 
 use tidewater_storage::{Backfill, Gap, StorageError};
+use tidewater_wire::NodeId;
 
 use super::{
-    Call, Peers, Store,
+    Call, Holdings, Peers, Store,
     calls::{Question, Span, ask},
 };
 use crate::Fatal;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const FULL_DISK_DELAY: Duration = Duration::from_secs(5);
+/// How long history stays missing before the log says so, and says so again.
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Asks one voter after another, and stays with one for as long as it has what is wanted.
 #[derive(Default)]
 pub struct Backfiller {
-    part: Option<Backfill>,
-    call: Option<Box<dyn Call>>,
-    /// Counts the peers tried.
-    turn: usize,
+    round: Option<Round>,
+    visit: Option<Visit>,
     rest_until: Duration,
+    /// When a gap was first seen, or last fetched from or warned of.
+    news_at: Option<Duration>,
+}
+
+struct Round {
+    membership_version: u64,
+    /// The next is last.
+    unvisited: Vec<NodeId>,
+    silent: Vec<NodeId>,
+    /// What this node and all who have answered lack.
+    lacking: Vec<Gap>,
+}
+
+struct Visit {
+    peer: NodeId,
+    call: Box<dyn Call>,
+    /// What the peer holds and has not been asked for yet.
+    offered: Vec<Gap>,
+    part: Option<Backfill>,
 }
 
 impl Backfiller {
-    /// Fetches one page, at most, and says whether to call again at once.
+    /// Asks one question, at most, and says whether to call again at once.
     ///
     /// Call it only while the node is serving. Until replay has caught up, history that was
     /// compacted after the checkpoint looks like a gap.
@@ -31,52 +56,137 @@ impl Backfiller {
         if now < self.rest_until {
             return Ok(false);
         }
-        let part = self.part.take().or_else(|| store.history.backfill());
+        if store.history.gaps().is_empty() {
+            *self = Self::default();
+            return Ok(false);
+        }
+        self.news_at.get_or_insert(now);
+        if let Some(visit) = self.visit.take() {
+            return self.fetch(store, visit, now);
+        }
+        let mut round = self.round.take().unwrap_or_else(|| Round::new(store));
+        let Some(peer) = round.unvisited.pop() else {
+            self.conclude(store, round, now);
+            self.rest_until = now + RETRY_DELAY;
+            return Ok(false);
+        };
+        self.visit = round.visit(store, peers, peer);
+        self.round = Some(round);
+        Ok(true)
+    }
+
+    /// Takes one page, newest part first. A part that fails leaves the older ones to be tried.
+    fn fetch(&mut self, store: &Store, mut visit: Visit, now: Duration) -> Result<bool, Fatal> {
+        let part = visit.part.take().or_else(|| visit.next_part(store));
         let Some((Gap { after, through }, mut part)) =
             part.and_then(|part| Some((part.wanted()?, part)))
         else {
-            self.call = None;
-            return Ok(false);
+            return Ok(true);
         };
-        let voters = store.other_voters();
-        if voters.is_empty() {
-            let first = after.next();
-            let loss =
-                format!("the history of revisions {first} to {through} is damaged or missing");
-            return Err(Fatal::NoPeerToRepair(loss));
-        }
-
-        let peer = voters[self.turn % voters.len()];
         let question = Question::History(Span {
             after: after.0,
             through: through.0,
             lineage: store.membership().lineage,
         });
-        let call = self.call.take().map_or_else(|| peers.open(peer), Ok);
-        let answer = call.and_then(|mut call| Ok((ask(&mut *call, question)?, call)));
-        let error = match answer {
-            Ok((page, call)) => match part.receive(&store.history, &page) {
+        let error = match ask(&mut *visit.call, question) {
+            Ok(page) => match part.receive(&store.history, &page) {
                 Ok(()) => {
-                    self.part = part.wanted().map(|_| part);
-                    self.call = Some(call);
+                    visit.part = part.wanted().map(|_| part);
+                    (self.visit, self.news_at) = (Some(visit), Some(now));
                     return Ok(true);
                 }
-                Err(
-                    error @ (StorageError::Damaged { .. }
-                    | StorageError::NewerFormat { .. }
-                    | StorageError::Full(_)),
-                ) => io::Error::other(error),
+                Err(StorageError::Full(_)) => {
+                    self.rest_until = now + FULL_DISK_DELAY;
+                    return Ok(false);
+                }
+                Err(error @ (StorageError::Damaged { .. } | StorageError::NewerFormat { .. })) => {
+                    io::Error::other(error)
+                }
                 Err(error) => return Err(error.into()),
             },
-            Err(error) => {
-                // Keep what has arrived, since peers may each hold only a piece of this part.
-                self.part = (after.next() >= store.history.oldest()).then_some(part);
-                error
-            }
+            Err(error) => error,
         };
-        tracing::debug!(%peer, %error, "cannot fetch history");
-        self.turn += 1;
-        self.rest_until = now + RETRY_DELAY;
-        Ok(false)
+        tracing::debug!(peer = %visit.peer, %error, "cannot fetch history");
+        // Keep what has arrived, since peers may each hold only a piece of this part.
+        match part.keep(&store.history) {
+            Ok(()) | Err(StorageError::Full(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let is_declined = error.kind() == io::ErrorKind::Other;
+        self.visit = is_declined.then_some(visit);
+        Ok(true)
     }
+
+    fn conclude(&mut self, store: &Store, round: Round, now: Duration) {
+        let history = &store.history;
+        let is_complete =
+            round.silent.is_empty() && round.membership_version == store.membership().version;
+        let lost = common(&common(&round.lacking, &history.lacking()), &history.gaps());
+        if let Some(lost) = lost.last().filter(|_| is_complete)
+            && history.given_up() < Some(lost.through)
+        {
+            let (first, last) = (lost.after.next(), lost.through);
+            tracing::error!(%first, %last, "no member has the history of these revisions, so it counts as compacted, with all before it");
+            history.give_up(last);
+        } else if self.news_at.is_some_and(|at| now >= at + WARNING_INTERVAL)
+            && let Some(gap) = history.gaps().pop()
+        {
+            let (first, last) = (gap.after.next(), gap.through);
+            let silent: Vec<_> = round.silent.iter().map(NodeId::to_string).collect();
+            tracing::warn!(%first, %last, ?silent, "the history of these revisions is still missing, and watches that need it wait");
+            self.news_at = Some(now);
+        }
+    }
+}
+
+impl Round {
+    fn new(store: &Store) -> Self {
+        let membership = store.membership();
+        let learners = membership.members.keys().copied();
+        let learners = learners.filter(|&id| id != store.id && !membership.is_voter(id));
+        Self {
+            membership_version: membership.version,
+            unvisited: learners
+                .chain(store.other_voters().into_iter().rev())
+                .collect(),
+            silent: Vec::new(),
+            lacking: store.history.lacking(),
+        }
+    }
+
+    fn visit(&mut self, store: &Store, peers: &dyn Peers, peer: NodeId) -> Option<Visit> {
+        let answer = peers.open(peer);
+        match answer.and_then(|mut call| Ok((Holdings::ask(store, &mut *call)?, call))) {
+            Ok((Holdings { held, lacking }, call)) => {
+                self.lacking = common(&self.lacking, &lacking);
+                Some(Visit {
+                    peer,
+                    call,
+                    offered: held,
+                    part: None,
+                })
+            }
+            Err(error) => {
+                tracing::debug!(%peer, %error, "cannot ask which history a member has");
+                // One that was added and has never started has none.
+                let has_started = store.state().member(peer).is_some();
+                self.silent.extend(has_started.then_some(peer));
+                None
+            }
+        }
+    }
+}
+
+impl Visit {
+    fn next_part(&mut self, store: &Store) -> Option<Backfill> {
+        let newest = common(&store.history.gaps(), &self.offered).pop()?;
+        let part = store.history.backfill_of(newest);
+        let taken = [part.wanted()?];
+        self.offered = (self.offered.iter().flat_map(|span| span.without(&taken))).collect();
+        Some(part)
+    }
+}
+
+fn common(ours: &[Gap], theirs: &[Gap]) -> Vec<Gap> {
+    ours.iter().flat_map(|span| span.within(theirs)).collect()
 }

@@ -12,10 +12,12 @@ use bytes::{Buf, Bytes};
 use tidewater_storage::Gap;
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
-use super::{Identity, Store, image::Chunks};
+use super::{Holdings, Identity, Store, image::Chunks};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 const HISTORY_IS_LENT: &str = "it is sending its history to another node";
+pub(super) const UNKNOWN_QUESTION: &str = "this version does not know that question";
+const OTHER_LINEAGE: &str = "it may have another cluster's data";
 
 /// The way to other nodes.
 pub trait Peers {
@@ -29,7 +31,7 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15")]
     question: Option<Question>,
 }
 
@@ -49,6 +51,9 @@ pub(super) enum Question {
     /// Answered with the state's hash at this log index.
     #[prost(uint64, tag = "5")]
     Hash(u64),
+    /// Answered with [`Holdings`], to a caller of this lineage.
+    #[prost(fixed64, tag = "15")]
+    Holdings(u64),
 }
 
 #[derive(Clone, prost::Message)]
@@ -129,10 +134,7 @@ impl Session {
 
     fn try_answer(&mut self, request: Request) -> Result<Bytes, String> {
         let store = &self.store;
-        match request
-            .question
-            .ok_or("this version does not know that question")?
-        {
+        match request.question.ok_or(UNKNOWN_QUESTION)? {
             Question::Describe(()) => Ok(store.identity().encode().into()),
             // From memory rather than from the checkpoint: it is newer, and cannot have rotted.
             Question::Snapshot(at_least) => {
@@ -157,7 +159,7 @@ impl Session {
                 lineage,
             }) => {
                 if store.membership().lineage != lineage {
-                    return Err("it may have another cluster's data".into());
+                    return Err(OTHER_LINEAGE.into());
                 }
                 if !self.has_history && std::mem::replace(&mut store.notes().history_is_lent, true)
                 {
@@ -171,6 +173,10 @@ impl Session {
                 let exported = store.history.export(gap, HISTORY_BYTES_PER_ANSWER);
                 exported.map(Bytes::from).map_err(|error| error.to_string())
             }
+            Question::Holdings(lineage) if lineage != store.membership().lineage => {
+                Err(OTHER_LINEAGE.into())
+            }
+            Question::Holdings(_) => Ok(Holdings::of(&store.history).encode().into()),
             Question::Hash(index) => {
                 let hash = store
                     .hash_at(LogIndex(index))

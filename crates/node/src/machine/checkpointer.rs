@@ -12,6 +12,9 @@
 //! second       |         |         |
 //! third            |         |         |
 //! ```
+//!
+//! On a disk that is filling, one is also due when it would free room: by letting the log be
+//! trimmed, or by replacing a checkpoint of keys that have since been deleted.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -37,6 +40,10 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A checkpoint is written gently until the last one is this many periods' work behind.
 const PRESSING_PERIODS: u64 = 2;
+/// The log that no checkpoint covers may reach this part of the free space.
+const LOG_ROOM_DIVISOR: u64 = 2;
+/// On a full disk, a base is written once this part of the data has been deleted.
+const SHRUNK_DIVISOR: u64 = 4;
 
 pub struct Checkpointer {
     store: Arc<Store>,
@@ -54,6 +61,9 @@ pub struct Checkpointer {
     retry_at: Duration,
     /// The newest base, if a delta may be written on it.
     base: Option<Base>,
+    /// The live bytes in the last base written, if there has been one since the start.
+    base_live_bytes: Option<u64>,
+    has_ballast: bool,
 }
 
 struct Job {
@@ -110,6 +120,8 @@ impl Checkpointer {
             rest_until: Duration::ZERO,
             retry_at: Duration::ZERO,
             base: None,
+            base_live_bytes: None,
+            has_ballast: false,
         }
     }
 
@@ -150,9 +162,14 @@ impl Checkpointer {
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
         self.take_rate(now);
-        let is_pressing = self.is_pressing();
+        let is_pressing = self.is_pressing() || self.store.is_short_of_space();
         let Some(job) = &mut self.job else {
-            if now < self.retry_at || (self.flooded && now < self.rest_until) || !self.is_due() {
+            if now < self.retry_at {
+                return Ok(Progress::Idle);
+            }
+            let is_resting = self.flooded && now < self.rest_until;
+            if (is_resting || !self.is_due()) && !self.would_free_room()? {
+                self.has_ballast = self.has_ballast || self.store.keep_ballast()?;
                 return Ok(Progress::Idle);
             }
             self.job = Some(self.begin_own(now)?);
@@ -227,8 +244,44 @@ impl Checkpointer {
         notes.applied > notes.checkpointed && marks_passed(notes.work) > marks_passed(self.work)
     }
 
+    fn would_free_room(&self) -> Result<bool, StorageError> {
+        let store = &self.store;
+        let checkpointed = store.notes().checkpointed;
+        let uncovered = store.log.bytes_after(checkpointed);
+        let is_log_crowding = store.applied() > checkpointed
+            && uncovered >= store.tuning.log.segment_bytes
+            && uncovered >= store.disks.log.available_bytes()? / LOG_ROOM_DIVISOR;
+        if !is_log_crowding && !store.is_short_of_space() {
+            return Ok(false);
+        }
+        let live_bytes = store.state().live_bytes();
+        let fits = live_bytes < store.disks.data.available_bytes()? + store.ballast_bytes()?;
+        let can_be_delta = self.base.is_some() || store.loaded_base.lock().is_some();
+        Ok((is_log_crowding && (fits || can_be_delta)) || (fits && self.has_shrunk(live_bytes)))
+    }
+
+    /// Whether the disk is full, and a new base would be much smaller than what it replaces.
+    fn has_shrunk(&self, live_bytes: u64) -> bool {
+        let on_disk = self.store.notes().checkpoint_bytes;
+        let before = on_disk.min(self.base_live_bytes.unwrap_or(u64::MAX));
+        self.store.is_short_of_space() && live_bytes < before - before / SHRUNK_DIVISOR
+    }
+
+    /// Lets go of the ballast if a base of this size may fit only without it.
+    fn make_room(&mut self, bytes: u64) -> Result<(), StorageError> {
+        let (free, ballast) = (
+            self.store.disks.data.available_bytes()?,
+            self.store.ballast_bytes()?,
+        );
+        if free < bytes + ballast && bytes < free + ballast {
+            self.has_ballast = false;
+            self.store.drop_ballast()?;
+        }
+        Ok(())
+    }
+
     fn begin_fetch(
-        &self,
+        &mut self,
         peers: &dyn Peers,
         from: NodeId,
         at_least: LogIndex,
@@ -243,6 +296,7 @@ impl Checkpointer {
             return Err(io::Error::other("the peer has another cluster's data").into());
         }
         tracing::info!(peer = %from, index = %point.position.index, "fetching a snapshot");
+        self.make_room(0)?;
         Ok(Job {
             writer: self.store.shelf.create_base(point.position.index)?,
             meta: point.encode(),
@@ -255,7 +309,7 @@ impl Checkpointer {
     }
 
     fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
-        let store = &self.store;
+        let store = &self.store.clone();
         // Deletions must be split at the same entry as the state, or the next base would miss some.
         let (image, deletions) =
             store.capture_with(|| std::mem::take(&mut *store.deletions.lock()));
@@ -268,13 +322,15 @@ impl Checkpointer {
         let needs_history = image.state.revision();
         let (point, index) = (image.point.clone(), image.point.position.index);
         // Without room for a new base, deltas still let the log be trimmed.
-        let room = store
-            .disks
-            .data
-            .available_bytes()?
-            .saturating_sub(store.tuning.reserve_bytes);
-        let live_bytes = image.state.live_bytes();
-        let usable = |base: &&Base| !base.is_worn_out(live_bytes) || room < base.total_bytes();
+        let (free, live_bytes) = (
+            store.disks.data.available_bytes()?,
+            image.state.live_bytes(),
+        );
+        let room = free.saturating_sub(store.tuning.reserve_bytes);
+        let frees_room =
+            self.has_shrunk(live_bytes) && live_bytes < free + store.ballast_bytes()?;
+        let usable =
+            |base: &&Base| !frees_room && (!base.is_worn_out(live_bytes) || room < live_bytes);
         let (source, meta, writer) = match self.base.as_ref().filter(usable) {
             Some(base) => {
                 let (chunks, meta) = base.delta(image);
@@ -285,6 +341,7 @@ impl Checkpointer {
                 )
             }
             None => {
+                self.make_room(live_bytes)?;
                 let source = Source::Base(
                     image.state.revision(),
                     live_bytes,
@@ -307,7 +364,12 @@ impl Checkpointer {
     fn finish(&mut self, job: Job, now: Duration) -> Result<Progress, StorageError> {
         let (store, index, took) = (&self.store, job.point.position.index, now - job.started);
         let through = job.needs_history.min(store.history.head());
-        store.history.seal_through(through)?;
+        match store.history.seal_through(through) {
+            // History may need the very room that this frees. After a crash it is then a gap.
+            Err(StorageError::Full(_))
+                if matches!(job.source, Source::Peer(_)) || self.would_free_room()? => {}
+            sealed => sealed?,
+        }
         // From here on a new base may be in place, even after an error.
         let old_base = self
             .base
@@ -317,10 +379,14 @@ impl Checkpointer {
         let bytes = job.writer.finish(&job.meta)?;
         self.base = match job.source {
             Source::Base(revision, live_bytes, _) => {
+                self.base_live_bytes = Some(live_bytes);
                 Some(Base::new(index, revision, bytes, live_bytes))
             }
             Source::Delta(_) => old_base.map(|base| base.with_delta(bytes)),
-            Source::Peer(_) => None,
+            Source::Peer(_) => {
+                self.base_live_bytes = None;
+                None
+            }
         };
         let mut notes = store.notes();
         notes.checkpointed = index;

@@ -47,7 +47,8 @@ pub fn compaction_due(
             by_size = history.revision_within(budget - budget / u64::from(OVERSHOOT_DIVISOR));
         }
     }
-    let target = by_age.max(by_count).max(by_size);
+    let by_loss = history.given_up().map(Revision::next);
+    let target = by_age.max(by_count).max(by_size).max(by_loss);
     Ok(target
         .map(|target| target.min(current))
         .filter(|target| *target > compacted))

@@ -20,7 +20,14 @@ const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
     while shared.pause(HISTORY_INTERVAL) {
-        unless_full(shared.store.history.maintain(shared.now()))?;
+        let history = &shared.store.history;
+        match history.maintain(shared.now()) {
+            Err(StorageError::Full(_)) => history.shed(),
+            maintained => maintained?,
+        }
+        if shared.store.is_short_of_space() {
+            history.drop_compaction_point();
+        }
     }
     Ok(())
 }

@@ -24,6 +24,7 @@
 mod apply;
 mod background;
 mod consensus;
+mod custody;
 mod discovery;
 mod log;
 mod pace;
@@ -49,7 +50,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 pub use waiters::Answer;
 use waiters::{Waiters, Write, reply};
 
-use crate::{Applied, Fatal, Health, NodeConfig, machine::Store, metrics::Metrics};
+use crate::{Applied, Fatal, Health, NodeConfig, machine::Store, metrics::Metrics, peer::Caller};
 
 /// The weight of all the writes that a node holds before proposing them.
 const MAX_QUEUED_WEIGHT: usize = 64 << 20;
@@ -81,6 +82,7 @@ pub struct Shared {
     pub apply_lag_micros: AtomicU64,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
+    peers: Caller,
     inputs: mpsc::UnboundedSender<Input>,
     room_for_writes: Arc<Semaphore>,
     waiters: Mutex<Waiters>,

@@ -118,6 +118,7 @@ pub fn start(
         committed: store.applied().0.into(),
         apply_lag_micros: 0.into(),
         front_end: Mutex::default(),
+        peers: caller.clone(),
         inputs,
         room_for_writes: Arc::new(Semaphore::new(MAX_QUEUED_WEIGHT)),
         waiters: Mutex::new(waiters),

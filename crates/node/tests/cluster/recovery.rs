@@ -258,10 +258,6 @@ async fn a_lone_node_with_damage_stops_and_says_why() {
             );
         }
     }
-    member.disk = intact.image();
-    member.damage("history/");
-    member.start();
-    assert!(matches!(*member.failure().await, Fatal::NoPeerToRepair(_)));
 }
 
 #[tokio::test]

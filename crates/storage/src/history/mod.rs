@@ -17,10 +17,12 @@
 //! Readers work on an immutable [`View`] that writers replace. They load the head before the view
 //! and writers publish it after, so a view always has everything up to the head read with it.
 
+mod holdings;
 mod key_index;
 mod page;
 mod read;
 mod retention;
+mod room;
 mod segment;
 mod tail;
 mod transfer;
@@ -42,9 +44,9 @@ use tidewater_wire::Revision;
 use self::{
     page::revision,
     retention::Timeline,
-    segment::{Segment, Segments, Shelf},
+    segment::{Segments, Shelf},
     tail::{Chunk, Tail},
-    upkeep::Upkeep,
+    upkeep::{Condemned, Upkeep},
 };
 pub use self::{
     page::{Page, Query},
@@ -65,6 +67,8 @@ const MAX_CHUNK_GROWTH: usize = 16;
 pub struct History {
     head: AtomicI64,
     oldest: AtomicI64,
+    /// See [`give_up`](Self::give_up).
+    given_up: AtomicI64,
     /// Of everything ever appended, as [`tail::weight`] counts it.
     weight: AtomicU64,
     view: ArcSwap<View>,
@@ -76,7 +80,7 @@ pub struct History {
     /// Held across I/O while the set of segments changes.
     upkeep: Mutex<Upkeep>,
     /// Damaged or replaced, and no longer read. Each file goes once its span is not a gap.
-    condemned: Mutex<Vec<Segment>>,
+    condemned: Mutex<Vec<Condemned>>,
     timeline: Mutex<Timeline>,
     listings: Listings,
     shelf: Shelf,
@@ -87,6 +91,8 @@ pub struct History {
 struct View {
     segments: Segments,
     tail: Tail,
+    /// Changes up to here are not to be sealed: they are compacted, or the disk had no room.
+    skipped: Revision,
 }
 
 /// The weight of history that is only in memory, and of one segment.
@@ -174,10 +180,12 @@ impl History {
         Ok(Self {
             head: head.0.into(),
             oldest: oldest.0.into(),
+            given_up: i64::MIN.into(),
             weight: 0.into(),
             view: ArcSwap::from_pointee(View {
                 segments,
                 tail: Tail::new(chunk.clone()),
+                skipped: Revision(0),
             }),
             filling: Mutex::new(chunk),
             retired: Mutex::default(),
@@ -198,7 +206,8 @@ impl History {
     /// The compaction point: the oldest revision that a watch may start from. Zero or less if
     /// there has been no compaction.
     pub fn oldest(&self) -> Revision {
-        Revision(self.oldest.load(Ordering::Acquire))
+        let oldest = self.oldest.load(Ordering::Acquire);
+        Revision(oldest + i64::from(self.given_up.load(Ordering::Acquire) == oldest))
     }
 
     /// Publishes whole revisions, in order. It never waits for I/O, a reader or the background.
@@ -219,17 +228,20 @@ impl History {
                 *chunk = Arc::new(Chunk::new(chunk.next_number(), head, weight, capacity));
                 self.update(|view| view.tail.loose.push(chunk.clone()));
             }
-            let mut deleted_weight = 0;
+            let mut inherited = 0;
             for change in changes.by_ref().take(count) {
                 let added = tail::weight(&change);
                 weight += added;
                 if change.record.is_tombstone() {
-                    deleted_weight += added;
+                    inherited += added;
                 }
                 chunk.push(change);
             }
+            if inherited > 0 {
+                chunk.inherit(inherited);
+            }
             if self.is_vast(count) {
-                chunk.mark_vast(deleted_weight);
+                chunk.mark_vast();
             }
             head = next;
         }
@@ -281,22 +293,22 @@ impl History {
     /// Whether sealing is so far behind that the caller must stop taking writes, which is what
     /// bounds the tail when the disk is slow or full.
     ///
-    /// A vast deletion does not count. What it holds was in memory before, and waiting for
+    /// Deletions do not count. What they hold was in memory before, as live keys, and waiting for
     /// gigabytes to be sealed would keep renewals unanswered until clients gave their sessions up.
     pub fn is_backlogged(&self) -> bool {
-        // The first test spares the apply thread a search of the tail for vast deletions.
+        // The first test spares the apply thread a search of the tail for deletions.
         self.unsealed_weight() >= BACKLOG_SEGMENTS * self.options.segment_bytes
             && self.backlog().room() == 0
     }
 
-    /// How far sealing is behind. Vast deletions are looked for only when they could matter.
+    /// How far sealing is behind. Deletions are looked for only when they could matter.
     pub fn backlog(&self) -> Backlog {
         let mut backlog = Backlog {
             unsealed: self.unsealed_weight(),
             segment: self.options.segment_bytes,
         };
         if backlog.is_behind() {
-            backlog.unsealed = (backlog.unsealed).saturating_sub(self.unsealed_vast_deletions());
+            backlog.unsealed = (backlog.unsealed).saturating_sub(self.unsealed_deletions());
         }
         backlog
     }

@@ -22,7 +22,7 @@ pub enum HistoryError {
     /// Wait, or ask another node.
     #[error("this node is still fetching that part of history from its peers")]
     Missing,
-    /// The segment has become a gap, so the next read says [`Missing`](Self::Missing).
+    /// The segment is a gap until it is salvaged: the next read says [`Missing`](Self::Missing).
     #[error(transparent)]
     Damaged(StorageError),
     #[error(transparent)]
@@ -157,19 +157,23 @@ impl History {
 
     /// Turns a segment that cannot be read into a gap, unless the cause may pass by itself.
     pub(super) fn handle_failure(&self, segment: Segment, error: StorageError) -> HistoryError {
-        let is_lost = match &error {
-            StorageError::Damaged { .. } | StorageError::NotFound(_) => true,
-            StorageError::Io(_, cause) => {
-                rustix::io::Errno::from_io_error(cause) == Some(rustix::io::Errno::IO)
-            }
-            _ => false,
-        };
-        if !is_lost {
+        if !is_loss(&error) {
             return HistoryError::Io(error);
         }
-        tracing::error!(%error, "a history segment is lost and must be fetched from a peer");
+        tracing::error!(%error, "a history segment is damaged: keeping what is intact, and asking peers for the rest");
         self.condemn(&[segment], None);
         HistoryError::Damaged(error)
+    }
+}
+
+/// Whether the bytes that a read asked for are gone for good.
+pub(super) fn is_loss(error: &StorageError) -> bool {
+    match error {
+        StorageError::Damaged { .. } | StorageError::NotFound(_) => true,
+        StorageError::Io(_, cause) => {
+            rustix::io::Errno::from_io_error(cause) == Some(rustix::io::Errno::IO)
+        }
+        _ => false,
     }
 }
 

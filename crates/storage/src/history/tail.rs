@@ -13,7 +13,7 @@
 
 use std::sync::{
     Arc, LazyLock, OnceLock,
-    atomic::{AtomicUsize, Ordering},
+    atomic::{AtomicU64, AtomicUsize, Ordering},
 };
 
 use tidewater_state::{Change, Record, Sweep};
@@ -53,6 +53,8 @@ pub(super) struct Chunk {
     slots: LazyLock<Slots, Box<dyn FnOnce() -> Slots + Send>>,
     capacity: usize,
     len: AtomicUsize,
+    /// The part of its weight that deletions took over from the live keys.
+    inherited: AtomicU64,
     /// Set before the revision is published, if the chunk is one vast revision.
     vast: OnceLock<Vast>,
 }
@@ -62,8 +64,6 @@ pub(super) struct Chunk {
 struct Vast {
     lowest: Record,
     highest: Record,
-    /// The part of its weight that is deletions.
-    deleted_weight: u64,
 }
 
 impl Vast {
@@ -84,6 +84,7 @@ impl Chunk {
             })),
             capacity,
             len: AtomicUsize::new(0),
+            inherited: AtomicU64::new(0),
             vast: OnceLock::new(),
         };
         // Now, or the writer could have to wait for a reader that is making them.
@@ -98,12 +99,12 @@ impl Chunk {
         let vast = Vast {
             lowest: tombstone(0),
             highest: tombstone(len - 1),
-            deleted_weight: sweep_weight(&sweep),
         };
         Self {
             number,
             after,
             weight_before,
+            inherited: sweep_weight(&sweep).into(),
             slots: LazyLock::new(Box::new(move || {
                 sweep.changes().map(OnceLock::from).collect()
             })),
@@ -128,8 +129,13 @@ impl Chunk {
         self.len.store(len + 1, Ordering::Release);
     }
 
-    /// Notes that the chunk holds one vast revision, of which `deleted_weight` is deletions.
-    pub fn mark_vast(&self, deleted_weight: u64) {
+    /// Notes weight that was in memory before, as live keys.
+    pub fn inherit(&self, weight: u64) {
+        self.inherited.fetch_add(weight, Ordering::Relaxed);
+    }
+
+    /// Notes that the chunk holds one vast revision.
+    pub fn mark_vast(&self) {
         let mut records = self.slots.iter().map(|slot| &filled(slot).record);
         let first = records.next().expect("a revision has a change");
         let (mut lowest, mut highest) = (first, first);
@@ -143,7 +149,6 @@ impl Chunk {
         self.vast.get_or_init(|| Vast {
             lowest: lowest.clone(),
             highest: highest.clone(),
-            deleted_weight,
         });
     }
 
@@ -328,12 +333,10 @@ impl Tail {
             .weight_before
     }
 
-    /// The weight of the deletions in vast revisions later than `after`.
-    pub fn vast_deletions_after(&self, after: Revision) -> u64 {
-        let vast = self
-            .chunks_after(after)
-            .filter_map(|chunk| chunk.vast.get());
-        vast.map(|vast| vast.deleted_weight).sum()
+    /// The weight that deletions later than `after` took over from the live keys, to within a chunk.
+    pub fn inherited_after(&self, after: Revision) -> u64 {
+        let inherited = |chunk: &Arc<Chunk>| chunk.inherited.load(Ordering::Relaxed);
+        self.chunks_after(after).map(inherited).sum()
     }
 
     /// The first chunk boundary by which `weight` had been appended.

@@ -1,15 +1,16 @@
 //! Fills gaps from a peer, by revision range.
 //!
 //! ```text
-//! while let Some(mut backfill) = history.backfill() {
+//! for gap in history.gaps() {
+//!     let mut backfill = history.backfill_of(gap);
 //!     while let Some(gap) = backfill.wanted() {
 //!         backfill.receive(&history, &peer.export(gap, max_bytes)?)?;
 //!     }
 //! }
 //! ```
 //!
-//! The newest revisions come first: clients are likeliest to want them, and compaction is least
-//! likely to take them meanwhile.
+//! One backfill takes the newest part of its span: clients are likeliest to want those revisions,
+//! and compaction is least likely to take them meanwhile.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
-use super::{Gap, History, HistoryError, Query, page::revision, segment, tail};
+use super::{Gap, History, HistoryError, Query, Upkeep, page::revision, segment, tail};
 use crate::{
     codec::{self, Decoder, Encode, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
@@ -40,6 +41,8 @@ pub struct Backfill {
     through: Revision,
     changes: Vec<Change>,
     weight: u64,
+    /// Of the last revision received, on history's clock.
+    committed_by: Duration,
 }
 
 impl Backfill {
@@ -61,13 +64,25 @@ impl Backfill {
         self.weight += changes.iter().map(tail::weight).sum::<u64>();
         self.changes.extend(changes);
         self.received.through = span.through;
+        self.committed_by = history.timeline.lock().date(age);
         if self.wanted().is_none() || self.weight >= history.options.segment_bytes {
-            let sealed_at = history.timeline.lock().date(age);
-            history.fill(self.received, Some(sealed_at), &self.changes)?;
-            self.received.after = self.received.through;
-            self.changes.clear();
-            self.weight = 0;
+            self.keep(history)?;
         }
+        Ok(())
+    }
+
+    /// Writes what has been received.
+    pub fn keep(&mut self, history: &History) -> Result<()> {
+        let upkeep = &mut history.upkeep.lock();
+        history.fill(
+            upkeep,
+            self.received,
+            Some(self.committed_by),
+            &self.changes,
+        )?;
+        self.received.after = self.received.through;
+        self.changes.clear();
+        self.weight = 0;
         Ok(())
     }
 }
@@ -75,16 +90,21 @@ impl Backfill {
 impl History {
     /// Starts on the newest part of the newest gap, if there is one.
     pub fn backfill(&self) -> Option<Backfill> {
-        let gap = self.gaps().pop()?;
+        Some(self.backfill_of(self.gaps().pop()?))
+    }
+
+    /// Starts on the newest part of these revisions.
+    pub fn backfill_of(&self, gap: Gap) -> Backfill {
         let revisions = self.options.segment_bytes.div_ceil(TYPICAL_REVISION_WEIGHT);
         let after = gap.after.max(Revision(gap.through.0 - revisions as i64));
         let through = after;
-        Some(Backfill {
+        Backfill {
             received: Gap { after, through },
             through: gap.through,
             changes: Vec::new(),
             weight: 0,
-        })
+            committed_by: Duration::ZERO,
+        }
     }
 
     /// Encodes about `max_bytes` of changes from the start of `gap`, for a peer's [`Backfill`].
@@ -128,16 +148,21 @@ impl History {
             span.after >= span.through || fits(span, changes),
             "changes outside {span:?}"
         );
-        self.fill(span, None, changes)
+        self.fill(&mut self.upkeep.lock(), span, None, changes)
     }
 
-    fn fill(&self, span: Gap, sealed_at: Option<Duration>, changes: &[Change]) -> Result<()> {
-        let mut upkeep = self.upkeep.lock();
+    pub(super) fn fill(
+        &self,
+        upkeep: &mut Upkeep,
+        span: Gap,
+        sealed_at: Option<Duration>,
+        changes: &[Change],
+    ) -> Result<()> {
         for gap in segment::uncovered(&self.view.load_full().segments, span) {
             let is_inside =
                 |change: &&Change| (gap.after.next()..=gap.through).contains(&revision(change));
             let changes: Vec<_> = changes.iter().filter(is_inside).collect();
-            self.add_segment(&mut upkeep, gap, sealed_at, &changes, &[], Pace::Steady)?;
+            self.add_segment(upkeep, gap, sealed_at, &changes, &[], Pace::Steady)?;
         }
         Ok(())
     }

@@ -9,7 +9,8 @@
 //! | A merged segment beside its parts | The parts are removed | the same |
 //! | Segments later than the checkpoint | Kept; replay does not seal them again | the same |
 //! | Revisions that no segment has | A gap, fetched from peers | `a_jump_leaves_a_gap_that_a_peer_fills` |
-//! | A bad checksum, when read or scrubbed | The segment becomes a gap | `damage_to_any_byte_is_never_served` |
+//! | A bad checksum, when read or scrubbed | What is intact is written again, and the rest is a gap | `damage_to_any_byte_is_never_served` |
+//! | A replaced file with revisions that no segment has | The same | `a_crash_during_salvage_loses_nothing_intact` |
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -48,9 +49,26 @@ pub(super) struct Upkeep {
     scrubbed: Option<(Duration, Revision)>,
 }
 
+/// A file that is not read.
+pub(super) struct Condemned {
+    pub segment: Segment,
+    /// Whether all that is intact in it has been copied, or was never needed.
+    pub is_salvaged: bool,
+}
+
+impl From<Segment> for Condemned {
+    fn from(segment: Segment) -> Self {
+        let is_salvaged = false;
+        Self {
+            segment,
+            is_salvaged,
+        }
+    }
+}
+
 impl Upkeep {
     /// Also returns the segments to read, and those that newer ones have replaced.
-    pub fn open(shelf: &Shelf) -> Result<(Self, Segments, Vec<Segment>)> {
+    pub fn open(shelf: &Shelf) -> Result<(Self, Segments, Vec<Condemned>)> {
         let names = files::tidy_and_list(&*shelf.disk)?;
         let mut found: Vec<_> = names.iter().filter_map(|n| Segment::from_name(n)).collect();
         found.sort_by_key(|segment| std::cmp::Reverse(segment.serial));
@@ -75,7 +93,7 @@ impl Upkeep {
             if segment::uncovered(&segments, segment.span()) == [segment.span()] {
                 insert_in_order(&mut segments, segment);
             } else {
-                replaced.push(segment);
+                replaced.push(segment.into());
             }
         }
         Ok((upkeep, segments.into(), replaced))
@@ -104,6 +122,7 @@ impl History {
             return Ok(());
         };
         self.drop_compacted(&mut upkeep, now);
+        self.remove_condemned()?;
         if (upkeep.failed_at).is_some_and(|at| !has_passed(RETRY_AFTER, at, now)) {
             return Ok(());
         }
@@ -127,7 +146,6 @@ impl History {
     }
 
     fn maintain_files(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
-        self.remove_condemned()?;
         if self.unsealed_weight() >= self.options.segment_bytes {
             let pace = match upkeep.filled_at.replace(now) {
                 Some(last) if !has_passed(FLOOD_INTERVAL, last, now) => Pace::Hurried,
@@ -135,8 +153,11 @@ impl History {
             };
             self.seal_next(upkeep, Revision::MAX, pace)?;
         } else {
-            self.merge_small_segments(upkeep)?;
             self.scrub(upkeep, now);
+        }
+        self.salvage(upkeep)?;
+        if self.unsealed_weight() < self.options.segment_bytes {
+            self.merge_small_segments(upkeep)?;
         }
         Ok(())
     }
@@ -180,27 +201,33 @@ impl History {
         })
     }
 
-    pub(super) fn unsealed_vast_deletions(&self) -> u64 {
+    pub(super) fn unsealed_deletions(&self) -> u64 {
         let (head, view) = (self.head(), self.view.load());
-        unsealed(&view, head).map_or(0, |span| view.tail.vast_deletions_after(span.after))
+        unsealed(&view, head).map_or(0, |span| view.tail.inherited_after(span.after))
     }
 
     /// Writes the oldest unsealed changes up to `through`. False if there are none.
     fn seal_next(&self, upkeep: &mut Upkeep, through: Revision, pace: Pace) -> Result<bool> {
         let (head, view) = (self.head(), self.view.load_full());
-        let Some(mut span) = unsealed(&view, through.min(head)) else {
+        let Some(span) = self.next_to_seal(&view, through.min(head)) else {
             return Ok(false);
         };
-        let enough = view.tail.weight_through(span.after) + self.options.segment_bytes;
-        if let Some(full_at) = view.tail.revision_at_weight(enough) {
-            span.through = span.through.min(full_at);
-        }
         let changes = view.tail.changes_after(span.after);
         let changes: Vec<_> = changes
             .take_while(|c| revision(c) <= span.through)
             .collect();
         self.add_segment(upkeep, span, None, &changes, &[], pace)?;
         Ok(true)
+    }
+
+    /// The oldest unsealed revisions up to `through`, as many as make a segment.
+    pub(super) fn next_to_seal(&self, view: &View, through: Revision) -> Option<Gap> {
+        let mut span = unsealed(view, through)?;
+        let enough = view.tail.weight_through(span.after) + self.options.segment_bytes;
+        if let Some(full_at) = view.tail.revision_at_weight(enough) {
+            span.through = span.through.min(full_at);
+        }
+        Some(span)
     }
 
     /// Writes a segment and publishes it, in place of `replaced`. It is dated now by default.
@@ -220,6 +247,7 @@ impl History {
             serial: upkeep.next_serial,
             bytes: 0,
         };
+        self.require_room(&segment, changes)?;
         upkeep.next_serial += 1;
         let pause = || {
             self.index_tail();
@@ -235,6 +263,7 @@ impl History {
 
     /// Stops reading these segments, and starts reading their replacement in the same step.
     pub(super) fn condemn(&self, segments: &[Segment], replacement: Option<Segment>) {
+        let mut condemned = self.condemned.lock();
         self.update(|view| {
             let mut kept = view.segments.to_vec();
             kept.retain(|segment| !segments.contains(segment));
@@ -243,7 +272,7 @@ impl History {
             }
             view.segments = kept.into();
         });
-        self.condemned.lock().extend_from_slice(segments);
+        condemned.extend(segments.iter().copied().map(Condemned::from));
     }
 
     fn drop_compacted(&self, upkeep: &mut Upkeep, now: Duration) {
@@ -255,40 +284,60 @@ impl History {
         if floor > newest {
             upkeep.in_grace.push_back((now, floor));
         }
-        let is_over = |(since, _): &mut _| has_passed(self.options.compaction_grace, *since, now);
+        let is_urgent = !upkeep.in_grace.is_empty() && self.is_tight();
+        let grace = self.options.compaction_grace;
+        let is_over = |(since, _): &mut _| is_urgent || has_passed(grace, *since, now);
         while let Some((_, floor)) = upkeep.in_grace.pop_front_if(is_over) {
             upkeep.released = floor;
+            self.skip_through(floor);
         }
-        // A segment that the tail still overlaps stays, or its changes would be sealed again.
         let view = self.view.load();
-        let limit = upkeep.released.min(view.tail.after());
         let compacted = view
             .segments
-            .partition_point(|segment| segment.through <= limit);
+            .partition_point(|segment| segment.through <= upkeep.released);
         if compacted > 0 {
             self.condemn(&view.segments[..compacted], None);
         }
+    }
+
+    /// Copies what is intact in one damaged file, so that it is served again, to peers too.
+    fn salvage(&self, upkeep: &mut Upkeep) -> Result<()> {
+        let is_due = |file: &&Condemned| !file.is_salvaged && self.is_needed(&file.segment);
+        let Some(segment) = self.condemned.lock().iter().find(is_due).map(|f| f.segment) else {
+            return Ok(());
+        };
+        let intact = match SegmentReader::new(&self.shelf, &segment).salvage() {
+            Ok(intact) => intact,
+            Err(error) => {
+                tracing::debug!(%error, "cannot salvage a history segment yet");
+                return Ok(());
+            }
+        };
+        for run in intact {
+            self.fill(upkeep, run.span, Some(segment.sealed_at), &run.changes)?;
+        }
+        for file in &mut *self.condemned.lock() {
+            file.is_salvaged |= file.segment == segment;
+        }
+        Ok(())
+    }
+
+    fn is_needed(&self, segment: &Segment) -> bool {
+        self.gaps().iter().any(|gap| gap.overlaps(segment.span()))
     }
 
     /// Removes one file. A damaged one is kept until it has been replaced or compacted, since on
     /// a node without peers it is all that there is.
     fn remove_condemned(&self) -> Result<()> {
         let mut condemned = self.condemned.lock();
-        if condemned.is_empty() {
-            return Ok(());
-        }
-        let gaps = self.gaps();
-        let is_needed = |segment: &Segment| {
-            (gaps.iter()).any(|gap| gap.after < segment.through && segment.after < gap.through)
-        };
-        let Some(at) = condemned.iter().position(|segment| !is_needed(segment)) else {
+        let Some(at) = condemned.iter().position(|f| !self.is_needed(&f.segment)) else {
             return Ok(());
         };
-        let segment = condemned.remove(at);
+        let segment = condemned.remove(at).segment;
         drop(condemned);
         self.shelf.close(&segment);
         files::remove_gently(&*self.shelf.disk, &segment.name())
-            .inspect_err(|_| self.condemned.lock().push(segment))
+            .inspect_err(|_| self.condemned.lock().push(segment.into()))
     }
 
     /// Keeps the number of segments, and so of probes, in line with the size of history. No part
@@ -368,9 +417,9 @@ impl History {
     }
 }
 
-/// The oldest revisions up to `through` that are in memory and not on disk.
+/// The oldest revisions up to `through` that are in memory, and are yet to go to disk.
 fn unsealed(view: &View, through: Revision) -> Option<Gap> {
-    let after = view.tail.after();
+    let after = view.tail.after().max(view.skipped);
     let gaps = segment::uncovered(&view.segments, Gap { after, through });
     gaps.first().copied()
 }

@@ -45,6 +45,8 @@ pub(super) struct Lists {
     /// Segments before this one hold nothing that is needed.
     pub oldest_needed: u64,
     pub spares: VecDeque<OpenSegment>,
+    /// A segment that must grow to take more, though a spare of full size is ready.
+    outgrown: Option<u64>,
 }
 
 impl LogKeeper {
@@ -57,7 +59,7 @@ impl LogKeeper {
         // Oldest first, and each one durably: a hole among the segments would be damage.
         while let Some(number) = segments.oldest_unneeded() {
             let name = SegmentId::name(number);
-            let recycle = segments.spare_count() < MAX_SPARES;
+            let recycle = segments.spare_count() < segments.most_spares()?;
             if recycle {
                 segments.disk.rename(&name, &scratch)?;
             } else {
@@ -73,6 +75,7 @@ impl LogKeeper {
                 segments.add_spare(&*file, &scratch)?;
             }
         }
+        segments.note_outgrown()?;
         while segments.spare_count() < MIN_SPARES {
             let file = segments.disk.create(&scratch)?;
             // On a slow disk the writer can fill a segment before this does. Left without a spare,
@@ -100,8 +103,39 @@ impl Segments {
         }
     }
 
-    pub fn segment_bytes(&self) -> u64 {
-        self.options.segment_bytes
+    /// How far the segment in use may be filled.
+    pub fn room(&self) -> u64 {
+        let lists = self.lists.lock();
+        match lists.outgrown.is_some() && lists.outgrown.as_ref() == lists.used.back() {
+            true => 0,
+            false => self.options.segment_bytes,
+        }
+    }
+
+    /// A new log starts in short segments. On a full disk those cannot grow, and the writer would
+    /// wait with whole spares at hand, so it moves on as soon as there is one.
+    fn note_outgrown(&self) -> Result<()> {
+        let (in_use, spare) = {
+            let lists = self.lists.lock();
+            let spare = lists.spares.back().map(|spare| spare.file.clone());
+            (lists.used.back().copied(), spare)
+        };
+        let is_short =
+            |file: &dyn DiskFile| -> Result<bool> { Ok(file.size()? < self.options.segment_bytes) };
+        if let (Some(number), Some(spare)) = (in_use, spare)
+            && !is_short(&*spare)?
+            && is_short(&*self.disk.open(&SegmentId::name(number))?)?
+        {
+            self.lists.lock().outgrown = Some(number);
+        }
+        Ok(())
+    }
+
+    /// Spares beyond the least only save work, which is not worth a small disk's last room.
+    fn most_spares(&self) -> Result<usize> {
+        let is_roomy =
+            self.disk.available_bytes()? / self.options.segment_bytes > 2 * MAX_SPARES as u64;
+        Ok(if is_roomy { MAX_SPARES } else { MIN_SPARES })
     }
 
     /// The segment to write next: a spare, or else an empty file that will have to grow.

@@ -277,7 +277,7 @@ impl Log {
     fn write_pending(&mut self) -> Result<()> {
         let segments = &*self.keeper.0;
         let first_offset = FIRST_FRAME_OFFSET as u64;
-        let room = segments.segment_bytes();
+        let room = segments.room();
         let fits = |offset| offset == first_offset || offset + self.pending.max_len() <= room;
         let (segment, offset) = match &mut self.active {
             Some(active) if fits(active.1) => active,

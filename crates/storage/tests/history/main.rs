@@ -13,6 +13,8 @@ use tidewater_storage::{
 use tidewater_wire::{KeyRange, LeaseId, Revision};
 
 const START: Revision = Revision(1);
+/// Each turn of the background removes one.
+const MOST_FILES_REPLACED: usize = 10;
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -42,6 +44,24 @@ fn fill_gaps(history: &History, peer: &History) {
             let exported = peer.export(gap, 2000).unwrap();
             backfill.receive(history, &exported).unwrap();
         }
+    }
+}
+
+fn lost_revisions(history: &History) -> i64 {
+    let gaps = history.gaps().into_iter();
+    gaps.map(|gap| gap.through.0 - gap.after.0).sum()
+}
+
+/// Checks every revision that is in no gap.
+fn assert_rest_is_served(history: &History, model: &Model) {
+    let mut after = START;
+    let ends = history.gaps().into_iter().map(|g| (g.after, g.through));
+    for (through, next) in ends.chain([(model.head, model.head)]) {
+        let rest = query(all_keys(), after);
+        let rest = Query { through, ..rest };
+        let expected = model.answer(&rest);
+        assert_eq!(read_all(history, rest).unwrap(), expected);
+        after = next;
     }
 }
 
@@ -340,13 +360,54 @@ fn damage_to_any_byte_is_never_served() {
         for minute in 0..4 {
             history.maintain(seconds(60 * minute)).unwrap();
         }
-        assert_eq!(history.gaps().len(), 1, "offset {offset}");
-        assert!(disk.open(&name).is_ok(), "kept until it is replaced");
+        // The revisions on both sides of the item, and that of the key's next change.
+        let lost = lost_revisions(&history);
+        assert!(lost <= 4, "offset {offset} cost {:?}", history.gaps());
+        assert!(lost == 0 || disk.open(&name).is_ok(), "kept until replaced");
+        assert_rest_is_served(&history, &model);
 
         fill_gaps(&history, &peer);
         assert_complete(&open(&disk.image(), OPTIONS, model.head), &model);
-        history.maintain(seconds(200)).unwrap();
-        assert!(disk.open(&name).is_err());
+        for _ in 0..MOST_FILES_REPLACED {
+            history.maintain(seconds(200)).unwrap();
+        }
+        assert!(disk.open(&name).is_err(), "offset {offset} was not found");
+    }
+}
+
+#[test]
+fn a_crash_during_salvage_loses_nothing_intact() {
+    let mut model = Model::new(1, 300);
+    let (damaged, _) = sealed(&mut model, 250);
+    let (name, size) = damaged.files().remove(1);
+    damaged.damage(&name, size / 2, 1);
+    let scrub = |disk: &MemDisk| {
+        let history = open(disk, OPTIONS, model.head);
+        let _ = (0..5).try_for_each(|minute| history.maintain(seconds(60 * minute)));
+        history
+    };
+    for steps in 0..20 {
+        let disk = damaged.image();
+        disk.crash_after(Some(steps));
+        scrub(&disk);
+        disk.power_loss(steps);
+        let history = scrub(&disk);
+        assert!((1..=4).contains(&lost_revisions(&history)), "step {steps}");
+        assert_rest_is_served(&history, &model);
+    }
+}
+
+#[test]
+fn deleted_values_are_no_backlog_however_they_are_deleted() {
+    for keys_per_revision in [1, 10, 100] {
+        let history = open(&MemDisk::new(), OPTIONS, START);
+        let deletion = |n: i64| {
+            let key = format!("{n:03}");
+            let prev = Record::new(key.as_bytes(), &[7; 10_000], START, START, 1, LeaseId(0));
+            Change::deletion(prev, Revision(2 + n / keys_per_revision))
+        };
+        history.append((0..100).map(deletion).collect());
+        assert!(!history.is_backlogged() && !history.backlog().is_behind());
     }
 }
 

@@ -16,6 +16,7 @@
 mod cache;
 mod item;
 mod read;
+mod salvage;
 mod write;
 
 use std::{sync::Arc, time::Duration};
@@ -91,18 +92,6 @@ pub(super) fn segments_after(segments: &[Segment], after: Revision) -> &[Segment
 
 /// The parts of `span` that no segment covers, oldest first.
 pub(super) fn uncovered(segments: &[Segment], span: Gap) -> Vec<Gap> {
-    let mut gaps = Vec::new();
-    let mut after = span.after;
-    let later = segments_after(segments, after).iter();
-    for segment in later.take_while(|segment| segment.after < span.through) {
-        if after < segment.after {
-            let through = segment.after;
-            gaps.push(Gap { after, through });
-        }
-        after = segment.through;
-    }
-    if after < span.through {
-        gaps.push(Gap { after, ..span });
-    }
-    gaps
+    let later = segments_after(segments, span.after).iter();
+    span.without_sorted(later.map(Segment::span))
 }

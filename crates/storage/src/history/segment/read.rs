@@ -35,7 +35,7 @@ const SCANNED_ITEM_EFFORT: usize = 4;
 pub(super) type Marks = [(Revision, u64)];
 
 pub(super) struct Footer {
-    changes: Range<u64>,
+    pub changes: Range<u64>,
     marks: Extent,
     /// Each leaf's first and last key, back to back.
     keys: Vec<u8>,
@@ -86,7 +86,7 @@ impl Footer {
         self.keys.capacity() + size_of_val(&self.edges[..])
     }
 
-    fn leaf_count(&self) -> usize {
+    pub fn leaf_count(&self) -> usize {
         self.edges.len() - 1
     }
 
@@ -114,7 +114,7 @@ impl Footer {
         self.edges[leaves.end].changes_before - self.edges[leaves.start].changes_before
     }
 
-    fn leaf(&self, number: usize) -> Extent {
+    pub fn leaf(&self, number: usize) -> Extent {
         let offset = self.edges[number].offset;
         let len = self.edges[number + 1].offset - offset;
         Extent { offset, len }
@@ -124,7 +124,7 @@ impl Footer {
 /// One call's use of one segment. It opens the file only if the caches fall short.
 pub(in crate::history) struct SegmentReader<'a> {
     shelf: &'a Shelf,
-    segment: &'a Segment,
+    pub(super) segment: &'a Segment,
     file: OnceCell<Arc<dyn DiskFile>>,
 }
 
@@ -296,25 +296,35 @@ impl<'a> SegmentReader<'a> {
         range: &KeyRange,
         mut visit: impl FnMut(&[u8], Items) -> Result<()>,
     ) -> Result<()> {
-        let mut key = Vec::new();
-        for extent in footer.leaves(range).map(|number| footer.leaf(number)) {
-            let load = || Ok(files::read_block(self.file()?, extent, self.segment.seed())?.into());
-            let cache_key = (self.segment.serial, extent.offset);
-            let leaf = self.shelf.leaves.get_or_load(cache_key, load)?;
-            let mut entries = Decoder(&leaf);
-            while !entries.is_empty() {
-                let mut next = || Some((entries.varint()?, entries.sized()?, entries.sized()?));
-                let (shared, suffix, items) = next().ok_or_else(|| self.damaged(extent.offset))?;
-                key.truncate(shared as usize);
-                key.extend_from_slice(suffix);
-                if &key[..] < range.start() {
-                    continue;
+        for number in footer.leaves(range) {
+            self.visit_leaf(footer.leaf(number), |key, items| {
+                match range.contains(key) {
+                    true => visit(key, items).map(|()| true),
+                    false => Ok(key < range.start()),
                 }
-                if !range.contains(&key) {
-                    return Ok(());
-                }
-                let encoded = Decoder(items);
-                visit(&key, Items { encoded, end: 0 })?;
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Visits one leaf's keys, until `visit` returns false.
+    pub(super) fn visit_leaf(
+        &self,
+        extent: Extent,
+        mut visit: impl FnMut(&[u8], Items) -> Result<bool>,
+    ) -> Result<()> {
+        let load = || Ok(files::read_block(self.file()?, extent, self.segment.seed())?.into());
+        let cache_key = (self.segment.serial, extent.offset);
+        let leaf = self.shelf.leaves.get_or_load(cache_key, load)?;
+        let (mut entries, mut key) = (Decoder(&leaf), Vec::new());
+        while !entries.is_empty() {
+            let mut next = || Some((entries.varint()?, entries.sized()?, entries.sized()?));
+            let (shared, suffix, items) = next().ok_or_else(|| self.damaged(extent.offset))?;
+            key.truncate(shared as usize);
+            key.extend_from_slice(suffix);
+            let encoded = Decoder(items);
+            if !visit(&key, Items { encoded, end: 0 })? {
+                break;
             }
         }
         Ok(())
@@ -342,7 +352,7 @@ impl<'a> SegmentReader<'a> {
         Ok(())
     }
 
-    fn prev(&self, extent: Option<Extent>) -> Result<Option<Record>> {
+    pub(super) fn prev(&self, extent: Option<Extent>) -> Result<Option<Record>> {
         extent.map(|extent| Ok(self.item(extent)?.0)).transpose()
     }
 
@@ -355,11 +365,11 @@ impl<'a> SegmentReader<'a> {
         })
     }
 
-    fn decode<'b>(&self, bytes: &'b [u8], offset: u64) -> Result<Item<'b>> {
+    pub(super) fn decode<'b>(&self, bytes: &'b [u8], offset: u64) -> Result<Item<'b>> {
         Item::decode(bytes, offset, self.segment.seed()).ok_or_else(|| self.damaged(offset))
     }
 
-    fn footer(&self) -> Result<Arc<Footer>> {
+    pub(super) fn footer(&self) -> Result<Arc<Footer>> {
         self.shelf
             .footers
             .get_or_load((self.segment.serial, 0), || {
@@ -368,7 +378,7 @@ impl<'a> SegmentReader<'a> {
             })
     }
 
-    fn marks(&self, footer: &Footer) -> Result<Arc<Marks>> {
+    pub(super) fn marks(&self, footer: &Footer) -> Result<Arc<Marks>> {
         self.shelf.marks.get_or_load((self.segment.serial, 0), || {
             let block = files::read_block(self.file()?, footer.marks, self.segment.seed())?;
             let mut encoded = Decoder(&block);
@@ -377,7 +387,7 @@ impl<'a> SegmentReader<'a> {
         })
     }
 
-    fn file(&self) -> Result<&dyn DiskFile> {
+    pub(super) fn file(&self) -> Result<&dyn DiskFile> {
         if let Some(file) = self.file.get() {
             return Ok(&**file);
         }
@@ -392,7 +402,7 @@ impl<'a> SegmentReader<'a> {
 }
 
 /// Where one key's changes are, oldest first.
-struct Items<'a> {
+pub(super) struct Items<'a> {
     encoded: Decoder<'a>,
     end: u64,
 }

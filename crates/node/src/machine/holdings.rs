@@ -1,0 +1,74 @@
+//! What a member answers when it is asked which history it has.
+
+use std::io;
+
+use prost::Message;
+use tidewater_storage::{Gap, History};
+use tidewater_wire::Revision;
+
+use super::{
+    Call, Store,
+    calls::{Question, Span, UNKNOWN_QUESTION, ask},
+};
+
+/// A revision in neither list may yet come to the member, from its log or from a damaged file.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    pub held: Vec<Gap>,
+    pub lacking: Vec<Gap>,
+}
+
+#[derive(Message)]
+struct Encoded {
+    #[prost(message, repeated, tag = "1")]
+    held: Vec<Span>,
+    #[prost(message, repeated, tag = "2")]
+    lacking: Vec<Span>,
+}
+
+impl Holdings {
+    pub fn of(history: &History) -> Self {
+        Self {
+            held: history.held(),
+            lacking: history.lacking(),
+        }
+    }
+
+    /// A peer that is too old to know the question is taken to hold everything. So nothing is
+    /// given up on its account, and it is asked for whatever is missing.
+    pub fn ask(store: &Store, call: &mut dyn Call) -> io::Result<Self> {
+        let answer = match ask(call, Question::Holdings(store.membership().lineage)) {
+            Err(error) if error.to_string() == UNKNOWN_QUESTION => {
+                return Ok(Self {
+                    held: vec![store.history.retained()],
+                    lacking: Vec::new(),
+                });
+            }
+            answer => Encoded::decode(answer?)?,
+        };
+        let gaps = |spans: Vec<Span>| {
+            let gaps = spans.into_iter().map(|span| Gap {
+                after: Revision(span.after),
+                through: Revision(span.through),
+            });
+            gaps.collect()
+        };
+        Ok(Self {
+            held: gaps(answer.held),
+            lacking: gaps(answer.lacking),
+        })
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let spans = |gaps: &[Gap]| {
+            let spans = gaps.iter().map(|gap| Span {
+                after: gap.after.0,
+                through: gap.through.0,
+                ..Span::default()
+            });
+            spans.collect()
+        };
+        let (held, lacking) = (spans(&self.held), spans(&self.lacking));
+        Encoded { held, lacking }.encode_to_vec()
+    }
+}

@@ -1,0 +1,84 @@
+//! Keeps a change of members from leaving a revision on no node.
+//!
+//! Consensus knows only the log, and a member that caught up by snapshot fetches its history
+//! afterwards. So the node that takes the call first asks the members what they hold.
+
+use std::time::Duration;
+
+use tidewater_storage::Gap;
+use tidewater_wire::{NodeId, Status, errors};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+use super::Shared;
+use crate::machine::{Holdings, Peers};
+
+/// Time for a member that is nearly there. `etcdctl` waits 5 s in all.
+const PATIENCE: Duration = Duration::from_secs(2);
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Shared {
+    /// Refuses a removal unless the members that stay hold every retained revision between them.
+    pub async fn check_history_survives(&self, leaving: NodeId) -> Result<(), Status> {
+        let mut staying: Vec<_> = self.store.membership().members.into_keys().collect();
+        let found = staying.extract_if(.., |id| *id == leaving).count();
+        // Consensus has its own answers for those.
+        if found == 0 || staying.is_empty() {
+            return Ok(());
+        }
+        let Some(gap) = self.held_by_none(staying).await else {
+            return Ok(());
+        };
+        let (first, last, next) = (gap.after.next(), gap.through, gap.through.next());
+        let message = format!(
+            "tidewater: no other member is known to have the history of revisions {first} to \
+             {last}; wait until `tidewater status` shows one that does, or give that history up \
+             by compacting to revision {next}"
+        );
+        Err(Status::new(errors::LEARNER_NOT_READY.code, message))
+    }
+
+    /// Refuses a promotion until the learner holds every retained revision.
+    pub async fn check_history_arrived(&self, id: NodeId) -> Result<(), Status> {
+        let member = self.store.membership().members.remove(&id);
+        match member.is_some_and(|member| member.learner) {
+            true if self.held_by_none(vec![id]).await.is_some() => Err(errors::LEARNER_NOT_READY),
+            _ => Ok(()),
+        }
+    }
+
+    /// The newest revisions so far that are retained, and that none of `members` turns out to hold.
+    async fn held_by_none(&self, members: Vec<NodeId>) -> Option<Gap> {
+        let (history, deadline) = (&self.store.history, Instant::now() + PATIENCE);
+        let (through, mut held) = (history.head(), Vec::new());
+        let missing = |held: &[Gap]| {
+            let after = history.retained().after;
+            Gap { after, through }.without(held).pop()
+        };
+        if members.contains(&self.store.id) {
+            held = history.held();
+        }
+        missing(&held)?;
+
+        let (answer, mut answers) = mpsc::channel(members.len());
+        for member in members {
+            let (store, peers, answer) = (self.store.clone(), self.peers.clone(), answer.clone());
+            tokio::task::spawn_blocking(move || {
+                let ask = || match member == store.id {
+                    true => Ok(Holdings::of(&store.history)),
+                    false => Holdings::ask(&store, &mut *peers.open(member)?),
+                };
+                while answer.blocking_send(ask().unwrap_or_default().held).is_ok() {
+                    std::thread::sleep(ASK_INTERVAL);
+                }
+            });
+        }
+        while let Ok(Some(more)) = timeout_at(deadline, answers.recv()).await {
+            held.extend(more);
+            missing(&held)?;
+        }
+        missing(&held)
+    }
+}

@@ -1,0 +1,69 @@
+//! How history gives way on a full disk.
+//!
+//! A deletion needs room, for the values that it removes, and so does the checkpoint that frees
+//! the log. So history is the one file that may be left unwritten:
+//!
+//! | Free space | History |
+//! |---|---|
+//! | Under two segments | Compacted files go at once, with no grace |
+//! | Under a third of one, after the write | Is not written. The rest is for the log and checkpoints |
+//! | The same, and writes would have to wait | The oldest unsealed changes become a gap |
+
+use tidewater_state::Change;
+use tidewater_wire::Revision;
+
+use super::{History, segment::Segment};
+use crate::error::{Result, StorageError};
+
+const TIGHT_SEGMENTS: u64 = 2;
+const RESERVE_DIVISOR: u64 = 3;
+/// A file smaller than this part of a segment is not worth a revision.
+const WORTH_DROPPING_DIVISOR: u64 = 8;
+
+impl History {
+    /// Call when [`maintain`](Self::maintain) has found the disk full. Apply would otherwise stop,
+    /// with the compaction that frees the disk still to come.
+    pub fn shed(&self) {
+        let _no_seal_meanwhile = self.upkeep.lock();
+        while let Some(span) = self.next_to_seal(&self.view.load(), self.head())
+            && (span.through <= self.oldest() || self.backlog().is_behind())
+        {
+            let (first, last) = (span.after.next(), span.through);
+            tracing::warn!(%first, %last, "the disk has no room for the history of these revisions");
+            self.skip_through(last);
+        }
+    }
+
+    /// Call while writes are refused for lack of room. A compaction keeps its own revision, which
+    /// may be the very deletion that was to free the disk, and no later one can be written.
+    pub fn drop_compaction_point(&self) {
+        let (view, oldest) = (self.view.load(), self.oldest());
+        let worth = self.options.segment_bytes / WORTH_DROPPING_DIVISOR;
+        let holds_only_that = |file: &Segment| file.through == oldest && file.bytes > worth;
+        if view.segments.iter().any(holds_only_that) {
+            self.give_up(oldest);
+        }
+    }
+
+    pub(super) fn skip_through(&self, revision: Revision) {
+        self.update(|view| view.skipped = view.skipped.max(revision));
+    }
+
+    pub(super) fn is_tight(&self) -> bool {
+        let free = self.shelf.disk.available_bytes();
+        free.is_ok_and(|free| free < TIGHT_SEGMENTS * self.options.segment_bytes)
+    }
+
+    /// Refuses before the write. One that failed would take the log's room each time it was tried.
+    pub(super) fn require_room(&self, segment: &Segment, changes: &[&Change]) -> Result<()> {
+        let bytes = changes.iter().map(|Change { record, prev }| {
+            let carried = prev.as_ref().filter(|p| p.mod_revision() <= segment.after);
+            (record.wire().len() + carried.map_or(0, |prev| prev.wire().len())) as u64
+        });
+        let needed = bytes.sum::<u64>() + self.options.segment_bytes / RESERVE_DIVISOR;
+        match self.shelf.disk.available_bytes()? < needed {
+            true => Err(StorageError::Full(segment.name())),
+            false => Ok(()),
+        }
+    }
+}

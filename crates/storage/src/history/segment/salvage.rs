@@ -1,0 +1,132 @@
+//! Reads what is intact in a damaged segment.
+//!
+//! Items are walked in order, and the index says where the next one starts after a bad one. A bad
+//! item does not say which revision it was part of, so those on both sides of it go with it:
+//!
+//! ```text
+//! items      5  6  6  7  ?  9  10
+//! intact     5  6  6           10
+//! ```
+//!
+//! So does the revision of a change whose previous value was in it. Damage to the index costs
+//! nothing. Without the footer, the end of the items looks like a bad one.
+
+use std::collections::BTreeSet;
+
+use tidewater_state::{Change, Record};
+use tidewater_wire::Revision;
+
+use super::SegmentReader;
+use crate::{
+    codec::{Decoder, PREAMBLE_BYTES},
+    error::Result,
+    files::Extent,
+    history::{Gap, page::revision, read::is_loss},
+};
+
+const MAX_VARINT_BYTES: u64 = 10;
+
+/// Whole revisions, with all their changes.
+pub(in crate::history) struct Intact {
+    pub span: Gap,
+    pub changes: Vec<Change>,
+}
+
+/// Cuts a segment's changes into runs of whole revisions.
+struct Runs {
+    done: Vec<Intact>,
+    /// Where the open run starts, and its changes.
+    after: Revision,
+    changes: Vec<Change>,
+}
+
+impl Runs {
+    /// Ends the open run before `first`, and opens one after `last`.
+    fn lose(&mut self, first: Revision, last: Revision) {
+        let (after, through) = (self.after, first.previous());
+        let mut changes = std::mem::take(&mut self.changes);
+        changes.truncate(changes.partition_point(|change| revision(change) <= through));
+        if after < through {
+            let span = Gap { after, through };
+            self.done.push(Intact { span, changes });
+        }
+        self.after = after.max(last);
+    }
+}
+
+impl SegmentReader<'_> {
+    /// Oldest first. It fails only for a cause that may pass.
+    pub fn salvage(&self) -> Result<Vec<Intact>> {
+        let span = self.segment.span();
+        let Some(size) = unless_lost(self.file().and_then(|file| file.size()))? else {
+            return Ok(Vec::new());
+        };
+        let footer = unless_lost(self.footer())?;
+        let items = (footer.as_ref()).map_or(PREAMBLE_BYTES as u64..size, |f| f.changes.clone());
+        let mut starts = BTreeSet::new();
+        if let Some(footer) = &footer {
+            let marks = unless_lost(self.marks(footer))?.unwrap_or_default();
+            starts.extend(marks.iter().map(|mark| mark.1));
+            for number in 0..footer.leaf_count() {
+                let mut note = |_: &[u8], items: super::read::Items| {
+                    starts.extend(items.map(|item| item.offset));
+                    Ok(true)
+                };
+                unless_lost(self.visit_leaf(footer.leaf(number), &mut note))?;
+            }
+        }
+
+        let mut runs = Runs {
+            done: Vec::new(),
+            after: span.after,
+            changes: Vec::new(),
+        };
+        let (mut offset, mut reached, mut passed_bad_item) = (items.start, span.after, false);
+        while offset < items.end {
+            let Some((record, prev, len)) = unless_lost(self.item_at(offset, items.end))? else {
+                passed_bad_item = true;
+                offset = *starts.range(offset + 1..).next().unwrap_or(&items.end);
+                continue;
+            };
+            offset += len;
+            let at = record.mod_revision();
+            // Carried items are older than the segment.
+            if at <= span.after || at < reached || at > span.through {
+                continue;
+            }
+            if std::mem::take(&mut passed_bad_item) {
+                runs.lose(reached, at);
+            }
+            reached = at;
+            match unless_lost(self.prev(prev))? {
+                Some(prev) if at > runs.after => runs.changes.push(Change { record, prev }),
+                _ => runs.lose(at, at),
+            }
+        }
+        let is_end_known = footer.is_some() && !passed_bad_item;
+        let first_lost = match is_end_known {
+            true => span.through.next(),
+            false => reached,
+        };
+        runs.lose(first_lost, span.through);
+        Ok(runs.done)
+    }
+
+    /// The item at `offset`, where its previous value is, and its length.
+    fn item_at(&self, offset: u64, end: u64) -> Result<(Record, Option<Extent>, u64)> {
+        let (file, rest) = (self.file()?, end - offset);
+        let start = file.read(offset, rest.min(MAX_VARINT_BYTES) as usize)?;
+        let body = Decoder(&start).varint().unwrap_or(0);
+        let most = body.saturating_add(2 * MAX_VARINT_BYTES).min(rest);
+        let bytes = file.read(offset, most as usize)?;
+        let item = self.decode(&bytes, offset)?;
+        Ok((item.record(), item.prev, item.len))
+    }
+}
+
+fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if is_loss(&error) => Ok(None),
+        read => read.map(Some),
+    }
+}
