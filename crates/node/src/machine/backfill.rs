@@ -64,6 +64,13 @@ impl Backfiller {
         if let Some(visit) = self.visit.take() {
             return self.fetch(store, visit, now);
         }
+        match fill_skipped(store) {
+            Err(StorageError::Full(_)) => {
+                self.rest_until = now + FULL_DISK_DELAY;
+                return Ok(false);
+            }
+            filled => filled?,
+        }
         let mut round = self.round.take().unwrap_or_else(|| Round::new(store));
         let Some(peer) = round.unvisited.pop() else {
             self.conclude(store, round, now);
@@ -185,6 +192,14 @@ impl Visit {
         self.offered = (self.offered.iter().flat_map(|span| span.without(&taken))).collect();
         Some(part)
     }
+}
+
+/// The revisions that an import passed over have no changes, and are too many to ask for.
+fn fill_skipped(store: &Store) -> Result<(), StorageError> {
+    let skipped = store.state().skipped();
+    let skipped = skipped.map(|(after, through)| Gap { after, through });
+    let mut empty = common(&store.history.gaps(), skipped.as_slice()).into_iter();
+    empty.try_for_each(|gap| store.history.insert(gap, &[]))
 }
 
 fn common(ours: &[Gap], theirs: &[Gap]) -> Vec<Gap> {

@@ -18,22 +18,19 @@ pub fn compaction_due(
     store: &Store,
     retention: Retention,
 ) -> Result<Option<Revision>, StorageError> {
-    let (current, compacted) = {
-        let state = store.state();
-        (state.revision(), state.compact_revision().max(Revision(1)))
-    };
+    let state = store.state();
+    let (current, compacted) = (state.revision(), state.compact_revision().max(Revision(1)));
+    let by_count = retention.revisions.and_then(|count| {
+        let overshot = count.saturating_add(count / u64::from(OVERSHOOT_DIVISOR));
+        (state.revision_before(overshot) > compacted).then(|| state.revision_before(count))
+    });
+    drop(state);
     let history = &store.history;
 
     let by_age = retention.age.and_then(|age| {
         let aged = |age| history.revision_aged(age);
         aged(age.saturating_add(age / OVERSHOOT_DIVISOR)).filter(|old| *old > compacted)?;
         aged(age)
-    });
-    let by_count = retention.revisions.and_then(|count| {
-        let kept = current.0.abs_diff(compacted.0);
-        let excess = kept.checked_sub(count)?;
-        (excess > count / u64::from(OVERSHOOT_DIVISOR))
-            .then(|| Revision(compacted.0 + excess as i64))
     });
     let mut by_size = None;
     if let Some(limit) = retention.disk_bytes {

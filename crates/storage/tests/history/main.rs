@@ -381,17 +381,17 @@ fn a_crash_during_salvage_loses_nothing_intact() {
     let (damaged, _) = sealed(&mut model, 250);
     let (name, size) = damaged.files().remove(1);
     damaged.damage(&name, size / 2, 1);
-    let scrub = |disk: &MemDisk| {
+    let scrub = |disk: &MemDisk, steps| {
         let history = open(disk, OPTIONS, model.head);
+        disk.crash_after(steps);
         let _ = (0..5).try_for_each(|minute| history.maintain(seconds(60 * minute)));
         history
     };
     for steps in 0..20 {
         let disk = damaged.image();
-        disk.crash_after(Some(steps));
-        scrub(&disk);
+        scrub(&disk, Some(steps));
         disk.power_loss(steps);
-        let history = scrub(&disk);
+        let history = scrub(&disk, None);
         assert!((1..=4).contains(&lost_revisions(&history)), "step {steps}");
         assert_rest_is_served(&history, &model);
     }
