@@ -211,20 +211,24 @@ impl RecordField {
     }
 
     pub fn len(self, record: &Record) -> usize {
-        field_len(self.number, self.bytes(record).len())
+        let [front, back] = self.parts(record);
+        field_len(self.number, front.len() + back.len())
     }
 
     pub fn encode(self, record: &Record, out: &mut impl BufMut) {
-        let bytes = self.bytes(record);
-        open_field(self.number, bytes.len(), out);
-        out.put_slice(bytes);
+        let [front, back] = self.parts(record);
+        open_field(self.number, front.len() + back.len(), out);
+        out.put_slice(front);
+        if !back.is_empty() {
+            out.put_slice(back);
+        }
     }
 
-    fn bytes(self, record: &Record) -> &[u8] {
+    fn parts(self, record: &Record) -> [&[u8]; 2] {
         if self.keys_only {
-            record.wire_before_value()
+            record.wire_around_value()
         } else {
-            record.wire()
+            [record.wire(), &[]]
         }
     }
 }

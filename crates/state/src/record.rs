@@ -131,11 +131,12 @@ impl Record {
         &self.0.slice
     }
 
-    /// The encoding up to the value, which is what a `keys_only` range returns.
-    pub(crate) fn wire_before_value(&self) -> &[u8] {
+    /// The encoding before the value and after it, which is what a `keys_only` range returns.
+    pub(crate) fn wire_around_value(&self) -> [&[u8]; 2] {
         let value_len = self.fields().value_len as usize;
-        let rest = number_len(value_len as i64) + value_len + number_len(self.lease().0);
-        &self.wire()[..self.wire().len() - rest]
+        let end = self.wire().len() - number_len(self.lease().0);
+        let start = end - value_len - number_len(value_len as i64);
+        [&self.wire()[..start], &self.wire()[end..]]
     }
 
     #[inline]

@@ -114,12 +114,9 @@ func (p *pair) read() *pb.RangeRequest {
 	if p.oneIn(200) {
 		read.SortTarget = 5
 	}
-	// Both of these are in deliberate_test.go.
+	// This is in deliberate_test.go.
 	if read.SortOrder == pb.RangeRequest_NONE && read.SortTarget != pb.RangeRequest_KEY {
 		read.Limit = 0
-	}
-	if read.SortTarget == pb.RangeRequest_VALUE {
-		read.KeysOnly = false
 	}
 	return read
 }

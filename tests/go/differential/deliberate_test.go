@@ -39,10 +39,13 @@ func TestDeliberateDifferences(t *testing.T) {
 		require.EqualValues(t, "c", read(p.ours, oldest).Kvs[0].Key)
 	})
 
-	t.Run("keys_only leaves the lease out whatever the sort", func(t *testing.T) {
-		request := &pb.RangeRequest{Key: []byte("a"), KeysOnly: true, SortTarget: pb.RangeRequest_VALUE}
+	t.Run("keys_only keeps the lease whatever the sort", func(t *testing.T) {
+		request := &pb.RangeRequest{Key: []byte("a"), KeysOnly: true}
+		require.Zero(t, read(p.etcd, request).Kvs[0].Lease)
+		require.EqualValues(t, 7, read(p.ours, request).Kvs[0].Lease)
+		request.SortTarget = pb.RangeRequest_VALUE
 		require.EqualValues(t, 7, read(p.etcd, request).Kvs[0].Lease)
-		require.Zero(t, read(p.ours, request).Kvs[0].Lease)
+		require.EqualValues(t, 7, read(p.ours, request).Kvs[0].Lease)
 	})
 
 	t.Run("a negative revision means the present in a transaction too", func(t *testing.T) {

@@ -104,6 +104,9 @@ func (p *pair) call(method string, request, response proto.Message) bool {
 
 func (p *pair) agree(method string, request proto.Message, etcd, ours answer) bool {
 	p.outcomes[cmp.Or(status.Convert(etcd.err).Message(), "ok")]++
+	for _, side := range []answer{etcd, ours} {
+		dropKeysOnlyLeases(request, side.response)
+	}
 	if !same(etcd, ours) {
 		p.t.Fatalf("%s as %q at revision %d, compacted %d: %v\netcd: %v\nours: %v",
 			method, p.user, p.revision, p.compacted, request, etcd, ours)
@@ -112,6 +115,27 @@ func (p *pair) agree(method string, request proto.Message, etcd, ours answer) bo
 		p.revision = max(p.revision, header(etcd.response).GetRevision())
 	}
 	return etcd.err == nil
+}
+
+// dropKeysOnlyLeases hides a difference that deliberate_test.go checks.
+func dropKeysOnlyLeases(request, response proto.Message) {
+	switch r := response.(type) {
+	case *pb.RangeResponse:
+		for _, kv := range r.GetKvs() {
+			if request.(*pb.RangeRequest).KeysOnly {
+				kv.Lease = 0
+			}
+		}
+	case *pb.TxnResponse:
+		ops := request.(*pb.TxnRequest).GetFailure()
+		if r.GetSucceeded() {
+			ops = request.(*pb.TxnRequest).GetSuccess()
+		}
+		for i, op := range r.GetResponses() {
+			dropKeysOnlyLeases(ops[i].GetRequestRange(), op.GetResponseRange())
+			dropKeysOnlyLeases(ops[i].GetRequestTxn(), op.GetResponseTxn())
+		}
+	}
 }
 
 func same(a, b answer) bool {

@@ -179,7 +179,7 @@ impl Model {
         }
         let mut kvs: Vec<_> = kvs.into_iter().cloned().collect();
         for kv in kvs.iter_mut().filter(|_| range.keys_only) {
-            (kv.value, kv.lease) = Default::default();
+            kv.value.clear();
         }
         Ok(pb::RangeResponse {
             header: None,

@@ -139,7 +139,7 @@ func shaped(list []history.KeyValue, shape history.Shape) (shown []history.KeyVa
 	}
 	for _, kv := range list {
 		if shape.KeysOnly {
-			kv.Value, kv.Lease = "", 0
+			kv.Value = ""
 		}
 		if kv.Mod >= shape.MinMod {
 			shown = append(shown, kv)
