@@ -6,7 +6,7 @@
 //! | `front` | Threads, connections, admission, and rounds with the node |
 //! | `call`, `api` | One call as a handler sees it, and the handlers |
 //! | `auth` | Who is calling |
-//! | `web`, `metrics` | The JSON gateway, health checks and metrics |
+//! | `web`, `metrics`, `summary` | The JSON gateway, health checks and metrics |
 
 mod api;
 mod auth;
@@ -18,6 +18,7 @@ mod logging;
 mod metrics;
 mod run;
 mod server;
+mod summary;
 pub mod tls;
 mod web;
 

@@ -22,7 +22,13 @@ use crate::{
 
 /// Runs a node until it is told to stop, or fails.
 pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
-    let config = Config::load(&args)?;
+    let outcome = configure_and_run(&args);
+    logging::finish(outcome.is_err());
+    outcome
+}
+
+fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
+    let config = Config::load(args)?;
     logging::init(&config.log)?;
     for notice in &config.notices {
         warn!("{notice}");
@@ -103,13 +109,13 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
         .auth
         .exposed_url
         .as_ref()
-        .filter(|_| !server.node.state().auth().enabled())
+        .filter(|_| !server.node.auth().enabled())
     {
         return Err(ConfigError::OpenClientPort(url.clone()));
     }
     let (id, cluster) = (server.node.id(), server.node.cluster_id());
     info!(%id, %cluster, urls = config.node.advertise_client_urls.join(","), "ready to serve client requests");
-    let held = server.node.state().grants_held();
+    let held = server.summary().await.grants_held;
     if !held.is_zero() {
         warn!(
             seconds = held.as_secs(),

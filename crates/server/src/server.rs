@@ -2,6 +2,7 @@
 
 use std::{io, num::NonZero};
 
+use parking_lot::Mutex;
 use tidewater_node::Node;
 use tokio::sync::watch;
 
@@ -11,6 +12,7 @@ use crate::{
     config::Config,
     front::{admission::Seats, load::Load, workers::Workers},
     metrics::Metrics,
+    summary::Summary,
 };
 
 /// Each shard matches every change against its own watches, so more shards than this cost more
@@ -26,6 +28,8 @@ pub(crate) struct Server {
     pub load: Load,
     pub workers: Workers,
     pub scans: Scans,
+    pub last_summary: Mutex<Summary>,
+    /// A stopping node waits a little for whoever still holds a receiver.
     pub stopping: watch::Sender<bool>,
 }
 
@@ -42,6 +46,7 @@ impl Server {
             load: Load::new(shards),
             workers: Workers::start(shards)?,
             scans: Scans::default(),
+            last_summary: Mutex::default(),
             stopping: watch::Sender::new(false),
         })
     }

@@ -8,14 +8,16 @@ mod marking;
 use std::collections::{BTreeMap, VecDeque};
 
 use slab::Slab;
+use tidewater_storage::Page;
 use tidewater_wire::{KeyRange, Revision};
 
 pub use filling::Fetch;
 pub use marking::Lane;
 
 use crate::{
-    Output, WatchSpec,
+    Output, Resumption, WatchSpec,
     groups::{GroupId, Groups},
+    large_records::LargeRecords,
     output::NO_WATCH,
     spec::Options,
 };
@@ -31,7 +33,10 @@ const DUPLICATE_ID: &str = "mvcc: duplicate watch ID provided on the WatchStream
 pub struct Hub<T> {
     /// Every change up to here has been matched against the groups. No watch is sent a later one.
     head: Revision,
+    /// A client whose place is before this is owed a progress notice.
+    horizon: Revision,
     groups: Groups,
+    large_records: LargeRecords,
     watches: Slab<Watch>,
     streams: Slab<Stream<T>>,
     /// The streams that are owed something, by [`Lane`].
@@ -64,6 +69,8 @@ struct Stream<T> {
 struct Watch {
     /// Every matching change up to here is on the stream, or precedes the watch's start.
     sent: Revision,
+    /// The client's place: the last revision that it was told of, after which it would resume.
+    told: Revision,
     id: i64,
     stream: StreamId,
     group: GroupId,
@@ -91,7 +98,9 @@ impl<T> Hub<T> {
     pub fn new(head: Revision) -> Self {
         Self {
             head,
+            horizon: Revision(0),
             groups: Groups::default(),
+            large_records: LargeRecords::default(),
             watches: Slab::new(),
             streams: Slab::new(),
             due: Default::default(),
@@ -183,13 +192,17 @@ impl<T> Hub<T> {
             Err(reason) => return self.refuse(reason, out),
         };
         let sent = spec.start.map_or(self.head, Revision::previous);
-        // Some clients resume from this header, so it must not be ahead of the cursor.
-        out.created(id, sent.clamp(Revision(0), self.head));
+        let stamp = match spec.options.resumption {
+            Resumption::Never => self.head,
+            Resumption::Unknown | Resumption::Unprompted => sent.clamp(Revision(0), self.head),
+        };
+        out.created(id, stamp);
         if sent < Revision(0) || sent.next() < oldest {
             return out.compacted(id, self.head, oldest.max(Revision(1)));
         }
         let slot = self.watches.insert(Watch {
             sent,
+            told: sent,
             id,
             stream,
             group: self.groups.join(&spec.range, self.head),
@@ -226,22 +239,55 @@ impl<T> Hub<T> {
         by_id.map(|(&id, &slot)| (id, &self.groups[self.watches[slot].group].range))
     }
 
+    /// Call it on a page as soon as it has been read from the disk, so that watches that wait to
+    /// be sent the same large value hold one copy of it.
+    pub fn share(&mut self, page: &mut Page) {
+        for change in &mut page.changes {
+            for record in change.prev.iter_mut().chain([&mut change.record]) {
+                self.large_records.share(record);
+            }
+        }
+    }
+
+    /// Takes the watch at `index` out of its group's `waiting`.
+    fn stop_waiting(&mut self, group: GroupId, index: usize) {
+        let waiting = &mut self.groups[group].waiting;
+        waiting.swap_remove(index);
+        if let Some(&moved) = waiting.get(index) {
+            self.watches[moved].position = Position::Waiting(index);
+        }
+    }
+
     fn end(&mut self, slot: usize) {
         let watch = &mut self.watches[slot];
         let group = watch.group;
         self.streams[watch.stream.0].extra_weight -= extra_weight(&self.groups[group].range);
         if let Position::Waiting(index) = watch.position {
             self.watches.remove(slot);
-            let waiting = &mut self.groups[group].waiting;
-            waiting.swap_remove(index);
-            if let Some(&moved) = waiting.get(index) {
-                self.watches[moved].position = Position::Waiting(index);
-            }
+            self.stop_waiting(group, index);
         } else {
             watch.position = Position::Ended;
             self.streams[watch.stream.0].ended += 1;
         }
         self.groups.leave(group);
+    }
+}
+
+impl Watch {
+    fn needs_reminder(&self, horizon: Revision) -> bool {
+        self.told < horizon && self.options.takes_reminders()
+    }
+
+    /// Takes note of the last revision of the events that were written, if any were.
+    fn note_events(&mut self, last: Option<Revision>) {
+        if let Some(last) = last {
+            (self.told, self.idle) = (last, false);
+        }
+    }
+
+    fn notify(&mut self, head: Revision, out: &mut Output) {
+        out.progress(self.id, head);
+        self.told = head;
     }
 }
 

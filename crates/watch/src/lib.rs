@@ -25,9 +25,10 @@
 mod groups;
 mod hub;
 mod index;
+mod large_records;
 mod output;
 mod spec;
 
 pub use hub::{Fetch, Hub, Lane, StreamId};
 pub use output::Output;
-pub use spec::WatchSpec;
+pub use spec::{Resumption, WatchSpec};

@@ -2,10 +2,11 @@
 //!
 //! Records are stored in wire form, so an event is a few tag bytes around a copy. A revision of any
 //! size goes in one message, so the events of a long one are encoded only as the client takes them.
+//! A large record is not copied at all: thousands of streams may be owed it at once.
 
 use std::{collections::VecDeque, mem, vec};
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use prost::{Message, encoding};
 use tidewater_state::{Change, Record};
 use tidewater_wire::{
@@ -15,7 +16,7 @@ use tidewater_wire::{
     pb,
 };
 
-use crate::spec::Options;
+use crate::{large_records::LARGE_RECORD_BYTES, spec::Options};
 
 /// The id on a reply that concerns no single watch.
 pub(crate) const NO_WATCH: i64 = -1;
@@ -28,9 +29,10 @@ const TYPE: u32 = 1;
 const KV: u32 = 2;
 const PREV_KV: u32 = 3;
 
-/// Longer messages are encoded as they are taken, about `CHUNK_BYTES` at a time.
-const EAGER_BYTES: usize = 512 << 10;
-const CHUNK_BYTES: usize = 128 << 10;
+/// Longer messages, and those with a large record, are encoded as they are taken, about
+/// `CHUNK_BYTES` at a time. Each stream that is owed a message may hold this much of it.
+const EAGER_BYTES: usize = 96 << 10;
+const CHUNK_BYTES: usize = 64 << 10;
 /// No client takes a message of 2 GiB, and gRPC cannot express one of 4 GiB. A revision as large
 /// as this goes in fragments whether they were asked for or not.
 const MAX_MESSAGE_BYTES: usize = (2 << 30) - (1 << 20);
@@ -50,7 +52,47 @@ pub struct Output {
 #[derive(Debug)]
 enum Piece {
     Encoded(BytesMut),
-    Events(vec::IntoIter<Change>, Options),
+    Events(Events),
+}
+
+/// Events that are still to be encoded.
+#[derive(Debug)]
+struct Events {
+    /// The `prev_kv` that ends an event whose `kv` has been taken.
+    prev: Option<Record>,
+    changes: vec::IntoIter<Change>,
+    options: Options,
+}
+
+impl Events {
+    /// Encodes a chunk's worth, or as far as a large record, which it returns.
+    fn encode_some(&mut self, out: &mut BytesMut) -> Option<Record> {
+        while out.len() < CHUNK_BYTES {
+            let (field, record) = match self.prev.take() {
+                Some(prev) => (PREV_KV, prev),
+                None => {
+                    let change = self.changes.next()?;
+                    open_event(&change, self.options, out);
+                    self.prev = wanted_prev(&change, self.options).cloned();
+                    (KV, change.record)
+                }
+            };
+            if record.wire().len() >= LARGE_RECORD_BYTES {
+                open_field(field, record.wire().len(), out);
+                return Some(record);
+            }
+            encode_record(field, &record, out);
+        }
+        None
+    }
+}
+
+struct Wire(Record);
+
+impl AsRef<[u8]> for Wire {
+    fn as_ref(&self) -> &[u8] {
+        self.0.wire()
+    }
 }
 
 impl Output {
@@ -80,33 +122,37 @@ impl Output {
         self.events
     }
 
-    /// Takes the next bytes to send, which need not end where a message does.
-    pub fn take_chunk(&mut self) -> BytesMut {
-        let chunk = match self.pieces.pop_front() {
-            None => return mem::take(&mut self.bytes),
+    /// Takes the next bytes to send, which need not end where a message does: some that were
+    /// written for this stream, then some that it shares with others.
+    pub fn take_chunk(&mut self) -> (BytesMut, Bytes) {
+        let mut own = match self.pieces.pop_front() {
+            None => return (mem::take(&mut self.bytes), Bytes::new()),
             Some(Piece::Encoded(bytes)) => bytes,
-            Some(Piece::Events(mut changes, options)) => {
-                let mut chunk = BytesMut::new();
-                while chunk.len() < CHUNK_BYTES
-                    && let Some(change) = changes.next()
-                {
-                    encode_event(&change, options, &mut chunk);
-                }
-                if changes.len() > 0 {
-                    self.pieces.push_front(Piece::Events(changes, options));
-                }
-                chunk
+            Some(events) => {
+                self.pieces.push_front(events);
+                BytesMut::new()
             }
         };
-        self.piece_bytes -= chunk.len();
-        chunk
+        let mut shared = Bytes::new();
+        if let Some(Piece::Events(events)) = self.pieces.front_mut() {
+            if let Some(large) = events.encode_some(&mut own) {
+                shared = Bytes::from_owner(Wire(large));
+            }
+            if events.prev.is_none() && events.changes.len() == 0 {
+                self.pieces.pop_front();
+            }
+        }
+        self.piece_bytes -= own.len() + shared.len();
+        (own, shared)
     }
 
     /// Everything at once.
     pub fn into_bytes(mut self) -> BytesMut {
-        let mut all = self.take_chunk();
+        let mut all = BytesMut::new();
         while !self.is_empty() {
-            all.unsplit(self.take_chunk());
+            let (own, shared) = self.take_chunk();
+            all.unsplit(own);
+            all.extend_from_slice(&shared);
         }
         all
     }
@@ -114,7 +160,7 @@ impl Output {
     pub(crate) fn created(&mut self, id: i64, revision: Revision) {
         let mut response = self.response(id, revision);
         response.created = true;
-        self.begin(&response, 0);
+        self.write(&response);
     }
 
     pub(crate) fn refused(&mut self, revision: Revision, reason: &str) {
@@ -122,29 +168,29 @@ impl Output {
         response.created = true;
         response.canceled = true;
         response.cancel_reason = reason.to_owned();
-        self.begin(&response, 0);
+        self.write(&response);
     }
 
     pub(crate) fn cancelled(&mut self, id: i64, revision: Revision, reason: &str) {
         let mut response = self.response(id, revision);
         response.canceled = true;
         response.cancel_reason = reason.to_owned();
-        self.begin(&response, 0);
+        self.write(&response);
     }
 
     pub(crate) fn compacted(&mut self, id: i64, revision: Revision, oldest: Revision) {
         let mut response = self.response(id, revision);
         response.canceled = true;
         response.compact_revision = oldest.0;
-        self.begin(&response, 0);
+        self.write(&response);
     }
 
     /// Promises that everything through `revision` has been delivered.
     pub(crate) fn progress(&mut self, id: i64, revision: Revision) {
-        self.begin(&self.response(id, revision), 0);
+        self.write(&self.response(id, revision));
     }
 
-    /// Writes those of `changes` that the watch wants, and says whether there were any.
+    /// Writes those of `changes` that the watch wants, and returns the last one's revision.
     ///
     /// The header names the last event's revision, not the store's. Some clients resume from the
     /// header, and would otherwise skip what lies between the two.
@@ -153,19 +199,17 @@ impl Output {
         id: i64,
         options: Options,
         changes: impl Iterator<Item = &'a Change> + Clone,
-    ) -> bool {
+    ) -> Option<Revision> {
         let limit = if options.fragment {
             self.fragment_bytes
         } else {
             MAX_MESSAGE_BYTES
         };
         let mut rest = changes.filter(move |change| options.wants(change));
-        let Some(last) = rest.clone().last() else {
-            return false;
-        };
-        let mut response = self.response(id, last.record.mod_revision());
+        let last = rest.clone().last()?.record.mod_revision();
+        let mut response = self.response(id, last);
         loop {
-            let (mut count, mut bytes) = (0, 0);
+            let (mut count, mut bytes, mut longest) = (0, 0, 0);
             response.fragment = false;
             for change in rest.clone() {
                 let len = field_len(EVENTS, event_len(change, options));
@@ -175,21 +219,27 @@ impl Output {
                 }
                 count += 1;
                 bytes += len;
+                longest = longest.max(len);
             }
-            self.begin(&response, bytes);
+            let eager = bytes <= EAGER_BYTES && longest < LARGE_RECORD_BYTES;
+            self.begin(&response, bytes, if eager { bytes } else { 0 });
             self.events += count as u64;
             let events = rest.by_ref().take(count);
-            if bytes <= EAGER_BYTES {
+            if eager {
                 events.for_each(|change| encode_event(change, options, &mut self.bytes));
             } else {
                 self.piece_bytes += self.bytes.len() + bytes;
                 self.pieces.extend([
                     Piece::Encoded(mem::take(&mut self.bytes)),
-                    Piece::Events(Vec::from_iter(events.cloned()).into_iter(), options),
+                    Piece::Events(Events {
+                        prev: None,
+                        changes: Vec::from_iter(events.cloned()).into_iter(),
+                        options,
+                    }),
                 ]);
             }
             if !response.fragment {
-                return true;
+                return Some(last);
             }
         }
     }
@@ -205,14 +255,14 @@ impl Output {
         }
     }
 
-    /// Starts a message that `event_bytes` of events will complete.
-    fn begin(&mut self, response: &pb::WatchResponse, event_bytes: usize) {
-        let len = response.encoded_len() + event_bytes;
-        let eager_len = if event_bytes <= EAGER_BYTES {
-            len
-        } else {
-            len - event_bytes
-        };
+    fn write(&mut self, response: &pb::WatchResponse) {
+        self.begin(response, 0, 0);
+    }
+
+    /// Starts a message that `event_bytes` of events will complete, `eager_bytes` of them now.
+    fn begin(&mut self, response: &pb::WatchResponse, event_bytes: usize, eager_bytes: usize) {
+        let head_len = response.encoded_len();
+        let (len, eager_len) = (head_len + event_bytes, head_len + eager_bytes);
         // A busy stream is owed a few messages, and growing costs more than the room does.
         let least = if event_bytes > 0 && self.bytes.is_empty() {
             FIRST_BYTES
@@ -225,11 +275,15 @@ impl Output {
     }
 }
 
-fn encode_event(change: &Change, options: Options, out: &mut BytesMut) {
+fn open_event(change: &Change, options: Options, out: &mut BytesMut) {
     open_field(EVENTS, event_len(change, options), out);
     if change.record.is_tombstone() {
         encoding::int32::encode(TYPE, &(EventType::Delete as i32), out);
     }
+}
+
+fn encode_event(change: &Change, options: Options, out: &mut BytesMut) {
+    open_event(change, options, out);
     encode_record(KV, &change.record, out);
     if let Some(prev) = wanted_prev(change, options) {
         encode_record(PREV_KV, prev, out);
@@ -267,15 +321,14 @@ mod tests {
         let changes = vec![Change { record, prev: None }; 5000];
         let spec = WatchSpec::from(&pb::WatchCreateRequest::default());
         let mut out = Output::new(pb::ResponseHeader::default(), 0);
-        assert!(out.events(0, spec.options, changes.iter()));
+        assert_eq!(out.events(0, spec.options, changes.iter()), Some(revision));
         assert!(out.len() > changes.len() * value.len());
 
-        let head = out.take_chunk();
-        assert!(
-            pb::WatchResponse::decode(&head[frame::PREFIX_LEN..])
-                .unwrap()
-                .fragment
-        );
-        assert!(out.take_chunk().len() < 2 * value.len());
+        let (head, first) = out.take_chunk();
+        let start = [&head[frame::PREFIX_LEN..], &first].concat();
+        assert!(pb::WatchResponse::decode(&start[..]).unwrap().fragment);
+        let (own, second) = out.take_chunk();
+        assert!(own.len() < 100);
+        assert_eq!(second.as_ptr(), changes[1].record.wire().as_ptr());
     }
 }

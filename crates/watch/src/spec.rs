@@ -15,6 +15,20 @@ pub struct WatchSpec {
     pub(crate) options: Options,
 }
 
+/// What a client's library does about a broken stream, which decides what it must be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resumption {
+    /// It may resume from the header of any reply, so none may be ahead of the watch. It gets no
+    /// reply without events that it did not ask for, in case it takes one for a change.
+    Unknown,
+    /// It resumes by itself from the last revision that it was told of, and understands a progress
+    /// notice that it did not ask for.
+    Unprompted,
+    /// It does not resume, and reads the header of "created" as the store's revision: if that is
+    /// before its start, it gives the watch up.
+    Never,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Options {
     pub puts: bool,
@@ -25,9 +39,14 @@ pub(crate) struct Options {
     pub compacted: Revision,
     pub fragment: bool,
     pub progress_notify: bool,
+    pub resumption: Resumption,
 }
 
 impl Options {
+    pub fn takes_reminders(self) -> bool {
+        self.progress_notify || self.resumption == Resumption::Unprompted
+    }
+
     pub fn wants(self, change: &Change) -> bool {
         if change.record.is_tombstone() {
             self.deletes
@@ -38,6 +57,11 @@ impl Options {
 }
 
 impl WatchSpec {
+    pub fn for_client(mut self, resumption: Resumption) -> Self {
+        self.options.resumption = resumption;
+        self
+    }
+
     pub fn wants_progress(&self) -> bool {
         self.options.progress_notify
     }
@@ -63,6 +87,7 @@ impl From<&pb::WatchCreateRequest> for WatchSpec {
                 compacted: Revision(0),
                 fragment: request.fragment,
                 progress_notify: request.progress_notify,
+                resumption: Resumption::Unknown,
             },
         }
     }

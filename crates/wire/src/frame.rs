@@ -111,6 +111,20 @@ impl Deframer {
         }
     }
 
+    /// The length of the next message, as soon as its prefix has been pushed.
+    pub fn next_len(&self) -> Result<Option<usize>, Status> {
+        let later = self.later.iter().flatten();
+        let mut bytes = self.partial.iter().chain(&self.current).chain(later);
+        let mut prefix = [0; PREFIX_LEN];
+        for place in &mut prefix {
+            let Some(&byte) = bytes.next() else {
+                return Ok(None);
+            };
+            *place = byte;
+        }
+        Ok(Some(self.frame_len(&prefix)? - PREFIX_LEN))
+    }
+
     /// False while bytes are left over. At the end of a stream, that means it was cut short.
     pub fn is_empty(&self) -> bool {
         self.partial.is_empty() && self.current.is_empty() && self.later.is_empty()

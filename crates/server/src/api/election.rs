@@ -19,8 +19,10 @@ use crate::{
 pub(super) async fn campaign(
     call: &Call,
     request: electionpb::CampaignRequest,
-) -> Result<Answer, Status> {
-    let grant = queue::acquire(call, &request.name, LeaseId(request.lease), request.value).await?;
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let lease = LeaseId(request.lease);
+    let grant = queue::acquire(call, &request.name, lease, request.value, outbound).await?;
     let response = electionpb::CampaignResponse {
         header: call.header(grant.revision),
         leader: Some(electionpb::LeaderKey {
@@ -30,7 +32,7 @@ pub(super) async fn campaign(
             lease: grant.lease.0,
         }),
     };
-    Ok(response.into())
+    outbound.send(response).await
 }
 
 pub(super) async fn proclaim(

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
 use tidewater_state::{Caller, Op, State};
@@ -28,14 +28,20 @@ const PERIODIC_AFTER: Duration = Duration::from_millis(100);
 /// A lease's TTL, and the revision to acknowledge it under.
 type Renewed<'a> = (Fresh<i64>, Revision, Counted<'a>);
 
-pub(super) async fn grant(call: &Call, request: pb::LeaseGrantRequest) -> Result<Answer, Status> {
+/// Returns when the answer is fresh and `outbound` has room, so send it without waiting.
+pub(super) async fn grant(
+    call: &Call,
+    request: pb::LeaseGrantRequest,
+    outbound: &Outbound,
+) -> Result<Answer, Status> {
     let Fresh {
         value: reply,
         mut window,
     } = call.write(Op::LeaseGrant(request)).await?;
     let header = call.header(reply.revision);
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
-    while !call.shard().rounds.is_fresh(window) {
+    while !outbound.has_room() || !call.shard().rounds.is_fresh(window) {
+        Box::pin(outbound.room()).await;
         // The grant was applied, so no failure from here on may say that it was not.
         let renewed = call.shard().renew(LeaseId(granted.id)).await;
         window = renewed
@@ -106,7 +112,7 @@ pub(super) async fn keep_alive(
                     next = pending.next().now_or_never().flatten();
                 }
                 call.connection.release_events();
-                outbound.send_framed(answers);
+                outbound.send_framed(answers, Bytes::new());
                 answered_at = Instant::now();
             }
             message = inbound.next(), if reading && !full => match message? {

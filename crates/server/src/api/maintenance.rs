@@ -25,54 +25,53 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let (node, server) = (call.node(), call.server());
     let status = node.status();
     let oldest_age = node.history().age_of(status.oldest_revision);
-    let response = call.read(true, |state, caller| {
-        state.auth().require_user(caller)?;
-        // `etcdctl endpoint status` divides by the size.
-        let size = state.live_bytes().max(1) as i64;
-        let problems = [
-            (status.health.leader.is_none(), errors::NO_LEADER),
-            (status.disk_full, errors::NO_SPACE),
-        ];
-        let problems = problems
-            .into_iter()
-            .filter(|(holds, _)| *holds)
-            .map(|(_, error)| error.message.into_owned());
-        let alarms = state.alarms().iter().map(|alarm| {
-            format!(
-                "memberID:{} alarm:{}",
-                alarm.member_id,
-                alarm.alarm().as_str_name()
-            )
-        });
-        Ok(pb::StatusResponse {
-            header: call.header(state.revision()),
-            version: API_VERSION.into(),
-            db_size: size,
-            leader: status.health.leader.unwrap_or_default().0,
-            raft_index: status.committed.0,
-            raft_term: status.term.0,
-            raft_applied_index: status.applied.0,
-            errors: problems.chain(alarms).collect(),
-            db_size_in_use: size,
-            is_learner: status.health.role == Role::Learner,
-            storage_version: API_VERSION.into(),
-            db_size_quota: status.quota_bytes as i64,
-            downgrade_info: Some(pb::DowngradeInfo::default()),
-            node: Some(pb::NodeStatus {
-                name: server.config.node.name.clone(),
-                is_replica: status.health.role == Role::Replica,
-                leases: state.lease_count() as u64,
-                connections: server.seats.taken() as u64,
-                watches: server.load.sum(|shard| &shard.watches),
-                lagging_watches: server.load.sum(|shard| &shard.lagging_watches),
-                keys: state.key_count() as u64,
-                oldest_revision: status.oldest_revision.0,
-                oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
-                grants_held_seconds: state.grants_held().as_secs_f64().ceil() as u64,
-            }),
-        })
+    node.auth().require_user(&call.caller()?)?;
+    let summary = server.summary().await;
+    // `etcdctl endpoint status` divides by the size.
+    let size = summary.live_bytes.max(1) as i64;
+    let problems = [
+        (status.health.leader.is_none(), errors::NO_LEADER),
+        (status.disk_full, errors::NO_SPACE),
+    ];
+    let problems = problems
+        .into_iter()
+        .filter(|(holds, _)| *holds)
+        .map(|(_, error)| error.message.into_owned());
+    let alarms = summary.alarms.iter().map(|alarm| {
+        format!(
+            "memberID:{} alarm:{}",
+            alarm.member_id,
+            alarm.alarm().as_str_name()
+        )
     });
-    Ok(response.await?.into())
+    let response = pb::StatusResponse {
+        header: call.current_header(),
+        version: API_VERSION.into(),
+        db_size: size,
+        leader: status.health.leader.unwrap_or_default().0,
+        raft_index: status.committed.0,
+        raft_term: status.term.0,
+        raft_applied_index: status.applied.0,
+        errors: problems.chain(alarms).collect(),
+        db_size_in_use: size,
+        is_learner: status.health.role == Role::Learner,
+        storage_version: API_VERSION.into(),
+        db_size_quota: status.quota_bytes as i64,
+        downgrade_info: Some(pb::DowngradeInfo::default()),
+        node: Some(pb::NodeStatus {
+            name: server.config.node.name.clone(),
+            is_replica: status.health.role == Role::Replica,
+            leases: summary.leases,
+            connections: server.seats.taken() as u64,
+            watches: server.load.sum(|shard| &shard.watches),
+            lagging_watches: server.load.sum(|shard| &shard.lagging_watches),
+            keys: summary.keys,
+            oldest_revision: status.oldest_revision.0,
+            oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
+            grants_held_seconds: summary.grants_held.as_secs_f64().ceil() as u64,
+        }),
+    };
+    Ok(response.into())
 }
 
 pub(super) async fn alarm(call: &Call, request: pb::AlarmRequest) -> Result<Answer, Status> {

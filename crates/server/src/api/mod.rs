@@ -13,9 +13,10 @@ mod watch;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use prost::Message;
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
-use tokio::task::spawn_local;
+use tokio::{task::spawn_local, time::sleep_until};
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
@@ -26,7 +27,11 @@ use crate::{
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(400);
 /// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
 const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
+/// Calls wait for a node that is starting until it is this old, since not every client retries.
+const START_PATIENCE: Duration = Duration::from_secs(5);
 
+const CANCELLED: Status = Status::constant(Code::Cancelled, "context canceled");
+const OVERDUE: Status = Status::constant(Code::DeadlineExceeded, "context deadline exceeded");
 /// Not "no leader", which would end a Go client's watches for good.
 const NOT_CURRENT: Status = Status::constant(
     Code::Unavailable,
@@ -70,7 +75,8 @@ async fn serve(
             admit(&call).await?;
             handler(&call, inbound, &outbound).await
         } => outcome,
-        () = outbound.closed() => Err(Status::constant(Code::Cancelled, "context canceled")),
+        () = outbound.closed() => Err(CANCELLED),
+        Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
     };
     let status = match outcome {
         Ok(()) => Status::OK,
@@ -91,7 +97,12 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if is_local(call.method) {
         return Ok(());
     }
-    if call.require_leader && call.node().health().borrow().leader.is_none() {
+    if shard.is_starting() {
+        let started = shard.service_becomes(|service| service != Service::NotCurrent);
+        let patience = START_PATIENCE.saturating_sub(shard.service_age());
+        let _ = Box::pin(tokio::time::timeout(patience, started)).await;
+    }
+    if lacks_required_leader(call) {
         return Err(errors::NO_LEADER);
     }
     let passage = &call.connection.passage;
@@ -113,13 +124,18 @@ async fn admit(call: &Call) -> Result<(), Status> {
     }
 }
 
+/// Go's client takes "no leader" as final, so a node that is merely behind must not say it.
+fn lacks_required_leader(call: &Call) -> bool {
+    call.require_leader && call.node().health().borrow().leader.is_none()
+}
+
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
     let request = inbound.only().await?;
     // A client that is not reading its replies gets no more work done.
     outbound.room().await;
     drop(inbound);
     let admitted = call.connection.intake.admit(request.len());
-    let answer = answer(call, request).await?;
+    let answer = answer(call, request, outbound).await?;
     drop(admitted);
     let sending = async {
         let _memory = match call.method {
@@ -135,20 +151,20 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
         .map_err(|status| call.never_denying_a_write(status))
 }
 
-async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
+async fn answer(call: &Call, request: Bytes, outbound: &Outbound) -> Result<Answer, Status> {
     match call.method {
         Method::Range => kv::range(call, Message::decode(request)?).await,
         Method::Put => kv::put(call, Message::decode(request)?).await,
-        _ => Box::pin(answer_rarer(call, request)).await,
+        _ => Box::pin(answer_rarer(call, request, outbound)).await,
     }
 }
 
-async fn answer_rarer(call: &Call, request: Bytes) -> Result<Answer, Status> {
+async fn answer_rarer(call: &Call, request: Bytes, outbound: &Outbound) -> Result<Answer, Status> {
     match call.method {
         Method::DeleteRange => kv::delete_range(call, Message::decode(request)?).await,
         Method::Txn => kv::txn(call, Message::decode(request)?).await,
         Method::Compact => kv::compact(call, Message::decode(request)?).await,
-        Method::LeaseGrant => lease::grant(call, Message::decode(request)?).await,
+        Method::LeaseGrant => lease::grant(call, Message::decode(request)?, outbound).await,
         Method::LeaseRevoke => lease::revoke(call, Message::decode(request)?).await,
         Method::LeaseTimeToLive => lease::time_to_live(call, Message::decode(request)?).await,
         Method::LeaseLeases => lease::list(call, Message::decode(request)?).await,
@@ -198,7 +214,7 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Outbound) -> Result<(
         service = interrupted => Err(match service {
             Service::Stopping => errors::STOPPED,
             // On a write, "no leader" would claim that nothing was proposed.
-            _ if call.require_leader && call.method.kind() != MethodKind::Unary => errors::NO_LEADER,
+            _ if lacks_required_leader(call) && call.method.kind() != MethodKind::Unary => errors::NO_LEADER,
             _ => NOT_CURRENT,
         }),
         outcome = handler => outcome,
@@ -213,16 +229,8 @@ async fn lasting_on_one_request(
     let request = inbound.only().await?;
     match call.method {
         Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
-        Method::Lock => {
-            outbound
-                .send(queue::lock(call, Message::decode(request)?).await?)
-                .await
-        }
-        Method::Campaign => {
-            outbound
-                .send(election::campaign(call, Message::decode(request)?).await?)
-                .await
-        }
+        Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,
+        Method::Campaign => election::campaign(call, Message::decode(request)?, outbound).await,
         Method::Observe => election::observe(call, Message::decode(request)?, outbound).await,
         Method::Snapshot => maintenance::snapshot(call, outbound).await,
         Method::HealthWatch => health::watch(call, Message::decode(request)?, outbound).await,

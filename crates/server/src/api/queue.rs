@@ -5,9 +5,10 @@
 //! that key's create revision is the fencing token. Each waiter watches only the key before its
 //! own, so a release wakes one of them.
 
-use std::rc::Rc;
+use std::{ops::Range, rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use tidewater_state::{Caller, Command, Op, Record, State};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors, lockpb,
@@ -15,13 +16,16 @@ use tidewater_wire::{
 };
 use tokio::{sync::oneshot, task::spawn_local};
 
+use super::{CANCELLED, OVERDUE};
 use crate::{
-    call::{Answer, Call},
-    front::{connection::Connection, shard::Shard, subscription::Subscription},
+    call::{Answer, Call, Outbound},
+    front::{connection::Connection, shard::Service, subscription::Subscription},
 };
 
 /// As in etcd, a candidate that brings no lease is given one of this many seconds.
 const DEFAULT_TTL: i64 = 60;
+/// The pause before a withdrawal that failed is tried again.
+const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
 
 /// A place at the head of a line.
 pub(super) struct Grant {
@@ -32,14 +36,19 @@ pub(super) struct Grant {
     pub revision: Revision,
 }
 
-pub(super) async fn lock(call: &Call, request: lockpb::LockRequest) -> Result<Answer, Status> {
-    let grant = acquire(call, &request.name, LeaseId(request.lease), Bytes::new()).await?;
+pub(super) async fn lock(
+    call: &Call,
+    request: lockpb::LockRequest,
+    outbound: &Outbound,
+) -> Result<(), Status> {
+    let lease = LeaseId(request.lease);
+    let grant = acquire(call, &request.name, lease, Bytes::new(), outbound).await?;
     let response = lockpb::LockResponse {
         header: call.header(grant.revision),
         key: grant.key,
         fencing_token: grant.token.0,
     };
-    Ok(response.into())
+    outbound.send(response).await
 }
 
 pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Result<Answer, Status> {
@@ -52,11 +61,13 @@ pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Resul
 }
 
 /// Joins the line, or keeps the place that the lease already has, and waits to reach its head.
+/// From then on the key stays, so send the grant without waiting. `outbound` has room for it.
 pub(super) async fn acquire(
     call: &Call,
     name: &[u8],
     lease: LeaseId,
     value: Bytes,
+    outbound: &Outbound,
 ) -> Result<Grant, Status> {
     let prefix = prefix(name);
     let caller = call.read(true, |state, caller| {
@@ -93,11 +104,17 @@ pub(super) async fn acquire(
     );
     let (token, mut confirmed) = place.await.unwrap_or(Err(errors::TIMED_OUT))?;
     loop {
-        let (revision, predecessor) = line.position(&call.node().state(), token)?;
+        let position = call.node().read(|state| line.position(state, token));
+        let (revision, predecessor) = position.await?;
         match predecessor {
             Some(predecessor) => {
                 let keys = [Bytes::copy_from_slice(predecessor.key()), line.key.clone()];
                 any_deleted(call, &caller, keys, revision).await?;
+                confirmed = false;
+            }
+            // While the grant waited for its client, the call or the lease could end.
+            None if !outbound.has_room() => {
+                outbound.room().await;
                 confirmed = false;
             }
             // This node may be behind, and the lease may have ended in what it has not seen.
@@ -109,6 +126,8 @@ pub(super) async fn acquire(
                     .map_err(|_| errors::TIMED_OUT)?;
                 confirmed = true;
             }
+            None if call.is_overdue() => return Err(OVERDUE),
+            None if outbound.closed().now_or_never().is_some() => return Err(CANCELLED),
             None => {
                 let _ = granted.send(());
                 return Ok(Grant {
@@ -159,7 +178,8 @@ impl Line {
         granted: oneshot::Receiver<()>,
     ) {
         let shard = &connection.shard;
-        let (caller, bytes) = (put.caller.clone(), put.op.encoded_len());
+        let _delays_stop = shard.server.stopping.subscribe();
+        let bytes = put.op.encoded_len();
         let joining = async {
             let reply = connection.write(put, bytes).await?;
             let modified = reply.value.revision;
@@ -173,20 +193,35 @@ impl Line {
             Err(status) => return drop(joined.send(Err(status))),
         };
         drop(joined.send(Ok((token, fresh))));
-        if granted.await.is_ok() {
-            return;
+        if granted.await.is_err() {
+            Box::pin(self.withdraw(&connection, token, modified)).await;
         }
-        while let Some(op) = self.withdrawal(shard, token, modified) {
-            let (caller, bytes) = (caller.clone(), op.encoded_len());
+    }
+
+    /// Tries for as long as the key is there: the overload or outage that made the client give up
+    /// is likely to fail a withdrawal too. The delete is guarded, and so safe to repeat.
+    async fn withdraw(&self, connection: &Connection, token: Revision, modified: Revision) {
+        let (shard, node) = (&connection.shard, connection.shard.node());
+        loop {
+            shard
+                .service_becomes(|service| service != Service::NotCurrent)
+                .await;
+            let withdrawal = node.read(|state| self.withdrawal(state, token, modified));
+            let Some(op) = withdrawal.await else {
+                return;
+            };
+            // The caller's password or permissions may have changed while it waited.
+            let (caller, bytes) = (Caller::Server, op.encoded_len());
             if let Err(error) = connection.write(Command { caller, op }, bytes).await {
-                return tracing::debug!(%error, "a candidate's key stays until its lease ends");
+                tracing::debug!(%error, "a candidate's withdrawal will be tried again");
+                let pause = Duration::from_millis(rand::random_range(WITHDRAWAL_RETRY_MS));
+                tokio::time::sleep(pause).await;
             }
         }
     }
 
     /// What deletes the key that a call put at `modified`, unless it is gone or must stay.
-    fn withdrawal(&self, shard: &Shard, token: Revision, modified: Revision) -> Option<Op> {
-        let state = shard.node().state();
+    fn withdrawal(&self, state: &State, token: Revision, modified: Revision) -> Option<Op> {
         // A repeat of the call, perhaps on another node, puts the key again and keeps its place.
         state
             .get(&self.key)

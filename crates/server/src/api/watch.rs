@@ -65,11 +65,11 @@ pub(super) async fn watch(
             stream.start_progress_timer();
         }
         call.shard().load().events_sent.add(out.event_count());
-        outbound.send_framed(out.take_chunk());
+        send_chunk(&mut out, outbound);
         while !out.is_empty() {
             tokio::task::yield_now().await;
             outbound.room().await;
-            outbound.send_framed(out.take_chunk());
+            send_chunk(&mut out, outbound);
         }
         if handled == REQUESTS_PER_TURN {
             tokio::task::yield_now().await;
@@ -77,10 +77,18 @@ pub(super) async fn watch(
     }
 }
 
+fn send_chunk(out: &mut Output, outbound: &Outbound) {
+    let (own, shared) = out.take_chunk();
+    outbound.send_framed(own, shared);
+}
+
 impl Stream<'_> {
     async fn handle(&mut self, request: pb::WatchRequest, out: &mut Output) {
         match request.request_union {
-            Some(RequestUnion::CreateRequest(create)) => self.create(&(&create).into(), out).await,
+            Some(RequestUnion::CreateRequest(create)) => {
+                let spec = WatchSpec::from(&create).for_client(self.call.resumption);
+                self.create(&spec, out).await;
+            }
             Some(RequestUnion::CancelRequest(cancel)) => {
                 self.subscription.cancel(cancel.watch_id, out)
             }

@@ -11,7 +11,7 @@ use tidewater_wire::{Method, MethodKind};
 use tokio::sync::Notify;
 
 /// Bytes that may wait on one stream before its handler pauses.
-pub(super) const STREAM_BYTES: usize = 32 << 10;
+const STREAM_BYTES: usize = 32 << 10;
 /// The same for each of a connection's [`Backlogs`].
 const CONNECTION_BYTES: usize = 4 << 20;
 
@@ -21,7 +21,7 @@ const CONNECTION_BYTES: usize = 4 << 20;
 pub(crate) struct Backlogs {
     pub streams: Rc<Backlog>,
     renewals: Rc<Backlog>,
-    replies: Rc<Backlog>,
+    pub replies: Rc<Backlog>,
 }
 
 impl Default for Backlogs {
@@ -37,7 +37,7 @@ impl Default for Backlogs {
 }
 
 impl Backlogs {
-    pub(super) fn of(&self, method: Method) -> &Rc<Backlog> {
+    pub fn of(&self, method: Method) -> &Rc<Backlog> {
         match method.kind() {
             MethodKind::Unary => &self.replies,
             _ if method == Method::LeaseKeepAlive => &self.renewals,
@@ -55,7 +55,11 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(limit: usize) -> Self {
+    pub fn of_one_stream() -> Rc<Self> {
+        Rc::new(Self::new(STREAM_BYTES))
+    }
+
+    fn new(limit: usize) -> Self {
         Self {
             bytes: Cell::new(0),
             limit,
@@ -93,13 +97,13 @@ pub(crate) struct Chunk {
     /// What was written for this call, then what it shares with others.
     bytes: Chain<BytesMut, Bytes>,
     charged: usize,
-    backlogs: [Rc<Backlog>; 2],
+    backlogs: [Option<Rc<Backlog>>; 2],
 }
 
 impl Chunk {
-    pub(super) fn new(own: BytesMut, shared: Bytes, backlogs: [Rc<Backlog>; 2]) -> Self {
+    pub fn new(own: BytesMut, shared: Bytes, backlogs: [Option<Rc<Backlog>>; 2]) -> Self {
         let charged = own.capacity() + shared.len() + size_of::<Self>();
-        for backlog in &backlogs {
+        for backlog in backlogs.iter().flatten() {
             backlog.bytes.update(|queued| queued + charged);
         }
         Self {
@@ -122,11 +126,15 @@ impl Buf for Chunk {
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
     }
+
+    fn copy_to_bytes(&mut self, len: usize) -> Bytes {
+        self.bytes.copy_to_bytes(len)
+    }
 }
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        for backlog in &self.backlogs {
+        for backlog in self.backlogs.iter().flatten() {
             backlog.change(|| backlog.bytes.update(|queued| queued - self.charged));
         }
     }

@@ -32,9 +32,13 @@ enum Source {
 struct GrpcBody {
     stream: RecvStream,
     deframer: Deframer,
+    buffered: Buffered,
+}
+
+/// One call's part of its connection's `buffered_bytes`.
+pub(crate) struct Buffered {
     connection: Rc<Connection>,
-    /// This call's part of its connection's `buffered_bytes`.
-    buffered: usize,
+    bytes: usize,
 }
 
 impl Inbound {
@@ -42,8 +46,7 @@ impl Inbound {
         Self(Source::Grpc(GrpcBody {
             stream,
             deframer: Deframer::new(connection.shard.server.config.limits.max_message_bytes()),
-            connection: Rc::clone(connection),
-            buffered: 0,
+            buffered: Buffered::on(connection),
         }))
     }
 
@@ -64,7 +67,7 @@ impl Inbound {
     pub async fn only(&mut self) -> Result<Bytes, Status> {
         let message = self.next().await?.ok_or(MISSING)?;
         if let Source::Grpc(body) = &mut self.0 {
-            body.set_buffered(message.len());
+            body.buffered.set(message.len());
         }
         Ok(message)
     }
@@ -74,7 +77,7 @@ impl GrpcBody {
     fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Status>> {
         loop {
             if let Some(message) = self.deframer.next_message()? {
-                self.set_buffered(0);
+                self.buffered.set(0);
                 return Poll::Ready(Ok(Some(message)));
             }
             let data = match ready!(self.stream.poll_data(cx)) {
@@ -84,11 +87,26 @@ impl GrpcBody {
             };
             let released = self.stream.flow_control().release_capacity(data.len());
             released.map_err(|_| RESET)?;
-            self.set_buffered(self.buffered + data.len());
-            if self.is_over_budget() {
-                return Poll::Ready(Err(errors::REFUSED));
-            }
+            self.buffered.add(data.len())?;
             self.deframer.push(data);
+        }
+    }
+}
+
+impl Buffered {
+    pub fn on(connection: &Rc<Connection>) -> Self {
+        Self {
+            connection: Rc::clone(connection),
+            bytes: 0,
+        }
+    }
+
+    /// Refuses the call if that takes its connection over budget.
+    pub fn add(&mut self, bytes: usize) -> Result<(), Status> {
+        self.set(self.bytes + bytes);
+        match self.is_over_budget() {
+            true => Err(errors::REFUSED),
+            false => Ok(()),
         }
     }
 
@@ -102,8 +120,8 @@ impl GrpcBody {
             > messages * shard.server.config.limits.max_message_bytes()
     }
 
-    fn set_buffered(&mut self, bytes: usize) {
-        let before = std::mem::replace(&mut self.buffered, bytes);
+    pub fn set(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.bytes, bytes);
         let connection = &self.connection;
         for total in [&connection.buffered_bytes, &connection.shard.buffered_bytes] {
             total.update(|total| total - before + bytes);
@@ -111,8 +129,8 @@ impl GrpcBody {
     }
 }
 
-impl Drop for GrpcBody {
+impl Drop for Buffered {
     fn drop(&mut self) {
-        self.set_buffered(0);
+        self.set(0);
     }
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod inbound;
+mod metadata;
 mod outbound;
 mod scans;
 
@@ -12,13 +13,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderName, header::AUTHORIZATION};
+use http::{HeaderMap, header::AUTHORIZATION};
 use tidewater_node::Node;
 use tidewater_state::{Body, Caller, Command, Op, Reply, State};
+use tidewater_watch::Resumption;
 use tidewater_wire::{Method, Revision, Status, errors, pb};
+use tokio::time::Instant;
 
-pub(crate) use backlog::{Backlogs, Chunk};
-pub(crate) use inbound::Inbound;
+pub(crate) use backlog::{Backlog, Backlogs, Chunk};
+pub(crate) use inbound::{Buffered, Inbound};
+pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, reject};
 pub(crate) use scans::Scans;
 
@@ -38,15 +42,13 @@ pub(crate) struct Call {
     pub token: Option<Bytes>,
     /// The client would rather fail than wait for an election.
     pub require_leader: bool,
+    /// When the client stops waiting. One that is paused or cut off cannot say so itself.
+    pub deadline: Option<Instant>,
+    /// Looked for only on a Watch call.
+    pub resumption: Resumption,
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
-}
-
-/// The headers that carry a call's metadata, which gRPC and the gateway name differently.
-pub(crate) struct MetadataNames {
-    pub token: HeaderName,
-    pub require_leader: HeaderName,
 }
 
 impl Call {
@@ -55,20 +57,30 @@ impl Call {
         method: Method,
         headers: &HeaderMap,
         names: &MetadataNames,
-    ) -> Self {
+    ) -> Result<Self, Status> {
+        let deadline = metadata::timeout(headers)?.map(|timeout| Instant::now() + timeout);
         let token = headers
             .get(&names.token)
             .or_else(|| headers.get(AUTHORIZATION));
         let require_leader = headers.get(&names.require_leader);
         connection.open_calls.update(|calls| calls + 1);
-        Self {
+        Ok(Self {
             connection,
             method,
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
             require_leader: require_leader.is_some_and(|value| value == "true"),
+            deadline,
+            resumption: match method {
+                Method::Watch => metadata::resumption(headers),
+                _ => Resumption::Unknown,
+            },
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
-        }
+        })
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.deadline.is_some_and(|at| at <= Instant::now())
     }
 
     pub fn shard(&self) -> &Rc<Shard> {

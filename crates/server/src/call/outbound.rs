@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use super::{
     Call,
-    backlog::{Backlog, Chunk, STREAM_BYTES},
+    backlog::{Backlog, Chunk},
 };
 
 /// A long message is encoded this much at a time, as the client takes it.
@@ -78,7 +78,9 @@ pub(crate) struct Outbound {
 
 enum Sink {
     Grpc(RefCell<GrpcStream>),
-    /// The channel has no bound of its own: its chunks count against the backlogs.
+    /// The channel has no bound of its own: its chunks count against the stream's backlog. Not
+    /// against the connection's, or replies that wait for their turn to be translated could keep
+    /// the one whose turn it is from ever being whole.
     Pipe(mpsc::UnboundedSender<Result<Chunk, Status>>),
 }
 
@@ -102,11 +104,11 @@ impl Outbound {
 
     fn new(call: &Call, sink: Sink) -> Self {
         let shared = Rc::clone(call.connection.backlogs.of(call.method));
-        let backlogs = [Rc::new(Backlog::new(STREAM_BYTES)), shared];
+        let backlogs = [Backlog::of_one_stream(), shared];
         Self { sink, backlogs }
     }
 
-    fn has_room(&self) -> bool {
+    pub fn has_room(&self) -> bool {
         self.backlogs.iter().all(|backlog| backlog.has_room())
     }
 
@@ -163,19 +165,21 @@ impl Outbound {
         }
     }
 
-    /// Queues bytes that already carry their gRPC prefixes. Wait for [`Outbound::room`] first.
-    /// If the client has gone they are dropped, and [`Outbound::closed`] tells.
-    pub fn send_framed(&self, bytes: BytesMut) {
-        if !bytes.is_empty() {
-            self.queue(bytes, Bytes::new());
+    /// Queues bytes that already carry their gRPC prefixes: this call's `own`, then those that it
+    /// shares with others. Wait for [`Outbound::room`] first. If the client has gone they are
+    /// dropped, and [`Outbound::closed`] tells.
+    pub fn send_framed(&self, own: BytesMut, shared: Bytes) {
+        if !own.is_empty() || !shared.is_empty() {
+            self.queue(own, shared);
         }
     }
 
     fn queue(&self, own: BytesMut, shared: Bytes) {
-        let chunk = Chunk::new(own, shared, self.backlogs.clone());
+        let [of_stream, of_connection] = self.backlogs.clone().map(Some);
+        let chunk = |of_connection| Chunk::new(own, shared, [of_stream, of_connection]);
         match &self.sink {
-            Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk)),
-            Sink::Pipe(sender) => drop(sender.send(Ok(chunk))),
+            Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk(of_connection))),
+            Sink::Pipe(sender) => drop(sender.send(Ok(chunk(None)))),
         }
     }
 

@@ -31,7 +31,7 @@ use tokio::{
 use super::{
     admission::{CONNECTION_REPLY_BYTES, Intake},
     gates::Passage,
-    grpc,
+    greeting, grpc,
     lane::Flow,
     listener::Arrival,
     outbox::Outbox,
@@ -124,14 +124,22 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
             }
         }
-        Ok((io, credentials, start.freeze()))
+        Ok((io, credentials, start))
     };
-    let (io, credentials, start) = match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
-        Ok(Ok(opened)) => opened,
-        Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
-        Err(_) => return tracing::debug!("a client's handshake timed out"),
-    };
+    let (mut io, credentials, mut start) =
+        match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
+            Ok(Ok(opened)) => opened,
+            Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
+            Err(_) => return tracing::debug!("a client's handshake timed out"),
+        };
     let http2 = start.starts_with(HTTP2_START);
+    if http2
+        && Box::pin(greeting::withhold(&shard, &mut *io, &mut start))
+            .await
+            .is_err()
+    {
+        return;
+    }
     let connection = Rc::new(Connection::new(
         Rc::clone(&shard),
         credentials,
@@ -145,7 +153,7 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
         .connections
         .borrow_mut()
         .insert(Rc::clone(&connection));
-    let socket = Socket::new(io, start, Rc::clone(&connection));
+    let socket = Socket::new(io, start.freeze(), Rc::clone(&connection));
     if http2 {
         grpc::serve(&connection, socket).await;
     } else {

@@ -61,8 +61,14 @@ impl Shard {
 
     /// Brings the hub nearer to history's head, and says whether it has further to go.
     pub(super) fn follow(&self) -> bool {
+        let more = self.hub.borrow_mut().follow(self.node().history());
+        self.wake_due();
+        more
+    }
+
+    /// Wakes the streams that the hub has marked, or puts them in line.
+    pub(super) fn wake_due(&self) {
         let mut hub = self.hub.borrow_mut();
-        let more = hub.follow(self.node().history());
         while hub.due_count(Lane::Direct) > 0 {
             hub.take_due(Lane::Direct)
                 .inspect(|reader| reader.due.notify_one());
@@ -74,7 +80,6 @@ impl Shard {
                     .inspect(|reader| self.schedule.lines.hold(reader, now));
             }
         }
-        more
     }
 }
 

@@ -1,4 +1,4 @@
-//! Drives one HTTP/2 connection, and turns its requests into calls.
+//! Drives one HTTP/2 connection, and turns its requests into calls or hands them to `web`.
 
 use std::{
     future::poll_fn,
@@ -7,7 +7,7 @@ use std::{
 };
 
 use h2::{RecvStream, server::SendResponse};
-use http::{HeaderName, Request};
+use http::{HeaderMap, HeaderName, Request, header::CONTENT_TYPE};
 use tidewater_wire::{Code, Method, Status};
 
 use super::{
@@ -17,6 +17,7 @@ use super::{
 use crate::{
     api,
     call::{self, Call, Chunk, Inbound, MetadataNames, Outbound},
+    web,
 };
 
 static METADATA: MetadataNames = MetadataNames {
@@ -69,7 +70,10 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
         connection.begin_turn();
         while let Poll::Ready(accepted) = h2.poll_accept(cx) {
             match accepted {
-                Some(Ok((request, respond))) => start_call(connection, request, respond),
+                Some(Ok((request, respond))) if is_grpc(request.headers()) => {
+                    start_call(connection, request, respond);
+                }
+                Some(Ok((request, respond))) => web::http2::spawn(connection, request, respond),
                 Some(Err(_)) | None => return Poll::Ready(()),
             }
         }
@@ -79,6 +83,14 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
         }
     })
     .await;
+}
+
+/// gRPC says 200 whatever the outcome, which any other client would take for success.
+fn is_grpc(headers: &HeaderMap) -> bool {
+    let rest = headers
+        .get(CONTENT_TYPE)
+        .and_then(|kind| kind.as_bytes().strip_prefix(b"application/grpc"));
+    matches!(rest, Some([] | [b'+' | b';', ..]))
 }
 
 fn start_call(
@@ -91,7 +103,10 @@ fn start_call(
         let message = format!("unknown method {}", head.uri.path());
         return call::reject(respond, &Status::new(Code::Unimplemented, message));
     };
-    let call = Call::new(Rc::clone(connection), method, &head.headers, &METADATA);
+    let call = match Call::new(Rc::clone(connection), method, &head.headers, &METADATA) {
+        Ok(call) => call,
+        Err(status) => return call::reject(respond, &status),
+    };
     let outbound = Outbound::grpc(&call, respond);
     api::spawn(call, Inbound::grpc(connection, body), outbound);
 }

@@ -22,8 +22,6 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(2));
 /// The pause after a failed `accept`, which would otherwise fail again at once.
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
-/// The longest that new connections wait for a node that has started and is catching up.
-const START_HOLD: Duration = Duration::from_secs(5);
 
 /// A bound client port.
 pub(crate) struct Listener {
@@ -67,7 +65,6 @@ impl Listener {
     /// Accepts as fast as connections come, however busy the shards are: a full backlog would
     /// cost each further client a second or more. The shards decide when to start on them.
     pub(super) async fn accept(self, server: Arc<Server>, doors: Arc<[mpsc::Sender<Arrival>]>) {
-        wait_out_start(&server).await;
         let nonblocking = rustix::net::SocketFlags::NONBLOCK | rustix::net::SocketFlags::CLOEXEC;
         let accept = |socket: &Socket| {
             let (stream, address) = rustix::net::acceptfrom_with(socket, nonblocking)?;
@@ -96,22 +93,5 @@ impl Listener {
                 server.load.turned_away.add(1);
             }
         }
-    }
-}
-
-/// Go clients send calls to every node that has greeted them. If a restarted node did so while it
-/// replays its log, their share of calls would wait on it and be refused, with the others idle.
-/// A node that finds no leader opens sooner, so that it can be asked what is wrong.
-async fn wait_out_start(server: &Server) {
-    let (mut serving, mut leader) = (server.node.health(), server.node.health());
-    let is_leaderless = async {
-        tokio::time::sleep(server.config.node.election_timeout).await;
-        drop(leader.wait_for(|health| health.leader.is_none()).await);
-    };
-    let serves = async { drop(serving.wait_for(|health| health.serving).await) };
-    tokio::select! {
-        () = serves => {}
-        () = is_leaderless => {}
-        () = tokio::time::sleep(START_HOLD) => {}
     }
 }

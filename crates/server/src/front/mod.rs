@@ -11,18 +11,21 @@ mod congestion;
 pub(crate) mod connection;
 mod fan_out;
 mod gates;
+mod greeting;
 mod grpc;
 mod lane;
 mod listener;
 pub(crate) mod load;
 mod outbox;
 mod pinning;
+mod reminders;
 pub(crate) mod rounds;
 pub(crate) mod shard;
 mod slice;
 pub(crate) mod socket;
 pub(crate) mod subscription;
 mod turnstile;
+mod uptime;
 pub(crate) mod workers;
 
 use std::{io, sync::Arc, time::Duration};
@@ -63,7 +66,11 @@ impl Front {
     pub async fn drain(mut self) {
         self.tasks.shutdown().await;
         self.server.stopping.send_replace(true);
+        let drained = async {
+            self.server.seats.all_free().await;
+            self.server.stopping.closed().await;
+        };
         // Clients that are still there after this lose their connections with the process.
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, self.server.seats.all_free()).await;
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, drained).await;
     }
 }

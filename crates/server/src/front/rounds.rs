@@ -20,6 +20,7 @@ use super::{
     connection::Connection,
     lane::{Flow, Lane, LaneLimits},
     shard::Shard,
+    uptime::Uptime,
 };
 
 const WRITES: LaneLimits = LaneLimits {
@@ -72,7 +73,7 @@ pub(crate) struct Rounds {
     /// Unlike `slowest`, a client that is slow to read cannot raise this.
     last_renewal_round: Delay,
     /// This node has applied everything that was committed before then.
-    current_at: Cell<Option<Instant>>,
+    current_at: Cell<Option<Uptime>>,
 }
 
 /// A delay, and when it was seen.
@@ -94,7 +95,7 @@ pub(crate) struct Fresh<T> {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Window {
-    proposed: Instant,
+    proposed: Uptime,
     slack: Duration,
 }
 
@@ -163,7 +164,7 @@ impl Rounds {
 
     fn open_window(&self) -> Window {
         Window {
-            proposed: Instant::now(),
+            proposed: Uptime::now(),
             slack: (2 * recent(&self.slowest)).clamp(LEAST_SLACK, MOST_SLACK),
         }
     }

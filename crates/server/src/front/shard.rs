@@ -30,6 +30,7 @@ use super::{
     load::{BEAT, ShardLoad},
     outbox::Reader,
     pinning::Pinning,
+    reminders,
     rounds::Rounds,
 };
 use crate::server::Server;
@@ -61,6 +62,7 @@ pub(crate) struct Shard {
     pub(super) usage: Rc<Cell<Usage>>,
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
+    is_starting: Cell<bool>,
     index: usize,
 }
 
@@ -89,6 +91,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             fan_out::start(&shard);
             gates::start(&shard);
             spawn_local(admission::open_door(Rc::clone(&shard), door));
+            spawn_local(reminders::run(Rc::clone(&shard)));
             spawn_local(Rc::clone(&shard).beat());
             spawn_local(Rc::clone(&shard).count_lagging_watches());
             spawn_local(Rc::clone(&shard).check_connections());
@@ -115,6 +118,7 @@ impl Shard {
             usage: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
             service_since: Cell::new(Instant::now()),
+            is_starting: Cell::new(true),
             index,
             server,
         }
@@ -142,6 +146,11 @@ impl Shard {
         *self.service.borrow()
     }
 
+    /// The node has not served since it started.
+    pub fn is_starting(&self) -> bool {
+        self.is_starting.get()
+    }
+
     /// How long the service has been what it is.
     pub fn service_age(&self) -> Duration {
         self.service_since.get().elapsed()
@@ -163,6 +172,7 @@ impl Shard {
                 false => Service::NotCurrent,
             };
             if self.service() != now {
+                self.is_starting.set(false);
                 self.service.send_replace(now);
                 self.service_since.set(Instant::now());
             }

@@ -5,7 +5,7 @@
 //! of the connection, and sends it together.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     io::{self, IoSlice},
     pin::Pin,
     rc::Rc,
@@ -23,11 +23,17 @@ use super::{allowance::Activity, bandwidth_probe::BandwidthProbe, connection::Co
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
+/// And at this size while the thread's full sockets keep [`STUCK_BYTES`] waiting. One large event
+/// fills the socket of each of its watchers.
+const SHORT_CORK_BYTES: usize = 16 << 10;
+const STUCK_BYTES: usize = 8 << 20;
 const MAX_SPARES: usize = 16;
 
 thread_local! {
     /// Nearly every turn ends with all its bytes in the kernel, so a few buffers serve the thread.
     static SPARES: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+    /// The sum of the corks' `stuck`.
+    static STUCK: Cell<usize> = const { Cell::new(0) };
 }
 
 /// A plain or TLS stream.
@@ -122,15 +128,33 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         // The write would fail, and end the connection out of turn.
         ready!(self.poll_turn_to_end(cx));
-        let written = ready!(Pin::new(&mut self.io).poll_write(cx, bytes))?;
+        let io = Pin::new(&mut self.io);
+        let written = ready!(match slices {
+            // A plain send costs the kernel less.
+            [only] => io.poll_write(cx, only),
+            _ => io.poll_write_vectored(cx, slices),
+        })?;
         self.connection.shard.load().bytes_sent.add(written as u64);
         Poll::Ready(Ok(written))
+    }
+
+    /// Otherwise hyper copies each reply into a buffer that the connection then keeps.
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -153,7 +177,22 @@ struct Corked {
     written: usize,
     /// TLS may still hold bytes that it has accepted.
     needs_flush: bool,
+    /// The bytes that wait for room in the socket, in `held` or in TLS.
+    stuck: usize,
     probe: BandwidthProbe,
+}
+
+impl Corked {
+    fn set_stuck(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.stuck, bytes);
+        STUCK.set(STUCK.get() - before + bytes);
+    }
+}
+
+impl Drop for Corked {
+    fn drop(&mut self) {
+        self.set_stuck(0);
+    }
 }
 
 impl Cork {
@@ -163,6 +202,7 @@ impl Cork {
             held: Vec::new(),
             written: 0,
             needs_flush: false,
+            stuck: 0,
             probe: BandwidthProbe::default(),
         })))
     }
@@ -170,6 +210,7 @@ impl Cork {
     /// Sends everything that has been written.
     pub fn poll_draw(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let corked = &mut *self.0.borrow_mut();
+        corked.set_stuck(corked.stuck.max(corked.held.len()));
         while corked.written < corked.held.len() {
             let rest = &corked.held[corked.written..];
             corked.needs_flush = true;
@@ -190,6 +231,7 @@ impl Cork {
             ready!(Pin::new(&mut corked.socket).poll_flush(cx))?;
             corked.needs_flush = false;
         }
+        corked.set_stuck(0);
         Poll::Ready(Ok(()))
     }
 }
@@ -218,7 +260,11 @@ impl AsyncWrite for Cork {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if self.0.borrow().held.len() >= CORK_BYTES {
+        let limit = match STUCK.get() {
+            ..STUCK_BYTES => CORK_BYTES,
+            _ => SHORT_CORK_BYTES,
+        };
+        if self.0.borrow().held.len() >= limit {
             ready!(self.poll_draw(cx))?;
         }
         let Corked { held, probe, .. } = &mut *self.0.borrow_mut();

@@ -257,7 +257,10 @@ async fn read_history(shard: Rc<Shard>, fetch: Fetch) -> Result<Fetched, Status>
             .workers
             .run(length, move || history.read(&query));
         match read.await? {
-            Ok(page) => return Ok(Ok(page)),
+            Ok(mut page) => {
+                shard.hub.borrow_mut().share(&mut page);
+                return Ok(Ok(page));
+            }
             Err(HistoryError::Compacted { oldest }) => return Ok(Err(oldest)),
             Err(HistoryError::Missing) if started.elapsed() < GAP_PATIENCE => {
                 tokio::time::sleep(GAP_RETRY).await;

@@ -21,7 +21,9 @@ use tidewater_node::{Node, Role};
 pub(crate) use self::calls::Calls;
 use crate::{
     front::load::{Figure, ShardLoad},
+    logging,
     server::Server,
+    summary::Summary,
 };
 
 /// Expiry lag is measured over this many samples, a second apart.
@@ -50,10 +52,8 @@ pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
     let mut samples: VecDeque<(Instant, Duration)> = VecDeque::new();
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let (clock, is_running) = {
-            let state = server.node.state();
-            (state.lease_clock(), state.needs_ticks())
-        };
+        let clock = server.summary().await.lease_clock;
+        let (clock, is_running) = (clock.unwrap_or_default(), clock.is_some());
         // With no lease alive the clock rests, and delays nothing.
         if !is_running {
             samples.clear();
@@ -76,9 +76,9 @@ pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
 }
 
 /// Prometheus's text format. Counting open files takes milliseconds, so keep this off a shard.
-pub(crate) fn render(server: &Server) -> String {
+pub(crate) fn render(server: &Server, summary: &Summary) -> String {
     let mut readings = Readings(Registry::default());
-    readings.of_node(server);
+    readings.of_node(server, summary);
     readings.of_front_end(server);
     readings.of_process(server.metrics.started);
     let mut text = String::new();
@@ -93,7 +93,7 @@ struct Readings(Registry);
 
 #[rustfmt::skip]
 impl Readings {
-    fn of_node(&mut self, server: &Server) {
+    fn of_node(&mut self, server: &Server, summary: &Summary) {
         let status = server.node.status();
         let role = status.health.role;
         self.flag("etcd_server_has_leader", "Whether this node knows of a leader", status.health.leader.is_some());
@@ -113,15 +113,12 @@ impl Readings {
         self.millis("tidewater_apply_lag_seconds", "How long committed entries last waited to be applied", status.apply_lag.as_millis() as u64);
         self.millis("tidewater_expiry_lag_seconds", "How far the lease clock lately fell behind real time", server.metrics.expiry_lag_ms.get());
 
-        let (revision, live_bytes, keys, leases) = {
-            let state = server.node.state();
-            (state.revision(), state.live_bytes(), state.key_count(), state.lease_count())
-        };
+        let Summary { live_bytes, keys, leases, .. } = *summary;
         self.gauge("etcd_mvcc_db_total_size_in_bytes", "Live data, which counts against the quota", live_bytes);
         self.gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Live data", live_bytes);
-        self.gauge("tidewater_revision", "The latest revision applied here", revision.0 as u64);
-        self.gauge("tidewater_keys", "Live keys", keys as u64);
-        self.gauge("tidewater_leases", "Live leases", leases as u64);
+        self.gauge("tidewater_revision", "The latest revision applied here", server.node.revision().0 as u64);
+        self.gauge("tidewater_keys", "Live keys", keys);
+        self.gauge("tidewater_leases", "Live leases", leases);
     }
 
     fn of_front_end(&mut self, server: &Server) {
@@ -149,6 +146,7 @@ impl Readings {
 
     fn of_process(&mut self, started: SystemTime) {
         self.0.register("process_cpu_seconds", "CPU time used", ConstCounter::new(process::cpu_seconds()));
+        self.counter("tidewater_log_lines_dropped", "Log lines that an output did not take", logging::dropped_lines());
         for (name, help, value) in [
             ("process_start_time_seconds", "When the node started", started.duration_since(SystemTime::UNIX_EPOCH).ok().map(|since| since.as_secs())),
             ("process_resident_memory_bytes", "Resident memory", process::resident_bytes()),

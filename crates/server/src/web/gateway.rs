@@ -4,17 +4,19 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, stream};
-use http::{HeaderMap, HeaderName, Request, Response, StatusCode, header::RETRY_AFTER};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Frame, Incoming};
+use http::{
+    HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode, header::RETRY_AFTER,
+};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 use serde_json::json;
 use tidewater_wire::{Code, Method, MethodKind, Status, frame::Deframer};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
-use super::{Body, JSON, json, objects::Objects, page, whole};
+use super::{Body, JSON, RequestBody, json, objects::Objects, page, whole};
 use crate::{
     api,
-    call::{Call, Chunk, Inbound, MetadataNames, Outbound},
+    call::{Buffered, Call, Chunk, Inbound, MetadataNames, Outbound},
     front::{connection::Connection, workers::Length},
     server::Server,
 };
@@ -24,6 +26,8 @@ static METADATA: MetadataNames = MetadataNames {
     require_leader: HeaderName::from_static("grpc-metadata-hasleader"),
 };
 const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
+/// Without it nginx holds a stream's messages back until they fill its buffer.
+const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 
 /// How long a request may pause in the middle of an object.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -31,9 +35,12 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REPLY_BYTES: usize = 128 << 20;
 /// Anything longer is translated on a worker, where it cannot hold up renewals.
 const INLINE_BYTES: usize = 32 << 10;
-/// A longer reply needs one of [`LARGE_REPLIES`].
-const SMALL_REPLY_BYTES: usize = 256 << 10;
-static LARGE_REPLIES: Semaphore = Semaphore::const_new(4);
+/// A longer reply draws its length from [`REPLY_BYTES`] before it is gathered, since one event
+/// may be owed to thousands of watchers at once.
+const SMALL_REPLY_BYTES: usize = 32 << 10;
+static REPLY_BYTES: Semaphore = Semaphore::const_new(4 * MOST_DRAWN_BYTES);
+/// So that no one reply keeps all others waiting.
+const MOST_DRAWN_BYTES: usize = 16 << 20;
 
 const CUT_SHORT: Status =
     Status::constant(Code::InvalidArgument, "bad JSON request: it was cut short");
@@ -45,10 +52,13 @@ const TOO_LONG: Status = Status::constant(
 pub(super) async fn respond(
     connection: &Rc<Connection>,
     method: Method,
-    request: Request<Incoming>,
+    request: Request<RequestBody>,
 ) -> Response<Body> {
     let (head, body) = request.into_parts();
-    let call = Call::new(Rc::clone(connection), method, &head.headers, &METADATA);
+    let call = match Call::new(Rc::clone(connection), method, &head.headers, &METADATA) {
+        Ok(call) => call,
+        Err(status) => return failure(method, &status),
+    };
 
     // Base64 takes four bytes for three.
     let max_len = call.server().config.limits.max_message_bytes() / 3 * 4;
@@ -56,6 +66,7 @@ pub(super) async fn respond(
         method,
         body,
         objects: Objects::new(max_len),
+        buffered: Buffered::on(connection),
         is_first: true,
         server: Arc::clone(call.server()),
     };
@@ -88,19 +99,20 @@ pub(super) async fn respond(
             let frames = stream::iter(first)
                 .chain(rest)
                 .map(|reply| Ok(Frame::data(reply)));
-            page(
-                StatusCode::OK,
-                JSON,
-                Box::pin(StreamBody::new(frames)) as Body,
-            )
+            let body = Box::pin(StreamBody::new(frames)) as Body;
+            let mut response = page(StatusCode::OK, JSON, body);
+            let unbuffered = HeaderValue::from_static("no");
+            response.headers_mut().insert(PROXY_BUFFERING, unbuffered);
+            response
         }
     }
 }
 
 struct Requests {
     method: Method,
-    body: Incoming,
+    body: RequestBody,
     objects: Objects,
+    buffered: Buffered,
     is_first: bool,
     server: Arc<Server>,
 }
@@ -111,6 +123,7 @@ impl Requests {
         let needs_one = is_first && self.method.kind() != MethodKind::Bidi;
         loop {
             if let Some(object) = self.objects.next_object()? {
+                self.buffered.set(0);
                 let method = self.method;
                 return translate(&self.server, object, move |object| {
                     json::request_from_json(method, &object)
@@ -118,15 +131,19 @@ impl Requests {
                 .await
                 .map(Some);
             }
-            let frame = if self.objects.is_empty() && !needs_one {
-                self.body.frame().await
+            let data = if self.objects.is_empty() && !needs_one {
+                self.body.next().await
             } else {
-                tokio::time::timeout(BODY_TIMEOUT, self.body.frame())
+                tokio::time::timeout(BODY_TIMEOUT, self.body.next())
                     .await
                     .map_err(|_| CUT_SHORT)?
             };
-            match frame {
-                Some(Ok(frame)) => self.objects.push(&frame.into_data().unwrap_or_default()),
+            match data {
+                Some(Ok(data)) => {
+                    // Base64 is longer than the largest message, which the budget is counted in.
+                    self.buffered.add(data.len() / 4 * 3)?;
+                    self.objects.push(&data);
+                }
                 // An empty body is a request with no fields.
                 None if self.objects.is_empty() => return Ok(needs_one.then(Bytes::new)),
                 None | Some(Err(_)) => return Err(CUT_SHORT),
@@ -157,19 +174,23 @@ impl AsRef<[u8]> for HeldReply {
 impl Replies {
     /// The next reply as JSON, or `None` when the call has ended well.
     async fn next(&mut self) -> Result<Option<Bytes>, Status> {
-        let (mut received, mut permit) = (0, None);
+        let mut permit = None;
         let message = loop {
+            let len = self.deframer.next_len().map_err(|_| TOO_LONG)?;
+            if let Some(len) = len.filter(|&len| len > SMALL_REPLY_BYTES && permit.is_none()) {
+                let drawn = len.min(MOST_DRAWN_BYTES) as u32;
+                permit = REPLY_BYTES.acquire_many(drawn).await.ok();
+            }
             if let Some(message) = self.deframer.next_message().map_err(|_| TOO_LONG)? {
                 break message;
-            }
-            if received > SMALL_REPLY_BYTES && permit.is_none() {
-                permit = LARGE_REPLIES.acquire().await.ok();
             }
             let Some(mut chunk) = self.chunks.recv().await.transpose()? else {
                 return Ok(None);
             };
-            received += chunk.remaining();
-            self.deframer.push(chunk.copy_to_bytes(chunk.remaining()));
+            // Part by part, so that what is shared with other calls is not copied.
+            while chunk.has_remaining() {
+                self.deframer.push(chunk.copy_to_bytes(chunk.chunk().len()));
+            }
         };
         let method = self.method;
         let json = translate(&self.server, message, move |message| {

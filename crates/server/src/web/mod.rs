@@ -1,7 +1,8 @@
-//! HTTP/1.1 on the client port: the JSON gateway, health checks and metrics.
+//! What the client port serves beside gRPC, over HTTP/1 or HTTP/2: the JSON gateway, health checks and metrics.
 
 mod browser;
 mod gateway;
+pub(crate) mod http2;
 pub(crate) mod json;
 pub(crate) mod monitoring_port;
 pub(crate) mod objects;
@@ -10,14 +11,16 @@ mod probes;
 use std::{
     convert::Infallible,
     future::poll_fn,
+    io,
     pin::{Pin, pin},
     rc::Rc,
     time::Duration,
 };
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream::LocalBoxStream};
 use http::{HeaderValue, Method, Request, Response, StatusCode, header::CONTENT_TYPE};
-use http_body_util::Full;
+use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 
@@ -34,10 +37,17 @@ const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 const BUFFER_BYTES: usize = 64 << 10;
 
 type Body = Pin<Box<dyn hyper::body::Body<Data = Bytes, Error = Infallible>>>;
+type RequestBody = LocalBoxStream<'static, io::Result<Bytes>>;
 
 pub(crate) async fn serve(connection: Rc<Connection>, socket: Socket) {
-    let service =
-        service_fn(|request| async { Ok::<_, Infallible>(route(&connection, request).await) });
+    let service = service_fn(|request: Request<Incoming>| async {
+        let request = request.map(|body| {
+            body.into_data_stream()
+                .map_err(io::Error::other)
+                .boxed_local()
+        });
+        Ok::<_, Infallible>(route(&connection, request).await)
+    });
     let mut serving = pin!(http1().serve_connection(TokioIo::new(socket), service));
     loop {
         let driving = poll_fn(|cx| {
@@ -65,7 +75,7 @@ fn http1() -> http1::Builder {
     builder
 }
 
-async fn route(connection: &Rc<Connection>, request: Request<Incoming>) -> Response<Body> {
+async fn route(connection: &Rc<Connection>, request: Request<RequestBody>) -> Response<Body> {
     let server = &connection.shard.server;
     let config = &server.config.gateway;
     let for_browser = match browser::check(config, request.headers(), connection.is_tls) {

@@ -102,7 +102,7 @@ impl<T> Hub<T> {
             let current = matches!(watch.position, Position::Waiting(_)) && watch.sent <= self.head;
             if std::mem::replace(&mut watch.idle, true) && current && watch.options.progress_notify
             {
-                out.progress(watch.id, self.head);
+                watch.notify(self.head, out);
             }
         }
     }
@@ -123,6 +123,9 @@ impl<T> Hub<T> {
         if watch.sent < self.head {
             self.streams[stream.0].owed.push_back(slot);
         } else {
+            if watch.needs_reminder(self.horizon) {
+                watch.notify(self.head, out);
+            }
             let waiting = &mut self.groups[watch.group].waiting;
             watch.position = Position::Waiting(waiting.len());
             waiting.push(slot);
@@ -154,7 +157,7 @@ impl<T> Hub<T> {
             end += 1;
         }
         let changes = latest.range(start..end).map(|(_, change)| change);
-        watch.idle &= !out.events(watch.id, watch.options, changes);
+        watch.note_events(out.events(watch.id, watch.options, changes));
         watch.sent = if end < latest.len() {
             revision_at(end - 1)
         } else {
@@ -170,7 +173,7 @@ impl<T> Hub<T> {
             .changes
             .iter()
             .take(page.changes.len().saturating_sub(dropped.into()));
-        watch.idle &= !out.events(watch.id, watch.options, changes);
+        watch.note_events(out.events(watch.id, watch.options, changes));
         watch.sent = page.through;
     }
 

@@ -89,25 +89,51 @@ impl<T> Hub<T> {
     }
 
     /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
-    fn mark(&mut self, group: GroupId, current_through: Revision) {
-        let group = &mut self.groups[group];
+    fn mark(&mut self, id: GroupId, current_through: Revision) {
+        let group = &mut self.groups[id];
         let lane =
             if group.members <= DIRECT_GROUP_MEMBERS && matches!(group.range, KeyRange::Key(_)) {
                 Lane::Direct
             } else {
                 Lane::FanOut
             };
-        for slot in group.waiting.drain(..) {
-            let watch = &mut self.watches[slot];
-            // Moving the cursor over the quiet stretch keeps an idle watch ahead of compaction.
-            watch.sent = watch.sent.max(current_through);
-            watch.position = Position::Queued;
-            let stream = &mut self.streams[watch.stream.0];
-            stream.owed.push_back(slot);
-            if stream.due != Some(lane) && stream.due != Some(Lane::Direct) {
-                stream.due = Some(lane);
-                self.due[lane as usize].push_back(watch.stream);
+        let mut waiting = std::mem::take(&mut group.waiting);
+        for slot in waiting.drain(..) {
+            self.queue(slot, current_through, lane);
+        }
+        self.groups[id].waiting = waiting;
+    }
+
+    /// Marks the watches whose clients would resume from before `horizon`, which compaction is
+    /// nearing. [`Hub::fill`] sends each a progress notice once it is current.
+    pub fn remind_before(&mut self, horizon: Revision) {
+        let horizon = horizon.min(self.head);
+        if horizon <= self.horizon {
+            return;
+        }
+        self.horizon = horizon;
+        for slot in 0..self.watches.capacity() {
+            if let Some(watch) = self.watches.get(slot)
+                && watch.needs_reminder(horizon)
+                && let Position::Waiting(index) = watch.position
+            {
+                self.stop_waiting(watch.group, index);
+                self.queue(slot, self.head, Lane::FanOut);
             }
+        }
+    }
+
+    #[inline]
+    fn queue(&mut self, slot: usize, current_through: Revision, lane: Lane) {
+        let watch = &mut self.watches[slot];
+        // Moving the cursor over the quiet stretch keeps an idle watch ahead of compaction.
+        watch.sent = watch.sent.max(current_through);
+        watch.position = Position::Queued;
+        let stream = &mut self.streams[watch.stream.0];
+        stream.owed.push_back(slot);
+        if stream.due != Some(lane) && stream.due != Some(Lane::Direct) {
+            stream.due = Some(lane);
+            self.due[lane as usize].push_back(watch.stream);
         }
     }
 }

@@ -1,0 +1,45 @@
+//! Keeps the place from which a quiet watch would resume ahead of automatic compaction.
+//!
+//! A client resumes after the last revision that it was told of. If its keys are quiet for longer
+//! than history is kept, that revision is compacted, and the next broken connection ends a watch
+//! that has missed nothing. A node that is killed cannot send a last word, so the client is told
+//! beforehand: once its place has used up half of the retention.
+
+use std::{rc::Rc, time::Duration};
+
+use tidewater_node::Retention;
+use tidewater_storage::History;
+use tidewater_wire::Revision;
+
+use super::shard::Shard;
+
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+/// A retention of a few seconds is looked at this many times.
+const CHECKS_PER_RETENTION: u32 = 16;
+
+pub(super) async fn run(shard: Rc<Shard>) {
+    let retention = shard.server.config.node.retention;
+    let pause = retention.age.map_or(LONGEST_PAUSE, |age| {
+        (age / CHECKS_PER_RETENTION).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+    });
+    loop {
+        tokio::time::sleep(pause).await;
+        if let Some(horizon) = halfway(shard.node().history(), retention) {
+            shard.hub.borrow_mut().remind_before(horizon);
+            shard.wake_due();
+        }
+    }
+}
+
+/// Where history would start under half of `retention`.
+fn halfway(history: &History, retention: Retention) -> Option<Revision> {
+    let by_age = retention.age.and_then(|age| history.revision_aged(age / 2));
+    let by_count = retention
+        .revisions
+        .map(|count| Revision(history.head().0.saturating_sub_unsigned(count / 2)));
+    let by_size = retention
+        .disk_bytes
+        .and_then(|bytes| history.revision_within(bytes / 2));
+    by_age.max(by_count).max(by_size)
+}
