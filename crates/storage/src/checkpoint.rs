@@ -24,7 +24,6 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const SUFFIX: &str = ".checkpoint";
-const SET_ASIDE_SUFFIX: &str = ".damaged";
 
 /// The checkpoints in one folder.
 pub struct Checkpoints {
@@ -76,17 +75,14 @@ impl Checkpoints {
     /// copy, if the cause is a bug that every node has.
     pub fn set_aside(&self) -> Result<()> {
         for name in self.indexes()?.into_iter().map(name) {
-            self.disk
-                .rename(&name, &format!("{name}{SET_ASIDE_SUFFIX}"))?;
+            files::set_aside(&*self.disk, &name)?;
         }
         self.disk.sync_folder()
     }
 
     /// Removes what was set aside.
     pub fn remove_set_aside(&self) -> Result<()> {
-        let names = self.disk.list()?;
-        let mut set_aside = names.iter().filter(|name| name.ends_with(SET_ASIDE_SUFFIX));
-        set_aside.try_for_each(|name| files::remove_gently(&*self.disk, name))
+        files::remove_set_aside(&*self.disk)
     }
 
     /// Removes the checkpoints before `index`. One that is open, say for a transfer, is left for
@@ -153,6 +149,19 @@ impl Checkpoint {
 
     pub fn chunk_count(&self) -> usize {
         self.chunks.len()
+    }
+
+    /// Checks a chunk as the device has it, or for any higher number the rest of the file.
+    pub fn scrub(&self, number: usize) -> Result<()> {
+        if let Some(chunk) = self.chunks.get(number) {
+            self.file.distrust_cache(chunk.offset, chunk.len);
+            return self.read_chunk(number).map(drop);
+        }
+        let footer = self.chunks.last().map_or(0, |chunk| chunk.end());
+        self.file.distrust_cache(0, PREAMBLE_BYTES as u64);
+        self.file
+            .distrust_cache(footer, self.size.saturating_sub(footer));
+        files::read_footer(&*self.file, FORMAT, self.index.0, |_| Some(()))
     }
 
     /// Reads and checks one chunk.

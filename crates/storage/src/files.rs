@@ -14,6 +14,7 @@ use crate::{
 };
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+pub(crate) const SET_ASIDE_SUFFIX: &str = ".damaged";
 /// The most in one write. The kernel may find and clear its pages without letting go of the core.
 const PIECE_BYTES: usize = 128 << 10;
 /// The most that a log sync can find queued ahead of it from one file being written.
@@ -48,6 +49,14 @@ pub fn read_small_file(disk: &Arc<dyn Disk>, name: &str) -> Result<Option<Vec<u8
         Some(contents) => Ok(Some(contents.to_vec())),
         None => Err(StorageError::damaged(file.path(), "its checksum is wrong")),
     }
+}
+
+/// [`read_small_file`] from the device rather than the cache.
+pub fn scrub_small_file(disk: &Arc<dyn Disk>, name: &str) -> Result<Option<Vec<u8>>> {
+    if let Ok(file) = disk.open(name) {
+        file.distrust_cache(0, file.size()?);
+    }
+    read_small_file(disk, name)
 }
 
 /// Where some bytes are in a file.
@@ -215,6 +224,17 @@ pub(crate) fn read_footer<T>(
 
 pub(crate) fn temporary(name: &str) -> String {
     format!("{name}{TEMPORARY_SUFFIX}")
+}
+
+/// Hides a file under another name. The caller syncs the folder.
+pub(crate) fn set_aside(disk: &dyn Disk, name: &str) -> Result<()> {
+    disk.rename(name, &format!("{name}{SET_ASIDE_SUFFIX}"))
+}
+
+pub(crate) fn remove_set_aside(disk: &dyn Disk) -> Result<()> {
+    let names = disk.list()?;
+    let mut set_aside = names.iter().filter(|name| name.ends_with(SET_ASIDE_SUFFIX));
+    set_aside.try_for_each(|name| remove_gently(disk, name))
 }
 
 /// Removes a file of any size. Whoever still has it open sees it shrink.

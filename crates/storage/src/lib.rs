@@ -16,8 +16,10 @@ mod log;
 pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
 #[cfg(feature = "sim")]
 pub use disk::MemDisk;
-pub use disk::{Birthmark, Disk, DiskFile, FolderLock, RealDisk};
+pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Overlay, RealDisk};
 pub use error::StorageError;
-pub use files::{Pace, read_small_file, write_small_file};
+pub use files::{Pace, read_small_file, scrub_small_file, write_small_file};
 pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};
-pub use log::{Entry, HardState, Log, LogKeeper, LogOptions, LogReader, Position};
+pub use log::{
+    DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,
+};

@@ -337,6 +337,10 @@ impl Disk for MemDisk {
         Ok(self.volume.lock().available_bytes())
     }
 
+    fn capacity_bytes(&self) -> Result<u64> {
+        Ok(self.volume.lock().capacity.unwrap_or(u64::MAX))
+    }
+
     fn birthmark(&self) -> Result<Birthmark> {
         let inode = checksum(self.prefix.as_bytes(), 0);
         Ok(self.volume.lock().birthmark(inode))

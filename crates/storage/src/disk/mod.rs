@@ -5,12 +5,14 @@
 
 #[cfg(feature = "sim")]
 mod memory;
+mod overlay;
 mod real;
 
 use std::sync::Arc;
 
 #[cfg(feature = "sim")]
 pub use memory::MemDisk;
+pub use overlay::Overlay;
 pub use real::RealDisk;
 
 use crate::error::Result;
@@ -52,6 +54,8 @@ pub trait Disk: Send + Sync {
     /// Fails with [`StorageError::Locked`](crate::StorageError::Locked) if another holds it.
     fn lock(&self) -> Result<FolderLock>;
     fn available_bytes(&self) -> Result<u64>;
+    /// The size of the file system.
+    fn capacity_bytes(&self) -> Result<u64>;
     fn birthmark(&self) -> Result<Birthmark>;
     /// Leaves the core and the device to others for a moment.
     fn give_way(&self) {}
@@ -72,6 +76,8 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> Result<()>;
     /// Hints that the first `len` bytes need not stay in memory.
     fn uncache(&self, _len: u64) {}
+    /// Hints that the next read of these bytes should come from the device, and read no others.
+    fn distrust_cache(&self, _offset: u64, _len: u64) {}
 
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();

@@ -11,7 +11,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, Dir, FileType, Mode, OFlags},
+    fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags},
     io::Errno,
 };
 
@@ -39,6 +39,8 @@ pub struct RealDisk {
     path: PathBuf,
     /// Every name is looked up in this.
     folder: File,
+    /// How files are opened: for reading and writing, or only for reading.
+    access: OFlags,
 }
 
 impl RealDisk {
@@ -56,8 +58,22 @@ impl RealDisk {
         for parent in path.ancestors().skip(1).take(missing) {
             at(parent, File::open(parent).and_then(|file| file.sync_all()))?;
         }
+        Self::open_existing(path, OFlags::RDWR)
+    }
+
+    /// Opens a folder that may be on a read-only volume, and creates no folder in it. To use it
+    /// as a node would, put an [`Overlay`](super::Overlay) on it.
+    pub fn read_only(path: impl AsRef<Path>) -> Result<Arc<dyn Disk>> {
+        Self::open_existing(path.as_ref().to_owned(), OFlags::RDONLY)
+    }
+
+    fn open_existing(path: PathBuf, access: OFlags) -> Result<Arc<dyn Disk>> {
         let folder = at(&path, File::open(&path))?;
-        Ok(Arc::new(Self { path, folder }))
+        Ok(Arc::new(Self {
+            path,
+            folder,
+            access,
+        }))
     }
 
     fn open_at(&self, name: &str, flags: OFlags) -> Result<File> {
@@ -76,12 +92,19 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn folder(&self, name: &str) -> Result<Arc<dyn Disk>> {
         let path = self.path.join(name);
-        match rustix::fs::mkdirat(&self.folder, name, Mode::from_raw_mode(FOLDER_MODE)) {
-            Err(Errno::EXIST) => {}
-            made => at(&path, made).and_then(|()| self.sync_folder())?,
+        let access = self.access;
+        if access != OFlags::RDONLY {
+            match rustix::fs::mkdirat(&self.folder, name, Mode::from_raw_mode(FOLDER_MODE)) {
+                Err(Errno::EXIST) => {}
+                made => at(&path, made).and_then(|()| self.sync_folder())?,
+            }
         }
         let folder = self.open_at(name, OFlags::DIRECTORY)?;
-        Ok(Arc::new(Self { path, folder }))
+        Ok(Arc::new(Self {
+            path,
+            folder,
+            access,
+        }))
     }
 
     fn create(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
@@ -89,7 +112,7 @@ impl Disk for RealDisk {
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
-        self.open_file(name, OFlags::RDWR)
+        self.open_file(name, self.access)
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
@@ -147,6 +170,11 @@ impl Disk for RealDisk {
         at(&self.path, stats).map(|stats| stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
+    fn capacity_bytes(&self) -> Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.folder);
+        at(&self.path, stats).map(|stats| stats.f_blocks.saturating_mul(stats.f_frsize))
+    }
+
     fn birthmark(&self) -> Result<Birthmark> {
         at(&self.path, birthmark(&self.folder))
     }
@@ -201,7 +229,20 @@ impl DiskFile for RealFile {
     fn uncache(&self, len: u64) {
         // A hint that fails costs only memory.
         if let len @ Some(_) = NonZero::new(len) {
-            let _ = rustix::fs::fadvise(&self.file, 0, len, rustix::fs::Advice::DontNeed);
+            let _ = rustix::fs::fadvise(&self.file, 0, len, Advice::DontNeed);
+        }
+    }
+
+    fn distrust_cache(&self, offset: u64, len: u64) {
+        // The kernel drops only whole pages. Reading ahead would cache the file in larger units,
+        // which a recycled log segment would pay for at each sync.
+        let page = rustix::param::page_size() as u64;
+        let (start, end) = (
+            offset - offset % page,
+            (offset + len).next_multiple_of(page),
+        );
+        for advice in [Advice::Random, Advice::DontNeed] {
+            let _ = rustix::fs::fadvise(&self.file, start, NonZero::new(end - start), advice);
         }
     }
 }

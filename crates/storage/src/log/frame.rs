@@ -17,7 +17,7 @@ use crate::{
     error::{Result, StorageError},
 };
 
-const FORMAT: Format = Format {
+pub(super) const FORMAT: Format = Format {
     magic: *b"tidewater-lg",
     version: 1,
 };
@@ -35,6 +35,9 @@ pub(super) struct SegmentId {
 }
 
 impl SegmentId {
+    /// For a frame that is kept outside any segment.
+    pub const NONE: Self = Self { number: 0, salt: 0 };
+
     pub fn name(number: u64) -> String {
         format!("{number:020}{SUFFIX}")
     }
@@ -57,6 +60,11 @@ impl SegmentId {
             .and_then(|block| Decoder(codec::open_block(block, number)?).fixed())
             .map(|salt| Self { number, salt })
             .ok_or_else(|| StorageError::damaged(path, "its header is wrong"))
+    }
+
+    /// What stands where the salt should, in a header that may be damaged.
+    pub fn unchecked_salt(file: &[u8]) -> Option<u64> {
+        Decoder(file.get(PREAMBLE_BYTES..)?).fixed()
     }
 
     fn seed(self, offset: u64) -> u64 {

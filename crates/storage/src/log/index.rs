@@ -1,12 +1,12 @@
 //! Where each durable entry is. Recovery and the writer both build this by applying frames.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use tidewater_wire::{LogIndex, Term};
 
 use super::{
     Position,
-    frame::{Frame, SegmentId},
+    frame::{Frame, SegmentId, Summary},
 };
 use crate::files::Extent;
 
@@ -32,6 +32,14 @@ pub(super) struct Index {
 }
 
 impl Index {
+    pub fn without_entries(summary: &Summary) -> Self {
+        Self {
+            base: summary.base,
+            last: summary.last,
+            ..Self::default()
+        }
+    }
+
     pub fn apply(&mut self, frame: &Frame, segment: SegmentId, extent: Extent) {
         (self.base, self.last) = (frame.summary.base, frame.summary.last);
         let replaced = match frame.entries.first() {
@@ -103,12 +111,17 @@ impl Index {
         self.spans.front().map(|span| span.segment.number)
     }
 
-    /// If the frames with the oldest entries were never applied: the base that the rest allow.
-    pub fn base_after_missing_entries(&self) -> Option<Position> {
-        match self.spans.front() {
-            None => (self.base.index < self.last.index).then_some(self.last),
-            Some(span) if span.first <= self.base.index.next() => None,
-            Some(_) => self.terms.first().copied(),
-        }
+    /// The entries whose frames have been applied.
+    pub fn held(&self) -> Option<RangeInclusive<LogIndex>> {
+        let first = self.spans.front()?.first.max(self.base.index.next());
+        Some(first..=self.last.index).filter(|held| !held.is_empty())
+    }
+
+    /// Whether that is all of them.
+    pub fn is_whole(&self) -> bool {
+        let first = self
+            .held()
+            .map_or(self.last.index.next(), |held| *held.start());
+        first == self.base.index.next()
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{LogOptions, frame::SegmentId};
+use super::{LogOptions, frame::SegmentId, mark::Mark};
 use crate::{Disk, DiskFile, error::Result, files};
 
 /// Spares made from zeroes. They are also what the log lives on when the disk has filled up.
@@ -36,6 +36,7 @@ pub(super) struct Segments {
     /// The next segment's number. Held while it is being used, so that spares stay in order.
     next_number: Mutex<u64>,
     maintaining: Mutex<()>,
+    mark: Arc<Mark>,
 }
 
 #[derive(Default)]
@@ -50,11 +51,12 @@ pub(super) struct Lists {
 }
 
 impl LogKeeper {
-    /// Recycles or removes trimmed segments, and prepares spares. It may block for a while.
-    /// Without it the log still works, but more slowly, and never shrinks.
+    /// Syncs the mark, recycles or removes trimmed segments, and prepares spares. It may block for
+    /// a while. Without it the log still works, but more slowly, and never shrinks.
     pub fn maintain(&self) -> Result<()> {
         let segments = &*self.0;
         let _alone = segments.maintaining.lock();
+        segments.mark.sync_if_due()?;
         let scratch = files::temporary("spare");
         // Oldest first, and each one durably: a hole among the segments would be damage.
         while let Some(number) = segments.oldest_unneeded() {
@@ -93,13 +95,20 @@ impl LogKeeper {
 }
 
 impl Segments {
-    pub fn new(disk: Arc<dyn Disk>, options: LogOptions, lists: Lists, next_number: u64) -> Self {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        options: LogOptions,
+        lists: Lists,
+        next_number: u64,
+        mark: Arc<Mark>,
+    ) -> Self {
         Self {
             disk,
             options,
             lists: Mutex::new(lists),
             next_number: Mutex::new(next_number),
             maintaining: Mutex::default(),
+            mark,
         }
     }
 

@@ -10,11 +10,13 @@
 //! frame 9: entries 11-11 (term 3)     the log ends 10 11'
 //! ```
 //!
-//! [`recovery`] has the table of what can be found at start-up.
+//! [`recovery`] has the table of what can be found at start-up, and [`damaged`] repairs it.
 
+mod damaged;
 mod frame;
 mod index;
 mod keeper;
+mod mark;
 mod reader;
 mod recovery;
 
@@ -24,19 +26,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::RwLock;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+pub use self::{
+    damaged::{DamagedLog, LogGap},
+    keeper::LogKeeper,
+    reader::LogReader,
+};
 use self::{
     frame::{ALIGNMENT, FIRST_FRAME_OFFSET, Frame, SegmentId},
     keeper::{Lists, OpenSegment, Segments},
-    recovery::{Mark, Survey},
+    mark::Mark,
+    recovery::{Run, Survey},
 };
-pub use self::{keeper::LogKeeper, reader::LogReader};
 use crate::{
     Disk,
     error::{Result, StorageError},
-    files::Extent,
+    files::{self, Extent},
 };
 
 /// The writing end of the log. Its accessors include changes that are not yet synced.
@@ -47,7 +53,7 @@ pub struct Log {
     has_failed: bool,
     /// The segment being written, and where its next frame goes.
     active: Option<(OpenSegment, u64)>,
-    mark: Mark,
+    mark: Arc<Mark>,
     reader: LogReader,
     keeper: LogKeeper,
 }
@@ -84,7 +90,7 @@ pub struct HardState {
     pub commit: LogIndex,
     /// Opaque to storage, and repeated in every frame: keep it to a few dozen bytes.
     pub floor: Bytes,
-    /// Set by [`Log::salvage`]: entries or votes that this node acknowledged may be gone. It
+    /// Set by [`DamagedLog::give_up`]: entries or votes that this node acknowledged may be gone. It
     /// stays set, across restarts, until the caller stores a hard state without it.
     pub lost_entries: bool,
 }
@@ -107,38 +113,46 @@ impl Default for LogOptions {
 }
 
 impl Log {
-    /// Opens or creates the log, healing a torn tail. Damage to anything that was synced is
-    /// [`StorageError::Damaged`], and leaves the segments as they are.
+    /// Opens or creates the log, healing a torn tail and any damage that cost it nothing. Other
+    /// damage is [`StorageError::Damaged`], and leaves the segments as they are for [`DamagedLog`].
     pub fn open(disk: Arc<dyn Disk>, options: LogOptions) -> Result<Self> {
         let mut survey = Survey::take(&disk)?;
+        if let Some(damage) = survey.damage.take() {
+            let damaged = DamagedLog::new(survey, disk.clone(), options);
+            if !damaged.is_whole() {
+                return Err(damage);
+            }
+            tracing::warn!(%damage, "nothing that is needed was lost: rewriting the log");
+            damaged.rewrite()?;
+            survey = Survey::take(&disk)?;
+        }
         match survey.damage.take() {
             Some(damage) => Err(damage),
             None => Self::resume(disk, options, survey),
         }
     }
 
-    /// Opens a log that may be damaged, by dropping everything from the damage on and setting
-    /// [`HardState::lost_entries`]. Only for a node that has peers to get the entries from.
-    /// The base may move up if the oldest segment is gone.
+    /// Opens a log that may be damaged, giving up what cannot be read; see [`DamagedLog::give_up`].
     pub fn salvage(disk: Arc<dyn Disk>, options: LogOptions) -> Result<Self> {
-        let mut survey = Survey::take(&disk)?;
-        if survey.damage.is_none() {
-            return Self::resume(disk, options, survey);
+        let mut damaged = DamagedLog::open(disk.clone(), options)?;
+        if !damaged.is_whole() {
+            damaged.give_up(Position::default());
+            damaged.rewrite()?;
         }
-        survey.salvage(&disk)?;
-        let mut log = Self::resume(disk.clone(), options, survey)?;
-        log.is_dirty = true;
-        log.sync()?;
-        recovery::finish_salvage(&*disk)?;
-        Ok(log)
+        Self::open(disk, options)
     }
 
-    fn resume(disk: Arc<dyn Disk>, options: LogOptions, survey: Survey) -> Result<Self> {
+    fn resume(disk: Arc<dyn Disk>, options: LogOptions, mut survey: Survey) -> Result<Self> {
         let open = |id: SegmentId| {
             let file = disk.open(&SegmentId::name(id.number))?;
             Ok::<_, StorageError>(OpenSegment { id, file })
         };
-        let mark = Mark::open(&*disk)?;
+        // A crash came between a rewrite and its tidying.
+        for &number in &survey.obsolete {
+            files::set_aside(&*disk, &SegmentId::name(number))?;
+        }
+        let Run { index, summary, .. } = survey.runs.pop().expect("never empty");
+        let mark = Arc::new(Mark::open(&*disk)?);
         let mut active = None;
         if let Some(last) = survey.last_frame {
             // The frame may be only in the page cache, even marked clean by a failed sync.
@@ -146,7 +160,7 @@ impl Log {
             let (file, Extent { offset, len }) = (&segment.file, last.extent);
             file.write(offset, &file.read(offset, len as usize)?)?;
             file.sync()?;
-            mark.write(last.number);
+            mark.write(last.number, &summary);
             let next_offset = last.extent.end().next_multiple_of(ALIGNMENT as u64);
             active = Some((segment, next_offset));
         }
@@ -160,22 +174,24 @@ impl Log {
                 lists.spares.push_back(open(id)?);
             }
         }
-        let next_number = survey.segments.last().map_or(1, |id| id.number + 1);
-        let segments = Segments::new(disk.clone(), options, lists, next_number);
+        let segments = Segments::new(
+            disk.clone(),
+            options,
+            lists,
+            survey.next_segment,
+            mark.clone(),
+        );
         Ok(Self {
             pending: Frame {
                 number: survey.frame_count() + 1,
-                summary: survey.summary,
+                summary,
                 entries: Vec::new(),
             },
             is_dirty: false,
             has_failed: false,
             active,
             mark,
-            reader: LogReader {
-                disk,
-                index: Arc::new(RwLock::new(survey.index)),
-            },
+            reader: LogReader::new(disk, index),
             keeper: LogKeeper(Arc::new(segments)),
         })
     }
@@ -286,7 +302,7 @@ impl Log {
         let bytes = self.pending.encode(segment.id, *offset);
         segment.file.write(*offset, &bytes)?;
         segment.file.sync()?;
-        self.mark.write(self.pending.number);
+        self.mark.write(self.pending.number, &self.pending.summary);
 
         let extent = Extent {
             offset: *offset,

@@ -1,19 +1,20 @@
 //! Reads durable entries from any thread, without holding up the writer.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidewater_wire::{LogIndex, Term};
 
 use super::{
-    Entry, Position,
-    frame::{Frame, SegmentId},
+    Entry, LogGap, Position,
+    frame::{FIRST_FRAME_OFFSET, Frame, SegmentId},
     index::{Index, Span},
 };
 use crate::{
     Disk,
     error::{Result, StorageError},
+    files,
 };
 
 /// Bounds how long one read holds the index's lock, which the writer needs after each sync.
@@ -27,6 +28,15 @@ pub struct LogReader {
 }
 
 impl LogReader {
+    pub(super) fn new(disk: Arc<dyn Disk>, index: Index) -> Self {
+        let index = Arc::new(RwLock::new(index));
+        Self { disk, index }
+    }
+
+    pub(super) fn held(&self) -> Option<RangeInclusive<LogIndex>> {
+        self.index.read().held()
+    }
+
     /// The entry just before the first one kept.
     pub fn base(&self) -> Position {
         self.index.read().base
@@ -57,6 +67,73 @@ impl LogReader {
             Err(_) if !self.still_has(&spans[0].0, from) => self.read(from, through, max_bytes),
             result => result,
         }
+    }
+
+    /// The top of another log's gap: consecutive entries that end at `gap.through`, and about
+    /// `max_bytes` of them. Empty unless they are here, intact, and certainly the right ones.
+    pub fn supply(&self, gap: LogGap, max_bytes: usize) -> Vec<Entry> {
+        let spans = {
+            // One view for the match and the plan: the writer may replace entries at any time.
+            let index = self.index.read();
+            let held = index.held().filter(|held| held.contains(&gap.through));
+            let Some(held) = held.filter(|_| gap.is_matched(|at| index.term(at))) else {
+                return Vec::new();
+            };
+            let (mut spans, mut through, mut bytes) = (Vec::new(), gap.through, 0);
+            let is_wanted = |through| through > gap.after && held.contains(&through);
+            while is_wanted(through) && bytes < max_bytes && spans.len() < MAX_FRAMES_PER_READ {
+                let (span, _) = index.spans_from(through).next().expect("it is held");
+                let from = span.first.max(gap.after.next()).max(*held.start());
+                spans.push((span, from, through));
+                (through, bytes) = (LogIndex(from.0 - 1), bytes + span.extent.len as usize);
+            }
+            spans
+        };
+        let read = |(span, from, through)| {
+            let entries = self.read_spans(&[(span, through)], from, through, usize::MAX);
+            entries.ok()
+        };
+        let newest_first = spans.into_iter().map_while(read);
+        let mut room = max_bytes;
+        let mut entries: Vec<_> = (newest_first.flat_map(|entries| entries.into_iter().rev()))
+            .take_while(|entry| {
+                let left = room.saturating_sub(entry.data.len());
+                std::mem::replace(&mut room, left) > 0
+            })
+            .collect();
+        entries.reverse();
+        entries
+    }
+
+    /// Checks about `max_bytes` of the entries after `after`, as the device has them. Returns the
+    /// last that it looked at and the verdict, or `None` at the log's end.
+    pub fn scrub(&self, after: LogIndex, max_bytes: usize) -> Option<(LogIndex, Result<()>)> {
+        let from = after.max(self.base().index).next();
+        let mut spans = self.plan(from, LogIndex(u64::MAX), max_bytes);
+        let (first, _) = *spans.first()?;
+        spans.retain(|(span, _)| span.segment.number == first.segment.number);
+        let (last, through) = *spans.last()?;
+        let check = || {
+            let file = self.disk.open(&SegmentId::name(first.segment.number))?;
+            file.distrust_cache(0, FIRST_FRAME_OFFSET as u64);
+            let header = file.read(0, FIRST_FRAME_OFFSET)?;
+            SegmentId::decode(file.path(), first.segment.number, &header)?;
+            let (offset, len) = (first.extent.offset, last.extent.end() - first.extent.offset);
+            file.distrust_cache(offset, len);
+            file.read(offset, len as usize)?;
+            self.read_spans(&spans, from, through, usize::MAX).map(drop)
+        };
+        // A segment that was recycled under us is not damaged.
+        let verdict = check().or_else(|error| match self.still_has(&first, from) {
+            true => Err(error),
+            false => Ok(()),
+        });
+        Some((through, verdict))
+    }
+
+    /// Removes the segments that a repair set aside. This takes a while, so as not to stall the log.
+    pub fn remove_set_aside(&self) -> Result<()> {
+        files::remove_set_aside(&*self.disk)
     }
 
     fn plan(&self, from: LogIndex, through: LogIndex, max_bytes: usize) -> Vec<(Span, LogIndex)> {

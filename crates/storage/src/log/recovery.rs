@@ -2,59 +2,73 @@
 //!
 //! A frame is written only after the one before it was synced. So at most one frame is ever
 //! unsynced, and a bad frame was durable if anything shows that its sync finished. There are two
-//! witnesses: the header of any later frame, and the *mark*, a small file that is overwritten
-//! with the frame's number after each sync. The mark is never synced and may lag, but it is
-//! never ahead.
+//! witnesses: the header of any later frame, and the [mark](super::mark).
 //!
-//! | What is found | Verdict | Test in `tests/log.rs` |
+//! | What is found | Verdict | Test in `tests/log.rs` or `tests/log_repair.rs` |
 //! |---|---|---|
 //! | No segments and no mark | A new log | `an_empty_folder_is_a_new_log` |
 //! | A bad last frame, no witness | Torn: ignored | `a_torn_tail_heals` |
 //! | A good last frame, maybe only in the cache | Written and synced again | `a_failed_sync_is_never_retried_into_a_success` |
-//! | A bad frame, then a later one | Damage | `damage_before_a_later_frame_is_reported` |
-//! | Fewer frames than the mark | Damage | `damage_to_the_last_frame_is_reported` |
-//! | A segment is missing | Damage | `a_missing_segment_is_reported` |
-//! | A bad segment header | Damage | `damage_to_any_byte_is_reported_or_harmless` |
-//! | A bad or missing mark | Ignored | `damage_to_any_byte_is_reported_or_harmless` |
-//! | An interrupted salvage | Still damage | `a_crash_during_salvage_does_not_hide_the_loss` |
+//! | Bad frames or a missing segment, then a good frame | A gap | `damage_before_a_later_frame_is_reported`, `a_missing_segment_is_reported` |
+//! | A bad last frame that the mark describes | A gap | `a_damaged_last_frame_is_a_gap_if_the_mark_describes_it` |
+//! | Any other end before a witness | A lost tail | `a_zeroed_last_block_is_a_lost_tail` |
+//! | A bad header, spare or mark; a bad frame with nothing needed | Harmless | `damage_that_nothing_needs_is_harmless` |
+//! | An unreadable sector | As if it held zeroes | `an_unreadable_sector_is_damage_like_any_other` |
+//! | An interrupted repair | The old log or the new | `a_crash_during_repair_loses_nothing` |
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 //!
-//! One case has no witness: the power fails right after a sync, *and* that last frame is damaged.
-//! It looks like a disk that was rolled back, and consensus catches it as one.
+//! One case has no witness: the power fails, *and* the frames since the mark was last synced are
+//! all damaged. It looks like a disk that was rolled back, and consensus catches it as one.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::{
-    HardState,
+    Position,
     frame::{ALIGNMENT, FIRST_FRAME_OFFSET, Frame, Header, SegmentId, Summary},
     index::Index,
+    mark::Marked,
 };
 use crate::{
     Disk, DiskFile,
-    codec::{self, Decoder},
     error::{Result, StorageError},
-    files::{self, Extent},
+    files::{self, Extent, SET_ASIDE_SUFFIX},
 };
 
-const MARK: &str = "synced";
-/// Exists from before a salvage destroys the evidence until the log itself records the loss.
-const SALVAGING: &str = "salvaging";
-/// Seeds the one frame that the file above holds.
-const SALVAGING_ID: SegmentId = SegmentId { number: 0, salt: 0 };
+/// Format 1 cut a damaged log in place, and kept its hard state in this file meanwhile.
+pub(super) const SALVAGING: &str = "salvaging";
+/// A rewritten log numbers its frames from the next multiple of this, which no log reaches by
+/// counting. Such a frame makes all earlier segments obsolete.
+const GENERATION_FRAMES: u64 = 1 << 40;
+/// The kernel reads, and fails to read, this much at a time.
+const PAGE_BYTES: usize = 4096;
 
 /// What reading the whole folder found. Reading changes no segment.
 #[derive(Default)]
 pub(super) struct Survey {
-    /// These three describe the intact prefix.
-    pub index: Index,
-    pub summary: Summary,
+    /// Oldest first. Frames are lost between each two.
+    pub runs: Vec<Run>,
     pub last_frame: Option<LastFrame>,
     pub segments: Vec<SegmentId>,
+    /// Segments that a rewritten log has replaced.
+    pub obsolete: Vec<u64>,
+    pub next_segment: u64,
+    /// The first sign that the files are not as they were written.
     pub damage: Option<StorageError>,
-    /// From the newest readable frame, which may lie beyond the damage.
-    newest_hard_state: HardState,
+    /// Frames were synced after the last run, and nothing tells what they said.
+    pub tail_is_lost: bool,
+    /// The highest number in any header, or in the mark.
+    highest_frame: u64,
+}
+
+/// Consecutive good frames.
+#[derive(Default)]
+pub(super) struct Run {
+    pub index: Index,
+    pub summary: Summary,
+    /// The lowest entry that these frames name, even if they do not hold it.
+    pub lowest: Position,
 }
 
 #[derive(Clone, Copy)]
@@ -64,42 +78,77 @@ pub(super) struct LastFrame {
     pub extent: Extent,
 }
 
+impl Run {
+    /// A run that says what the log was, and holds none of it.
+    fn without_entries(summary: Summary) -> Self {
+        Self {
+            index: Index::without_entries(&summary),
+            lowest: summary.last,
+            summary,
+        }
+    }
+
+    fn apply(&mut self, frame: Frame, segment: SegmentId, extent: Extent) {
+        let first = frame.entries.first();
+        let lowest = first.map_or(frame.summary.last, super::Entry::position);
+        if lowest.index <= self.lowest.index {
+            self.lowest = lowest;
+        }
+        self.index.apply(&frame, segment, extent);
+        self.summary = frame.summary;
+    }
+}
+
 impl Survey {
     pub fn take(disk: &Arc<dyn Disk>) -> Result<Self> {
         let mut survey = Self::default();
         let names = files::tidy_and_list(&**disk)?;
+        let numbers = || names.iter().filter_map(|name| SegmentId::number_in(name));
+        let mut newest_damaged = None;
         // One buffer for all: faulting in a fresh one costs more than reading into it.
         let mut buffer = Vec::new();
-        for number in names.iter().filter_map(|name| SegmentId::number_in(name)) {
+        for number in numbers() {
             let file = disk.open(&SegmentId::name(number))?;
-            file.read_into(0, file.size()? as usize, &mut buffer)?;
+            let mut damage = read_what_is_left(&*file, &mut buffer)?;
             let bytes = Bytes::from(buffer);
-            match SegmentId::decode(file.path(), number, &bytes) {
-                Ok(segment) => survey.read_segment(file.path(), segment, &bytes),
-                Err(damage @ StorageError::Damaged { .. }) => survey.report(damage),
-                Err(error) => return Err(error),
+            let segment = match SegmentId::decode(file.path(), number, &bytes) {
+                Err(error @ StorageError::Damaged { .. }) => {
+                    damage.get_or_insert(error);
+                    guess_salt(&**disk, numbers(), number, &bytes)
+                }
+                decoded => Some(decoded?),
+            };
+            if let Some(segment) = segment
+                && survey.read_segment(file.path(), segment, &bytes)
+            {
+                survey.obsolete = numbers().filter(|&older| older < number).collect();
+            }
+            if let Some(damage) = damage {
+                survey.report(damage);
+                newest_damaged = Some(number);
             }
             buffer = bytes.into();
         }
+        let set_aside = names
+            .iter()
+            .filter_map(|n| n.strip_suffix(SET_ASIDE_SUFFIX));
+        let every_number = set_aside.filter_map(SegmentId::number_in).chain(numbers());
+        survey.next_segment = every_number.max().unwrap_or(0).saturating_add(1);
 
-        let mark = Mark::open(&**disk)?;
-        let (found, synced) = (survey.frame_count(), mark.read()?);
-        let about_log = |reason: String| StorageError::damaged(mark.log_path(), reason);
-        if found < synced {
-            let reason = format!("{synced} frames were synced, and it ends after {found}");
-            survey.report(about_log(reason));
-        }
-        if let Some(base) = survey.index.base_after_missing_entries() {
-            survey.report(about_log("its oldest segment is missing".into()));
-            survey.summary.base = base;
-        }
+        survey.judge_tail(Marked::read(&**disk)?, newest_damaged);
         if names.iter().any(|name| name == SALVAGING) {
-            survey.report(about_log("its repair was interrupted".into()));
+            survey.lose_tail("its repair was interrupted".into());
             if let Ok(Some(saved)) = files::read_small_file(disk, SALVAGING)
-                && let Some((frame, _)) = Frame::decode(&saved.into(), SALVAGING_ID, 0)
+                && let Some((frame, _)) = Frame::decode(&saved.into(), SegmentId::NONE, 0)
             {
-                survey.newest_hard_state = frame.summary.hard_state;
+                survey.runs.push(Run::without_entries(frame.summary));
             }
+        }
+        if survey.runs.is_empty() {
+            survey.runs.push(Run::default());
+        }
+        if survey.runs.last().is_some_and(|run| !run.index.is_whole()) {
+            survey.report(about_log("its oldest frames are lost".into()));
         }
         Ok(survey)
     }
@@ -108,13 +157,24 @@ impl Survey {
         self.last_frame.map_or(0, |frame| frame.number)
     }
 
+    /// The number of the first frame of a log that replaces this one.
+    pub fn next_generation(&self) -> u64 {
+        (self.highest_frame / GENERATION_FRAMES + 1).saturating_mul(GENERATION_FRAMES)
+    }
+
     fn report(&mut self, damage: StorageError) {
         self.damage.get_or_insert(damage);
     }
 
+    fn lose_tail(&mut self, reason: String) {
+        self.damage = Some(about_log(reason));
+        self.tail_is_lost = true;
+    }
+
     /// Looks at every aligned offset that no good frame covers, to find frames beyond a bad one.
-    fn read_segment(&mut self, path: &str, segment: SegmentId, bytes: &Bytes) {
-        self.segments.push(segment);
+    /// Returns whether a new generation starts in this segment.
+    fn read_segment(&mut self, path: &str, segment: SegmentId, bytes: &Bytes) -> bool {
+        let mut is_new_generation = false;
         let mut at = FIRST_FRAME_OFFSET;
         while at < bytes.len() {
             let offset = at as u64;
@@ -122,102 +182,105 @@ impl Survey {
                 at += ALIGNMENT;
                 continue;
             };
-            let expected = match self.last_frame {
-                Some(last) => last.number + 1,
-                // Trimming removes whole segments, so the oldest may start with any number.
-                None if self.segments.len() == 1 && at == FIRST_FRAME_OFFSET => number,
-                None => 1,
-            };
-            if number > expected {
-                let reason = format!("synced frames are lost before offset {offset}");
-                self.report(StorageError::damaged(path, reason));
+            if number >= self.next_generation() {
+                (*self, is_new_generation) = (Self::default(), true);
             }
+            self.highest_frame = self.highest_frame.max(number);
             let frame = Frame::decode(&bytes.slice(at..), segment, offset);
-            let Some((frame, len)) = frame.filter(|_| number >= expected) else {
+            let Some((frame, len)) = frame.filter(|_| number > self.frame_count()) else {
                 at += ALIGNMENT;
                 continue;
             };
+            // Trimming removes whole segments, so the oldest may start with any number.
+            let follows_loss = self.last_frame.is_some_and(|last| number > last.number + 1);
+            if follows_loss {
+                let reason = format!("synced frames are lost before offset {offset}");
+                self.report(StorageError::damaged(path, reason));
+            }
+            if follows_loss || self.runs.is_empty() {
+                self.runs.push(Run::without_entries(frame.summary.clone()));
+            }
             let len = len.next_multiple_of(ALIGNMENT).min(bytes.len() - at);
             at += len;
-            self.newest_hard_state = frame.summary.hard_state.clone();
-            if self.damage.is_none() {
-                let len = len as u64;
-                let extent = Extent { offset, len };
-                self.index.apply(&frame, segment, extent);
-                self.summary = frame.summary;
-                self.last_frame = Some(LastFrame {
-                    number,
-                    segment,
-                    extent,
-                });
-            }
+            let len = len as u64;
+            let extent = Extent { offset, len };
+            let run = self.runs.last_mut().expect("one was just made");
+            run.apply(frame, segment, extent);
+            self.last_frame = Some(LastFrame {
+                number,
+                segment,
+                extent,
+            });
         }
+        self.segments.push(segment);
+        is_new_generation
     }
 
-    /// Cuts the files back to the intact prefix. Call [`finish_salvage`] once `summary` is synced.
-    pub fn salvage(&mut self, disk: &Arc<dyn Disk>) -> Result<()> {
-        self.summary.hard_state = HardState {
-            // A later commit index may vouch for entries that replaced those in the prefix.
-            commit: self.summary.hard_state.commit,
-            lost_entries: true,
-            ..self.newest_hard_state.clone()
-        };
-        let saved = Frame {
-            summary: self.summary.clone(),
-            ..Frame::default()
-        };
-        files::write_small_file(disk, SALVAGING, &saved.encode(SALVAGING_ID, 0))?;
-
-        let kept = self.last_frame.map(|frame| frame.segment.number);
-        self.segments.retain(|id| Some(id.number) <= kept);
-        for name in disk.list()? {
-            if name == MARK || SegmentId::number_in(&name) > kept {
-                disk.remove(&name)?;
+    fn judge_tail(&mut self, mark: Option<Marked>, newest_damaged: Option<u64>) {
+        let (found, begun) = (self.frame_count(), self.highest_frame);
+        let marked = mark.as_ref().map_or(0, |mark| mark.number);
+        let synced = marked.max(begun.saturating_sub(1));
+        self.highest_frame = begun.max(marked);
+        let last_segment = self.last_frame.map_or(0, |frame| frame.segment.number);
+        let reason = format!("{synced} frames were synced, and it ends after {found}");
+        match mark {
+            // Without that frame's header, whatever hit it may have hit later frames too.
+            Some(Marked {
+                summary: Some(summary),
+                ..
+            }) if found < marked && marked == begun => {
+                self.report(about_log(reason));
+                self.runs.push(Run::without_entries(summary));
             }
+            _ if found < synced => self.lose_tail(reason),
+            None if newest_damaged >= Some(last_segment) => {
+                self.lose_tail("its end cannot be read, and neither can its mark".into());
+            }
+            _ if found < begun => tracing::warn!("dropping a log frame that was never finished"),
+            _ => {}
         }
-        if let Some(last) = self.last_frame {
-            let file = disk.open(&SegmentId::name(last.segment.number))?;
-            file.truncate(last.extent.end())?;
-            file.sync()?;
-        }
-        disk.sync_folder()
     }
 }
 
-pub(super) fn finish_salvage(disk: &dyn Disk) -> Result<()> {
-    disk.remove(SALVAGING)?;
-    disk.sync_folder()
+fn about_log(reason: String) -> StorageError {
+    StorageError::damaged("the log", reason)
 }
 
-/// The number of the newest frame that is known to have been synced.
-pub(super) struct Mark(Arc<dyn DiskFile>);
-
-impl Mark {
-    pub fn open(disk: &dyn Disk) -> Result<Self> {
-        match disk.open(MARK) {
-            Err(StorageError::NotFound(_)) => disk.create(MARK),
-            opened => opened,
-        }
-        .map(Self)
-    }
-
-    /// The log's folder, for messages.
-    pub fn log_path(&self) -> &str {
-        self.0.path().trim_end_matches(MARK)
-    }
-
-    fn read(&self) -> Result<u64> {
-        let block = self.0.read(0, self.0.size()? as usize)?;
-        let number = codec::open_block(&block, 0).and_then(|number| Decoder(number).fixed());
-        Ok(number.unwrap_or(0))
-    }
-
-    /// A failure costs a witness, not data, so it does not fail the sync.
-    pub fn write(&self, number: u64) {
-        let mut block = number.to_le_bytes().to_vec();
-        codec::close_block(&mut block, 0, 0);
-        if let Err(error) = self.0.write(0, &block) {
-            tracing::debug!(%error, "could not note how far the log is synced");
+/// Reads a whole file, with zeroes for the pages that cannot be read, and says if there were any.
+fn read_what_is_left(file: &dyn DiskFile, bytes: &mut Vec<u8>) -> Result<Option<StorageError>> {
+    let size = file.size()? as usize;
+    let damage = match file.read_into(0, size, bytes) {
+        Err(damage @ StorageError::Damaged { .. }) => damage,
+        read => return read.map(|()| None),
+    };
+    *bytes = vec![0; size];
+    for (number, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
+        match file.read((number * PAGE_BYTES) as u64, page.len()) {
+            Err(StorageError::Damaged { .. }) => {}
+            read => page.copy_from_slice(&read?),
         }
     }
+    Ok(Some(damage))
+}
+
+/// For a segment with a bad header. Its salt may be unharmed, and is otherwise likely to be that
+/// of a neighbour, since a process uses only one. A frame's checksum confirms the guess.
+fn guess_salt(
+    disk: &dyn Disk,
+    numbers: impl Iterator<Item = u64>,
+    number: u64,
+    bytes: &[u8],
+) -> Option<SegmentId> {
+    let salt_of = |number| {
+        let file = disk.open(&SegmentId::name(number)).ok()?;
+        SegmentId::unchecked_salt(&file.read(0, FIRST_FRAME_OFFSET).ok()?)
+    };
+    let mut salts: Vec<_> = numbers.filter_map(salt_of).collect();
+    salts.sort_unstable();
+    salts.dedup();
+    let mut guesses = salts.into_iter().map(|salt| SegmentId { number, salt });
+    guesses.find(|&guess| {
+        let mut offsets = (FIRST_FRAME_OFFSET..bytes.len()).step_by(ALIGNMENT);
+        offsets.any(|at| Header::decode(&bytes[at..], guess, at as u64).is_some())
+    })
 }
