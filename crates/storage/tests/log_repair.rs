@@ -204,6 +204,12 @@ fn a_checkpoint_that_ends_with_an_entry_in_doubt_closes_no_gap() {
     let (name, at) = find(&disk, &entry(2, 1)).unwrap();
     disk.damage(&name, at, 1);
     assert!(!examine(&disk).skip_to_checkpoint(entry(2, 2).position()));
+
+    // One that conflicts with the rest of the log leaves no doubt.
+    let (mut log, conflicting) = (examine(&disk), entry(3, 2).position());
+    assert!(log.skip_to_checkpoint(conflicting));
+    log.rewrite().unwrap();
+    assert_eq!(open(&disk).unwrap().last(), conflicting);
 }
 
 #[test]
@@ -295,6 +301,7 @@ fn a_scrub_finds_damage_under_a_running_log() {
         after = through;
     }
     assert_eq!(after, LogIndex(COUNT));
+    assert!((60..70).contains(&reader.damaged_through().0));
     assert!(
         matches!(&found[..], [one] if one.contains(&60)),
         "{found:?}"

@@ -14,7 +14,8 @@
 //! ```
 //!
 //! On a disk that is filling, one is also due when it would free room: by letting the log be
-//! trimmed, or by replacing a checkpoint of keys that have since been deleted.
+//! trimmed, or by replacing a checkpoint of keys that have since been deleted. One is due at
+//! once if the [scrubber](super::scrub) has found damage.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -27,6 +28,7 @@ use super::{
     apply::PUT_WORK,
     calls::{Question, ask},
     image::Chunks,
+    scrub::Scrubber,
     shelf::Base,
 };
 
@@ -64,6 +66,9 @@ pub struct Checkpointer {
     /// The live bytes in the last base written, if there has been one since the start.
     base_live_bytes: Option<u64>,
     has_ballast: bool,
+    scrubber: Scrubber,
+    /// Until a new base replaces a checkpoint that the scrubber found damaged.
+    is_damaged: bool,
 }
 
 struct Job {
@@ -122,6 +127,8 @@ impl Checkpointer {
             base: None,
             base_live_bytes: None,
             has_ballast: false,
+            scrubber: Scrubber::default(),
+            is_damaged: false,
         }
     }
 
@@ -168,7 +175,8 @@ impl Checkpointer {
                 return Ok(Progress::Idle);
             }
             let is_resting = self.flooded && now < self.rest_until;
-            if (is_resting || !self.is_due()) && !self.would_free_room()? {
+            if (is_resting || !self.is_due()) && !self.would_repair() && !self.would_free_room()? {
+                self.is_damaged |= self.scrubber.step(&self.store, now)?;
                 self.has_ballast = self.has_ballast || self.store.keep_ballast()?;
                 return Ok(Progress::Idle);
             }
@@ -244,6 +252,13 @@ impl Checkpointer {
         notes.applied > notes.checkpointed && marks_passed(notes.work) > marks_passed(self.work)
     }
 
+    fn would_repair(&self) -> bool {
+        let damaged_log = self.store.log.damaged_through();
+        let notes = self.store.notes();
+        let covers_log = notes.checkpointed < damaged_log && damaged_log <= notes.applied;
+        covers_log || (self.is_damaged && notes.applied >= notes.checkpointed)
+    }
+
     fn would_free_room(&self) -> Result<bool, StorageError> {
         let store = &self.store;
         let checkpointed = store.notes().checkpointed;
@@ -316,6 +331,7 @@ impl Checkpointer {
         if let Some(loaded) = store.loaded_base.lock().take() {
             self.base = Some(loaded);
         }
+        self.base.take_if(|_| self.is_damaged);
         if let Some(base) = &mut self.base {
             base.note_deletions(deletions);
         }
@@ -377,6 +393,7 @@ impl Checkpointer {
             .filter(|_| matches!(job.source, Source::Delta(_)));
         store.loaded_base.lock().take();
         let bytes = job.writer.finish(&job.meta)?;
+        self.is_damaged = false;
         self.base = match job.source {
             Source::Base(revision, live_bytes, _) => {
                 self.base_live_bytes = Some(live_bytes);

@@ -9,7 +9,7 @@
 //! | [`stage`] | adds what consensus wants written to the log | log |
 //! | [`Applier`] | applies committed entries, and installs snapshots | apply |
 //! | [`Trimmer`] | decides how much log to keep | consensus |
-//! | [`Checkpointer`] | writes checkpoints, and fetches snapshots | checkpoint |
+//! | [`Checkpointer`] | writes checkpoints, fetches snapshots, and scrubs | checkpoint |
 //! | [`Backfiller`] | fetches history that a snapshot skipped or a disk lost | backfill |
 //! | [`Auditor`] | compares state hashes with the peers | audit |
 //! | [`compaction_due`] | decides how much history to keep | chores |
@@ -29,6 +29,7 @@ mod log;
 mod planted;
 mod recovery;
 mod salvage;
+mod scrub;
 mod shelf;
 mod store;
 
@@ -45,5 +46,5 @@ pub use log::{Trimmer, stage};
 pub use planted::planted_renewal;
 pub(crate) use recovery::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
 pub use recovery::{Disks, Recovery, recover};
-pub use salvage::salvage;
+pub use salvage::{Salvaged, salvage, salvage_what_is_intact};
 pub use store::{Store, Tuning};

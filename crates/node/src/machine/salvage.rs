@@ -1,32 +1,76 @@
 //! Reads the state out of a stopped node's folders, for when the majority is gone for good.
+//!
+//! It changes nothing in them, so they may be read-only. Damage that costs nothing is passed over,
+//! and any other is never passed over in silence.
 
 use tidewater_consensus::{Committed, Origin};
-use tidewater_storage::Log;
+use tidewater_storage::{self as storage, DamagedLog, Overlay};
 
 use super::{Applier, Disks, Identity, Image, Recovery, Tuning, log, recover, shelf::Shelf};
 use crate::{Fatal, StartError};
 
 const READ_BYTES: usize = 8 << 20;
 
+pub struct Salvaged {
+    pub image: Image,
+    /// Why the image may lack writes that the node once held.
+    pub loss: Option<String>,
+}
+
 /// Applies the whole log, and not only what the node knew to be committed: the rest may well have
 /// been acknowledged by others, and none of it was refused. So the result can seed a new cluster,
 /// but must never be served as the old one.
 pub fn salvage(disks: Disks) -> Result<Image, StartError> {
+    let Salvaged { image, loss } = salvage_what_is_intact(disks)?;
+    match loss {
+        None => Ok(image),
+        Some(loss) => Err(unusable(&format!(
+            "has lost writes, and is whole only up to revision {}: {loss}. Back up another \
+             member's folder, or add --accept-loss to save that much",
+            image.state.revision()
+        ))),
+    }
+}
+
+/// The same, as far as the log can be read without a hole.
+pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let _locks = [disks.data.lock()?, disks.log.lock()?];
+    let disks = Disks {
+        data: Overlay::over(disks.data)?,
+        log: Overlay::over(disks.log)?,
+    };
     let tuning = Tuning::default();
-    let unusable = |reason: &str| StartError::Config(format!("the data folder {reason}"));
-    // Recovery drops what is damaged and counts on peers. Here there are none, so look first.
     let identity = Identity::load(&disks.data)?.ok_or_else(|| unusable("belongs to no node"))?;
     if identity.diverged {
         return Err(unusable("was found to differ from the other members'"));
     }
-    let checkpoint = Shelf::open(&disks.data)?.load(tuning.load_threads)?;
-    let covered = checkpoint.map(|(image, _)| image.point.position.index);
-    let log = Log::open(disks.log.clone(), tuning.log)?;
-    if log.hard_state().term.0 == 0 || log.base().index > covered.unwrap_or_default() {
+    // Recovery counts on peers for what is damaged. Here there are none, so look first.
+    let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
+    let loaded = Shelf::open(&disks.data)?.load_for_replay(log.indexes(), tuning.load_threads)?;
+    let covered = loaded
+        .map(|(image, _)| image.point.position)
+        .unwrap_or_default();
+    let covered = storage::Position {
+        index: covered.index,
+        term: covered.term,
+    };
+    log.skip_to_checkpoint(covered);
+    let loss = match log.damage() {
+        Some(damage) if !log.is_whole() => Some(damage.to_string()),
+        _ if log.hard_state().lost_entries => Some("it had yet to catch up after a loss".into()),
+        _ => None,
+    };
+    if log.damage().is_some() {
+        if !log.is_whole() {
+            log.give_up(covered);
+        }
+        log.rewrite()?;
+    }
+    let is_empty = log.hard_state().term.0 == 0 || (loss.is_some() && log.indexes().end().0 == 0);
+    if (is_empty && covered.index.0 == 0) || *log.indexes().start() > covered.index {
         return Err(unusable("lacks its log or its checkpoint"));
     }
-    drop(log);
+    let loss = loss.or(is_empty.then(|| "its log is missing".into()));
 
     let Recovery { store, log, .. } = recover(disks, tuning, || Ok(identity))?;
     let applier = Applier::new(store.clone(), Origin::default());
@@ -38,5 +82,10 @@ pub fn salvage(disks: Disks) -> Result<Image, StartError> {
             applier.apply(entry, &mut Vec::new(), Default::default)?;
         }
     }
-    Ok(store.capture())
+    let image = store.capture();
+    Ok(Salvaged { image, loss })
+}
+
+fn unusable(reason: &str) -> StartError {
+    StartError::Config(format!("the data folder {reason}"))
 }

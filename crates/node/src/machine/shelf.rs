@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -28,6 +29,12 @@ const MAX_DELTA_DIVISOR: u64 = 4;
 pub(super) struct Shelf {
     bases: Checkpoints,
     deltas: Checkpoints,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Base,
+    Delta,
 }
 
 /// What it takes to write the next delta.
@@ -162,15 +169,66 @@ impl Shelf {
         self.bases.set_aside()
     }
 
+    /// Checks one part of the newest file of a kind. Returns whether it has more parts, or `None`
+    /// if there is no such file.
+    pub fn scrub(&self, kind: Kind, part: usize) -> Result<Option<bool>, StorageError> {
+        let newest = match kind {
+            Kind::Base => self.bases.newest()?,
+            Kind::Delta => self.newest_delta()?,
+        };
+        let scrub = |file: Checkpoint| file.scrub(part).map(|()| part < file.chunk_count());
+        newest.map(scrub).transpose()
+    }
+
+    /// A crash can leave the last base's delta beside the next base. Nothing needs that one.
+    fn newest_delta(&self) -> Result<Option<Checkpoint>, StorageError> {
+        if self.deltas.indexes()?.pop() <= self.bases.indexes()?.pop() {
+            return Ok(None);
+        }
+        self.deltas.newest()
+    }
+
+    /// Like [`load`](Self::load), but sets a damaged file aside if replay can stand in for it.
+    /// `log` runs from the log's base to its last entry.
+    pub fn load_for_replay(
+        &self,
+        log: RangeInclusive<LogIndex>,
+        threads: usize,
+    ) -> Result<Option<(Image, Base)>, Fatal> {
+        let damage = match self.load(threads) {
+            Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => damage,
+            loaded => return loaded,
+        };
+        let (base, delta) = (self.bases.indexes()?.pop(), self.deltas.indexes()?.pop());
+        let is_in_log = |index: Option<LogIndex>| index.is_some_and(|index| log.contains(&index));
+        let loaded = if delta > base
+            && is_in_log(delta)
+            && is_in_log(base)
+            && let Ok(loaded) = self.load_with(None, threads)
+        {
+            self.deltas.set_aside()?;
+            loaded
+        } else if is_in_log(base.max(delta)) && log.contains(&LogIndex(0)) {
+            self.set_aside()?;
+            None
+        } else {
+            return Err(damage.into());
+        };
+        tracing::warn!(%damage, "replaying the log in place of a checkpoint");
+        Ok(loaded)
+    }
+
     /// The newest state on the shelf, decoded on this thread and `threads - 1` others.
     pub fn load(&self, threads: usize) -> Result<Option<(Image, Base)>, Fatal> {
-        let (base, delta) = (self.bases.newest()?, self.deltas.newest()?);
-        // A crash can leave the last base's delta beside the next base.
-        let delta = delta.filter(|delta| {
-            base.as_ref()
-                .is_none_or(|base| delta.index() > base.index())
-        });
-        let Some(file) = base else {
+        self.load_with(self.newest_delta()?, threads)
+    }
+
+    fn load_with(
+        &self,
+        delta: Option<Checkpoint>,
+        threads: usize,
+    ) -> Result<Option<(Image, Base)>, Fatal> {
+        let Some(file) = self.bases.newest()? else {
             return delta.map_or(Ok(None), |delta| {
                 Err(damaged(&delta, "its base is missing"))
             });

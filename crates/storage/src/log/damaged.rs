@@ -132,6 +132,11 @@ impl DamagedLog {
         &self.summary.hard_state
     }
 
+    /// From its base to its last entry, as far as that is known.
+    pub fn indexes(&self) -> RangeInclusive<LogIndex> {
+        self.summary.base.index..=self.summary.last.index
+    }
+
     /// Whether nothing tells how the log ended. Its node has then forgotten what it promised, and
     /// the only way on is to [`give_up`](Self::give_up).
     pub fn tail_is_lost(&self) -> bool {

@@ -25,6 +25,8 @@ pub(super) struct Span {
 pub(super) struct Index {
     pub base: Position,
     pub last: Position,
+    /// The end of the last stretch that could not be read back.
+    pub damaged_through: LogIndex,
     spans: VecDeque<Span>,
     /// The first entry of each term.
     terms: Vec<Position>,

@@ -65,8 +65,23 @@ impl LogReader {
         match self.read_spans(&spans, from, through, max_bytes) {
             // The segment was recycled under us, which is not damage.
             Err(_) if !self.still_has(&spans[0].0, from) => self.read(from, through, max_bytes),
-            result => result,
+            result => self.note_damage(&spans, result),
         }
+    }
+
+    /// Entries up to here may be damaged, so the log should be trimmed past them.
+    pub fn damaged_through(&self) -> LogIndex {
+        self.index.read().damaged_through
+    }
+
+    fn note_damage<T>(&self, spans: &[(Span, LogIndex)], read: Result<T>) -> Result<T> {
+        if let (Err(StorageError::Damaged { .. } | StorageError::NotFound(_)), Some(&(_, last))) =
+            (&read, spans.last())
+        {
+            let mut index = self.index.write();
+            index.damaged_through = index.damaged_through.max(last);
+        }
+        read
     }
 
     /// The top of another log's gap: consecutive entries that end at `gap.through`, and about
@@ -128,7 +143,7 @@ impl LogReader {
             true => Err(error),
             false => Ok(()),
         });
-        Some((through, verdict))
+        Some((through, self.note_damage(&spans, verdict)))
     }
 
     /// Removes the segments that a repair set aside. This takes a while, so as not to stall the log.

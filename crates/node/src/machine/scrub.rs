@@ -1,0 +1,114 @@
+//! Reads the node's identity, log and checkpoint back from the device, slowly and for ever.
+//!
+//! Nothing else reads them until a start, and a blackout starts every node at once. A running node
+//! has all that they hold in memory, so it needs no peer to repair them:
+//!
+//! | Damaged | Repair |
+//! |---|---|
+//! | The identity file | It is saved again |
+//! | Log entries | A checkpoint that covers them, after which the log is trimmed past them |
+//! | A checkpoint | A new base |
+
+use std::time::Duration;
+
+use tidewater_storage::{StorageError, scrub_small_file};
+use tidewater_wire::LogIndex;
+
+use super::{Store, shelf::Kind};
+
+/// Steps in each of history's scrub intervals, which makes about 1 MiB a second.
+const STEPS_PER_INTERVAL: u32 = 60;
+/// The rest between two passes, in those intervals.
+const REST_INTERVALS: u32 = 10;
+const LOG_BYTES_PER_STEP: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Scrubber {
+    next: Part,
+    due: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Part {
+    #[default]
+    Identity,
+    /// It stops at where the log ended when the pass began, since it may never catch the writer.
+    Log {
+        after: LogIndex,
+        until: LogIndex,
+    },
+    Checkpoint(Kind, usize),
+}
+
+impl Scrubber {
+    /// Checks one piece, if it is time. Returns whether a checkpoint was found damaged. Call it
+    /// between checkpoints, so that none comes or goes meanwhile.
+    pub fn step(&mut self, store: &Store, now: Duration) -> Result<bool, StorageError> {
+        let interval = store.tuning.history.scrub_interval;
+        if now < *self.due.get_or_insert(now + interval) {
+            return Ok(false);
+        }
+        let checked = self.check(store);
+        self.due = Some(match self.next {
+            Part::Identity => now + interval * REST_INTERVALS,
+            _ => now + interval / STEPS_PER_INTERVAL,
+        });
+        match checked {
+            // Such as having no descriptor to spare. The next pass tries again.
+            Err(error @ StorageError::Io(..)) => {
+                tracing::warn!(%error, "could not scrub a file");
+                Ok(false)
+            }
+            checked => checked,
+        }
+    }
+
+    fn check(&mut self, store: &Store) -> Result<bool, StorageError> {
+        match std::mem::take(&mut self.next) {
+            Part::Identity => {
+                let (after, until) = (LogIndex(0), store.log.last().index);
+                self.next = Part::Log { after, until };
+                let saved = store.saved_identity.lock();
+                let read = scrub_small_file(&store.disks.data, "identity");
+                if is_lost(read, "saving the identity again")? {
+                    saved.save(&store.disks.data)?;
+                }
+            }
+            Part::Log { after, until } => {
+                self.next = Part::Checkpoint(Kind::Base, 0);
+                if let Some((after, verdict)) = store.log.scrub(after, LOG_BYTES_PER_STEP) {
+                    if after < until {
+                        self.next = Part::Log { after, until };
+                    }
+                    is_lost(verdict.map(Some), "trimming the log past the damage")?;
+                }
+            }
+            Part::Checkpoint(kind, number) => {
+                let has_more = store.shelf.scrub(kind, number);
+                self.next = match (&has_more, kind) {
+                    (Ok(Some(true)), _) => Part::Checkpoint(kind, number + 1),
+                    (Ok(_), Kind::Base) => Part::Checkpoint(Kind::Delta, 0),
+                    _ => Part::Identity,
+                };
+                let is_expected = kind == Kind::Base && store.notes().checkpointed > LogIndex(0);
+                let found = has_more.map(|found| found.or((!is_expected).then_some(false)));
+                return is_lost(found, "writing a new checkpoint");
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Whether what should have been read is damaged or missing.
+fn is_lost<T>(read: Result<Option<T>, StorageError>, repair: &str) -> Result<bool, StorageError> {
+    let damage = match read {
+        Ok(Some(_)) => return Ok(false),
+        Ok(None) => "a file is missing".to_owned(),
+        Err(error @ (StorageError::Damaged { .. } | StorageError::NotFound(_))) => {
+            error.to_string()
+        }
+        Err(error) => return Err(error),
+    };
+    tracing::error!(damage, "the disk has lost data: {repair}");
+    Ok(true)
+}
