@@ -67,6 +67,11 @@ impl Node {
         })
     }
 
+    /// The state, unless apply is writing. For reports, which must not wait for a snapshot to load.
+    pub fn try_state(&self) -> Option<RwLockReadGuard<'_, State>> {
+        self.shared.store.try_state()
+    }
+
     /// Lets the caller's other tasks run while apply is writing, rather than block them all.
     pub async fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         for _ in 0..YIELDS_BEFORE_BLOCKING {
@@ -122,6 +127,17 @@ impl Node {
         proposal: Proposal,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         self.shared.write(proposal)
+    }
+
+    /// Like [`write`](Self::write), but where that would time out, this tells `overdue` and waits
+    /// on. It times out only once this node can no longer come to apply the proposal: because it
+    /// was lost, or came inside a snapshot.
+    pub fn write_patiently(
+        &self,
+        proposal: Proposal,
+        overdue: oneshot::Sender<()>,
+    ) -> impl Future<Output = Result<Applied, Status>> + use<> {
+        self.shared.submit(proposal, Some(overdue))
     }
 
     /// Resolves when the local state holds everything that was committed before the call.

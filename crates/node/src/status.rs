@@ -2,19 +2,8 @@
 
 use std::time::Duration;
 
-use parking_lot::RwLockReadGuard;
 use tidewater_consensus::Role;
-use tidewater_state::State;
 use tidewater_wire::{LogIndex, NodeId, Revision, Term};
-
-use crate::Node;
-
-impl Node {
-    /// The state, unless apply is writing. For reports, which must not wait for a snapshot to load.
-    pub fn try_state(&self) -> Option<RwLockReadGuard<'_, State>> {
-        self.shared.store.try_state()
-    }
-}
 
 /// The facts that the front end acts on. They change rarely.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -125,7 +125,7 @@ impl Announcer<'_> {
         let reads = waiters.set_applied(applied);
         let outcomes = self.outcomes.drain(..);
         let writes: Vec<_> = outcomes
-            .filter_map(|(seq, result)| Some((waiters.take(seq)?, result)))
+            .filter_map(|(seq, result)| Some((waiters.take_applied(seq)?, result)))
             .collect();
         let has_backlog = waiters.has_backlog();
         drop(waiters);

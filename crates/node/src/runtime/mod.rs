@@ -104,7 +104,15 @@ impl Shared {
 
     pub fn write(
         &self,
+        proposal: Proposal,
+    ) -> impl Future<Output = Result<Applied, Status>> + use<> {
+        self.submit(proposal, None)
+    }
+
+    pub fn submit(
+        &self,
         mut proposal: Proposal,
+        overdue: Option<oneshot::Sender<()>>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         // Deletes, compactions and renewals go ahead on a full disk: they are the way out.
         let mut refused = Vec::new();
@@ -115,6 +123,7 @@ impl Shared {
             proposal.commands.retain(|command| !may_grow(&command.op));
         }
         let (answer, answered) = oneshot::channel();
+        let (late, answered_late) = overdue.is_some().then(oneshot::channel).unzip();
         if proposal.is_empty() {
             let revision = *self.revision.borrow();
             reply(
@@ -130,16 +139,23 @@ impl Shared {
             &proposal,
         ) {
             reply(answer, Ok(applied));
-            self.queue(&proposal, oneshot::channel().0);
+            self.queue(&proposal, oneshot::channel().0, None);
         } else {
             proposal.quota_bytes = self.config.quota_bytes;
-            self.queue(&proposal, answer);
+            self.queue(&proposal, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();
         async move {
             // A node that stops cannot tell whether the others will commit the write.
             let result = answered.await.unwrap_or(Err(errors::TIMED_OUT));
-            let mut applied = result.inspect_err(|_| _ = failed.inc())?;
+            let result = result.inspect_err(|_| _ = failed.inc());
+            let mut applied = match (result, overdue.zip(answered_late)) {
+                (Err(status), Some((overdue, answered))) if status.is(&errors::TIMED_OUT) => {
+                    let _ = overdue.send(());
+                    answered.await.unwrap_or(Err(status))?
+                }
+                (result, _) => result?,
+            };
             for at in refused {
                 applied.replies.insert(at, Err(errors::NO_SPACE));
             }
@@ -147,7 +163,7 @@ impl Shared {
         }
     }
 
-    fn queue(&self, proposal: &Proposal, answer: Answer<Applied>) {
+    fn queue(&self, proposal: &Proposal, answer: Answer<Applied>, late: Option<Answer<Applied>>) {
         let (payload, commands) = (proposal.encode(), proposal.commands.len());
         let weight = if commands == 0 {
             0
@@ -161,6 +177,7 @@ impl Shared {
                 commands,
                 arrived: Instant::now(),
                 answer,
+                late,
                 _room,
             })),
             Err(_) => reply(answer, Err(errors::REFUSED)),

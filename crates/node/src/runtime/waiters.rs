@@ -38,6 +38,8 @@ pub struct Write {
     pub commands: usize,
     pub arrived: Instant,
     pub answer: Answer<Applied>,
+    /// Gets the outcome instead, if the write is applied after `answer` has timed out.
+    pub late: Option<Answer<Applied>>,
     /// Its share of the bound on all writes that the node holds.
     pub _room: tokio::sync::OwnedSemaphorePermit,
 }
@@ -65,6 +67,7 @@ pub struct Waiters {
     backlogs: [VecDeque<Write>; 2],
     proposed: BTreeMap<Seq, Proposed>,
     proposed_weight: usize,
+    late: BTreeMap<Seq, Answer<Applied>>,
     unconfirmed: VecDeque<(Ticket, Read)>,
     confirmed: VecDeque<(LogIndex, Read)>,
     applied: LogIndex,
@@ -107,7 +110,9 @@ impl Waiters {
 
     fn propose(&mut self, write: Write, propose: impl FnOnce(Bytes) -> Option<Seq>) {
         let weight = Write::weight(&write.payload, write.commands);
-        self.track(propose(write.payload), weight, write.answer);
+        let seq = propose(write.payload);
+        self.late.extend(seq.zip(write.late));
+        self.track(seq, weight, write.answer);
     }
 
     /// Waits for the batch `seq`, or refuses the caller if consensus did not take it.
@@ -132,6 +137,16 @@ impl Waiters {
         let proposed = self.proposed.remove(&seq)?;
         self.proposed_weight -= proposed.weight;
         Some(proposed.answer)
+    }
+
+    /// The caller who waits for a batch that has been applied, even one who has timed out.
+    pub fn take_applied(&mut self, seq: Seq) -> Option<Answer<Applied>> {
+        // A node's batches commit in order, so the earlier ones never will.
+        while let Some(earlier) = self.late.first_entry().filter(|first| *first.key() < seq) {
+            earlier.remove();
+        }
+        let late = self.late.remove(&seq);
+        self.take(seq).or(late)
     }
 
     pub fn add_read(&mut self, ticket: Ticket, answer: Answer<()>) {
@@ -216,6 +231,7 @@ mod tests {
             commands: WINDOW_WEIGHT / COMMAND_WEIGHT,
             arrived: Instant::now(),
             answer,
+            late: None,
             _room: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
         };
         (write, answered)

@@ -9,7 +9,7 @@ use std::{ops::Range, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use tidewater_state::{Caller, Command, Op, Record, State};
+use tidewater_state::{Caller, Command, Op, Record, Reply, State};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors, lockpb,
     pb::{self, compare::TargetUnion, request_op::Request, watch_create_request::FilterType},
@@ -180,20 +180,27 @@ impl Line {
         let shard = &connection.shard;
         let _delays_stop = shard.server.stopping.subscribe();
         let bytes = put.op.encoded_len();
-        let joining = async {
-            let reply = connection.write(put, bytes).await?;
-            let modified = reply.value.revision;
-            let body = reply.value.finish(&**shard.node().history())?;
+        let (late, applied_late) = oneshot::channel();
+        let place = |reply: Reply| {
+            let modified = reply.revision;
+            let body = reply.finish(&**shard.node().history())?;
             let earlier = body.decode::<pb::PutResponse>()?.prev_kv;
             let token = earlier.map_or(modified, |earlier| Revision(earlier.create_revision));
-            Ok((token, modified, shard.rounds.is_fresh(reply.window)))
+            Ok::<_, Status>((token, modified))
         };
-        let (token, modified, fresh) = match joining.await {
-            Ok(place) => place,
-            Err(status) => return drop(joined.send(Err(status))),
+        let abandoned = match connection.write_with(put, bytes, Some(late)).await {
+            Ok(reply) => {
+                let (fresh, place) = (shard.rounds.is_fresh(reply.window), place(reply.value));
+                drop(joined.send(place.clone().map(|(token, _)| (token, fresh))));
+                granted.await.err().and(place.ok())
+            }
+            // A put that timed out may still land. Only its reply tells it from a repeat's.
+            Err(status) => {
+                drop(joined.send(Err(status)));
+                applied_late.await.ok().and_then(|reply| place(reply).ok())
+            }
         };
-        drop(joined.send(Ok((token, fresh))));
-        if granted.await.is_err() {
+        if let Some((token, modified)) = abandoned {
             Box::pin(self.withdraw(&connection, token, modified)).await;
         }
     }

@@ -13,8 +13,8 @@ use std::{
 };
 
 use tidewater_state::{Command, Proposal, Reply};
-use tidewater_wire::{LeaseId, Status};
-use tokio::task::spawn_local;
+use tidewater_wire::{LeaseId, Status, errors};
+use tokio::{sync::oneshot, task::spawn_local};
 
 use super::{
     connection::Connection,
@@ -65,7 +65,7 @@ const LONGEST_MEMORY: Duration = Duration::from_secs(2);
 const CURRENT_FOR: Duration = Duration::from_millis(50);
 
 pub(crate) struct Rounds {
-    writes: Lane<Command, Fresh<Reply>>,
+    writes: Lane<(Command, Option<LateReply>), Fresh<Reply>>,
     renewals: Lane<LeaseId, Fresh<i64>>,
     reads: Lane<(), ()>,
     /// The longest that an acknowledgement has lately taken.
@@ -75,6 +75,9 @@ pub(crate) struct Rounds {
     /// This node has applied everything that was committed before then.
     current_at: Cell<Option<Uptime>>,
 }
+
+/// Gets the reply to a write that timed out, if this node applies it after all.
+pub(crate) type LateReply = oneshot::Sender<Reply>;
 
 /// A delay, and when it was seen.
 type Delay = Cell<Option<(Duration, Instant)>>;
@@ -173,8 +176,21 @@ impl Rounds {
 impl Connection {
     /// Commits and applies a command of about `bytes`.
     pub async fn write(&self, command: Command, bytes: usize) -> Result<Fresh<Reply>, Status> {
+        self.write_with(command, bytes, None).await
+    }
+
+    /// As [`Connection::write`], for a caller who must undo a write that lands too late.
+    pub async fn write_with(
+        &self,
+        command: Command,
+        bytes: usize,
+        late: Option<LateReply>,
+    ) -> Result<Fresh<Reply>, Status> {
         let rounds = &self.shard.rounds;
-        let reply = rounds.writes.submit(&self.writes, command, bytes).await?;
+        let reply = rounds
+            .writes
+            .submit(&self.writes, (command, late), bytes)
+            .await?;
         rounds
             .current_at
             .update(|at| at.max(Some(reply.window.proposed)));
@@ -200,17 +216,33 @@ impl Shard {
 
 fn write_round(
     shard: &Shard,
-    commands: Vec<Command>,
+    writes: Vec<(Command, Option<LateReply>)>,
 ) -> impl Future<Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>>
 + use<> {
     let window = shard.rounds.open_window();
-    let applied = shard.node().write(Proposal {
+    let (commands, late): (_, Vec<_>) = writes.into_iter().unzip();
+    let proposal = Proposal {
         slack: window.slack,
         commands,
         ..Proposal::default()
-    });
+    };
+    let (overdue, timed_out) = oneshot::channel();
+    let mut applied = Box::pin(shard.node().write_patiently(proposal, overdue));
     async move {
-        let replies = applied.await?.replies.into_iter();
+        let replies = tokio::select! {
+            applied = &mut applied => applied?.replies.into_iter(),
+            Ok(()) = timed_out => {
+                spawn_local(async move {
+                    let replies = applied.await.into_iter().flat_map(|applied| applied.replies);
+                    for pair in late.into_iter().zip(replies) {
+                        if let (Some(late), Ok(reply)) = pair {
+                            drop(late.send(reply));
+                        }
+                    }
+                });
+                return Err(errors::TIMED_OUT);
+            }
+        };
         Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
     }
 }
