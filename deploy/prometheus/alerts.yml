@@ -37,6 +37,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes until its disk has room."
+      - alert: TidewaterHistoryMissing
+        expr: tidewater_history_backfilling == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still lacks part of the history, and watches that need it wait. Replace no other node yet."
+      - alert: TidewaterHistoryMissingEverywhere
+        expr: min by (job) (tidewater_history_backfilling) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No running node of {{ $labels.job }} has all of the history, so watches and lock waiters may hang. Start every member, or compact."
       - alert: TidewaterQuotaNearlyFull
         expr: etcd_mvcc_db_total_size_in_bytes{job=~".*(tidewater|etcd).*"} / etcd_server_quota_backend_bytes > 0.85
         for: 10m

@@ -29,3 +29,23 @@ tests:
           - exp_labels: {severity: critical, job: tidewater, instance: alone}
             exp_annotations:
               summary: alone has no leader. It is cut off, or a majority is down.
+  - name: a new node that fetches history pages nobody, and history that all nodes lack does
+    interval: 1m
+    input_series:
+      - series: tidewater_history_backfilling{job="growing", instance="old"}
+        values: 0x5
+      - series: tidewater_history_backfilling{job="growing", instance="new"}
+        values: 1x5
+      - series: tidewater_history_backfilling{job="wiped", instance="a"}
+        values: 1x5
+      - series: tidewater_history_backfilling{job="wiped", instance="b"}
+        values: 1x5
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TidewaterHistoryMissing
+      - eval_time: 3m
+        alertname: TidewaterHistoryMissingEverywhere
+        exp_alerts:
+          - exp_labels: {severity: critical, job: wiped}
+            exp_annotations:
+              summary: No running node of wiped has all of the history, so watches and lock waiters may hang. Start every member, or compact.

@@ -12,6 +12,8 @@ use crate::Retention;
 const OVERSHOOT_DIVISOR: u32 = 10;
 /// A disk that something else has filled is no reason to drop the history that watchers are on.
 const MIN_BUDGET_BYTES: u64 = 256 << 20;
+/// But on a small disk, history can insist on only this part of it.
+const MIN_BUDGET_DIVISOR: u64 = 8;
 
 /// The revision that the leader should propose to compact to, if any.
 pub fn compaction_due(
@@ -39,7 +41,8 @@ pub fn compaction_due(
         let room = used
             .saturating_add(store.disks.data.available_bytes()?)
             .saturating_sub(store.notes().checkpoint_bytes);
-        let budget = limit.min((room / 2).max(MIN_BUDGET_BYTES));
+        let least = MIN_BUDGET_BYTES.min(store.disks.data.capacity_bytes()? / MIN_BUDGET_DIVISOR);
+        let budget = limit.min((room / 2).max(least));
         if used > budget {
             by_size = history.revision_within(budget - budget / u64::from(OVERSHOOT_DIVISOR));
         }

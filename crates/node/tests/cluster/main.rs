@@ -1,7 +1,9 @@
 //! Whole nodes, from the outside.
 
+mod history;
 mod membership;
 mod recovery;
 mod serving;
+mod space;
 mod support;
 mod tls;

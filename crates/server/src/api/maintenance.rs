@@ -24,7 +24,9 @@ static BACKUPS: Semaphore = Semaphore::const_new(2);
 pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let (node, server) = (call.node(), call.server());
     let status = node.status();
-    let oldest_age = node.history().age_of(status.oldest_revision);
+    let gap = node.history().gaps().pop();
+    let oldest = gap.map_or(status.oldest_revision, |gap| gap.through.next());
+    let oldest_age = node.history().age_of(oldest);
     node.auth().require_user(&call.caller()?)?;
     let summary = server.summary().await;
     // `etcdctl endpoint status` divides by the size.
@@ -36,7 +38,11 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let problems = problems
         .into_iter()
         .filter(|(holds, _)| *holds)
-        .map(|(_, error)| error.message.into_owned());
+        .map(|(_, error)| error.message.into_owned())
+        .chain(gap.map(|gap| {
+            let (first, last) = (gap.after.next(), gap.through);
+            format!("tidewater: lacks the history of revisions {first} to {last}, and is asking its peers")
+        }));
     let alarms = summary.alarms.iter().map(|alarm| {
         format!(
             "memberID:{} alarm:{}",
@@ -66,7 +72,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             watches: server.load.sum(|shard| &shard.watches),
             lagging_watches: server.load.sum(|shard| &shard.lagging_watches),
             keys: summary.keys,
-            oldest_revision: status.oldest_revision.0,
+            oldest_revision: oldest.0,
             oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
             grants_held_seconds: summary.grants_held.as_secs_f64().ceil() as u64,
         }),

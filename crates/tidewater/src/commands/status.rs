@@ -234,7 +234,11 @@ impl Node {
 }
 
 async fn show_queue(client: &Client, name: &str, format: Format) -> anyhow::Result<ExitCode> {
-    let contenders = client.contenders(name).await?;
+    let mut contenders = client.contenders(name).await?;
+    // A name may end with a slash, but more likely it was copied from one of the lock's keys.
+    if let Some(name) = name.strip_suffix('/').filter(|_| contenders.is_empty()) {
+        contenders = client.contenders(name).await?;
+    }
     let mut rows = vec![
         ["STATE", "TOKEN", "LEASE", "KEY", "VALUE"]
             .map(String::from)

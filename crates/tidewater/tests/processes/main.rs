@@ -17,6 +17,7 @@ mod migration;
 mod queues;
 mod serve;
 mod shortcuts;
+mod status;
 mod support;
 mod tls;
 mod unruly;

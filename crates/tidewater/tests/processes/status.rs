@@ -1,0 +1,73 @@
+//! What `status` says of history and of locks.
+
+use std::fs;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_lock_is_found_with_or_without_its_slash() {
+    let cluster = TestCluster::start(1).await;
+    let holder = Background::start(cluster.tidewater(&["lock", "jobs/nightly"]));
+    holder.line();
+    let [plain, slashed] =
+        ["jobs/nightly", "jobs/nightly/"].map(|name| cluster.run(&["status", "--lock", name]));
+    assert!(plain.starts_with("STATE"), "{plain}");
+    assert_eq!(slashed, plain);
+}
+
+#[tokio::test]
+async fn it_fails_while_history_is_missing_and_passes_once_watches_are_told() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    cluster.extra_flags_mut().push("--snapshot-count=20".into());
+    cluster.start_all().await;
+    let files = |cluster: &TestCluster, node, folder| {
+        let entries = fs::read_dir(cluster.data_dir(node).join(folder)).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        let is_whole = |path: &std::path::PathBuf| path.extension() != Some("tmp".as_ref());
+        paths.filter(is_whole).collect::<Vec<_>>()
+    };
+    let client = cluster.client();
+    eventually(async || {
+        client.put("key", "value").await.unwrap();
+        (cluster.nodes()).all(|node| files(&cluster, node, "history").len() > 1)
+    })
+    .await;
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    for node in cluster.nodes() {
+        let oldest = files(&cluster, node, "history").into_iter().min();
+        fs::remove_file(oldest.unwrap()).unwrap();
+    }
+
+    cluster.restart(0).unwrap();
+    cluster.restart(1).unwrap();
+    cluster.wait_for(0).await;
+    let only = [
+        "status",
+        "--only-endpoints",
+        "--endpoints",
+        &cluster.client_url(0),
+    ];
+    let output = tidewater(only).output().unwrap();
+    let table = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        table.contains("lacks the history of revisions 2 to"),
+        "{table}"
+    );
+    assert!(!output.status.success());
+
+    cluster.restart(2).unwrap();
+    eventually(async || {
+        cluster
+            .tidewater(&["status"])
+            .output()
+            .unwrap()
+            .status
+            .success()
+    })
+    .await;
+    let watch = cluster
+        .tidewater(&["watch", "quiet", "--rev", "2"])
+        .output();
+    let complaint = String::from_utf8(watch.unwrap().stderr).unwrap();
+    assert!(complaint.contains("compacted"), "{complaint}");
+}
