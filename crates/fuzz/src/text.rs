@@ -1,10 +1,12 @@
 //! Text from clients and operators.
 
-use std::{path::Path, time::UNIX_EPOCH};
+use std::{path::Path, time::Duration};
 
 use tidewater_server::{
     config::Url,
-    decoders::{Claims, Objects, method_at, parse_config_file, request_from_json},
+    decoders::{
+        Claims, ClusterTime, Expiry, Objects, method_at, parse_config_file, request_from_json,
+    },
 };
 
 use crate::Target;
@@ -50,7 +52,7 @@ fn claims() -> Claims {
     Claims {
         user: "ann".into(),
         auth_revision: 3,
-        expires: UNIX_EPOCH,
+        expires: Expiry::after(Duration::ZERO, ClusterTime::default()),
     }
 }
 

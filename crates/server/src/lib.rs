@@ -29,7 +29,7 @@ pub use run::serve;
 #[doc(hidden)]
 pub mod decoders {
     pub use crate::{
-        auth::token::Claims,
+        auth::token::{Claims, ClusterTime, Expiry},
         config::file::parse as parse_config_file,
         web::{
             json::{method_at, request_from_json, response_to_json},

@@ -1,6 +1,6 @@
 //! What every thread of the front end shares.
 
-use std::{io, num::NonZero};
+use std::{io, num::NonZero, sync::Arc};
 
 use parking_lot::Mutex;
 use tidewater_node::Node;
@@ -13,6 +13,7 @@ use crate::{
     front::{admission::Seats, load::Load, workers::Workers},
     metrics::Metrics,
     summary::Summary,
+    tls::{self, Verifier},
 };
 
 /// Each shard matches every change against its own watches, so more shards than this cost more
@@ -23,6 +24,8 @@ pub(crate) struct Server {
     pub node: Node,
     pub config: Config,
     pub passwords: Passwords,
+    /// Judges the certificates of open connections.
+    pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
     pub seats: Seats,
     pub load: Load,
@@ -39,6 +42,7 @@ impl Server {
         let shards = cores.min(MAX_SHARDS);
         Ok(Self {
             metrics: Metrics::new(&node),
+            verifier: tls::client_verifier(&config).map_err(io::Error::other)?,
             node,
             config,
             passwords: Passwords::start()?,

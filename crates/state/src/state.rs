@@ -127,9 +127,10 @@ impl State {
         std::time::Duration::from_millis(self.leases.clock_ms)
     }
 
-    /// Whether anything waits for the lease clock, so that an idle leader must log ticks.
+    /// Whether anything waits for the lease clock, so that an idle leader must log ticks. Login
+    /// tokens expire by it too.
     pub fn needs_ticks(&self) -> bool {
-        self.leases.len() > 0 || self.leases.clock_ms < self.grants_from_ms
+        self.auth.enabled() || self.leases.len() > 0 || self.leases.clock_ms < self.grants_from_ms
     }
 
     /// How much longer a restored cluster grants no lease or lock.

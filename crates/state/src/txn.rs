@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use tidewater_wire::{
-    Code, KeyRange, LeaseId, Status, errors,
+    Code, LeaseId, Status, errors,
     pb::{
         self,
         compare::{CompareResult, CompareTarget, TargetUnion},
@@ -19,7 +19,7 @@ use crate::{
     Caller, Record, Reply, State,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
-    validate::{both_branches, own_compared_ranges, requests, require},
+    validate::{own_compared_ranges, requests, require},
 };
 
 /// A transaction may cover the whole store twice, and this many keys more. Nesting would otherwise
@@ -112,7 +112,7 @@ impl State {
     ) -> Result<Plan<'a>, Status> {
         if self.auth.enabled() {
             self.auth.require_valid_token(caller)?;
-            self.authorize_txn(caller, txn)?;
+            (self.auth).authorize_txn(caller, txn, &|lease| self.may_renew(caller, lease))?;
         }
         let left = self.max_reach();
         self.choose(txn, &mut Reach { left, puts: 0 })
@@ -164,29 +164,12 @@ impl State {
         )
     }
 
-    fn authorize_txn(&self, caller: &Caller, txn: &pb::TxnRequest) -> Result<(), Status> {
-        let may_read = |key, range_end| self.auth.may_read(caller, &key_range(key, range_end));
-        for compare in &txn.compare {
-            may_read(&compare.key, &compare.range_end)?;
-        }
-        both_branches(txn).try_for_each(|request| match request {
-            Request::RequestRange(range) => may_read(&range.key, &range.range_end),
-            Request::RequestPut(put) => self.authorize_put(caller, put),
-            Request::RequestDeleteRange(delete) => self.authorize_delete(caller, delete),
-            Request::RequestTxn(nested) => self.authorize_txn(caller, nested),
-        })
-    }
-
     pub(crate) fn authorize_put(
         &self,
         caller: &Caller,
         put: &pb::PutRequest,
     ) -> Result<(), Status> {
-        if !self.auth.enabled() {
-            return Ok(());
-        }
-        self.authorize_write(caller, &KeyRange::Key(put.key.clone()), put.prev_kv)?;
-        self.may_renew(caller, LeaseId(put.lease))
+        (self.auth).authorize_put(caller, put, &|lease| self.may_renew(caller, lease))
     }
 
     pub(crate) fn authorize_delete(
@@ -194,20 +177,7 @@ impl State {
         caller: &Caller,
         delete: &pb::DeleteRangeRequest,
     ) -> Result<(), Status> {
-        let range = key_range(&delete.key, &delete.range_end);
-        self.authorize_write(caller, &range, delete.prev_kv)
-    }
-
-    fn authorize_write(
-        &self,
-        caller: &Caller,
-        range: &KeyRange,
-        prev_kv: bool,
-    ) -> Result<(), Status> {
-        if prev_kv {
-            self.auth.may_read(caller, range)?;
-        }
-        self.auth.may_write(caller, range)
+        self.auth.authorize_delete(caller, delete)
     }
 }
 

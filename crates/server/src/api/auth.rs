@@ -1,7 +1,5 @@
 //! The Auth service: logging in, and managing users and roles.
 
-use std::time::SystemTime;
-
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use prost::Message;
@@ -9,7 +7,7 @@ use tidewater_state::{Auth, AuthOp, Body, Caller, Credentials, Op};
 use tidewater_wire::{Code, Method, Status, errors, pb};
 
 use crate::{
-    auth::Claims,
+    auth::{Claims, Expiry, cluster_time},
     call::{Answer, Call},
 };
 
@@ -58,6 +56,7 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
 /// Writes nothing to the log, and ignores any token that came with it: that is usually the
 /// expired one that it replaces.
 async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<Answer, Status> {
+    call.connection.credentials.require_certificate()?;
     call.shard().confirm().await?;
     let (auth, revision) = {
         let state = call.node().state();
@@ -82,7 +81,7 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
     let claims = Claims {
         user: request.name.into(),
         auth_revision: auth.revision(),
-        expires: SystemTime::now() + server.config.auth.token_ttl,
+        expires: Expiry::after(server.config.auth.token_ttl, cluster_time(call.node())),
     };
     Ok(pb::AuthenticateResponse {
         header: call.header(revision),

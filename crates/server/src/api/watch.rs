@@ -64,6 +64,7 @@ pub(super) async fn watch(
             stream.subscription.notify_idle(&mut out);
             stream.start_progress_timer();
         }
+        stream.subscription.require_no_withdrawal()?;
         call.shard().load().events_sent.add(out.event_count());
         send_chunk(&mut out, outbound);
         while !out.is_empty() {

@@ -8,19 +8,20 @@ mod pool;
 pub(crate) mod token;
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     net::SocketAddr,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bytes::Bytes;
 use rustls::pki_types::CertificateDer;
+use tidewater_node::Node;
 use tidewater_state::{Auth, Caller};
 use tidewater_wire::{Code, KeyRange, Status, errors};
 
 pub(crate) use passwords::Passwords;
-pub(crate) use token::Claims;
+pub(crate) use token::{Claims, ClusterTime, Expiry};
 
 use crate::{config::AuthConfig, tls};
 
@@ -28,14 +29,32 @@ const EXPOSED: Status = Status::constant(
     Code::PermissionDenied,
     "tidewater: authentication is off, so this node serves only loopback clients; see --allow-unauthenticated",
 );
+const NO_CERTIFICATE: Status = Status::constant(
+    Code::PermissionDenied,
+    "tidewater: this node takes calls only with a client certificate, over https; see --allow-unauthenticated",
+);
+const CERTIFICATE_ON_GATEWAY: Status = Status::constant(
+    Code::InvalidArgument,
+    "tidewater: the JSON gateway takes no user from a certificate, which may be a proxy's; log in with a password, or use gRPC",
+);
+
+/// Longer than any handshake takes. Files that were read this recently may be newer than those
+/// that it was checked against.
+const HANDSHAKE_MARGIN: Duration = Duration::from_secs(15);
 
 /// What is known about the client on one connection.
 pub(crate) struct Credentials {
     pub address: SocketAddr,
+    chain: Box<[CertificateDer<'static>]>,
+    /// The chain passes all TLS files that were read before this.
+    chain_checked_at: Cell<Option<Instant>>,
     certificate_user: Option<Arc<str>>,
+    certificate_user_existed: Cell<bool>,
+    lacks_certificate: bool,
     /// Nothing but the store's access rules stands between this client and the data.
     exposed: bool,
-    token_ttl: Duration,
+    /// How long a token lives on here after each use.
+    token_slide: Duration,
     /// The latest good token, so that most calls cost a comparison and not a signature.
     checked: RefCell<Option<Box<CheckedToken>>>,
 }
@@ -45,36 +64,78 @@ struct CheckedToken {
     claims: Claims,
     /// The secret that signed it changes only along with this.
     at_auth_revision: u64,
+    good_until: Instant,
+}
+
+/// What a call shows, besides its connection's certificate.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shown<'a> {
+    /// The `token` or `authorization` metadata.
+    pub token: Option<&'a Bytes>,
+    pub on_gateway: bool,
+}
+
+/// Takes the state's lock.
+pub(crate) fn cluster_time(node: &Node) -> ClusterTime {
+    ClusterTime {
+        cluster: node.cluster_id(),
+        lease_clock: node.state().lease_clock(),
+        wall_clock: Some(SystemTime::now()),
+    }
 }
 
 impl Credentials {
-    /// `certificate` has been verified.
+    /// `chain` has been verified, or is empty.
     pub fn new(
         config: &AuthConfig,
         address: SocketAddr,
-        certificate: Option<&CertificateDer<'_>>,
+        chain: &[CertificateDer<'static>],
     ) -> Self {
         let is_local = address.ip().to_canonical().is_loopback();
         Self {
             address,
-            certificate_user: certificate
+            chain: chain.into(),
+            chain_checked_at: Cell::new(Instant::now().checked_sub(HANDSHAKE_MARGIN)),
+            certificate_user: (chain.first())
                 .filter(|_| config.trusts_common_name)
                 .and_then(tls::common_name)
                 .map(Arc::from),
-            exposed: config.exposed_url.is_some() && certificate.is_none() && !is_local,
-            token_ttl: config.token_ttl,
+            certificate_user_existed: Cell::new(false),
+            lacks_certificate: config.needs_certificate && chain.is_empty(),
+            exposed: config.exposed_url.is_some() && !is_local,
+            token_slide: config.token_ttl * u32::from(config.tokens_slide),
             checked: RefCell::new(None),
         }
     }
 
-    /// `token` is the call's `token` or `authorization` metadata.
-    pub fn identify(&self, token: Option<&Bytes>, auth: &Auth) -> Result<Caller, Status> {
-        match (token, &self.certificate_user) {
+    /// Fails if no password or token can let this client in.
+    pub fn require_certificate(&self) -> Result<(), Status> {
+        match self.lacks_certificate {
+            true => Err(NO_CERTIFICATE),
+            false => Ok(()),
+        }
+    }
+
+    /// `time` is asked only about a token that is new to this connection, or has lapsed on it.
+    pub fn identify(
+        &self,
+        shown: Shown,
+        auth: &Auth,
+        time: impl FnOnce() -> ClusterTime,
+    ) -> Result<Caller, Status> {
+        self.require_certificate()?;
+        match (shown.token, &self.certificate_user) {
             _ if self.exposed && !auth.enabled() => Err(EXPOSED),
-            (Some(token), _) if auth.enabled() => self.check(token, auth, SystemTime::now()),
-            (_, Some(user)) => Ok(Caller::Certificate {
-                user: Arc::clone(user),
-            }),
+            (Some(token), _) if auth.enabled() => self.check(token, auth, Instant::now(), time),
+            (_, Some(_)) if shown.on_gateway && auth.enabled() => Err(CERTIFICATE_ON_GATEWAY),
+            (_, Some(user)) if !shown.on_gateway => {
+                if !self.certificate_user_existed.get() {
+                    self.certificate_user_existed.set(auth.has_user(user));
+                }
+                Ok(Caller::Certificate {
+                    user: Arc::clone(user),
+                })
+            }
             // An anonymous call must not outlive the rules that would refuse it.
             _ if self.exposed => Err(errors::USER_EMPTY),
             _ => Ok(Caller::Anonymous),
@@ -90,39 +151,83 @@ impl Credentials {
     }
 
     /// False for a bad token, and for one from a node that knows newer rules than `auth`.
-    pub fn recognises(&self, token: &Bytes, auth: &Auth) -> bool {
-        matches!(self.check(token, auth, SystemTime::now()), Ok(Caller::Token { auth_revision, .. }) if auth_revision <= auth.revision())
+    pub fn recognises(
+        &self,
+        token: &Bytes,
+        auth: &Auth,
+        time: impl FnOnce() -> ClusterTime,
+    ) -> bool {
+        matches!(self.check(token, auth, Instant::now(), time), Ok(Caller::Token { auth_revision, .. }) if auth_revision <= auth.revision())
     }
 
-    fn check(&self, token: &Bytes, auth: &Auth, now: SystemTime) -> Result<Caller, Status> {
+    /// Whether the certificate has been revoked, or its authority withdrawn, since the handshake.
+    pub fn is_revoked(&self, verifier: &tls::Verifier) -> bool {
+        if self.chain.is_empty() {
+            return false;
+        }
+        let changed_at = Some(verifier.changed_at());
+        if changed_at > self.chain_checked_at.get() {
+            if !verifier.still_trusts(&self.chain) {
+                return true;
+            }
+            self.chain_checked_at.set(changed_at);
+        }
+        false
+    }
+
+    /// Whether the user of the certificate, or of the latest token, has been deleted.
+    pub fn is_user_deleted(&self, auth: &Auth) -> bool {
+        let checked = self.checked.borrow();
+        // A node that is behind has yet to hear of a new user.
+        let of_token = (checked.iter().map(|checked| &checked.claims))
+            .filter(|claims| claims.auth_revision <= auth.revision())
+            .map(|claims| &claims.user);
+        let of_certificate =
+            (self.certificate_user.iter()).filter(|_| self.certificate_user_existed.get());
+        auth.enabled()
+            && of_token
+                .chain(of_certificate)
+                .any(|user| !auth.has_user(user))
+    }
+
+    fn check(
+        &self,
+        token: &Bytes,
+        auth: &Auth,
+        now: Instant,
+        time: impl FnOnce() -> ClusterTime,
+    ) -> Result<Caller, Status> {
         let mut slot = self.checked.borrow_mut();
-        let known = slot.as_mut().filter(|checked| checked.token == token);
-        let claims = match known {
-            Some(checked) if checked.at_auth_revision == auth.revision() => &mut checked.claims,
+        let is_live =
+            |checked: &&mut Box<CheckedToken>| checked.token == token && now <= checked.good_until;
+        let checked = match slot.as_mut().filter(is_live) {
+            Some(checked) if checked.at_auth_revision == auth.revision() => checked,
             known => {
                 let bare = token.strip_prefix(b"Bearer ").unwrap_or(token);
-                let mut claims =
+                let claims =
                     Claims::verify(bare, auth.token_secret()).ok_or(errors::INVALID_AUTH_TOKEN)?;
-                if let Some(checked) = known {
-                    claims.expires = checked.claims.expires;
-                }
-                &mut slot
-                    .insert(Box::new(CheckedToken {
-                        token: token.clone(),
-                        claims,
-                        at_auth_revision: auth.revision(),
-                    }))
-                    .claims
+                let good_until = match known {
+                    Some(checked) => checked.good_until,
+                    None => {
+                        now + claims
+                            .expires
+                            .left(time())
+                            .ok_or(errors::INVALID_AUTH_TOKEN)?
+                    }
+                };
+                slot.insert(Box::new(CheckedToken {
+                    token: token.clone(),
+                    claims,
+                    at_auth_revision: auth.revision(),
+                    good_until,
+                }))
             }
         };
-        if claims.expires < now {
-            return Err(errors::INVALID_AUTH_TOKEN);
-        }
-        // etcd's tokens live on while they are used, and several clients never log in again.
-        claims.expires = claims.expires.max(now + self.token_ttl);
+        // etcd's simple tokens live on while they are used, and several clients never log in again.
+        checked.good_until = checked.good_until.max(now + self.token_slide);
         Ok(Caller::Token {
-            user: Arc::clone(&claims.user),
-            auth_revision: claims.auth_revision,
+            user: Arc::clone(&checked.claims.user),
+            auth_revision: checked.claims.auth_revision,
         })
     }
 }
@@ -139,11 +244,13 @@ mod tests {
     fn client_at(address: &str) -> Credentials {
         let config = AuthConfig {
             token_ttl: TTL,
+            tokens_slide: true,
+            needs_certificate: false,
             bcrypt_cost: 4,
             trusts_common_name: false,
             exposed_url: "http://0.0.0.0:2379".parse().ok(),
         };
-        Credentials::new(&config, address.parse().unwrap(), None)
+        Credentials::new(&config, address.parse().unwrap(), &[])
     }
 
     fn secured() -> State {
@@ -190,29 +297,38 @@ mod tests {
     #[test]
     fn switching_authentication_off_does_not_open_an_exposed_port() {
         let off = Auth::default();
-        assert_eq!(client_at("192.0.2.1:1").identify(None, &off), Err(EXPOSED));
+        let identify = |address, token| {
+            let shown = Shown {
+                token,
+                ..Shown::default()
+            };
+            client_at(address).identify(shown, &off, ClusterTime::default)
+        };
+        let token = Bytes::from("any");
+        assert_eq!(identify("192.0.2.1:1", None), Err(EXPOSED));
+        assert_eq!(identify("192.0.2.1:1", Some(&token)), Err(EXPOSED));
         assert_eq!(
-            client_at("192.0.2.1:1").identify(Some(&"any".into()), &off),
-            Err(EXPOSED)
-        );
-        assert_eq!(
-            client_at("[::ffff:127.0.0.1]:1").identify(None, &off),
+            identify("[::ffff:127.0.0.1]:1", None),
             Ok(Caller::Anonymous)
         );
     }
 
     #[test]
     fn a_token_outlives_its_ttl_only_where_it_stays_in_use() {
-        let (state, start) = (secured(), SystemTime::UNIX_EPOCH);
+        let (state, start) = (secured(), Instant::now());
         let claims = Claims {
             user: "root".into(),
             auth_revision: state.auth().revision(),
-            expires: start + TTL,
+            expires: Expiry::after(TTL, ClusterTime::default()),
         };
         let token = claims.sign(b"secret").into();
         let passes = |client: &Credentials, ttls| {
+            let time = || ClusterTime {
+                lease_clock: ttls * TTL,
+                ..ClusterTime::default()
+            };
             client
-                .check(&token, state.auth(), start + ttls * TTL)
+                .check(&token, state.auth(), start + ttls * TTL, time)
                 .is_ok()
         };
         let busy = client_at("192.0.2.1:1");

@@ -2,7 +2,11 @@
 //! and no node stores them.
 //!
 //! A token is the URL-safe base64 of `signature | auth revision | expiry | user name`. Changing
-//! the user's password, deleting the user or turning authentication off ends it early.
+//! the user's password or the secret, deleting the user or turning authentication off ends it early.
+//!
+//! The expiry is a reading of one cluster's lease clock, because wall clocks are wrong after a power
+//! cut. Its 64 bits are a set bit, 31 that stand for the cluster, and 32 of seconds. A node of
+//! format 1 takes that for a far date, so tokens work on every node during a rolling upgrade.
 
 use std::{
     sync::Arc,
@@ -11,8 +15,10 @@ use std::{
 
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use tidewater_wire::ClusterId;
 
 const SIGNATURE_LEN: usize = 32;
+const BY_LEASE_CLOCK: u64 = 1 << 63;
 
 /// What a token vouches for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,19 +26,56 @@ pub struct Claims {
     pub user: Arc<str>,
     /// The revision of the access rules at which the password was checked.
     pub auth_revision: u64,
-    pub expires: SystemTime,
+    pub expires: Expiry,
+}
+
+/// When, and in which cluster, a token ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry(u64);
+
+/// What tokens are dated by.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClusterTime {
+    pub cluster: ClusterId,
+    pub lease_clock: Duration,
+    /// Given only while nodes of format 1, which date tokens by it, may be in the cluster.
+    pub wall_clock: Option<SystemTime>,
+}
+
+impl Expiry {
+    pub fn after(ttl: Duration, now: ClusterTime) -> Self {
+        let seconds = now
+            .lease_clock
+            .saturating_add(ttl)
+            .as_millis()
+            .div_ceil(1000);
+        let seconds = u32::try_from(seconds).unwrap_or(u32::MAX);
+        Self(cluster_bits(now.cluster) | u64::from(seconds))
+    }
+
+    /// `None` if it has passed, or belongs to another cluster.
+    pub fn left(self, now: ClusterTime) -> Option<Duration> {
+        if self.0 & BY_LEASE_CLOCK == 0 {
+            let since_epoch = now
+                .wall_clock?
+                .duration_since(SystemTime::UNIX_EPOCH)
+                .ok()?;
+            return Duration::from_millis(self.0).checked_sub(since_epoch);
+        }
+        let seconds = u32::try_from(self.0 ^ cluster_bits(now.cluster)).ok()?;
+        Duration::from_secs(seconds.into()).checked_sub(now.lease_clock)
+    }
+}
+
+fn cluster_bits(cluster: ClusterId) -> u64 {
+    BY_LEASE_CLOCK | (cluster.0 ^ (cluster.0 >> 32)) << 32
 }
 
 impl Claims {
     pub fn sign(&self, secret: &[u8]) -> String {
-        let expires = self
-            .expires
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default();
-        let expires_ms = u64::try_from(expires.as_millis()).unwrap_or(u64::MAX);
         let claims = [
             &self.auth_revision.to_be_bytes(),
-            &expires_ms.to_be_bytes(),
+            &self.expires.0.to_be_bytes(),
             self.user.as_bytes(),
         ]
         .concat();
@@ -50,12 +93,11 @@ impl Claims {
         let (signature, claims) = token.split_at_checked(SIGNATURE_LEN)?;
         hmac::verify(&key(secret), claims, signature).ok()?;
         let (auth_revision, rest) = claims.split_first_chunk()?;
-        let (expires_ms, user) = rest.split_first_chunk()?;
+        let (expires, user) = rest.split_first_chunk()?;
         Some(Self {
             user: str::from_utf8(user).ok()?.into(),
             auth_revision: u64::from_be_bytes(*auth_revision),
-            expires: SystemTime::UNIX_EPOCH
-                .checked_add(Duration::from_millis(u64::from_be_bytes(*expires_ms)))?,
+            expires: Expiry(u64::from_be_bytes(*expires)),
         })
     }
 }
@@ -69,11 +111,36 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_expiry_holds_in_one_cluster_and_by_its_lease_clock() {
+        let at = |cluster, seconds| ClusterTime {
+            cluster: ClusterId(cluster),
+            lease_clock: Duration::from_secs(seconds),
+            wall_clock: Some(SystemTime::now()),
+        };
+        let expiry = Expiry::after(Duration::from_secs(300), at(7, 100));
+        assert_eq!(expiry.left(at(7, 399)), Some(Duration::from_secs(1)));
+        assert_eq!(expiry.left(at(7, 401)), None);
+        assert_eq!(expiry.left(at(8, 100)), None);
+        assert_eq!(expiry.left(at(7 | 1 << 40, 100)), None);
+    }
+
+    #[test]
+    fn a_date_counts_only_until_the_upgrade_is_over() {
+        let mixed = ClusterTime {
+            wall_clock: Some(SystemTime::UNIX_EPOCH + Duration::from_secs(1)),
+            ..ClusterTime::default()
+        };
+        assert_eq!(Expiry(3000).left(mixed), Some(Duration::from_secs(2)));
+        assert_eq!(Expiry(999).left(mixed), None);
+        assert_eq!(Expiry(3000).left(ClusterTime::default()), None);
+    }
+
+    #[test]
     fn only_the_exact_token_with_the_same_secret_passes() {
         let claims = Claims {
             user: "ünï".into(),
             auth_revision: 7,
-            expires: SystemTime::UNIX_EPOCH + Duration::from_secs(1000),
+            expires: Expiry(1000),
         };
         let token = claims.sign(b"secret").into_bytes();
         assert_eq!(Claims::verify(&token, b"secret").as_ref(), Some(&claims));

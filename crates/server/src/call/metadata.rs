@@ -17,6 +17,7 @@ const BAD_TIMEOUT: Status = Status::constant(
 pub(crate) struct MetadataNames {
     pub token: HeaderName,
     pub require_leader: HeaderName,
+    pub are_gateways: bool,
 }
 
 /// How long the client will wait for the call to end.

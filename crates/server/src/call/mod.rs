@@ -27,6 +27,7 @@ pub(crate) use outbound::{Answer, Outbound, reject};
 pub(crate) use scans::Scans;
 
 use crate::{
+    auth::{Shown, cluster_time},
     front::{connection::Connection, rounds::Fresh, shard::Shard, workers::Length},
     server::Server,
 };
@@ -40,6 +41,7 @@ pub(crate) struct Call {
     pub method: Method,
     /// The `token` or `authorization` metadata, as it was sent.
     pub token: Option<Bytes>,
+    on_gateway: bool,
     /// The client would rather fail than wait for an election.
     pub require_leader: bool,
     /// When the client stops waiting. One that is paused or cut off cannot say so itself.
@@ -68,6 +70,7 @@ impl Call {
             connection,
             method,
             token: token.map(|value| Bytes::copy_from_slice(value.as_bytes())),
+            on_gateway: names.are_gateways,
             require_leader: require_leader.is_some_and(|value| value == "true"),
             deadline,
             resumption: match method {
@@ -99,15 +102,19 @@ impl Call {
         Some(self.shard().header(revision))
     }
 
-    /// Who is calling. What they may do is for the state to say.
+    /// Who is calling. What they may do is for the state to say. It may take the state's lock.
     pub fn caller(&self) -> Result<Caller, Status> {
         if let Some(known) = self.caller.get() {
             return Ok(known.clone());
         }
+        let shown = Shown {
+            token: self.token.as_ref(),
+            on_gateway: self.on_gateway,
+        };
         let found = self
             .connection
             .credentials
-            .identify(self.token.as_ref(), &self.node().auth())?;
+            .identify(shown, &self.node().auth(), || cluster_time(self.node()))?;
         Ok(self.caller.get_or_init(|| found).clone())
     }
 
@@ -119,7 +126,7 @@ impl Call {
         if !self
             .connection
             .credentials
-            .recognises(token, &self.node().auth())
+            .recognises(token, &self.node().auth(), || cluster_time(self.node()))
         {
             Box::pin(self.shard().confirm()).await?;
         }
@@ -147,7 +154,8 @@ impl Call {
         if !serializable {
             self.shard().confirm().await?;
         }
-        self.node().read(|state| read(state, &self.caller()?)).await
+        let caller = self.caller()?;
+        self.node().read(|state| read(state, &caller)).await
     }
 
     /// As [`Call::read`], on a worker and a snapshot, so that neither the shard nor apply waits.
@@ -197,6 +205,12 @@ impl Call {
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
         tidewater_state::validate(&op, &self.server().config.limits.requests)?;
         let caller = self.caller()?;
+        // Apply checks again. This keeps what it would deny out of the log and off the network.
+        if self.authorize(&caller, &op).is_err() {
+            // This node may not yet know of a right that has been granted.
+            Box::pin(self.shard().confirm()).await?;
+            self.authorize(&caller, &op)?;
+        }
         let compared = match &op {
             Op::Txn(txn) => self.keys_compared(txn),
             _ => 0,
@@ -206,6 +220,11 @@ impl Call {
         let bytes = op.encoded_len() + BYTES_PER_COMPARED_KEY * compared;
         self.has_proposed.set(true);
         self.connection.write(Command { caller, op }, bytes).await
+    }
+
+    fn authorize(&self, caller: &Caller, op: &Op) -> Result<(), Status> {
+        let node = self.node();
+        (node.auth()).authorize(caller, op, &|lease| node.state().may_renew(caller, lease))
     }
 
     /// Does what work a reply has left, on a worker if that may take long.

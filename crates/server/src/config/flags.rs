@@ -71,7 +71,7 @@ const USED: &[(Group, &[Row])] = &[
         ("snapshot-count", "ENTRIES", "Log entries between checkpoints [default: chosen by size]"),
     ]),
     (Group::Limits, &[
-        ("quota-backend-bytes", "BYTES", "Most live data; history does not count [default: 8 GiB]"),
+        ("quota-backend-bytes", "BYTES", "Most live data; history does not count [default: what fits in memory, up to 8 GiB]"),
         ("max-request-bytes", "BYTES", "Largest request [default: 1572864]"),
         ("max-txn-ops", "COUNT", "Most operations in a transaction [default: 128]"),
         ("max-concurrent-streams", "COUNT", "Most calls open on one connection"),

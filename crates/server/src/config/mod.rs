@@ -6,6 +6,7 @@
 mod args;
 pub(crate) mod file;
 mod flags;
+mod memory;
 mod node;
 mod security;
 mod settings;
@@ -136,17 +137,26 @@ impl Config {
             log: LogConfig::read(&settings)?,
             notices: settings.notices,
         };
+        let memory = memory::available();
+        if config.node.quota_bytes > memory::quota_within(memory) {
+            config.notices.push(format!(
+                "--quota-backend-bytes is more than is sure to fit in {} MiB of memory, so this node may be killed before it refuses writes",
+                memory >> 20
+            ));
+        }
         if names_keys {
             let notice = "the keys in --auth-token are ignored: the cluster signs its own tokens";
             config.notices.push(notice.into());
         }
         if config.client_tls.is_some() {
             let plain = config.listen_client_urls.iter().filter(|url| !url.tls);
+            let effect = match config.auth.needs_certificate {
+                true => "calls need a certificate, so it serves only health and metrics",
+                false => "the TLS settings do not apply to it",
+            };
             config
                 .notices
-                .extend(plain.map(|url| {
-                    format!("{url} is plain HTTP: the TLS settings do not apply to it")
-                }));
+                .extend(plain.map(|url| format!("{url} is plain HTTP: {effect}")));
         }
         Ok(config)
     }

@@ -4,7 +4,9 @@ use std::{path::PathBuf, str::FromStr, time::Duration};
 
 use tidewater_node::{NodeConfig, Retention};
 
-use super::{ConfigError, Url, advertised_urls, listen_urls, parse_duration, settings::Settings};
+use super::{
+    ConfigError, Url, advertised_urls, listen_urls, memory, parse_duration, settings::Settings,
+};
 
 /// etcd's limit, beyond which a failover takes longer than most leases last.
 const MAX_ELECTION_MS: u64 = 50_000;
@@ -98,7 +100,7 @@ pub fn read(
         election_timeout,
         // As in etcd, zero is the default and a negative quota is none.
         quota_bytes: match settings.number("quota-backend-bytes", -1..=i64::MAX)? {
-            None | Some(0) => defaults.quota_bytes,
+            None | Some(0) => memory::quota_within(memory::available()).min(defaults.quota_bytes),
             Some(bytes) => bytes.try_into().unwrap_or(i64::MAX as u64),
         },
         snapshot_count: settings

@@ -41,9 +41,13 @@ pub enum TlsVersion {
 #[derive(Clone, Debug)]
 pub struct AuthConfig {
     pub token_ttl: Duration,
+    /// Whether a token lives on while one connection keeps using it.
+    pub tokens_slide: bool,
     pub bcrypt_cost: u32,
     /// Whether a client certificate's common name is a user name.
     pub trusts_common_name: bool,
+    /// Calls need a certificate on every URL, so a plain one serves only health and metrics.
+    pub needs_certificate: bool,
     /// A client URL beyond loopback that only the store's own access control protects. While
     /// that is off, the node must not serve there.
     pub exposed_url: Option<Url>,
@@ -204,8 +208,8 @@ impl AuthConfig {
         client_urls: &[Url],
         tls: Option<&TlsConfig>,
     ) -> Result<Self, ConfigError> {
-        let needs_certificate = tls.is_some_and(|tls| tls.trusted_ca_file.is_some());
-        let is_exposed = |url: &&Url| !(url.is_loopback() || (url.tls && needs_certificate));
+        let has_authority = tls.is_some_and(|tls| tls.trusted_ca_file.is_some());
+        let is_exposed = |url: &&Url| !(url.is_loopback() || has_authority);
         let allowed = settings.is_on("allow-unauthenticated")?;
         let jwt_ttl = settings.get("auth-token", parse_token_kind)?.flatten();
         let ttl = settings
@@ -213,6 +217,10 @@ impl AuthConfig {
             .unwrap_or(300);
         Ok(Self {
             token_ttl: jwt_ttl.unwrap_or(Duration::from_secs(ttl)),
+            tokens_slide: settings
+                .text("auth-token")
+                .is_none_or(|kind| !kind.starts_with("jwt")),
+            needs_certificate: has_authority && !allowed,
             bcrypt_cost: settings.number("bcrypt-cost", 4..=31)?.unwrap_or(10),
             trusts_common_name: settings.is_on("client-cert-auth")?,
             exposed_url: client_urls

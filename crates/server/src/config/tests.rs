@@ -108,14 +108,14 @@ fn a_client_url_is_exposed_unless_certificates_guard_it_or_the_operator_allows_i
             format!("https://192.0.2.1:1 {tls} --trusted-ca-file ca"),
             false,
         ),
-        (
-            format!("https://192.0.2.1:1,http://192.0.2.1:2 {tls} --trusted-ca-file ca"),
-            true,
-        ),
     ] {
         let config = load(&format!("--listen-client-urls {flags}"), &[]).unwrap();
         assert_eq!(config.auth.exposed_url.is_some(), exposed, "{flags}");
     }
+    let mixed = format!(
+        "--listen-client-urls https://192.0.2.1:1,http://192.0.2.1:2 {tls} --trusted-ca-file ca"
+    );
+    assert!(load(&mixed, &[]).unwrap().auth.needs_certificate);
 }
 
 #[test]

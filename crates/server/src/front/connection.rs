@@ -77,6 +77,8 @@ pub(crate) struct Connection {
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
     pingable: bool,
+    /// Its user has been deleted, and its calls have until the next check to say so.
+    is_dismissed: Cell<bool>,
     order: Cell<Option<Order>>,
     driver: RefCell<Option<Waker>>,
 }
@@ -101,9 +103,7 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
     let is_tls = tls.is_some();
     let opening = async {
         let stream = TcpStream::from_std(stream)?;
-        let credentials = |certificate: Option<&_>| {
-            Credentials::new(&shard.server.config.auth, address, certificate)
-        };
+        let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
                 stream.readable().await?;
@@ -113,10 +113,10 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
                 }
                 let secured = Box::pin(acceptor.accept(stream)).await?;
                 let chain = secured.get_ref().1.peer_certificates();
-                let credentials = credentials(chain.and_then(<[_]>::first));
+                let credentials = credentials(chain.unwrap_or_default());
                 (Box::new(secured), credentials)
             }
-            None => (Box::new(stream), credentials(None)),
+            None => (Box::new(stream), credentials(&[])),
         };
         let mut start = BytesMut::with_capacity(512);
         while start.len() < HTTP2_START.len() {
@@ -183,6 +183,7 @@ impl Connection {
             renewals: Cell::new(0),
             silence: Cell::new(0),
             pingable,
+            is_dismissed: Cell::new(false),
             order: Cell::new(None),
             driver: RefCell::new(None),
             shard,
@@ -209,6 +210,7 @@ impl Connection {
 
     /// Called every [`CHECK_EVERY`].
     pub(super) fn check(&self) {
+        self.check_standing();
         // A connection that is not being read cannot be blamed for its silence.
         if !self.intake.is_open() {
             return self.heard();
@@ -223,6 +225,17 @@ impl Connection {
             PAUSE_AT => self.backlogs.streams.set_paused(true),
             CLOSE_AT => self.give(Order::Close),
             _ => {}
+        }
+    }
+
+    fn check_standing(&self) {
+        let server = &self.shard.server;
+        let is_revoked = |verifier: &_| self.credentials.is_revoked(verifier);
+        if self.is_dismissed.get() || server.verifier.as_deref().is_some_and(is_revoked) {
+            self.give(Order::Close);
+        } else if self.credentials.is_user_deleted(&server.node.auth()) {
+            self.is_dismissed.set(true);
+            self.wind_down();
         }
     }
 

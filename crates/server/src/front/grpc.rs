@@ -23,6 +23,7 @@ use crate::{
 static METADATA: MetadataNames = MetadataNames {
     token: HeaderName::from_static("token"),
     require_leader: HeaderName::from_static("hasleader"),
+    are_gateways: false,
 };
 
 /// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.

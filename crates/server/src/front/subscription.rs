@@ -39,6 +39,8 @@ pub(crate) struct Subscription {
     caller: Result<Caller, Status>,
     /// The version of the access rules that the running watches were checked against.
     checked_rules: (bool, u64),
+    /// Why a watch has been ended, if its caller may no longer have it.
+    withdrawal: Option<Status>,
     due: Rc<Notify>,
     more: bool,
     fetching: Option<LocalBoxFuture<'static, Result<Fetched, Status>>>,
@@ -63,6 +65,7 @@ impl Subscription {
             }),
             caller,
             checked_rules: rules_version(&shard.node().auth()),
+            withdrawal: None,
             due,
             more: false,
             fetching: None,
@@ -177,6 +180,17 @@ impl Subscription {
         self.recount();
     }
 
+    /// Fails once a watch has been ended for lack of a right. etcd's Go client drops the reason
+    /// for a cancellation, and ends the watch as if all were well. If the whole stream fails, it
+    /// logs in and asks for each watch again, and reports those that are refused.
+    pub fn require_no_withdrawal(&self) -> Result<(), Status> {
+        let Some(status) = &self.withdrawal else {
+            return Ok(());
+        };
+        let message = format!("tidewater: access has changed: {}", status.message);
+        Err(Status::new(Code::Unavailable, message))
+    }
+
     /// Comes before every write, so that no event follows the loss of a permission.
     fn end_forbidden_watches(&mut self, out: &mut Output) {
         let shard = &self.connection.shard;
@@ -192,6 +206,7 @@ impl Subscription {
         let forbidden: Vec<(i64, Status)> = hub.ranges(self.id).filter_map(check).collect();
         for (id, status) in forbidden {
             hub.cancel(self.id, id, &reason(&status), out);
+            self.withdrawal = Some(status);
         }
     }
 

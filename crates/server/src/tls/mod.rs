@@ -2,10 +2,11 @@
 //!
 //! Certificates, keys, authorities and revocation lists are read again when their files change,
 //! so rotating them needs no restart. Sessions are never resumed: a resumed session would skip
-//! the check against the current files. Connections that are already open are left alone.
+//! the check against the current files. Open connections are checked again when those change.
 
 mod identity;
 mod reloading;
+mod trust;
 mod verify;
 
 use std::{
@@ -27,8 +28,7 @@ use tidewater_node::PeerTls;
 
 use crate::config::{Config, TlsConfig, TlsVersion, Url};
 use identity::OwnCertificate;
-use verify::Verifier;
-pub use verify::common_name;
+pub use verify::{Verifier, common_name};
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -57,10 +57,14 @@ pub fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsErro
         return Ok(None);
     };
     let mut server = server_config(tls, &config.advertise_client_urls)?;
-    // gRPC clients offer only h2. Those that offer both, such as curl and Prometheus, want the
-    // JSON gateway or the metrics, which are served over HTTP/1.1.
-    server.alpn_protocols = vec![b"http/1.1".to_vec(), b"h2".to_vec()];
+    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(Some(Arc::new(server)))
+}
+
+/// What open client connections are checked against.
+pub fn client_verifier(config: &Config) -> Result<Option<Arc<Verifier>>, TlsError> {
+    let verifier = |tls| Verifier::new(tls, &provider(tls)?);
+    config.client_tls.as_ref().map(verifier).transpose()
 }
 
 /// What nodes accept and dial each other with.

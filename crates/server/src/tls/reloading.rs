@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::TlsError;
 
@@ -31,6 +31,7 @@ struct Current<T: ?Sized> {
     value: Arc<T>,
     versions: Vec<Option<Version>>,
     checked: Instant,
+    read_at: Instant,
 }
 
 /// Inode, length and change time: one of them differs however a file is replaced.
@@ -46,6 +47,7 @@ impl<T: ?Sized> Reloading<T> {
             value: build()?,
             versions,
             checked: Instant::now(),
+            read_at: Instant::now(),
         });
         Ok(Self {
             files,
@@ -55,6 +57,15 @@ impl<T: ?Sized> Reloading<T> {
     }
 
     pub fn get(&self) -> Arc<T> {
+        Arc::clone(&self.refreshed().value)
+    }
+
+    /// When the value in use was built.
+    pub fn read_at(&self) -> Instant {
+        self.refreshed().read_at
+    }
+
+    fn refreshed(&self) -> MutexGuard<'_, Current<T>> {
         let mut current = self.current.lock();
         if current.checked.elapsed() >= CHECK_INTERVAL {
             current.checked = Instant::now();
@@ -64,13 +75,14 @@ impl<T: ?Sized> Reloading<T> {
                     Ok(value) => {
                         tracing::info!(files = ?self.files, "reloaded TLS files");
                         current.value = value;
+                        current.read_at = Instant::now();
                     }
                     Err(error) => tracing::warn!(%error, "keeping the previous TLS files"),
                 }
                 current.versions = versions;
             }
         }
-        Arc::clone(&current.value)
+        current
     }
 }
 

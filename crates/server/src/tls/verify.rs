@@ -1,13 +1,17 @@
 //! Checks the other side's certificate, against authorities and revocations that may change.
 
-use std::{net::IpAddr, path::Path, sync::Arc};
+use std::{
+    fs,
+    net::IpAddr,
+    path::PathBuf,
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rustls::{
-    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
-    SignatureScheme,
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
     client::{
-        WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_name,
     },
@@ -16,61 +20,114 @@ use rustls::{
     },
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
-        ParsedCertificate, WebPkiClientVerifier,
+        ParsedCertificate,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
 };
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
-use super::{TlsError, read_pem, reloading::Reloading};
-use crate::config::TlsConfig;
+use super::{
+    TlsError, read_pem,
+    reloading::Reloading,
+    trust::{Authorities, Revocations, Side, Trust},
+};
+use crate::config::{Identity, TlsConfig};
 
-/// Judges the certificates of those who dial us and of those whom we dial.
+/// Judges the certificates of those who dial us and of those whom we dial, by the same rules.
 #[derive(Debug)]
 pub struct Verifier {
-    /// `None` trusts any server, and is used only when the operator chose `--peer-auto-tls`.
-    trust: Option<Reloading<Trust>>,
+    /// `None` asks for no certificate, and trusts any server, as `--peer-auto-tls` must.
+    authorities: Option<Reloading<Authorities>>,
+    /// Read apart from the authorities, so that a mistake in those does not hold up a revocation.
+    revocations: Reloading<Revocations>,
+    /// The latest moment that this node's own certificate shows to have passed.
+    known_past: Reloading<SystemTime>,
     allowed_common_names: Vec<String>,
     allowed_hostnames: Vec<String>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-struct Trust {
-    clients: Arc<dyn ClientCertVerifier>,
-    servers: Arc<WebPkiServerVerifier>,
-}
-
 impl Verifier {
     pub fn new(config: &TlsConfig, provider: &Arc<CryptoProvider>) -> Result<Arc<Self>, TlsError> {
-        let trust = config.trusted_ca_file.clone().map(|ca| {
-            let (crl, provider) = (config.crl_file.clone(), Arc::clone(provider));
-            let files = [ca.clone()].into_iter().chain(crl.clone()).collect();
-            Reloading::new(files, move || Trust::read(&ca, crl.as_deref(), &provider))
-        });
+        let authorities = (config.trusted_ca_file.clone())
+            .map(|ca| Reloading::new(vec![ca.clone()], move || Authorities::read(&ca)));
+        let crl = config.crl_file.clone();
+        let own = match &config.identity {
+            Identity::Files { cert, .. } => Some(cert.clone()),
+            Identity::SelfSigned { .. } => None,
+        };
         Ok(Arc::new(Self {
-            trust: trust.transpose()?,
+            authorities: authorities.transpose()?,
+            revocations: Reloading::new(Vec::from_iter(crl.clone()), move || {
+                crl.as_deref().map_or(Ok(Arc::default()), Revocations::read)
+            })?,
+            known_past: Reloading::new(Vec::from_iter(own.clone()), move || {
+                let made = own.as_ref().and_then(made_at);
+                Ok(Arc::new(made.unwrap_or(SystemTime::UNIX_EPOCH)))
+            })?,
             allowed_common_names: config.allowed_common_names.clone(),
             allowed_hostnames: config.allowed_hostnames.clone(),
             algorithms: provider.signature_verification_algorithms,
         }))
     }
 
-    /// Whether a chain that passed at its handshake would pass today's files. Its dates are not
-    /// judged again.
+    /// When the authorities or revocations in use were read.
+    pub fn changed_at(&self) -> Instant {
+        let revocations = self.revocations.read_at();
+        let authorities = self.authorities.as_ref().map(Reloading::read_at);
+        authorities.map_or(revocations, |read_at| read_at.max(revocations))
+    }
+
+    /// Whether a chain that passed at its handshake would pass today's files. It is enough that
+    /// it would have when it was new, so that a clock that jumps cuts nobody off.
     pub fn still_trusts(&self, chain: &[CertificateDer<'static>]) -> bool {
-        let (Some(trust), [leaf, intermediates @ ..]) = (&self.trust, chain) else {
+        let [leaf, intermediates @ ..] = chain else {
             return true;
         };
-        let verdict = trust
-            .get()
-            .clients
-            .verify_client_cert(leaf, intermediates, UnixTime::now());
-        !matches!(
-            verdict,
-            Err(Error::InvalidCertificate(
-                CertificateError::Revoked | CertificateError::UnknownIssuer
-            ))
-        )
+        let verdict = self.with_trust(|trust| {
+            let passes = |side, at| trust.verify(leaf, intermediates, side, at).is_ok();
+            let when_new = trust.once_in_force(
+                leaf,
+                intermediates,
+                UnixTime::since_unix_epoch(Default::default()),
+            );
+            [UnixTime::now(), when_new]
+                .into_iter()
+                .any(|at| passes(Side::Client, at) || passes(Side::Server, at))
+        });
+        verdict.unwrap_or(true)
+    }
+
+    fn verify(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        side: Side,
+        now: UnixTime,
+    ) -> Result<(), CertificateError> {
+        // After a power cut a clock may be years behind. One that provably is cannot say that a
+        // certificate is not valid yet, and would otherwise keep this node out until NTP came.
+        let is_behind = SystemTime::now() < *self.known_past.get();
+        let verdict = self.with_trust(|trust| {
+            let at = match is_behind {
+                true => trust.once_in_force(leaf, intermediates, now),
+                false => now,
+            };
+            trust.verify(leaf, intermediates, side, at)
+        });
+        verdict.ok_or(CertificateError::UnknownIssuer)??;
+        match self.is_allowed(leaf) {
+            true => Ok(()),
+            false => Err(CertificateError::ApplicationVerificationFailure),
+        }
+    }
+
+    fn with_trust<T>(&self, judge: impl FnOnce(Trust) -> T) -> Option<T> {
+        Some(judge(Trust {
+            authorities: &self.authorities.as_ref()?.get(),
+            revocations: &self.revocations.get(),
+            algorithms: self.algorithms,
+        }))
     }
 
     fn is_allowed(&self, certificate: &CertificateDer<'_>) -> bool {
@@ -83,38 +140,12 @@ impl Verifier {
     }
 }
 
-impl Trust {
-    fn read(
-        ca: &Path,
-        crl: Option<&Path>,
-        provider: &Arc<CryptoProvider>,
-    ) -> Result<Arc<Self>, TlsError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in read_pem(ca, "certificate")? {
-            roots
-                .add(certificate)
-                .map_err(|error| TlsError::file(ca, error))?;
-        }
-        let roots = Arc::new(roots);
-        let revoked = crl
-            .map(|path| read_pem(path, "revocation list"))
-            .transpose()?
-            .unwrap_or_default();
-        let unusable = |error| TlsError::file(crl.unwrap_or(ca), error);
-        // A list speaks only for its own issuer; certificates of other trusted issuers still pass.
-        let clients =
-            WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(provider))
-                .with_crls(revoked.clone())
-                .allow_unknown_revocation_status()
-                .build()
-                .map_err(unusable)?;
-        let servers = WebPkiServerVerifier::builder_with_provider(roots, Arc::clone(provider))
-            .with_crls(revoked)
-            .allow_unknown_revocation_status()
-            .build()
-            .map_err(unusable)?;
-        Ok(Arc::new(Self { clients, servers }))
-    }
+/// The later of when a certificate came into force and when its file was written.
+fn made_at(file: &PathBuf) -> Option<SystemTime> {
+    let chain: Vec<CertificateDer> = read_pem(file, "certificate").ok()?;
+    let (_, leaf) = parse_x509_certificate(&chain[0]).ok()?;
+    let written = fs::metadata(file).ok()?.modified().ok()?;
+    Some(written.max(leaf.validity().not_before.to_datetime().into()))
 }
 
 /// The methods that both of rustls's verifier traits ask for.
@@ -148,7 +179,7 @@ impl ClientCertVerifier for Verifier {
     signature_checks!();
 
     fn offer_client_auth(&self) -> bool {
-        self.trust.is_some()
+        self.authorities.is_some()
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -161,16 +192,8 @@ impl ClientCertVerifier for Verifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let trust = self
-            .trust
-            .as_ref()
-            .ok_or(CertificateError::UnknownIssuer)?
-            .get();
-        let verified = trust.clients.verify_client_cert(leaf, intermediates, now)?;
-        if !self.is_allowed(leaf) {
-            return Err(CertificateError::ApplicationVerificationFailure.into());
-        }
-        Ok(verified)
+        self.verify(leaf, intermediates, Side::Client, now)?;
+        Ok(ClientCertVerified::assertion())
     }
 }
 
@@ -182,18 +205,14 @@ impl ServerCertVerifier for Verifier {
         leaf: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
         name: &ServerName<'_>,
-        ocsp: &[u8],
+        _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match &self.trust {
-            Some(trust) => {
-                trust
-                    .get()
-                    .servers
-                    .verify_server_cert(leaf, intermediates, name, ocsp, now)
-            }
-            None => Ok(ServerCertVerified::assertion()),
+        if self.authorities.is_some() {
+            self.verify(leaf, intermediates, Side::Server, now)?;
+            verify_server_name(&ParsedCertificate::try_from(leaf)?, name)?;
         }
+        Ok(ServerCertVerified::assertion())
     }
 }
 

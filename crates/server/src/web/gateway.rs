@@ -24,6 +24,7 @@ use crate::{
 static METADATA: MetadataNames = MetadataNames {
     token: HeaderName::from_static("grpc-metadata-token"),
     require_leader: HeaderName::from_static("grpc-metadata-hasleader"),
+    are_gateways: true,
 };
 const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
 /// Without it nginx holds a stream's messages back until they fill its buffer.

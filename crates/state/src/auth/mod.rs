@@ -6,6 +6,7 @@
 
 mod change;
 mod coverage;
+mod writes;
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -107,6 +108,10 @@ impl Auth {
     pub fn password_hash(&self, user: &str) -> Option<&[u8]> {
         let user = self.users.get(user)?;
         (!user.no_password).then_some(&user.password_hash)
+    }
+
+    pub fn has_user(&self, name: &str) -> bool {
+        self.users.contains_key(name)
     }
 
     pub fn may_read(&self, caller: &Caller, range: &KeyRange) -> Result<(), Status> {

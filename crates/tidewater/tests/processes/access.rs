@@ -1,5 +1,7 @@
 //! Who may make each call, and what becomes of tokens and watches when the rules change.
 
+mod withdrawal;
+
 use std::{collections::BTreeSet, fs};
 
 use futures_util::future::join_all;

@@ -17,10 +17,24 @@ pub struct Authority {
 
 impl Authority {
     pub fn new(dir: &Path, name: &str) -> Self {
+        Self::of(dir, name, Self::params(name))
+    }
+
+    pub fn params(name: &str) -> CertificateParams {
         let mut params = named(name, &[]);
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params
+    }
+
+    /// Signs whatever it is asked to, whether or not `params` allow that.
+    pub fn of(dir: &Path, name: &str, params: CertificateParams) -> Self {
         let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
         fs::write(dir.join(format!("{name}.pem")), issuer.pem()).unwrap();
+        fs::write(
+            dir.join(format!("{name}.key")),
+            issuer.key().serialize_pem(),
+        )
+        .unwrap();
         Self {
             issuer,
             dir: dir.to_owned(),
@@ -38,7 +52,7 @@ impl Authority {
         self.sign(name, &params);
     }
 
-    fn sign(&self, name: &str, params: &CertificateParams) {
+    pub fn sign(&self, name: &str, params: &CertificateParams) {
         let key = KeyPair::generate().unwrap();
         let certificate = params.signed_by(&key, &self.issuer).unwrap();
         fs::write(self.dir.join(format!("{name}.pem")), certificate.pem()).unwrap();
@@ -47,6 +61,11 @@ impl Authority {
 
     /// Writes `revoked.pem`.
     pub fn revoke(&self, names: &[&str]) {
+        fs::write(self.dir.join("revoked.pem"), self.list_of(names)).unwrap();
+    }
+
+    /// A revocation list, in PEM.
+    pub fn list_of(&self, names: &[&str]) -> String {
         let revoked = |name: &&str| RevokedCertParams {
             serial_number: serial(name),
             revocation_time: date_time_ymd(2020, 1, 1),
@@ -61,15 +80,11 @@ impl Authority {
             revoked_certs: names.iter().map(revoked).collect(),
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        fs::write(
-            self.dir.join("revoked.pem"),
-            list.signed_by(&self.issuer).unwrap().pem().unwrap(),
-        )
-        .unwrap();
+        list.signed_by(&self.issuer).unwrap().pem().unwrap()
     }
 }
 
-fn named(name: &str, hosts: &[String]) -> CertificateParams {
+pub fn named(name: &str, hosts: &[String]) -> CertificateParams {
     let mut params = CertificateParams::new(hosts).unwrap();
     params.distinguished_name.push(DnType::CommonName, name);
     params.serial_number = Some(serial(name));

@@ -19,6 +19,7 @@ mod serve;
 mod shortcuts;
 mod status;
 mod support;
+mod surroundings;
 mod tls;
 mod unruly;
 mod web_client;

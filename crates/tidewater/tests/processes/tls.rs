@@ -1,5 +1,7 @@
 //! TLS on both ports: who gets in, as whom, and what happens when the files change.
 
+mod trust;
+
 use std::{ffi::OsString, fs, io::Write, net::TcpStream, time::Duration};
 
 use serde_json::json;
@@ -63,15 +65,18 @@ async fn mutual_tls_admitting(spec: Spec, restriction: &str) -> (TestCluster, Au
     (cluster, authority)
 }
 
-/// `None` unless both sides accept each other and the node is serving.
-async fn connect(cluster: &TestCluster, trusting: &str, as_user: Option<&str>) -> Option<Caller> {
+fn tls_files(cluster: &TestCluster, trusting: &str, as_user: Option<&str>) -> TlsFiles {
     let file = |name: &str, kind: &str| cluster.dir().join(format!("{name}.{kind}"));
-    let files = TlsFiles {
+    TlsFiles {
         ca: Some(file(trusting, "pem")),
         identity: as_user.map(|name| (file(name, "pem"), file(name, "key"))),
-    };
+    }
+}
+
+/// `None` unless both sides accept each other and the node is serving.
+async fn connect(cluster: &TestCluster, trusting: &str, as_user: Option<&str>) -> Option<Caller> {
     let options = Options {
-        tls: Some(files.load().unwrap()),
+        tls: Some(tls_files(cluster, trusting, as_user).load().unwrap()),
         ..Options::default()
     };
     let caller = Caller::with_options(cluster, 0, &options).await.ok()?;
@@ -131,7 +136,13 @@ async fn certificates_authorities_and_revocations_change_without_a_restart() {
     next.issue("server", &client_hosts(&cluster));
     eventually(async || connect(&cluster, "next-ca", Some("root")).await.is_some()).await;
 
+    already_open.ok(Method::Range, under("any")).await;
+
+    authority.issue("owner", &[]);
+    let of_old_authority = connect(&cluster, "next-ca", Some("owner")).await.unwrap();
     authority.revoke(&["root"]);
+    eventually(async || already_open.connection.is_closed()).await;
+    of_old_authority.ok(Method::Range, under("any")).await;
     eventually(async || connect(&cluster, "next-ca", Some("root")).await.is_none()).await;
 
     next.issue("newcomer", &[]);
@@ -146,7 +157,7 @@ async fn certificates_authorities_and_revocations_change_without_a_restart() {
             .is_some()
     })
     .await;
-    already_open.ok(Method::Range, under("any")).await;
+    eventually(async || of_old_authority.connection.is_closed()).await;
 }
 
 #[tokio::test]
@@ -171,8 +182,40 @@ async fn a_client_certificate_must_be_valid_for_an_allowed_hostname() {
     }
 }
 
+/// Whether one line of the node's log has all of `parts`.
+pub fn has_logged(cluster: &TestCluster, node: usize, parts: &[&str]) -> bool {
+    let log = fs::read_to_string(cluster.log_path(node)).unwrap();
+    log.lines()
+        .any(|line| parts.iter().all(|part| line.contains(part)))
+}
+
+/// The flags for a peer that shows the certificate `name`, and trusts "ca".
+pub fn peer_files(cluster: &TestCluster, name: &str) -> Vec<OsString> {
+    let files = [
+        ("peer-cert-file", &*format!("{name}.pem")),
+        ("peer-key-file", &*format!("{name}.key")),
+        ("peer-trusted-ca-file", "ca.pem"),
+    ];
+    file_flags(cluster, &files)
+}
+
+fn peer_ip(cluster: &TestCluster, node: usize) -> String {
+    cluster
+        .peer_url(node)
+        .split(['/', ':'])
+        .nth(3)
+        .unwrap()
+        .to_owned()
+}
+
+/// Where the nodes listen for peers, and where they dial from.
+pub fn peer_hosts(cluster: &TestCluster) -> Vec<String> {
+    let listening = cluster.nodes().map(|node| peer_ip(cluster, node));
+    listening.chain(["127.0.0.1".into()]).collect()
+}
+
 /// Starts `node` with https peer URLs and `flags`.
-fn start_peer(cluster: &mut TestCluster, node: usize, flags: Vec<OsString>) {
+pub fn start_peer(cluster: &mut TestCluster, node: usize, flags: Vec<OsString>) {
     let url = |node| cluster.peer_url(node).replace("http:", "https:");
     let members: Vec<_> = cluster
         .nodes()
@@ -204,22 +247,10 @@ async fn an_allowed_hostname_takes_the_place_of_a_peers_address() {
 async fn only_peers_get_in(peer_host: &str, client_hosts: &[String], flags: &[OsString]) {
     let mut cluster = TestCluster::stopped(spec(3));
     let authority = Authority::new(cluster.dir(), "ca");
-    let host = |node| {
-        cluster
-            .peer_url(node)
-            .split(['/', ':'])
-            .nth(3)
-            .unwrap()
-            .to_owned()
-    };
+    let host = |node| peer_ip(&cluster, node);
     authority.issue("peer", &[host(0), host(1), host(2), peer_host.into()]);
     authority.issue("client", client_hosts);
-    let files = [
-        ("peer-cert-file", "peer.pem"),
-        ("peer-key-file", "peer.key"),
-        ("peer-trusted-ca-file", "ca.pem"),
-    ];
-    let proper = [&file_flags(&cluster, &files), flags].concat();
+    let proper = [&peer_files(&cluster, "peer"), flags].concat();
     for node in cluster.nodes() {
         start_peer(&mut cluster, node, proper.clone());
     }

@@ -1,0 +1,90 @@
+//! How much memory this process may use, and how much live data fits in that.
+
+use std::{fs, path::Path};
+
+use rustix::process::{Resource, getrlimit};
+
+/// For history in memory, caches, buffers and some thousands of clients.
+const RESERVE_BYTES: u64 = 768 << 20;
+/// What a byte of quota may cost, in tenths. The smallest keys cost this much at rest. Large values
+/// cost 12.5, which leaves room for the old ones that a checkpoint or backup holds on to.
+const TENTHS_PER_QUOTA_BYTE: u64 = 21;
+
+/// The most live data, as the quota counts it, that a node with `memory` bytes can hold.
+pub fn quota_within(memory: u64) -> u64 {
+    let reserve = RESERVE_BYTES.min(memory / 4 * 3);
+    // Zero would mean no quota.
+    ((memory - reserve) / TENTHS_PER_QUOTA_BYTE * 10).max(1)
+}
+
+/// The least of the machine's memory, the control groups' limits and the process's own.
+pub fn available() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = [
+        group_limit(&groups, Path::new("/sys/fs/cgroup")),
+        getrlimit(Resource::Data).current,
+        getrlimit(Resource::As).current,
+    ];
+    let installed = machine.totalram * u64::from(machine.mem_unit);
+    limits.into_iter().flatten().fold(installed, u64::min)
+}
+
+/// `groups` is the text of `/proc/self/cgroup`. Every group above ours limits us too. A container
+/// may see its own group mounted at the top, under a path that then leads nowhere.
+fn group_limit(groups: &str, mounts: &Path) -> Option<u64> {
+    let limit_of = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let (mount, files): (_, &[_]) = match controllers {
+            "" => (mounts.to_owned(), &["memory.max", "memory.high"]),
+            "memory" => (mounts.join("memory"), &["memory.limit_in_bytes"]),
+            _ => return None,
+        };
+        let folders = Path::new(group.trim_start_matches('/')).ancestors();
+        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        let read = |path| {
+            fs::read_to_string(mount.join(path))
+                .ok()?
+                .trim()
+                .parse()
+                .ok()
+        };
+        paths.filter_map(read).min()
+    };
+    groups.lines().filter_map(limit_of).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn limit(groups: &str, files: &[(&str, &str)]) -> Option<u64> {
+        let mounts = tempfile::tempdir().unwrap();
+        for (name, text) in files {
+            let path = mounts.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, text).unwrap();
+        }
+        group_limit(groups, mounts.path())
+    }
+
+    #[test]
+    fn the_tightest_group_counts_in_either_version() {
+        let nested = [
+            ("pod/node/memory.max", "max\n"),
+            ("pod/memory.max", "700\n"),
+            ("other/memory.max", "1\n"),
+        ];
+        assert_eq!(limit("0::/pod/node\n", &nested), Some(700));
+        assert_eq!(limit("0::/\n", &[("memory.max", "max\n")]), None);
+        assert_eq!(limit("0::/\n", &[("memory.high", "5\n")]), Some(5));
+        let at_the_top = [("memory/memory.limit_in_bytes", "900\n")];
+        let groups = "5:cpu:/docker/1\n4:memory:/docker/1\n0::/\n";
+        assert_eq!(limit(groups, &at_the_top), Some(900));
+    }
+
+    #[test]
+    fn six_gibibytes_hold_two_million_values_of_a_kibibyte() {
+        assert!(quota_within(6 << 30) > 2_000_000 * (1024 + 128));
+    }
+}

@@ -1,0 +1,87 @@
+//! Who may make each write. Apply asks, and so does a front end before it proposes one.
+
+use tidewater_wire::{
+    KeyRange, LeaseId, Status,
+    pb::{self, alarm_request::AlarmAction, request_op::Request},
+};
+
+use super::Auth;
+use crate::{Caller, Op, range::key_range, validate::both_branches};
+
+/// Whether the caller may write every key of a lease, which the rules alone cannot tell.
+pub type LeaseCheck<'a> = &'a dyn Fn(LeaseId) -> Result<(), Status>;
+
+impl Auth {
+    /// Fails if `caller` lacks a right that `op` needs.
+    pub fn authorize(&self, caller: &Caller, op: &Op, lease: LeaseCheck) -> Result<(), Status> {
+        if self.restricted(caller)?.is_none() {
+            return Ok(());
+        }
+        match op {
+            Op::Put(put) => self.authorize_put(caller, put, lease),
+            Op::DeleteRange(delete) => self.authorize_delete(caller, delete),
+            Op::Txn(txn) => self.authorize_txn(caller, txn, lease),
+            Op::LeaseRevoke(request) => lease(LeaseId(request.id)),
+            Op::LeaseGrant(_) => Ok(()),
+            Op::Alarm(request) if request.action() == AlarmAction::Get => Ok(()),
+            Op::Alarm(_) | Op::Compact(_) | Op::Auth(_) | Op::PublishMember(_) => {
+                self.require_root(caller)
+            }
+        }
+    }
+
+    pub(crate) fn authorize_txn(
+        &self,
+        caller: &Caller,
+        txn: &pb::TxnRequest,
+        lease: LeaseCheck,
+    ) -> Result<(), Status> {
+        let may_read = |key, range_end| self.may_read(caller, &key_range(key, range_end));
+        for compare in &txn.compare {
+            may_read(&compare.key, &compare.range_end)?;
+        }
+        both_branches(txn).try_for_each(|request| match request {
+            Request::RequestRange(range) => may_read(&range.key, &range.range_end),
+            Request::RequestPut(put) => self.authorize_put(caller, put, lease),
+            Request::RequestDeleteRange(delete) => self.authorize_delete(caller, delete),
+            Request::RequestTxn(nested) => self.authorize_txn(caller, nested, lease),
+        })
+    }
+
+    pub(crate) fn authorize_put(
+        &self,
+        caller: &Caller,
+        put: &pb::PutRequest,
+        lease: LeaseCheck,
+    ) -> Result<(), Status> {
+        if !self.enabled() {
+            return Ok(());
+        }
+        self.authorize_write(caller, &KeyRange::Key(put.key.clone()), put.prev_kv)?;
+        match put.lease {
+            0 => Ok(()),
+            id => lease(LeaseId(id)),
+        }
+    }
+
+    pub(crate) fn authorize_delete(
+        &self,
+        caller: &Caller,
+        delete: &pb::DeleteRangeRequest,
+    ) -> Result<(), Status> {
+        let range = key_range(&delete.key, &delete.range_end);
+        self.authorize_write(caller, &range, delete.prev_kv)
+    }
+
+    fn authorize_write(
+        &self,
+        caller: &Caller,
+        range: &KeyRange,
+        prev_kv: bool,
+    ) -> Result<(), Status> {
+        if prev_kv {
+            self.may_read(caller, range)?;
+        }
+        self.may_write(caller, range)
+    }
+}

@@ -1,0 +1,95 @@
+//! Rights that have ended, or were never given, reach neither the log nor the data.
+
+use std::process::Command;
+
+use serde_json::json;
+use tidewater_client::wire::{Method, errors};
+
+use super::secured;
+use crate::{
+    calls::{Caller, under},
+    support::eventually,
+    web_client::base64,
+};
+
+#[tokio::test]
+async fn a_denied_write_never_reaches_the_log() {
+    const MARK: &str = "a mark that nothing else has";
+    let (cluster, anonymous) = secured(1, &[]).await;
+    let (owner, stranger) = (
+        anonymous.log_in("owner").await,
+        anonymous.log_in("stranger").await,
+    );
+    owner
+        .ok(Method::LeaseGrant, json!({"ID": 1, "TTL": 600}))
+        .await;
+    owner
+        .ok(Method::Put, json!({"key": base64("/owner/a"), "lease": 1}))
+        .await;
+    let mark = base64(MARK);
+    let foreign = json!({"key": base64("/owner/key"), "value": mark});
+    let leased = json!({"key": base64("/stranger/key"), "value": mark, "lease": 1});
+    for (method, request) in [
+        (Method::Put, foreign.clone()),
+        (Method::Put, leased),
+        (Method::Txn, json!({"failure": [{"request_put": foreign}]})),
+        (Method::DeleteRange, json!({"key": mark})),
+        (Method::RoleAdd, json!({"name": MARK})),
+    ] {
+        assert_eq!(
+            stranger.call(method, request.clone()).await,
+            Err(errors::PERMISSION_DENIED)
+        );
+        assert_eq!(
+            anonymous.call(method, request).await,
+            Err(errors::USER_EMPTY)
+        );
+    }
+    let is_on_disk = |text: &str| {
+        let mut grep = Command::new("grep");
+        grep.args(["-rqF", text])
+            .arg(cluster.data_dir(0))
+            .status()
+            .unwrap()
+            .success()
+    };
+    assert!(is_on_disk("/owner/a"));
+    assert!(!is_on_disk(MARK));
+}
+
+#[tokio::test]
+async fn a_right_just_granted_on_one_node_holds_on_the_others() {
+    let (cluster, anonymous) = secured(3, &[]).await;
+    let root = anonymous.log_in("root").await;
+    let elsewhere = Caller::at(&cluster, 2).await.log_in("stranger").await;
+    for round in 0..20 {
+        let key = json!({"key": base64(format!("/{round}")), "permType": "WRITE"});
+        root.ok(
+            Method::RoleGrantPermission,
+            json!({"name": "stranger", "perm": key}),
+        )
+        .await;
+        elsewhere.ok(Method::Put, json!({"key": key["key"]})).await;
+    }
+}
+
+#[tokio::test]
+async fn deleting_a_user_ends_its_connections_on_every_node() {
+    let (cluster, anonymous) = secured(3, &[]).await;
+    let root = anonymous.log_in("root").await;
+    let owner = Caller::at(&cluster, 1).await.log_in("owner").await;
+    owner.ok(Method::Range, under("owner")).await;
+    root.ok(Method::UserDelete, json!({"name": "owner"})).await;
+    eventually(async || owner.connection.is_closed()).await;
+    root.ok(Method::Range, under("owner")).await;
+}
+
+#[tokio::test]
+async fn a_jwt_ends_at_its_ttl_however_much_it_is_used() {
+    let (_cluster, anonymous) = secured(1, &["--auth-token=jwt,ttl=2s"]).await;
+    let owner = anonymous.log_in("owner").await;
+    eventually(async || {
+        owner.call(Method::Range, under("owner")).await == Err(errors::INVALID_AUTH_TOKEN)
+    })
+    .await;
+}

@@ -1,0 +1,208 @@
+//! A site's first minute: slow name look-ups, dead addresses, wrong clocks, and little memory.
+
+use std::{
+    collections::BTreeSet, ffi::OsString, fs, net::SocketAddr, path::PathBuf, process::Command,
+    sync::LazyLock,
+};
+
+use tidewater_client::wire::{Method, errors};
+use tidewater_cluster::Spec;
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::{
+    calls::{Caller, under},
+    certificates::Authority,
+    support::{TestCluster, eventually, spec, status, succeed},
+    tls::{has_logged, peer_files, peer_hosts, start_peer},
+};
+
+static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
+    let source = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/processes/surroundings.c"
+    );
+    let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR"));
+    // Another run may have the last one loaded.
+    let built = tempfile::NamedTempFile::new_in(&folder)
+        .unwrap()
+        .into_temp_path();
+    let flags = ["-shared", "-fPIC", "-Wall", "-Werror", source, "-ldl", "-o"];
+    succeed(Command::new("cc").args(flags).arg(&built));
+    built.persist(folder.join("surroundings.so")).unwrap();
+    folder.join("surroundings.so")
+});
+
+/// Nodes that start through a shell, after `prelude`. There, `$data` is the node's data folder.
+fn after(prelude: &str, voters: usize) -> TestCluster {
+    let script = format!(
+        r#"for arg; do [ "$flag" = --data-dir ] && data=$arg; flag=$arg; done; {prelude}; exec "$@""#
+    );
+    let shell = ["sh", "-c", &script, "sh"].map(OsString::from);
+    TestCluster::stopped(Spec::new(
+        shell.into_iter().chain(spec(voters).command),
+        voters,
+    ))
+}
+
+/// Three nodes under the shim, with these variables.
+fn shimmed(variables: &str) -> TestCluster {
+    let shim = SHIM.display();
+    after(
+        &format!(r#"export LD_PRELOAD='{shim}' CLOCK_FILE="$data.clock" {variables}"#),
+        3,
+    )
+}
+
+fn set_clock(cluster: &TestCluster, node: usize, days_off: i64) {
+    let file = cluster.data_dir(node).with_extension("clock");
+    fs::write(file, days_off.to_string()).unwrap();
+}
+
+fn peer_address(cluster: &TestCluster, node: usize) -> SocketAddr {
+    cluster.peer_url(node)["http://".len()..].parse().unwrap()
+}
+
+fn host_name(address: SocketAddr) -> String {
+    address.ip().to_string().replace('.', "-") + ".test"
+}
+
+fn by_name(address: SocketAddr) -> String {
+    format!("{}:{}", host_name(address), address.port())
+}
+
+/// Starts every node with host names in its peer URLs.
+fn start_by_name(cluster: &mut TestCluster, scheme: &str, flags: &[OsString]) {
+    for node in cluster.nodes() {
+        let url = |node| format!("{scheme}://{}", by_name(peer_address(cluster, node)));
+        let member = |node| format!("{}={}", cluster.name(node), url(node));
+        let members: Vec<_> = cluster.nodes().map(member).collect();
+        let urls = [
+            format!(
+                "--listen-peer-urls={scheme}://{}",
+                peer_address(cluster, node)
+            ),
+            format!("--initial-advertise-peer-urls={}", url(node)),
+            format!("--initial-cluster={}", members.join(",")),
+        ];
+        *cluster.extra_flags_mut() = [flags, &urls.map(OsString::from)].concat();
+        cluster.restart(node).unwrap();
+    }
+}
+
+/// A port that drops every SYN, because its queue of connections is full.
+async fn silence(address: SocketAddr) -> impl Sized {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(address).unwrap();
+    let listener = socket.listen(0).unwrap();
+    (TcpStream::connect(address).await.unwrap(), listener)
+}
+
+/// Each look-up takes longer than a connection or a greeting may.
+#[tokio::test]
+async fn a_cluster_forms_however_slow_its_resolver_is() {
+    let mut cluster = shimmed("LOOKUP_MS=3200");
+    // Connections come from 127.0.0.1, which a node learns from the certificate only by asking.
+    let hosts = cluster
+        .nodes()
+        .map(|node| host_name(peer_address(&cluster, node)));
+    let hosts: Vec<_> = hosts.chain(["127-0-0-1.test".to_owned()]).collect();
+    Authority::new(cluster.dir(), "ca").issue("peer", &hosts);
+    let flags = peer_files(&cluster, "peer");
+    start_by_name(&mut cluster, "https", &flags);
+    cluster.client().put("key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn nodes_and_commands_pass_a_dead_first_address_and_log_a_failed_dial() {
+    let [a, b] = rand::random::<[u8; 2]>();
+    let dead = format!("127.{a}.{b}.250");
+    let mut cluster = shimmed(&format!("DEAD_ADDRESS={dead}"));
+    let peers = cluster.nodes().map(|node| peer_address(&cluster, node));
+    let ports = peers
+        .chain([cluster.client_address(0)])
+        .map(|address| address.port());
+    let mut held = Vec::new();
+    for port in BTreeSet::from_iter(ports) {
+        held.push(silence(SocketAddr::new(dead.parse().unwrap(), port)).await);
+    }
+    start_by_name(&mut cluster, "http", &[]);
+    cluster.client_of(&[0]).put("key", "value").await.unwrap();
+
+    let mut put = cluster.tidewater(&["put", "key", "by name"]);
+    put.env("TIDEWATER_ENDPOINTS", by_name(cluster.client_address(0)));
+    succeed(put.env("LD_PRELOAD", &*SHIM).env("DEAD_ADDRESS", &dead));
+
+    cluster.kill(2).unwrap();
+    let tried = format!("{dead}:{}: no answer", peer_address(&cluster, 2).port());
+    eventually(async || has_logged(&cluster, 0, &[&tried])).await;
+}
+
+/// Whether `caller`'s token is accepted on a new connection to `node`.
+async fn is_accepted(cluster: &TestCluster, node: usize, caller: &Caller) -> bool {
+    let elsewhere = Caller {
+        token: caller.token.clone(),
+        ..Caller::at(cluster, node).await
+    };
+    match elsewhere.call(Method::Range, under("root")).await {
+        Ok(_) => true,
+        Err(error) if error == errors::INVALID_AUTH_TOKEN => false,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+async fn secured_with_clocks(ttl: &str, days_off: [i64; 3]) -> TestCluster {
+    let mut cluster = shimmed("");
+    *cluster.extra_flags_mut() = vec!["--bcrypt-cost=4".into(), ttl.into()];
+    for node in cluster.nodes() {
+        set_clock(&cluster, node, days_off[node]);
+    }
+    cluster.start_all().await;
+    Caller::at(&cluster, 0).await.secure(&[]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_token_from_a_clock_that_is_behind_works_everywhere_and_after_the_step() {
+    let cluster = secured_with_clocks("--auth-token-ttl=300", [-365, 0, 365]).await;
+    let root = Caller::at(&cluster, 0).await.log_in("root").await;
+    set_clock(&cluster, 0, 0);
+    for node in cluster.nodes() {
+        assert!(is_accepted(&cluster, node, &root).await, "{node}");
+    }
+}
+
+/// No lease exists, so only authentication keeps the cluster's clock running.
+#[tokio::test]
+async fn a_token_from_a_clock_that_is_ahead_ends_at_its_ttl() {
+    let cluster = secured_with_clocks("--auth-token-ttl=2", [365, 0, 0]).await;
+    let root = Caller::at(&cluster, 0).await.log_in("root").await;
+    eventually(async || !is_accepted(&cluster, 1, &root).await).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_older_than_the_certificates_joins() {
+    let mut cluster = shimmed("");
+    // Back to 1970. The certificates are from 1975.
+    let today = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400;
+    set_clock(&cluster, 0, 10 - today.cast_signed());
+    Authority::new(cluster.dir(), "ca").issue("peer", &peer_hosts(&cluster));
+    for node in cluster.nodes() {
+        let flags = peer_files(&cluster, "peer");
+        start_peer(&mut cluster, node, flags);
+    }
+    cluster.client_of(&[0]).put("key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn the_default_quota_is_what_fits_in_memory() {
+    const MEMORY_KIB: i64 = 6 << 20;
+    let mut cluster = after(&format!("ulimit -d {MEMORY_KIB}"), 1);
+    cluster.start_all().await;
+    let quota = status(&cluster.client()).await.db_size_quota;
+    assert!((1..MEMORY_KIB * 1024 / 2).contains(&quota), "{quota}");
+
+    *cluster.extra_flags_mut() = vec!["--quota-backend-bytes=8589934592".into()];
+    cluster.start_all().await;
+    assert_eq!(status(&cluster.client()).await.db_size_quota, 8 << 30);
+    assert!(has_logged(&cluster, 0, &["may be killed"]));
+}
