@@ -5,13 +5,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
-use crate::{Committed, Membership, Message};
+use crate::{Committed, Membership, Message, Reigns, Seed};
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The incarnation: it names this node's log, and no other log may ever have had it.
     pub id: NodeId,
+    /// The member that the log belongs to.
+    pub member: NodeId,
     /// Must differ at every start. It names this run of the node and seeds its timeouts.
-    pub incarnation: u64,
+    pub boot: u64,
+    /// Logged if this node turns out to be its cluster's first leader.
+    pub seed: Seed,
     pub heartbeat: Duration,
     pub election_timeout: Duration,
     /// Whether this node is a replica, which follows the log without being a member.
@@ -69,9 +74,6 @@ pub struct HardState {
     pub commit: LogIndex,
     /// The highest term for which this node has granted a pre-vote.
     pub polled: Term,
-    /// This node may have acknowledged something that it no longer holds. Set it for an empty
-    /// disk, and make it durable *before* cutting damage out of a log.
-    pub lost: bool,
 }
 
 /// What the disk held at start.
@@ -80,17 +82,28 @@ pub struct Recovered {
     pub state: HardState,
     /// The last entry that the loaded checkpoint includes; zero if there is none.
     pub applied: Position,
-    /// The newest membership known. A member that it leaves out has been removed.
+    /// The newest membership known. If it has this member but not this incarnation, the node
+    /// waits to be admitted.
     pub membership: Membership,
-    /// The first entry that can be read from the log. Ignored if `terms` is empty.
-    pub first: LogIndex,
-    /// The last entry of each term in the log, in order. If the log does not lead on from
-    /// `applied`, the first [`Write`] resets it.
+    /// The entry before the log's first. If that is past `applied`, the node fetches a snapshot.
+    pub base: Position,
+    /// The last entry of each term in the log, in order. If `applied` is past the base and not in
+    /// the log, the first [`Write`] resets it.
     pub terms: Vec<Position>,
     /// At least every entry of the log after both `state.commit` and `applied`, up to its end.
     pub tail: Vec<Entry>,
-    /// The flags ask for a new cluster. An empty node founds one only if its peers are empty too.
-    pub may_found: bool,
+    /// Those of the checkpoint, and then those of the log after it.
+    pub reigns: Reigns,
+    /// The log is a copy that may be old, so it never goes ahead on a bare majority's answers.
+    pub copied: bool,
+}
+
+/// The node that answered at another's URL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Occupant {
+    pub id: NodeId,
+    pub member: NodeId,
+    pub lineage: u64,
 }
 
 /// Counts a core's writes, from 1.
@@ -198,11 +211,13 @@ impl ApplyTime {
 pub struct Status {
     pub role: Role,
     pub term: Term,
+    /// The member, not its incarnation.
     pub leader: Option<NodeId>,
     /// Within the last three election timeouts, this node has applied everything that a leader
     /// confirmed as committed. While false, it must answer no client.
     pub serving: bool,
-    /// This node has not yet shown that its log holds everything it ever acknowledged.
+    /// This node has not yet shown that its log holds everything it ever acknowledged, or it
+    /// awaits its vote. The others cannot yet count on it for a majority.
     pub recovering: bool,
 }
 
@@ -212,12 +227,16 @@ pub enum Role {
     Follower,
     Candidate,
     Leader,
-    /// A member that does not vote yet.
+    /// A member that gets no vote until an operator promotes it.
     Learner,
     /// Follows the log without being a member.
     Replica,
     /// No longer a member. The node should stop.
     Removed,
+    /// Another incarnation has taken this one's place. The node should stop.
+    Replaced,
+    /// Its committed entries are not the leader's. The node should stop, and stay stopped.
+    Diverged,
     /// A majority of the voters is of another lineage. The node should stop.
     Foreign,
 }
@@ -260,4 +279,11 @@ pub enum Event {
     MembersChanged,
     ChangeRefused,
     SourceChanged,
+    /// These four are what a leader does to an incarnation.
+    Admitted,
+    Dismissed,
+    Retired,
+    Promoted,
+    Upgraded,
+    Diverged,
 }

@@ -14,6 +14,20 @@ pub struct Committed {
     pub position: Position,
     pub advance: Duration,
     pub batches: Vec<Batch>,
+    /// Random in a leader's first entry, and zero in the rest. See [`Reigns`](crate::Reigns).
+    pub nonce: u64,
+    /// Only in a lineage's first entry.
+    pub seed: Option<Seed>,
+}
+
+/// Secret randomness that all nodes of a cluster share.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Seed(pub [u8; 32]);
+
+impl std::fmt::Debug for Seed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Seed(..)")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +41,7 @@ pub struct Batch {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Origin {
     pub node: NodeId,
-    pub incarnation: u64,
+    pub boot: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +56,7 @@ pub enum Content {
 impl Committed {
     pub fn decode(entry: &Entry) -> Result<Self, DecodeError> {
         let body = proto::EntryBody::decode(entry.data.clone())?;
+        let seed = body.seed.map(|seed| seed.try_into().map(Seed)).transpose();
         let batches = body
             .batches
             .into_iter()
@@ -54,6 +69,8 @@ impl Committed {
             },
             advance: Duration::from_millis(body.advance_ms),
             batches,
+            nonce: body.nonce,
+            seed: seed.map_err(|_| DecodeError::Invalid("seed"))?,
         })
     }
 }

@@ -6,17 +6,16 @@
 //!
 //! | Answers | Then |
 //! |---|---|
-//! | All logs empty, from everyone (or from a majority, after a wait) | Found the cluster |
-//! | From everyone, and enough nodes have lost nothing | Pass |
+//! | From every voter and every learner that awaits its vote | Pass |
 //! | From enough sound nodes to meet every majority, the leader among them | Pass |
 //! | The same, without the leader | Fence them into a later term, then pass |
-//! | From a majority, for three election timeouts, and no sign of loss here | As the last two rows |
+//! | From a majority, for three election timeouts, and no sign of a rollback | As the last two rows, with a warning |
 //!
 //! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
 //! later term no longer acknowledge that leader. `docs/guarantees.md` has the whole argument.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::{NodeId, Term};
@@ -24,13 +23,13 @@ use tidewater_wire::{NodeId, Term};
 use crate::proto::{Answer, Standing};
 use crate::{Config, Membership, Position};
 
-/// How long an intact node waits for better answers than a bare majority's, in election timeouts.
+/// How long a node waits for better answers than a bare majority's, in election timeouts.
 const PATIENCE_TIMEOUTS: u32 = 3;
 /// How long to wait for the last answers before forcing an election, in heartbeats.
 const STRAGGLER_HEARTBEATS: u32 = 3;
 
+#[derive(Default)]
 pub struct Gate {
-    may_found: bool,
     answers: BTreeMap<NodeId, (Answer, Duration)>,
     /// Since when a majority has been answering, and since when enough nodes to go on.
     majority_since: Option<Duration>,
@@ -43,8 +42,10 @@ pub struct Gate {
 pub struct Asker<'a> {
     pub config: &'a Config,
     pub membership: &'a Membership,
+    pub term: Term,
     pub last: Position,
-    pub lost: bool,
+    /// Its log is a copy, or a leader holds an acknowledgement from beyond the end of its log.
+    pub rolled_back: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,8 +58,6 @@ pub struct Pass {
 /// On what grounds a node took part again after a start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Grounds {
-    /// Every log is empty, and this is a new cluster.
-    Founding,
     /// All the other voters answered.
     Everyone,
     /// Enough sound nodes answered, and one of them leads.
@@ -70,36 +69,12 @@ pub enum Grounds {
 }
 
 impl Gate {
-    pub fn new(may_found: bool) -> Self {
-        Self {
-            may_found,
-            answers: BTreeMap::new(),
-            majority_since: None,
-            enough_since: None,
-            fence: None,
-        }
-    }
-
     pub fn record(&mut self, from: NodeId, answer: Answer, now: Duration) {
         self.answers.insert(from, (answer, now));
     }
 
     pub fn fence(&self) -> Option<Term> {
         self.fence
-    }
-
-    /// A change of voters that may have committed, from an even number of them. Only then is a
-    /// voter that it adds as good a witness as any other.
-    fn change_from_even_voters(&self, membership: &Membership) -> Option<Membership> {
-        let answers = self.answers.values().map(|(answer, _)| answer);
-        let next = answers
-            .max_by_key(|answer| Position::from(answer.last))?
-            .changing_to
-            .clone()?;
-        let even = membership.voters().count().is_multiple_of(2);
-        let next = Membership::from(next);
-        (even && next.version > membership.version && next.voters().ne(membership.voters()))
-            .then_some(next)
     }
 
     /// Any answers given since the start will do, but old ones are dropped: a floor that only a
@@ -110,37 +85,39 @@ impl Gate {
         } = *asker;
         self.answers
             .retain(|_, (_, at)| now < *at + config.election_timeout);
-        let change = self.change_from_even_voters(membership);
-        // The voter that it adds may be the only witness to be had. A node that can do without does not
-        // count it: it may be a learner still, with a log that could never be elected.
-        let added = change
-            .iter()
-            .filter(|_| asker.lost)
-            .flat_map(Membership::voters);
-        let electorate: BTreeSet<_> = membership.voters().chain(added).collect();
-        let answers: Vec<_> = electorate
-            .iter()
-            .filter_map(|id| Some(&self.answers.get(id)?.0))
-            .collect();
-        let own_vote = usize::from(electorate.contains(&config.id));
-        let everyone = answers.len() + own_vote == electorate.len();
+        let answer_of = |id: NodeId| self.answers.get(&id).map(|(answer, _)| answer);
+        let answers: Vec<_> = membership.voters().filter_map(answer_of).collect();
+        let heard = answers.len() + usize::from(membership.is_voter(config.id));
         let count =
             |test: &dyn Fn(&Answer) -> bool| answers.iter().filter(|answer| test(answer)).count();
 
         let highest =
             |term: fn(&Answer) -> u64| Term(answers.iter().map(|a| term(a)).max().unwrap_or(0));
         let term = highest(|answer| answer.term);
+        let floor = answers
+            .iter()
+            .map(|answer| Position::from(answer.last))
+            .max()
+            .unwrap_or_default();
+        // A learner may have been promoted in a change that only it and this node knew to be
+        // committed. Its log cannot be the floor, which no voter might ever reach.
+        let has_nothing_more = |id: NodeId| {
+            id == config.id
+                || answer_of(id).is_some_and(|answer| {
+                    answer.term <= term.0.max(asker.term.0)
+                        && Position::from(answer.last) <= floor.max(asker.last)
+                })
+        };
+        let every_voter = heard == membership.voters().count();
+        let everyone = every_voter
+            && (membership.members.iter())
+                .all(|(id, member)| !member.awaits_vote || has_nothing_more(*id));
         // An unheard candidate may hold this node's vote, but only in a term that a majority polled.
         let possible_term = if everyone {
             term
         } else {
             term.max(highest(|answer| answer.polled))
         };
-        let floor = answers
-            .iter()
-            .map(|answer| Position::from(answer.last))
-            .max()
-            .unwrap_or_default();
         let pass = |grounds| {
             Some(Pass {
                 term: possible_term,
@@ -149,28 +126,14 @@ impl Gate {
             })
         };
 
-        if floor.max(asker.last) == Position::default() && (self.may_found || !asker.lost) {
-            let majority = answers.len() + own_vote >= membership.majority();
-            let waited = lasted(&mut self.majority_since, majority, now) >= config.election_timeout;
-            return if everyone || waited {
-                pass(Grounds::Founding)
-            } else {
-                None
-            };
+        if everyone {
+            return pass(Grounds::Everyone);
         }
 
         // This many meet every majority of these voters, and of those before and after a change.
         // With an even number of voters one fewer would meet the first kind only.
         let witnesses = membership.majority();
-        let intact =
-            count(&|a| a.standing() != Standing::Lost) + if asker.lost { 0 } else { own_vote };
-        // The second of two voters joins empty, and there is only one other to ask.
-        let is_a_pair = membership.voters().count() == 2 && change.is_none();
-        if everyone && intact + usize::from(is_a_pair) >= witnesses {
-            return pass(Grounds::Everyone);
-        }
-
-        let majority = !asker.lost && intact >= membership.majority();
+        let majority = every_voter || (!asker.rolled_back && heard >= membership.majority());
         let out_of_patience = lasted(&mut self.majority_since, majority, now)
             >= config.election_timeout * PATIENCE_TIMEOUTS;
         let sound = |answer: &Answer| answer.standing() == Standing::Sound;

@@ -10,8 +10,9 @@
 //! ```
 //!
 //! Raft itself is raft-rs. Around it, `batches` gets each write into the log exactly once,
-//! `lease_clock` stamps the time by which leases expire, and `gate` keeps a node with an old or
-//! empty disk from voting. Peers may fail, but are trusted not to lie.
+//! `lease_clock` stamps the time by which leases expire, and `gate` keeps a node whose disk was
+//! rolled back from voting. A Raft id names one log, an *incarnation* of a member, and `membership`
+//! says which have a vote. Peers may fail, but are trusted not to lie.
 
 mod api;
 mod batches;
@@ -24,10 +25,12 @@ mod log;
 mod membership;
 mod message;
 mod proto;
+mod reigns;
 
 pub use crate::api::*;
 pub use crate::core::Core;
-pub use crate::entry::{Batch, Committed, Content, Origin};
+pub use crate::entry::{Batch, Committed, Content, Origin, Seed};
 pub use crate::gate::Grounds;
-pub use crate::membership::{Member, MemberChange, Membership, Refusal};
+pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
+pub use crate::reigns::Reigns;

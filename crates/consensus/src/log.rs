@@ -63,29 +63,13 @@ impl Log {
         }
     }
 
-    /// The log found on disk, or `None` if it does not lead on from `applied`.
-    pub fn resume(
-        applied: Position,
-        first: LogIndex,
-        terms: Vec<Position>,
-        tail: Vec<Entry>,
-        limits: Limits,
-    ) -> Option<Self> {
-        let first_term = terms.first()?.term;
-        // The term before the first entry is not on disk, so that entry may have to be the base.
-        let base = if first == applied.index.next() {
-            applied
-        } else {
-            Position {
-                term: first_term,
-                index: first,
-            }
-        };
+    /// The log found on disk.
+    pub fn resume(base: Position, terms: Vec<Position>, tail: Vec<Entry>, limits: Limits) -> Self {
         let mut log = Self::empty_after(base, limits);
         log.terms = terms;
         log.recent_bytes = tail.iter().map(|entry| weight(&entry.data)).sum();
         log.recent = tail.into();
-        log.holds(applied).then_some(log)
+        log
     }
 
     pub fn base(&self) -> Position {

@@ -2,39 +2,60 @@
 //!
 //! The leader judges a change, and logs either the whole new membership or its refusal. Any node
 //! may therefore adopt a committed membership from anywhere, if its version is higher.
+//!
+//! Operators and clients see *members*. Raft sees *incarnations*, each of which is one log of one
+//! member. A member has at most one that votes, and at most one that does not.
 
 use std::collections::BTreeMap;
 
 use prost::Message as _;
 use tidewater_wire::NodeId;
+use tidewater_wire::planted::Bug;
 
 use crate::{DecodeError, proto};
 
+/// The newest format of entries and messages.
+pub const FORMAT: u8 = 2;
 /// The most members, learners included. Replicas are not members.
 const MAX_MEMBERS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
-    /// Zero as configured, and one more with each change. The first change sets the lineage.
+    /// Zero at the founding, and one more with each change.
     pub version: u64,
-    /// A random number that the first leader draws; zero until then. Flags cannot reproduce it,
-    /// so it tells this cluster from an earlier one with the same flags, and so the same ids.
+    /// A random number drawn at the founding, which tells this cluster from any other with the same
+    /// flags. Zero in a cluster of format 1 that has yet to make its first change.
     pub lineage: u64,
+    /// What every node understands. Nothing newer may be logged.
+    pub format: u8,
+    /// By incarnation.
     pub members: BTreeMap<NodeId, Member>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Member {
+    pub id: NodeId,
     pub peer_urls: Vec<String>,
     pub learner: bool,
+    /// A learner that the leader promotes unasked, and that operators see as a voter.
+    pub awaits_vote: bool,
 }
 
+impl Member {
+    /// Whether it votes, or will once it has caught up.
+    pub fn is_entitled(&self) -> bool {
+        !self.learner || self.awaits_vote
+    }
+}
+
+/// It names a member, whatever its incarnations are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MemberChange {
     /// The id must never have been used in this cluster.
     Add {
         id: NodeId,
-        member: Member,
+        peer_urls: Vec<String>,
+        learner: bool,
     },
     Remove {
         id: NodeId,
@@ -95,9 +116,40 @@ impl Membership {
         self.voters().count() / 2 + 1
     }
 
+    pub fn incarnations(&self, member: NodeId) -> impl Iterator<Item = (NodeId, &Member)> {
+        let all = self.members.iter().map(|(id, seat)| (*id, seat));
+        all.filter(move |(_, seat)| seat.id == member)
+    }
+
+    /// The incarnation that has the member's vote.
+    pub fn voter_of(&self, member: NodeId) -> Option<NodeId> {
+        (self.incarnations(member)).find_map(|(id, seat)| (!seat.learner).then_some(id))
+    }
+
+    pub fn member_of(&self, incarnation: NodeId) -> Option<NodeId> {
+        self.members.get(&incarnation).map(|seat| seat.id)
+    }
+
+    pub fn has_member(&self, member: NodeId) -> bool {
+        self.incarnations(member).next().is_some()
+    }
+
+    /// Each member once, by its id.
+    pub fn roster(&self) -> BTreeMap<NodeId, &Member> {
+        self.members.values().map(|seat| (seat.id, seat)).collect()
+    }
+
+    /// Whether every node knows [`FORMAT`]. Once true it stays so.
+    pub fn is_upgraded(&self) -> bool {
+        self.format >= FORMAT
+    }
+
     /// Whether a node of that lineage certainly has another cluster's data.
     pub fn is_foreign(&self, lineage: u64) -> bool {
-        lineage != 0 && self.lineage != 0 && lineage != self.lineage
+        lineage != 0
+            && self.lineage != 0
+            && lineage != self.lineage
+            && !Bug::IgnoredLineage.is_planted()
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -113,57 +165,99 @@ impl Membership {
         change: MemberChange,
         condition: impl Fn(NodeId) -> Condition,
     ) -> Result<Self, Refusal> {
-        let mut next = Self {
-            version: self.version + 1,
-            ..self.clone()
-        };
+        let mut next = self.next_version();
         match change {
-            MemberChange::Add { id, member } => {
-                self.check_urls(id, &member.peer_urls)?;
-                if next.members.insert(id, member).is_some() {
+            MemberChange::Add {
+                id,
+                peer_urls,
+                learner,
+            } => {
+                self.check_urls(id, &peer_urls)?;
+                if self.has_member(id) {
                     return Err(Refusal::IdExists);
                 }
-                if next.members.len() > MAX_MEMBERS {
+                if self.roster().len() >= MAX_MEMBERS {
                     return Err(Refusal::TooManyMembers);
                 }
-                // A second voter can only be started after it has been added.
-                if self.voters().count() == 1 {
-                    return Ok(next);
+                // Its id holds the place of the incarnation that its first start will draw.
+                let awaits_vote = !learner && self.is_upgraded();
+                let seat = Member {
+                    id,
+                    peer_urls,
+                    learner: learner || awaits_vote,
+                    awaits_vote,
+                };
+                next.members.insert(id, seat);
+                // As in etcd, a voter is not added if it would be needed before it has started,
+                // except the second, which cannot start sooner.
+                let entitled = next
+                    .roster()
+                    .values()
+                    .filter(|seat| seat.is_entitled())
+                    .count();
+                if awaits_vote && entitled > 2 && next.voters_up(&condition) <= entitled / 2 {
+                    return Err(Refusal::WouldLoseQuorum);
                 }
             }
             MemberChange::Remove { id } => {
-                next.members.remove(&id).ok_or(Refusal::NotFound)?;
+                self.check_exists(id)?;
+                next.members.retain(|_, seat| seat.id != id);
             }
             MemberChange::Update { id, peer_urls } => {
                 self.check_urls(id, &peer_urls)?;
-                next.members
-                    .get_mut(&id)
-                    .ok_or(Refusal::NotFound)?
-                    .peer_urls = peer_urls;
+                self.check_exists(id)?;
+                for seat in next.members.values_mut().filter(|seat| seat.id == id) {
+                    seat.peer_urls.clone_from(&peer_urls);
+                }
             }
             MemberChange::Promote { id } => {
-                let member = next.members.get_mut(&id).ok_or(Refusal::NotFound)?;
-                if !std::mem::take(&mut member.learner) {
+                let (incarnation, seat) = self.incarnations(id).next().ok_or(Refusal::NotFound)?;
+                if seat.is_entitled() {
                     return Err(Refusal::NotLearner);
                 }
-                if condition(id) != Condition::Current {
+                if condition(incarnation) != Condition::Current {
                     return Err(Refusal::LearnerBehind);
                 }
+                next.give_vote(incarnation);
             }
         }
-        let up = next
-            .voters()
-            .filter(|id| matches!(condition(*id), Condition::Behind | Condition::Current))
-            .count();
-        if up < next.majority() {
-            return Err(Refusal::WouldLoseQuorum);
+        match next.is_quorate(condition) {
+            true => Ok(next),
+            false => Err(Refusal::WouldLoseQuorum),
         }
-        Ok(next)
+    }
+
+    pub(crate) fn next_version(&self) -> Self {
+        Self {
+            version: self.version + 1,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn give_vote(&mut self, incarnation: NodeId) {
+        let seat = self.members.get_mut(&incarnation).expect("it is a learner");
+        (seat.learner, seat.awaits_vote) = (false, false);
+    }
+
+    pub(crate) fn is_quorate(&self, condition: impl Fn(NodeId) -> Condition) -> bool {
+        self.voters_up(condition) >= self.majority()
+    }
+
+    fn voters_up(&self, condition: impl Fn(NodeId) -> Condition) -> usize {
+        self.voters()
+            .filter(|id| matches!(condition(*id), Condition::Behind | Condition::Current))
+            .count()
+    }
+
+    fn check_exists(&self, member: NodeId) -> Result<(), Refusal> {
+        self.has_member(member)
+            .then_some(())
+            .ok_or(Refusal::NotFound)
     }
 
     fn check_urls(&self, owner: NodeId, urls: &[String]) -> Result<(), Refusal> {
-        let mut others = self.members.iter().filter(|(id, _)| **id != owner);
-        if others.any(|(_, member)| member.peer_urls.iter().any(|url| urls.contains(url))) {
+        let mut others = self.members.values().filter(|seat| seat.id != owner);
+        if others.any(|seat| seat.peer_urls.iter().any(|url| urls.contains(url))) {
             return Err(Refusal::PeerUrlExists);
         }
         Ok(())

@@ -4,15 +4,14 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
 use raft::eraftpb::MessageType;
 
-use crate::Batch;
-use crate::proto::{self, Body, Content, EntryBody, Envelope};
-
-/// The first byte of every message. New fields need no new version; a new meaning does.
-const VERSION: u8 = 1;
+use crate::proto::{self, Body, Content, Envelope};
+use crate::{Committed, Entry, FORMAT};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Message {
-    /// Of the sender's membership.
+    /// Of the sender's membership, as is the lineage. It is the first byte, so a release that does
+    /// not know the format takes no part in a cluster that has moved to it.
+    pub(crate) format: u8,
     pub(crate) lineage: u64,
     pub(crate) body: Body,
 }
@@ -26,7 +25,7 @@ pub enum Lane {
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the peer speaks version {0} of the consensus protocol, not {VERSION}")]
+    #[error("the peer speaks version {0} of the consensus protocol, not {FORMAT}")]
     Version(u8),
     #[error("invalid {0}")]
     Invalid(&'static str),
@@ -45,23 +44,23 @@ impl Message {
     }
 
     pub fn encoded_len(&self) -> usize {
-        size_of_val(&VERSION) + size_of_val(&self.lineage) + self.body.encoded_len()
+        size_of_val(&self.format) + size_of_val(&self.lineage) + self.body.encoded_len()
     }
 
     /// Appends [`encoded_len`](Self::encoded_len) bytes. Framing is the caller's.
     pub fn encode(&self, out: &mut impl BufMut) {
-        out.put_u8(VERSION);
+        out.put_u8(self.format);
         out.put_u64_le(self.lineage);
         self.body.encode(out);
     }
 
     /// Entries and batches in the message share `bytes` rather than copy them.
     pub fn decode(mut bytes: Bytes) -> Result<Self, DecodeError> {
-        match bytes.try_get_u8() {
-            Ok(VERSION) => {}
+        let format = match bytes.try_get_u8() {
+            Ok(format @ 1..=FORMAT) => format,
             Ok(version) => return Err(DecodeError::Version(version)),
             Err(_) => return Err(DecodeError::Invalid("empty message")),
-        }
+        };
         let lineage = bytes
             .try_get_u64_le()
             .map_err(|_| DecodeError::Invalid("lineage"))?;
@@ -84,7 +83,11 @@ impl Message {
             }
             _ => {}
         }
-        Ok(Self { lineage, body })
+        Ok(Self {
+            format,
+            lineage,
+            body,
+        })
     }
 }
 
@@ -92,9 +95,11 @@ impl Message {
 fn check_entries(after: u64, entries: &[proto::Entry]) -> Result<(), DecodeError> {
     i64::try_from(after).map_err(|_| DecodeError::Invalid("index"))?;
     for entry in entries {
-        for batch in EntryBody::decode(entry.data.clone())?.batches {
-            Batch::try_from(batch)?;
-        }
+        Committed::decode(&Entry {
+            index: Default::default(),
+            term: Default::default(),
+            data: entry.data.clone(),
+        })?;
     }
     Ok(())
 }

@@ -14,6 +14,10 @@ pub struct EntryBody {
     pub advance_ms: u64,
     #[prost(message, repeated, tag = "2")]
     pub batches: Vec<Batch>,
+    #[prost(fixed64, tag = "3")]
+    pub nonce: u64,
+    #[prost(bytes = "vec", optional, tag = "4")]
+    pub seed: Option<Vec<u8>>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -44,7 +48,7 @@ pub struct Origin {
     #[prost(fixed64, tag = "1")]
     pub node: u64,
     #[prost(fixed64, tag = "2")]
-    pub incarnation: u64,
+    pub boot: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -55,6 +59,46 @@ pub struct Position {
     pub index: u64,
 }
 
+/// An entry, and the nonce of its term if that is known.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Mark {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
+    #[prost(fixed64, tag = "3")]
+    pub nonce: u64,
+}
+
+impl Mark {
+    pub fn new(position: crate::Position, nonce: u64) -> Self {
+        let Position { term, index } = position.into();
+        Self { term, index, nonce }
+    }
+
+    pub fn position(self) -> crate::Position {
+        let Self { term, index, .. } = self;
+        Position { term, index }.into()
+    }
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Reigns {
+    #[prost(message, repeated, tag = "1")]
+    pub firsts: Vec<Mark>,
+}
+
+/// The sender's log starts after this entry, so the receiver needs a snapshot.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Trimmed {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
+    #[prost(message, required, tag = "3")]
+    pub reigns: Reigns,
+}
+
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Member {
     #[prost(fixed64, tag = "1")]
@@ -63,6 +107,11 @@ pub struct Member {
     pub peer_urls: Vec<String>,
     #[prost(bool, tag = "3")]
     pub learner: bool,
+    /// The member's id, unless that is `id` too.
+    #[prost(fixed64, optional, tag = "4")]
+    pub label: Option<u64>,
+    #[prost(bool, tag = "5")]
+    pub awaits_vote: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -73,6 +122,9 @@ pub struct Membership {
     pub members: Vec<Member>,
     #[prost(fixed64, tag = "3")]
     pub lineage: u64,
+    /// Absent in format 1.
+    #[prost(uint32, tag = "4")]
+    pub format: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -118,9 +170,8 @@ pub enum Body {
     /// A committed membership that the receiver seems not to know.
     #[prost(message, tag = "8")]
     Members(Membership),
-    /// The sender's log starts after this entry, so the receiver needs a snapshot.
     #[prost(message, tag = "9")]
-    Trimmed(Position),
+    Trimmed(Trimmed),
     #[prost(message, tag = "10")]
     Pull(Pull),
     #[prost(message, tag = "11")]
@@ -162,6 +213,12 @@ pub struct Raft {
     /// The version of the sender's membership.
     #[prost(uint64, tag = "10")]
     pub members: u64,
+    /// Of `log_term`.
+    #[prost(fixed64, tag = "11")]
+    pub nonce: u64,
+    /// In a request for a pre-vote.
+    #[prost(message, optional, tag = "12")]
+    pub reigns: Option<Reigns>,
 }
 
 /// Batches on their way to the leader, from the sender and from the replicas behind it.
@@ -191,7 +248,7 @@ pub struct Run {
 pub struct Read {
     /// The asker's, so that a reply to an earlier run confirms nothing.
     #[prost(fixed64, tag = "1")]
-    pub incarnation: u64,
+    pub boot: u64,
     #[prost(uint64, tag = "2")]
     pub through: u64,
     /// In the reply: what the asker must apply first.
@@ -222,6 +279,9 @@ pub struct Load {
     /// By the sender's clock, which orders its reports.
     #[prost(uint64, tag = "6")]
     pub sent_ms: u64,
+    /// The newest format that the sender and all the replicas behind it know. Absent in format 1.
+    #[prost(uint32, tag = "7")]
+    pub format: u32,
 }
 
 /// What a node, and the replicas behind it, need of the lease clock.
@@ -245,7 +305,7 @@ pub struct Census {
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct Survey {
     #[prost(fixed64, tag = "1")]
-    pub incarnation: u64,
+    pub boot: u64,
     /// Move to this term before answering, unless a leader is in touch.
     #[prost(uint64, tag = "2")]
     pub fence: u64,
@@ -255,8 +315,6 @@ pub struct Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub enum Standing {
-    /// The node knows that its disk was empty, damaged or rolled back.
-    Lost = 0,
     /// It has restarted and has not finished its own survey, so it may have been rolled back.
     Unchecked = 1,
     Sound = 2,
@@ -266,7 +324,7 @@ pub enum Standing {
 pub struct Answer {
     /// The asker's.
     #[prost(fixed64, tag = "1")]
-    pub incarnation: u64,
+    pub boot: u64,
     #[prost(uint64, tag = "2")]
     pub term: u64,
     /// The highest term for which the sender has granted a pre-vote.
@@ -283,9 +341,6 @@ pub struct Answer {
     pub acknowledged: u64,
     #[prost(message, required, tag = "8")]
     pub membership: Membership,
-    /// The last membership in the log, if that is not known to be committed.
-    #[prost(message, optional, tag = "10")]
-    pub changing_to: Option<Membership>,
 }
 
 /// A replica asks for the committed entries after `after`, and acknowledges those before.
@@ -312,13 +367,16 @@ pub struct Feed {
     pub term: u64,
     #[prost(fixed64, tag = "4")]
     pub leader: u64,
+    /// The entry at `after`, or else the last that the source knows to be committed.
+    #[prost(message, optional, tag = "5")]
+    pub mark: Option<Mark>,
 }
 
 impl From<Origin> for crate::Origin {
     fn from(origin: Origin) -> Self {
         Self {
             node: NodeId(origin.node),
-            incarnation: origin.incarnation,
+            boot: origin.boot,
         }
     }
 }
@@ -327,7 +385,7 @@ impl From<crate::Origin> for Origin {
     fn from(origin: crate::Origin) -> Self {
         Self {
             node: origin.node.0,
-            incarnation: origin.incarnation,
+            boot: origin.boot,
         }
     }
 }
@@ -356,10 +414,13 @@ impl From<&crate::Membership> for Membership {
             id: id.0,
             peer_urls: member.peer_urls.clone(),
             learner: member.learner,
+            label: (member.id != *id).then_some(member.id.0),
+            awaits_vote: member.awaits_vote,
         });
         Self {
             version: membership.version,
             lineage: membership.lineage,
+            format: membership.format.into(),
             members: members.collect(),
         }
     }
@@ -367,16 +428,19 @@ impl From<&crate::Membership> for Membership {
 
 impl From<Membership> for crate::Membership {
     fn from(membership: Membership) -> Self {
-        let members = membership.members.into_iter().map(
-            |Member {
-                 id,
-                 peer_urls,
-                 learner,
-             }| { (NodeId(id), crate::Member { peer_urls, learner }) },
-        );
+        let members = membership.members.into_iter().map(|member| {
+            let seat = crate::Member {
+                id: NodeId(member.label.unwrap_or(member.id)),
+                peer_urls: member.peer_urls,
+                learner: member.learner,
+                awaits_vote: member.awaits_vote,
+            };
+            (NodeId(member.id), seat)
+        });
         Self {
             version: membership.version,
             lineage: membership.lineage,
+            format: membership.format.try_into().unwrap_or(u8::MAX).max(1),
             members: members.collect(),
         }
     }
@@ -386,7 +450,11 @@ impl From<crate::MemberChange> for Change {
     fn from(change: crate::MemberChange) -> Self {
         use crate::MemberChange::{Add, Promote, Remove, Update};
         let (kind, id, peer_urls, learner) = match change {
-            Add { id, member } => (ChangeKind::Add, id, member.peer_urls, member.learner),
+            Add {
+                id,
+                peer_urls,
+                learner,
+            } => (ChangeKind::Add, id, peer_urls, learner),
             Remove { id } => (ChangeKind::Remove, id, Vec::new(), false),
             Update { id, peer_urls } => (ChangeKind::Update, id, peer_urls, false),
             Promote { id } => (ChangeKind::Promote, id, Vec::new(), false),
@@ -397,6 +465,7 @@ impl From<crate::MemberChange> for Change {
                 id: id.0,
                 peer_urls,
                 learner,
+                ..Member::default()
             },
         }
     }
@@ -409,12 +478,14 @@ impl From<Change> for crate::MemberChange {
             id,
             peer_urls,
             learner,
+            ..
         } = change.member;
         let id = NodeId(id);
         match kind {
             ChangeKind::Add => Self::Add {
                 id,
-                member: crate::Member { peer_urls, learner },
+                peer_urls,
+                learner,
             },
             ChangeKind::Remove => Self::Remove { id },
             ChangeKind::Update => Self::Update { id, peer_urls },

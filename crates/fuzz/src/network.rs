@@ -7,7 +7,7 @@ use tidewater_consensus::{Committed, Entry, Membership, Message};
 use tidewater_node::{
     NodeConfig,
     decoders::{of_message, read_message},
-    machine::{Identity, Point, Request},
+    machine::{Description, Identity, Point, Request},
 };
 use tidewater_wire::{
     Revision, Status, errors,
@@ -128,7 +128,7 @@ pub const CONSENSUS_RECORDS: Target = Target {
         };
         Committed::decode(&entry).is_ok()
             | Membership::decode(input).is_ok()
-            | Identity::decode(input).is_ok()
+            | Description::decode(input).is_ok()
             | Point::decode(input).is_ok()
     },
 };

@@ -51,7 +51,8 @@ fn main() {
     let size = instances.unwrap_or(400_000);
     let folder = tempfile::tempdir().unwrap();
     let disks = Disks::new(RealDisk::open(folder.path()).unwrap()).unwrap();
-    let identity = || Identity::founder(&NodeConfig::default(), 0);
+    let identity =
+        machine::Enrolled::as_found(Identity::founder(&NodeConfig::default(), 0).unwrap());
     let recovery = machine::recover(disks, Tuning::default(), identity).unwrap();
     let (store, done, began) = (&recovery.store, AtomicBool::new(false), Instant::now());
 
@@ -192,7 +193,7 @@ impl Log<'_> {
         let batches = shares.zip(0..).map(|(share, node)| Batch {
             origin: Origin {
                 node: NodeId(node),
-                incarnation: 0,
+                boot: 0,
             },
             seq: Seq(0),
             content: Content::Payload(proposal(share).encode()),
@@ -220,6 +221,8 @@ impl Log<'_> {
             position: self.position,
             advance,
             batches,
+            nonce: 0,
+            seed: None,
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let before = cpu();

@@ -82,6 +82,7 @@ impl NodeConfig {
     }
 
     pub(crate) fn open_disks(&self) -> Result<Disks, StartError> {
+        crate::founding::refuse_unfinished(&self.data_dir)?;
         let data = RealDisk::open(&self.data_dir)?;
         Ok(match self.separate_wal_dir() {
             Some(dir) => Disks {

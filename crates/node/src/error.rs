@@ -3,7 +3,7 @@
 use std::io;
 
 use tidewater_storage::StorageError;
-use tidewater_wire::{ClusterId, LogIndex, NodeId};
+use tidewater_wire::{ClusterId, NodeId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -20,6 +20,8 @@ pub enum StartError {
     NotAMember { cluster: ClusterId, urls: String },
     #[error("{0} already holds data, which is never overwritten")]
     NotEmpty(String),
+    #[error("{0} holds an unfinished restore or import: run that command again")]
+    Unfinished(String),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] io::Error),
     #[error(transparent)]
@@ -45,15 +47,26 @@ pub enum Fatal {
     #[error("cannot read {what}: {reason}. A newer Tidewater may have written it")]
     Unreadable { what: String, reason: String },
     #[error(
-        "this node's state at log index {index} differs from that of most members. \
-         Started again, it fetches theirs; check this machine's memory and disk first"
+        "this node's data has diverged from the cluster's, and may hold writes that the cluster has \
+         lost. Save them with `tidewater backup --from-data-dir`, check this machine's memory and \
+         disk, and start it with empty folders"
     )]
-    Diverged { index: LogIndex },
+    Diverged,
+    #[error(
+        "another process has replaced this one as member {0}. Started again, it serves nothing \
+         unless that one falls silent and the member's peer URL leads here"
+    )]
+    Replaced(NodeId),
+    #[error(
+        "the log belongs to another {0} than the data folder or the peers do, so check --wal-dir \
+         and what is mounted there. To fetch everything from the peers, move both folders away"
+    )]
+    ForeignLog(&'static str),
     #[error("member {0} has been removed from the cluster; its data folder can be deleted")]
     Removed(NodeId),
     #[error(
-        "the data folder is from another cluster that was started with the same flags: \
-         most members have different data. Move the folder away, and this node will fetch theirs"
+        "the data folder is from another cluster: most members have different data. To fetch \
+         theirs, move it away, and any --wal-dir too"
     )]
     Foreign,
 }

@@ -1,14 +1,13 @@
 //! Makes the data folder of a new cluster that starts with data, for an import or a restore.
 //!
-//! The result looks like a node that has applied one log entry and checkpointed it. The slow part
-//! goes into a side folder, which a node never reads. The rest is ordered so that no crash leaves
-//! a folder that would be served as if it were whole:
+//! The result is a checkpoint of one log entry, and an identity without a lineage. It has no log:
+//! the node draws its incarnation when it starts, and founds the cluster with the others. The slow
+//! part goes into a side folder, which is removed only once the identity is in place:
 //!
 //! | Stopped | What is left | Then |
 //! |---|---|---|
 //! | By an error | Nothing | Start again |
-//! | By a crash, in the slow part | The side folder | Start again; it is removed |
-//! | By a crash, in the last moments | A log without an identity | A node treats it as damaged |
+//! | By a crash | The side folder, and no identity | A node refuses it. Start again; it is removed |
 
 use std::{
     fs, io,
@@ -16,14 +15,14 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_consensus::{HardState, Position, Write, WriteId};
+use tidewater_consensus::Position;
 use tidewater_state::{Change, State};
-use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, Log, RealDisk, StorageError};
+use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
 use tidewater_wire::{ClusterId, LogIndex, Revision, Term};
 
 use crate::{
     NodeConfig, StartError,
-    machine::{self, CHECKPOINT_FOLDER, HISTORY_FOLDER, Identity, Point, Tuning},
+    machine::{CHECKPOINT_FOLDER, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning},
 };
 
 const SIDE_FOLDER: &str = "tidewater-unfinished";
@@ -36,9 +35,7 @@ const FIRST_ENTRY: Position = Position {
 
 /// A data folder in the making. Dropping it unfinished removes all that it wrote.
 pub struct Founding {
-    config: NodeConfig,
     identity: Identity,
-    tuning: Tuning,
     history: History,
     checkpoints: Checkpoints,
     data: Claim,
@@ -55,8 +52,8 @@ struct Claim {
 }
 
 impl Founding {
-    /// Members with the same flags and `lineage` form one cluster, and refuse all others.
-    pub fn begin(config: &NodeConfig, lineage: u64) -> Result<Self, StartError> {
+    /// Members with the same flags and `origin` found one cluster, and refuse all others.
+    pub fn begin(config: &NodeConfig, origin: u64) -> Result<Self, StartError> {
         if config.must_join() {
             return Err(StartError::Config(
                 "a node that joins a running cluster gets its data from there: \
@@ -64,21 +61,16 @@ impl Founding {
                     .into(),
             ));
         }
-        let identity = Identity {
-            founder: false,
-            ..Identity::founder(config, lineage)?
-        };
+        let identity = Identity::founder(config, origin)?;
         config.wal_dir.as_deref().map_or(Ok(()), ensure_empty)?;
         let data = Claim::new(&config.data_dir)?;
         let (side, tuning) = (data.disk.folder(SIDE_FOLDER)?, Tuning::default());
         // With the head at the end of time, every revision is a gap that may be filled.
         let (head, oldest) = (Revision::MAX, Revision::default());
         Ok(Self {
-            config: config.clone(),
             identity,
             history: History::open(side.folder(HISTORY_FOLDER)?, tuning.history, head, oldest)?,
             checkpoints: Checkpoints::open(side.folder(CHECKPOINT_FOLDER)?)?,
-            tuning,
             data,
         })
     }
@@ -111,7 +103,7 @@ impl Founding {
             cluster: self.identity.cluster,
             position: FIRST_ENTRY,
             membership: self.identity.membership.clone(),
-            work: 0,
+            ..Point::default()
         };
         checkpoint
             .finish(&point.encode())
@@ -120,31 +112,15 @@ impl Founding {
     }
 
     fn commit(mut self) -> Result<(), StartError> {
-        let mut wal = self.config.separate_wal_dir().map(Claim::new).transpose()?;
-        let mut log = Log::open(self.config.open_disks()?.log, self.tuning.log)?;
-        let first_write = Write {
-            id: WriteId(0),
-            reset: Some(FIRST_ENTRY),
-            entries: Vec::new(),
-            state: HardState {
-                term: FIRST_ENTRY.term,
-                commit: FIRST_ENTRY.index,
-                ..HardState::default()
-            },
-        };
-        machine::stage(&mut log, first_write);
-        log.sync()?;
         let disk = &self.data.disk;
         for folder in [HISTORY_FOLDER, CHECKPOINT_FOLDER] {
             disk.rename(&format!("{SIDE_FOLDER}/{folder}"), folder)?;
         }
-        let side = self.data.path.join(SIDE_FOLDER);
-        fs::remove_dir(&side).map_err(at(&side))?;
         disk.sync_folder()?;
         self.identity.save(disk)?;
-        wal.iter_mut()
-            .chain([&mut self.data])
-            .for_each(|claim| claim.kept = true);
+        let side = self.data.path.join(SIDE_FOLDER);
+        fs::remove_dir(&side).map_err(at(&side))?;
+        self.data.kept = true;
         Ok(())
     }
 }
@@ -190,10 +166,27 @@ fn contents(path: &Path) -> io::Result<Vec<fs::DirEntry>> {
     Ok(entries)
 }
 
+fn is_unfinished(path: &Path) -> bool {
+    path.join(SIDE_FOLDER).exists() && !path.join(IDENTITY_FILE).exists()
+}
+
+/// A node would take such a folder for an empty one, and offer an empty store.
+pub(crate) fn refuse_unfinished(path: &Path) -> Result<(), StartError> {
+    match is_unfinished(path) {
+        true => Err(StartError::Unfinished(path.display().to_string())),
+        false => Ok(()),
+    }
+}
+
 /// What an interrupted attempt left does not count.
 fn ensure_empty(path: &Path) -> Result<(), StartError> {
+    let is_leftover = |entry: &fs::DirEntry| {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        [SIDE_FOLDER, HISTORY_FOLDER, CHECKPOINT_FOLDER].contains(&name.as_str())
+            || name.starts_with(IDENTITY_FILE)
+    };
     let entries = contents(path).map_err(at(path))?;
-    if entries.iter().any(|entry| entry.file_name() != SIDE_FOLDER) {
+    if !(entries.is_empty() || is_unfinished(path) && entries.iter().all(is_leftover)) {
         return Err(StartError::NotEmpty(path.display().to_string()));
     }
     Ok(())

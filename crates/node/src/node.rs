@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
-use tidewater_consensus::{Member, MemberChange};
+use tidewater_consensus::MemberChange;
 use tidewater_state::{Auth, Proposal, State};
 use tidewater_storage::History;
 use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
@@ -34,8 +34,9 @@ pub struct Node {
 }
 
 impl Node {
-    /// Recovers the data folder and starts the threads, which blocks for as long as the
-    /// checkpoint takes to load. The node may answer clients once its [`Health`] says so.
+    /// Recovers the data folder and starts the threads. That blocks while the checkpoint loads,
+    /// and before that, until a new node's peers have all founded the cluster or have a leader.
+    /// The node may answer clients once its [`Health`] says so.
     pub fn start(config: NodeConfig) -> Result<Self, StartError> {
         let disks = config.open_disks()?;
         let tuning = Tuning {
@@ -103,8 +104,14 @@ impl Node {
         Backup::new(state, self.cluster_id(), SystemTime::now())
     }
 
+    #[expect(clippy::misnamed_getters, reason = "clients never see an incarnation")]
     pub fn id(&self) -> NodeId {
-        self.shared.store.id
+        self.shared.store.member
+    }
+
+    /// Whether every member and connected replica knows the newest format. Once true it stays so.
+    pub fn is_upgraded(&self) -> bool {
+        self.shared.store.is_upgraded()
     }
 
     pub fn cluster_id(&self) -> ClusterId {
@@ -220,13 +227,14 @@ impl Node {
 
     /// The members in order of id. One that has never started has no name or client URLs.
     pub fn members(&self) -> Vec<pb::Member> {
-        let members = self.shared.store.membership().members.into_iter();
+        let membership = self.shared.store.membership();
+        let members = membership.roster().into_iter();
         let state = self.state();
         members
             .map(|(id, member)| pb::Member {
                 id: id.0,
-                peer_ur_ls: member.peer_urls,
-                is_learner: member.learner,
+                peer_ur_ls: member.peer_urls.clone(),
+                is_learner: !member.is_entitled(),
                 ..state.member(id).cloned().unwrap_or_default()
             })
             .collect()
@@ -238,13 +246,14 @@ impl Node {
         learner: bool,
     ) -> Result<NodeId, Status> {
         let id = NodeId(rand::random_range(1..=u64::MAX));
-        let member = Member {
-            peer_urls: checked(peer_urls)?,
+        let peer_urls = checked(peer_urls)?;
+        self.change(MemberChange::Add {
+            id,
+            peer_urls,
             learner,
-        };
-        self.change(MemberChange::Add { id, member })
-            .await
-            .map(|()| id)
+        })
+        .await
+        .map(|()| id)
     }
 
     pub async fn remove_member(&self, id: NodeId) -> Result<(), Status> {

@@ -13,6 +13,8 @@ pub struct Health {
     /// The node has caught up since it started, and has lately been in touch with a leader.
     /// While this is false the front end ends its streams and answers nothing from local state.
     pub serving: bool,
+    /// The others cannot yet count on it for a majority, so none of them should be taken away.
+    pub recovering: bool,
 }
 
 /// A node's positions and sizes at one moment.

@@ -58,7 +58,13 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let mut stop = StopSignals::listen()?;
 
     info!(version = env!("CARGO_PKG_VERSION"), name = node_config.name, data_dir = %node_config.data_dir.display(), "starting");
-    let node = Node::start(node_config)?;
+    // It may wait for its peers for ever, and is safe to cut short.
+    let (started, starting) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || started.send(Node::start(node_config)).is_ok());
+    let node = tokio::select! {
+        node = starting => node??,
+        () = stop.next() => return Ok(()),
+    };
     let server = Arc::new(Server::new(node.clone(), config)?);
     let front = Front::start(&server, ports.clients)?;
     for (listener, tls) in ports.monitoring {
@@ -122,6 +128,8 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
             "restored from a backup: no lease or lock is granted yet"
         );
     }
+    // Whoever waits for this may go on to take the next member away.
+    let _ = (server.node.health().wait_for(|health| !health.recovering)).await;
     notify_systemd(NotifyState::Ready);
     Ok(())
 }

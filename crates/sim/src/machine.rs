@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use strum::VariantArray;
-use tidewater_node::machine::{Disks, Identity, Peers, Tuning, describe, recover};
+use tidewater_node::machine::{Description, Disks, Enrolment, Heard, Step, Tuning, recover};
 use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, StorageError};
 use tidewater_wire::{NodeId, Revision};
@@ -62,6 +62,8 @@ pub struct Machine {
     pub disk: MemDisk,
     pub old_disk: Option<MemDisk>,
     pub process: Option<Process>,
+    /// While it is finding its place.
+    enrolment: Option<Enrolment>,
     /// As of its last start.
     pub id: Option<NodeId>,
     wakes: [Option<Duration>; Task::VARIANTS.len()],
@@ -111,6 +113,7 @@ impl Machine {
             disk: MemDisk::new(),
             old_disk: None,
             process: None,
+            enrolment: None,
             id: None,
             wakes: Default::default(),
             ailments: Ailments::default(),
@@ -225,6 +228,7 @@ impl World {
             {
                 self.count("node: stopped on finding damage");
             }
+            Fatal::Replaced(_) => self.count("node: stopped once replaced"),
             Fatal::Removed(_) if machine.retired => {
                 machine.departed = true;
                 self.count("node: stopped once removed");
@@ -236,27 +240,22 @@ impl World {
     }
 
     fn start(&mut self, index: usize) -> Result<(), Fatal> {
-        let (machine, entropy) = (&self.machines[index], self.dice.number());
-        let choose = || Identity::choose(&machine.config, self.ask_around(index), entropy);
-        let recovery = match recover(
-            Disks::new(machine.disk.disk())?,
-            machine.tuning.clone(),
-            choose,
-        ) {
-            Ok(recovery) => recovery,
+        let recovery = match self.enrol(index) {
+            Ok(Some(recovery)) => recovery,
             Err(StartError::Fatal(fatal)) => return Err(fatal),
             // No peer that knows of this node can be reached just now.
-            Err(StartError::NoCluster { .. } | StartError::NotAMember { .. }) => {
-                self.wake_within(index, Task::Start, 500 * MS);
+            Ok(None) | Err(StartError::NotAMember { .. }) => {
+                self.wake_within(index, Task::Start, 100 * MS);
                 return Ok(());
             }
             Err(error) => panic!("machine {index} cannot start: {error}"),
         };
+        let machine = &self.machines[index];
         tracing::info!(id = %recovery.store.id, state = ?recovery.recovered.state, terms = ?recovery.recovered.terms, "started");
         // Repair from peers would otherwise hide a bug that spoils a node's own files.
         let excused = machine.loss.is_some() || machine.damaged || machine.is_replica();
         assert!(
-            excused || !recovery.recovered.state.lost,
+            excused || machine.id == Some(recovery.store.id),
             "P1: machine {index} lost data that no fault took"
         );
         self.oracle.note_start(&recovery);
@@ -302,22 +301,48 @@ impl World {
         named.filter_map(|machine| machine.id).collect()
     }
 
-    /// What the peers in a machine's flags say about their cluster.
-    fn ask_around(&self, index: usize) -> Vec<Identity> {
-        let config = &self.machines[index].config;
-        let members = config.initial_cluster.iter().flat_map(|(_, urls)| urls);
-        let urls: Vec<_> = members.chain(&config.replica_of).cloned().collect();
-        let calls = self
-            .resolve(&urls)
-            .into_iter()
-            .flat_map(|id| self.dialler(index).open(id));
-        calls.flat_map(|mut call| describe(&mut *call)).collect()
+    fn enrol(
+        &mut self,
+        index: usize,
+    ) -> Result<Option<tidewater_node::machine::Recovery>, StartError> {
+        let machine = &mut self.machines[index];
+        let (disks, tuning) = (Disks::new(machine.disk.disk())?, machine.tuning.clone());
+        let mut enrolment = match machine.enrolment.take() {
+            Some(enrolment) => enrolment,
+            None => Enrolment::open(disks.clone(), &machine.config, &tuning, self.dice.number())?,
+        };
+        let heard = Heard {
+            contacts: self.describe_all(index, &enrolment.contacts()),
+            diallers: Vec::new(),
+            complete: true,
+        };
+        match enrolment.step(&heard, self.dice.number())? {
+            Step::Ready(enrolled) => return recover(disks, tuning, *enrolled).map(Some),
+            Step::Waiting(_) | Step::Unanswered(_) => {
+                self.machines[index].enrolment = Some(enrolment)
+            }
+        }
+        Ok(None)
+    }
+
+    /// What the nodes at these URLs say of themselves, if they can be reached.
+    pub fn describe_all(&self, index: usize, urls: &[String]) -> Vec<Description> {
+        let reached = self.machines.iter().enumerate().filter(|(peer, machine)| {
+            urls.contains(&machine.config.advertise_peer_urls[0])
+                && self.network.0.lock().check_connected(index, *peer).is_ok()
+        });
+        let describe = |(_, machine): (_, &Machine)| match &machine.process {
+            Some(process) => Some(process.store.description()),
+            None => machine.enrolment.as_ref().map(Enrolment::description),
+        };
+        reached.filter_map(describe).collect()
     }
 
     /// Ends the process without letting it tidy up.
     pub fn stop(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         machine.disk.crash_after(Some(0));
+        machine.enrolment = None;
         self.network.0.lock().hang_up(index);
         if let Some(process) = machine.process.take() {
             for (event, times) in process.core.events() {

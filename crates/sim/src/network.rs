@@ -98,7 +98,7 @@ impl Wires {
         dice.pick(&[[None, None], [Some(late), None], [Some(*last), Some(late)]])
     }
 
-    fn check_connected(&self, caller: usize, callee: usize) -> io::Result<()> {
+    pub fn check_connected(&self, caller: usize, callee: usize) -> io::Result<()> {
         let works = |link: Link| self.now >= link.cut_until.max(link.stalled_until);
         let awake = self.now >= self.paused_until[callee];
         if awake && works(self.links[caller][callee]) && works(self.links[callee][caller]) {

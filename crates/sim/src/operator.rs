@@ -1,6 +1,6 @@
 //! Building the cluster, and changing its membership as an operator would.
 
-use tidewater_consensus::{Member, MemberChange};
+use tidewater_consensus::MemberChange;
 use tidewater_node::{NodeConfig, Retention};
 use tidewater_wire::NodeId;
 
@@ -9,15 +9,14 @@ use crate::machine::{MAX_MACHINES, Machine, Task, url};
 use crate::process::Input;
 use crate::world::World;
 
-/// The first leader changes the membership once, to set the lineage.
-const FOUNDING_CHANGES: u64 = 1;
-
 #[derive(Default)]
 pub struct Operator {
     /// The membership that the machines have been set up for.
     version: u64,
     /// Changes asked for. Any of them may commit much later.
     requested: u64,
+    /// Those that have been accepted.
+    accepted: u64,
     removal_requested: bool,
     additions: usize,
 }
@@ -25,7 +24,7 @@ pub struct Operator {
 impl Operator {
     /// Whether the voters may be about to change.
     pub fn is_changing(&self) -> bool {
-        self.requested + FOUNDING_CHANGES > self.version
+        self.requested > self.accepted
     }
 }
 
@@ -86,10 +85,11 @@ impl World {
             return;
         };
         let members = self.oracle.membership.members.clone();
-        let (id, member) = self.dice.pick(&members.into_iter().collect::<Vec<_>>());
+        let member = self.dice.pick(&members.into_values().collect::<Vec<_>>());
+        let id = member.id;
         let operator = &mut self.operator;
         let change = match self.dice.below(4) {
-            _ if member.learner => MemberChange::Promote { id },
+            _ if !member.is_entitled() => MemberChange::Promote { id },
             0 => MemberChange::Update {
                 id,
                 peer_urls: member.peer_urls,
@@ -101,13 +101,10 @@ impl World {
             }
             _ if operator.additions < 3 => {
                 operator.additions += 1;
-                let member = Member {
-                    peer_urls: vec![url(MAX_MACHINES + operator.additions)],
-                    learner: self.dice.one_in(2),
-                };
                 MemberChange::Add {
                     id: NodeId(self.dice.number()),
-                    member,
+                    peer_urls: vec![url(MAX_MACHINES + operator.additions)],
+                    learner: self.dice.one_in(2),
                 }
             }
             _ => return,
@@ -125,8 +122,9 @@ impl World {
         let membership = self.oracle.membership.clone();
         tracing::info!(?membership, "the membership changed");
         self.operator.version = membership.version;
+        self.operator.accepted = self.oracle.changes_accepted;
         let urls: Vec<_> = membership
-            .members
+            .roster()
             .values()
             .map(|member| member.peer_urls.clone())
             .collect();
@@ -171,7 +169,11 @@ impl World {
     /// Makes a leader hand over, to a voter of the operator's choice or of its own.
     pub fn move_leader(&mut self, leader: usize) {
         let target = self.dice.below(self.machines.len());
-        let target = self.machines[target].id.filter(|_| self.dice.one_in(2));
+        let target = (self.machines[target]
+            .process
+            .as_ref()
+            .map(|process| process.store.member))
+        .filter(|_| self.dice.one_in(2));
         self.give(leader, Input::Transfer(target));
     }
 }

@@ -25,6 +25,8 @@ pub struct Oracle {
     state: State,
     founded: bool,
     pub membership: Membership,
+    /// Of those that the operator asked for.
+    pub changes_accepted: u64,
     /// A leader commits under this one until it knows that the change has committed.
     earlier_membership: Membership,
     changes: Vec<Change>,
@@ -132,11 +134,14 @@ impl Oracle {
 
     fn apply(&mut self, entry: &Committed, now: Duration) {
         let mut changes = Vec::new();
+        if let Some(seed) = entry.seed {
+            self.state.begin_lineage(self.membership.lineage, &seed.0);
+        }
         self.state.advance_clock(entry.advance);
         for batch in &entry.batches {
             let before = self.last_seq.insert(batch.origin, batch.seq);
             assert!(
-                before < Some(batch.seq),
+                before < Some(batch.seq) || batch.origin == Origin::default(),
                 "P4: a batch was repeated or reordered"
             );
             match &batch.content {
@@ -147,6 +152,7 @@ impl Oracle {
                         self.membership.version + 1,
                         "changes of membership crossed"
                     );
+                    self.changes_accepted += u64::from(batch.origin != Origin::default());
                     self.earlier_membership =
                         std::mem::replace(&mut self.membership, membership.clone());
                 }

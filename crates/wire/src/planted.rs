@@ -14,6 +14,12 @@ pub enum Bug {
     EarlyExpiry,
     DroppedEvent,
     RolledBackVote,
+    ReusedIncarnation,
+    SwappedVoter,
+    HastyFounding,
+    IgnoredLineage,
+    ErasedLog,
+    UncheckedHistory,
 }
 
 impl Bug {
@@ -39,6 +45,12 @@ mod switch {
                 "early-expiry" => Bug::EarlyExpiry,
                 "dropped-event" => Bug::DroppedEvent,
                 "rolled-back-vote" => Bug::RolledBackVote,
+                "reused-incarnation" => Bug::ReusedIncarnation,
+                "swapped-voter" => Bug::SwappedVoter,
+                "hasty-founding" => Bug::HastyFounding,
+                "ignored-lineage" => Bug::IgnoredLineage,
+                "erased-log" => Bug::ErasedLog,
+                "unchecked-history" => Bug::UncheckedHistory,
                 other => panic!("TIDEWATER_PLANTED_BUG names no bug: {other}"),
             },
         )

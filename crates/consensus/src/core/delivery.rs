@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::flow::Window;
 use crate::log::{Log, Unreadable, weight};
-use crate::{Committed, Content, Event, Membership, Output, Position};
+use crate::proto::{Body, Mark, Trimmed};
+use crate::{Committed, Content, Event, Membership, Output, Position, Reigns};
 
 pub struct Delivery {
     pub delivered: LogIndex,
@@ -19,6 +20,7 @@ pub struct Delivery {
     replay_through: LogIndex,
     unapplied: Window,
     next_snapshot_request: Duration,
+    snapshot_requests: usize,
 }
 
 impl Delivery {
@@ -31,6 +33,7 @@ impl Delivery {
             replay_through,
             unapplied: Window::default(),
             next_snapshot_request: Duration::ZERO,
+            snapshot_requests: 0,
         }
     }
 
@@ -50,7 +53,12 @@ impl Core {
     /// A pulled checkpoint is durable. If this returns true, install it after everything output so
     /// far and before what follows, then call [`handle_applied`](Self::handle_applied); the core
     /// resets the log by a write. If false, it is not needed.
-    pub fn handle_snapshot(&mut self, position: Position, membership: Membership) -> bool {
+    pub fn handle_snapshot(
+        &mut self,
+        position: Position,
+        membership: Membership,
+        reigns: Reigns,
+    ) -> bool {
         if position.index <= self.delivery.delivered {
             return false;
         }
@@ -64,7 +72,9 @@ impl Core {
             self.raft.raft_log.unstable.offset = position.index.0 + 1;
             self.durability.reset_to(position);
             self.members.forget_logged();
+            self.reigns = Reigns::default();
         }
+        self.reigns.rebase(reigns, position);
         self.raft.raft_log.commit_to(position.index.0);
         self.delivery.delivered = position.index;
         self.delivery.next_snapshot_request = self.now;
@@ -77,12 +87,26 @@ impl Core {
         true
     }
 
-    pub(super) fn handle_trimmed(&mut self, from: NodeId, base: Position) {
+    pub(super) fn handle_trimmed(&mut self, from: NodeId, trimmed: Trimmed) {
+        let base = Position {
+            term: Term(trimmed.term),
+            index: LogIndex(trimmed.index),
+        };
+        // The message names no term, so it may be a deposed leader's.
+        if self.upstream_peer() != Some(from) {
+            return;
+        }
         if let Some(source) = &mut self.source {
             source.note_snapshot_offer(from, self.now);
         }
         if !self.raft.store().holds(base) && base.index > self.committed() {
-            return self.request_snapshot(from, base.index);
+            return match self.is_excluded_by(&trimmed.reigns.into()) {
+                true => self.dispute(),
+                false => self.request_snapshot(from, base.index),
+            };
+        }
+        if self.is_contradicted(Mark::new(base, 0), &[]) {
+            return self.dispute();
         }
         self.handle_commit(from, base);
         if self.may_take_part() && self.leader() == Some(from) {
@@ -101,6 +125,7 @@ impl Core {
     fn request_snapshot(&mut self, from: NodeId, at_least: LogIndex) {
         if self.now >= self.delivery.next_snapshot_request {
             self.delivery.next_snapshot_request = self.now + self.config.election_timeout;
+            self.delivery.snapshot_requests += 1;
             self.out.push(Output::FetchSnapshot { from, at_least });
         }
     }
@@ -145,14 +170,20 @@ impl Core {
         }
     }
 
-    /// This node's own disk failed to give back entries that it has yet to apply.
+    /// This node's own disk lacks its checkpoint, or entries that it has yet to apply. Any peer
+    /// will do, so they are asked in turn: there may be no leader until this node can stand.
     fn replace_unreadable_entries(&mut self) {
-        let at_least = self.raft.store().base().index;
-        let peer = self
-            .upstream_peer()
-            .or_else(|| self.other_voters().first().copied());
+        if self.now < self.delivery.next_snapshot_request || self.vetting.is_disputed() {
+            return;
+        }
+        let (base, turn) = (self.raft.store().base(), self.delivery.snapshot_requests);
+        let members = self.other_members();
+        let peer =
+            (self.upstream_peer()).or_else(|| members.get(turn % members.len().max(1)).copied());
         if let Some(peer) = peer {
-            self.request_snapshot(peer, at_least);
+            // It may hold the entries without knowing that they are committed.
+            self.send(peer, Body::Commit(base.into()));
+            self.request_snapshot(peer, base.index);
         }
     }
 }

@@ -13,23 +13,20 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use super::Core;
 use crate::log::weight;
 use crate::proto::Body;
-use crate::{Entry, Event, HardState, Output, Position, Write, WriteId};
+use crate::{Committed, Entry, Event, HardState, Output, Position, Write, WriteId};
 
 /// Messages that wait for a stalled disk. The oldest is dropped, as the network might have done.
 const MAX_HELD_MESSAGES: usize = 1024;
 
 pub struct Durability {
-    /// These two are as in [`HardState`].
+    /// As in [`HardState`].
     pub polled: Term,
-    pub lost: bool,
     /// What the next write must do.
     reset: Option<Position>,
     unwritten_from: Option<LogIndex>,
     commit_matters: bool,
     written: HardState,
     last_write: WriteId,
-    /// The write that ends recovery.
-    recovered_by: WriteId,
     unsynced: VecDeque<Unsynced>,
     /// Of entries unwritten or unsynced.
     bytes: usize,
@@ -54,13 +51,11 @@ impl Durability {
     pub fn new(on_disk: HardState) -> Self {
         Self {
             polled: on_disk.polled,
-            lost: on_disk.lost,
             reset: None,
             unwritten_from: None,
             commit_matters: false,
             written: on_disk,
             last_write: WriteId(0),
-            recovered_by: WriteId(0),
             unsynced: VecDeque::new(),
             bytes: 0,
             unwritten_bytes: 0,
@@ -102,17 +97,6 @@ impl Durability {
     /// A node that forgot that a change of membership had committed would wait for the old voters.
     pub fn write_commit(&mut self) {
         self.commit_matters = true;
-    }
-
-    pub fn note_recovered(&mut self) {
-        self.recovered_by = self.last_write;
-    }
-
-    /// Until then a crash would make the node lost again, so nobody should count on it.
-    pub fn has_synced_recovery(&self) -> bool {
-        self.unsynced
-            .front()
-            .is_none_or(|write| write.id > self.recovered_by)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -198,7 +182,9 @@ impl Core {
         for entry in entries {
             durability.bytes += weight(&entry.data);
             durability.unwritten_bytes += weight(&entry.data);
-            self.members.note_logged(&entry);
+            let content = Committed::decode(&entry).expect("entries are checked on arrival");
+            self.reigns.note(content.position, content.nonce);
+            self.members.note_logged(content);
             self.raft.mut_store().append(entry);
         }
     }
@@ -221,14 +207,13 @@ impl Core {
         }
     }
 
-    pub(super) fn write(&mut self) {
+    fn write(&mut self) {
         let (through, commit) = (self.last_index(), self.committed());
         let state = HardState {
             term: self.term(),
             vote: Some(NodeId(self.raft.vote)).filter(|id| id.0 != raft::INVALID_ID),
             commit,
             polled: self.durability.polled,
-            lost: self.durability.lost,
         };
         let durability = &mut self.durability;
         let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());

@@ -3,40 +3,42 @@
 //! Changes take effect when committed, one at a time. A log that holds two of them therefore
 //! proves that the first is committed, which keeps a candidate from standing two changes behind.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use rand::RngExt;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::proto::{self, Body};
-use crate::{Committed, Content, Entry, Event, Membership, Message, Output, Refusal};
+use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Refusal};
 
 #[derive(Default)]
 pub struct Members {
     pub current: Membership,
+    /// This incarnation has lost its place, with its member or to another.
     pub removed: bool,
     /// Once removed: the voters who are known to have heard of it, and when to tell them again.
     informed: BTreeSet<NodeId>,
     next_farewell: Duration,
-    /// The voters whose last message was of another lineage.
+    /// The voters at whose URLs, or in whose names, another lineage last spoke.
     foreign: BTreeSet<NodeId>,
+    /// By member: who last answered at its URL in place of another incarnation, and when.
+    pub occupants: BTreeMap<NodeId, (NodeId, Duration)>,
+    /// When a node of an older release last reported its load here, or one that feeds such a node.
+    pub older_heard_at: Option<Duration>,
     /// Changes in the log that are not known to be committed.
     logged: VecDeque<(LogIndex, Membership)>,
 }
 
 impl Members {
-    pub fn note_logged(&mut self, entry: &Entry) {
-        self.logged.retain(|(index, _)| *index < entry.index);
-        for batch in Committed::decode(entry)
-            .expect("entries are checked on arrival")
-            .batches
-        {
+    pub fn note_logged(&mut self, entry: Committed) {
+        let at = entry.position.index;
+        self.logged.retain(|(index, _)| *index < at);
+        for batch in entry.batches {
             if let Content::Membership(membership) = batch.content {
-                self.logged.push_back((entry.index, membership));
+                self.logged.push_back((at, membership));
             }
         }
     }
@@ -53,13 +55,40 @@ impl Members {
     pub fn forget_logged(&mut self) {
         self.logged.clear();
     }
-
-    pub fn changing_to(&self) -> Option<&Membership> {
-        self.logged.back().map(|(_, membership)| membership)
-    }
 }
 
 impl Core {
+    /// The URL of `dialled` leads to another node. Call it at each attempt, a few times a second.
+    pub fn handle_occupant(&mut self, dialled: NodeId, occupant: Occupant) {
+        let current = &self.members.current;
+        if current.is_foreign(occupant.lineage) {
+            self.note_foreign(dialled);
+        } else if current.member_of(dialled) == Some(occupant.member) {
+            self.members.foreign.remove(&dialled);
+            (self.members.occupants).insert(occupant.member, (occupant.id, self.now));
+        }
+    }
+
+    pub(super) fn occupant_of(&self, member: NodeId) -> Option<NodeId> {
+        let (id, seen_at) = self.members.occupants.get(&member)?;
+        (self.now < *seen_at + self.config.election_timeout).then_some(*id)
+    }
+
+    fn note_foreign(&mut self, peer: NodeId) {
+        if self.members.current.is_voter(peer) && self.members.foreign.insert(peer) {
+            tracing::warn!(%peer, "ignoring a peer that has the data of another cluster");
+        }
+    }
+
+    /// For reports of load, which carry it to the leader.
+    pub(super) fn format_known_behind(&self) -> u8 {
+        let lately = |at| self.now < at + self.config.election_timeout;
+        match self.members.older_heard_at.is_some_and(lately) {
+            true => FORMAT - 1,
+            false => FORMAT,
+        }
+    }
+
     pub(super) fn other_members(&self) -> Vec<NodeId> {
         self.members
             .current
@@ -84,27 +113,12 @@ impl Core {
             self.members.foreign.remove(&from);
             return true;
         }
-        if self.members.current.is_voter(from) && self.members.foreign.insert(from) {
-            tracing::warn!(peer = %from, "ignoring a peer that has the data of another cluster with the same flags");
-        }
+        self.note_foreign(from);
         // Any reply lets the sender count how many differ from it.
         if matches!(message.body, Body::Survey(_) | Body::Pull(_)) {
             self.send(from, Body::Load(proto::Load::default()));
         }
         false
-    }
-
-    /// The first change of a cluster's life, if that is yet to be made.
-    pub(super) fn draw_lineage(&mut self) -> Option<proto::Batch> {
-        (self.members.current.lineage == 0 && self.may_change_members()).then(|| {
-            let mut membership = proto::Membership::from(&self.members.current);
-            membership.version += 1;
-            membership.lineage = self.rng.random_range(1..=u64::MAX);
-            proto::Batch {
-                content: Some(proto::Content::Membership(membership)),
-                ..Default::default()
-            }
-        })
     }
 
     /// Until an entry of its own commits, a leader may be rivalled by a change that it never saw.
@@ -206,13 +220,18 @@ impl Core {
         self.set_members(membership);
     }
 
-    /// A member starts with a membership that includes it, and never adopts an older one.
+    /// An incarnation that has taken no part since it started has lost nothing, and waits instead.
     fn is_left_out_of(&self, membership: &Membership) -> bool {
-        !self.config.replica && !membership.members.contains_key(&self.config.id)
+        !self.config.replica
+            && !membership.members.contains_key(&self.config.id)
+            && (self.has_passed() || !membership.has_member(self.config.member))
     }
 
     pub(super) fn set_members(&mut self, membership: Membership) {
-        self.members.removed = self.is_left_out_of(&membership);
+        self.members.removed |= self.is_left_out_of(&membership);
+        self.members.foreign.retain(|id| membership.is_voter(*id));
+        // Each was seen against the incarnations of its time.
+        self.members.occupants.clear();
         let old = std::mem::replace(&mut self.members.current, membership.clone());
         let learners = membership
             .members

@@ -14,6 +14,7 @@ mod recovery;
 mod replicas;
 mod transport;
 mod upstream;
+mod vetting;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
+use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use self::delivery::Delivery;
@@ -32,10 +34,14 @@ use self::reads::Reads;
 use self::recovery::Recovery;
 use self::replicas::{Feed, Source};
 use self::upstream::Upstream;
+use self::vetting::Vetting;
 use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
-use crate::{ApplyTime, Config, Event, Message, Origin, Output, Recovered, Role, Status};
+use crate::{
+    ApplyTime, Committed, Config, Event, FORMAT, Message, Origin, Output, Recovered, Reigns, Role,
+    Status,
+};
 
 /// A node that misses this many heartbeats has fallen silent.
 const SILENT_HEARTBEATS: u32 = 3;
@@ -54,6 +60,8 @@ pub struct Core {
     rng: Xoshiro256PlusPlus,
     raft: Raft<Log>,
     members: Members,
+    reigns: Reigns,
+    vetting: Vetting,
     durability: Durability,
     delivery: Delivery,
     election: Election,
@@ -75,22 +83,27 @@ impl Core {
             mut state,
             applied,
             membership,
-            first,
+            base,
             terms,
             tail,
-            may_found,
+            mut reigns,
+            copied,
         } = recovered;
-        let follows_a_gap = !terms.is_empty() && first > applied.index.next();
-        let resumed = Log::resume(applied, first, terms, tail, config.limits);
-        let must_reset = resumed.is_none();
-        let log = resumed.unwrap_or_else(|| Log::empty_after(applied, config.limits));
+        let mut log = Log::resume(base, terms, tail, config.limits);
+        // A log that only lacks its checkpoint still holds every promise that it has made.
+        let lacks_checkpoint = base.index > applied.index && !Bug::ErasedLog.is_planted();
+        let must_reset = !lacks_checkpoint && !log.holds(applied);
+        if must_reset {
+            log = Log::empty_after(applied, config.limits);
+            reigns.forget_after(applied.index);
+        }
         let last = log.last();
         let durability = Durability::new(state);
         // Entries and checkpoints can reach the disk before the state that goes with them.
         if state.term < last.term {
             (state.term, state.vote) = (last.term, None);
         }
-        let commit = state.commit.clamp(applied.index, last.index);
+        let commit = (state.commit).clamp(applied.index.max(log.base().index), last.index);
 
         let mut raft = new_raft(config.id, log);
         raft.term = state.term.0;
@@ -99,20 +112,22 @@ impl Core {
 
         let origin = Origin {
             node: config.id,
-            incarnation: config.incarnation,
+            boot: config.boot,
         };
         let mut core = Self {
             now: Duration::ZERO,
             callers_now: now,
             deadline: Duration::ZERO,
-            rng: Xoshiro256PlusPlus::seed_from_u64(config.incarnation),
+            rng: Xoshiro256PlusPlus::seed_from_u64(config.boot),
             raft,
             members: Members::default(),
+            reigns,
+            vetting: Vetting::default(),
             durability,
             delivery: Delivery::new(applied.index, commit),
             election: Election::default(),
             leading: None,
-            recovery: (!config.replica).then(|| Recovery::new(may_found)),
+            recovery: (!config.replica).then(|| Recovery::new(copied)),
             upstream: Upstream::new(origin, applied.term, config.limits),
             reads: Reads::default(),
             loads: Loads::new(
@@ -134,14 +149,10 @@ impl Core {
             .cloned()
             .collect::<Vec<_>>()
         {
-            core.members.note_logged(&entry);
+            let entry = Committed::decode(&entry).expect("entries are checked on arrival");
+            core.members.note_logged(entry);
         }
         core.adopt_committed_changes();
-        if follows_a_gap {
-            // The reset drops entries that were acknowledged, so the admission must land first.
-            core.durability.lost = true;
-            core.write();
-        }
         if must_reset {
             core.durability.reset_to(applied);
         }
@@ -178,7 +189,7 @@ impl Core {
 
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Duration) {
         self.observe(now);
-        if from == self.config.id {
+        if from == self.config.id || self.vetting.diverged {
             return;
         }
         if !self.admits(from, &message) {
@@ -196,11 +207,16 @@ impl Core {
             Body::Survey(survey) => self.handle_survey(from, survey),
             Body::Answer(answer) => self.handle_answer(from, answer),
             Body::Members(membership) => self.handle_members(from, membership.into()),
-            Body::Trimmed(base) => self.handle_trimmed(from, base.into()),
+            Body::Trimmed(trimmed) => self.handle_trimmed(from, trimmed),
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Load(load) => {
+                let format = load.format.try_into().unwrap_or(u8::MAX);
+                if format < FORMAT {
+                    self.members.older_heard_at = Some(self.now);
+                }
                 if let Some(follower) = self.follower_if_leading(from) {
+                    follower.format = format;
                     follower.recovering = load.recovering;
                     follower.not_serving = load.not_serving;
                 } else if !self.feeds.contains_key(&from) {
@@ -237,7 +253,7 @@ impl Core {
     pub fn origin(&self) -> Origin {
         Origin {
             node: self.config.id,
-            incarnation: self.config.incarnation,
+            boot: self.config.boot,
         }
     }
 
@@ -275,6 +291,9 @@ impl Core {
 
     /// Collects what raft-rs has just done: entries, a change of role, messages and reads.
     fn settle(&mut self) {
+        if self.raft.state == StateRole::Leader && self.raft.store().last().term < self.term() {
+            self.sign_first_entry();
+        }
         self.store_new_entries();
         self.adopt_committed_changes();
         self.follow_role();
@@ -290,8 +309,12 @@ impl Core {
         Some(NodeId(self.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
     }
 
-    fn send(&mut self, to: NodeId, body: Body) {
+    fn send(&mut self, to: NodeId, mut body: Body) {
+        if let Body::Load(load) = &mut body {
+            load.format = self.format_known_behind().into();
+        }
         let message = Message {
+            format: self.members.current.format,
             lineage: self.members.current.lineage,
             body,
         };
@@ -303,21 +326,31 @@ impl Core {
     }
 
     fn current_status(&self) -> Status {
+        let mut seats = self.members.current.incarnations(self.config.member);
         let role = match self.raft.state {
+            _ if self.vetting.diverged => Role::Diverged,
             _ if self.members.is_outnumbered() => Role::Foreign,
             _ if self.config.replica => Role::Replica,
-            _ if self.members.may_leave() => Role::Removed,
+            _ if self.members.may_leave() => {
+                match self.members.current.has_member(self.config.member) {
+                    true => Role::Replaced,
+                    false => Role::Removed,
+                }
+            }
             StateRole::Leader => Role::Leader,
             StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-            StateRole::Follower if self.raft.promotable() => Role::Follower,
+            StateRole::Follower if seats.any(|(_, seat)| seat.is_entitled()) => Role::Follower,
             StateRole::Follower => Role::Learner,
         };
-        let serving = self.is_current() && !self.members.removed;
-        let recovering = self.recovery.is_some() || !self.durability.has_synced_recovery();
+        let serving = self.is_current() && !self.members.removed && !self.vetting.is_disputed();
+        let members = &self.members.current;
+        let seat = members.members.get(&self.config.id);
+        let lacks_vote = !self.config.replica && seat.is_none_or(|seat| seat.awaits_vote);
+        let recovering = self.recovery.is_some() || lacks_vote;
         Status {
             role,
             term: self.term(),
-            leader: self.leader(),
+            leader: self.leader().map(|id| members.member_of(id).unwrap_or(id)),
             serving,
             recovering,
         }

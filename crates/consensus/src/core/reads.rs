@@ -59,7 +59,7 @@ pub struct Reads {
 }
 
 impl Reads {
-    fn issue(&mut self) -> Ticket {
+    pub fn issue(&mut self) -> Ticket {
         self.issued.0 += 1;
         self.issued
     }
@@ -104,7 +104,7 @@ impl Core {
     }
 
     pub(super) fn handle_read_reply(&mut self, reply: Read) {
-        if reply.incarnation == self.config.incarnation {
+        if reply.boot == self.config.boot && self.accepts_confirmation(Ticket(reply.through)) {
             self.confirm(Ticket(reply.through), LogIndex(reply.index));
         }
     }
@@ -181,7 +181,7 @@ impl Core {
         let target = (self.upstream_peer(), self.term());
         // A new leader does not know the commit index until an entry of its own has committed.
         let confirms_here = self.leading.is_some() && self.raft.commit_to_current_term();
-        if target.0.is_none() && !confirms_here {
+        if !confirms_here && (target.0.is_none() || !self.has_verdict()) {
             return;
         }
         let reads = &mut self.reads;
@@ -205,7 +205,7 @@ impl Core {
         self.reads.pacer.start_round(self.now, waiting as usize);
         if let Some(peer) = target.0 {
             let request = Read {
-                incarnation: self.config.incarnation,
+                boot: self.config.boot,
                 through: through.0,
                 index: 0,
                 full,

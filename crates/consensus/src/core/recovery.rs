@@ -19,14 +19,16 @@ const REMINDER: Duration = Duration::from_secs(10);
 pub struct Recovery {
     gate: Gate,
     floor: Option<Position>,
+    rolled_back: bool,
     next_survey: Duration,
     next_reminder: Duration,
 }
 
 impl Recovery {
-    pub fn new(may_found: bool) -> Self {
+    pub fn new(rolled_back: bool) -> Self {
         Self {
-            gate: Gate::new(may_found),
+            gate: Gate::default(),
+            rolled_back,
             floor: None,
             next_survey: Duration::ZERO,
             next_reminder: REMINDER,
@@ -36,12 +38,11 @@ impl Recovery {
 
 impl Core {
     pub(super) fn may_take_part(&self) -> bool {
-        !self.config.replica
-            && !self.members.removed
-            && self
-                .recovery
-                .as_ref()
-                .is_none_or(|recovery| recovery.floor.is_some())
+        !self.config.replica && !self.members.removed && self.has_passed()
+    }
+
+    pub(super) fn has_passed(&self) -> bool {
+        (self.recovery.as_ref()).is_none_or(|recovery| recovery.floor.is_some())
     }
 
     pub(super) fn is_below_floor(&self, log: Position) -> bool {
@@ -60,25 +61,26 @@ impl Core {
         let synced = self.raft.store().position(self.synced());
         if recovery.floor.is_some() && synced >= recovery.floor {
             tracing::info!("the log holds everything that this node can have acknowledged");
-            self.durability.lost = false;
-            self.write();
-            self.durability.note_recovered();
         } else {
             self.recovery = Some(recovery);
         }
     }
 
     fn survey(&mut self, recovery: &mut Recovery) {
-        let (last, lost) = (self.raft.store().last(), self.durability.lost);
+        let last = self.raft.store().last();
+        let admitted = self.members.current.members.contains_key(&self.config.id);
         let asker = Asker {
             config: &self.config,
             membership: &self.members.current,
+            term: self.term(),
             last,
-            lost,
+            rolled_back: recovery.rolled_back,
         };
         let fence = recovery.gate.fence();
-        let mut pass = recovery.gate.judge(&asker, self.now);
-        if Bug::RolledBackVote.is_planted() && !lost {
+        let mut pass = admitted
+            .then(|| recovery.gate.judge(&asker, self.now))
+            .flatten();
+        if Bug::RolledBackVote.is_planted() && admitted {
             pass = Some(Pass {
                 term: self.term(),
                 floor: last,
@@ -96,16 +98,19 @@ impl Core {
         }
         if self.now >= recovery.next_reminder {
             recovery.next_reminder = self.now + REMINDER;
-            tracing::warn!(
-                disk_empty_or_damaged = lost,
-                "waiting for more members before voting"
-            );
+            match admitted {
+                true => tracing::warn!("waiting for more members before voting"),
+                false => tracing::warn!(
+                    "waiting for a leader to admit this log: that takes a majority without it, every \
+                     member upgraded, its peer URL leading here, and its predecessor silent"
+                ),
+            }
         }
     }
 
     pub(super) fn send_surveys(&mut self, fence: Term) {
         let survey = Survey {
-            incarnation: self.config.incarnation,
+            boot: self.config.boot,
             fence: fence.0,
         };
         for peer in self.other_members() {
@@ -115,6 +120,12 @@ impl Core {
 
     fn take_part(&mut self, pass: Pass) {
         tracing::info!(grounds = ?pass.grounds, term = %pass.term, floor = %pass.floor.index, "taking part");
+        if pass.grounds == Grounds::Patience {
+            tracing::warn!(
+                "going ahead without enough sound answers: if this disk was rolled back in place, \
+                 a write that only the absent members share with it can be lost"
+            );
+        }
         self.count(Event::Passed(pass.grounds));
         self.become_follower(self.term().max(pass.term));
         // It may have voted in this term and forgotten. A vote for itself is one for nobody.
@@ -143,14 +154,13 @@ impl Core {
             self.count(Event::Fenced);
             self.become_follower(Term(survey.fence));
         }
-        let standing = match (self.durability.lost, &self.recovery) {
-            (true, _) => Standing::Lost,
-            (false, Some(_)) => Standing::Unchecked,
-            (false, None) => Standing::Sound,
+        let standing = match self.recovery {
+            Some(_) => Standing::Unchecked,
+            None => Standing::Sound,
         };
         let leading = self.leading.is_some();
         let answer = Answer {
-            incarnation: survey.incarnation,
+            boot: survey.boot,
             term: self.raft.term,
             polled: self.durability.polled.0,
             last: self.raft.store().last().into(),
@@ -162,7 +172,6 @@ impl Core {
                 0
             },
             membership: (&self.members.current).into(),
-            changing_to: self.members.changing_to().map(Into::into),
         };
         // Only the term is a promise. Waiting for more would let one stalled disk block a start.
         if self.durability.has_synced_term(self.term()) {
@@ -173,19 +182,22 @@ impl Core {
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, answer: Answer) {
-        if answer.incarnation != self.config.incarnation || self.recovery.is_none() {
+        if answer.boot != self.config.boot || self.recovery.is_none() {
             return;
         }
         self.adopt_members(answer.membership.clone().into());
         let went_backwards =
             answer.term >= self.raft.term && LogIndex(answer.acknowledged) > self.last_index();
-        if went_backwards && !self.durability.lost {
+        let recovery = self.recovery.as_mut().expect("it is recovering");
+        let is_news = went_backwards && !recovery.rolled_back;
+        recovery.rolled_back |= went_backwards;
+        // A node of format 1 that has lost its log keeps its id, and is no witness.
+        if Standing::try_from(answer.standing).is_ok() {
+            recovery.gate.record(from, answer, self.now);
+        }
+        if is_news {
             tracing::warn!(leader = %from, "this disk lacks entries that the node has acknowledged");
             self.count(Event::RollbackProved);
-            self.durability.lost = true;
-        }
-        if let Some(recovery) = &mut self.recovery {
-            recovery.gate.record(from, answer, self.now);
         }
     }
 }

@@ -233,6 +233,21 @@ impl Core {
         {
             self.raft.become_follower(feed.term, feed.leader);
         }
+        if let Some(mark) = feed.mark {
+            let entries = if mark.index == feed.after {
+                &feed.entries[..]
+            } else {
+                &[]
+            };
+            if self.is_contradicted(mark, entries) {
+                return self.dispute();
+            }
+        }
+        // A source that is behind, in an earlier term, shows nothing about the entries beyond.
+        let is_telling = |mark: proto::Mark| mark.index >= committed || mark.term == feed.term;
+        if feed.mark.is_none_or(is_telling) && !(self.has_verdict() && self.vetting.is_disputed()) {
+            self.agree();
+        }
         if after_gap || self.disk_is_backed_up() {
             return;
         }
@@ -271,7 +286,7 @@ impl Core {
                 match self.raft.store().read(feed.sent.next(), self.committed()) {
                     Ok(entries) => self.feed(*replica, feed, entries),
                     Err(Unreadable::Trimmed) if feed.owes_reply => {
-                        self.send(*replica, Body::Trimmed(self.raft.store().base().into()));
+                        self.send(*replica, self.trimmed());
                         break;
                     }
                     Err(_) => break,
@@ -299,6 +314,8 @@ impl Core {
             data: entry.data,
         });
         let (term, leader) = (self.raft.term, self.raft.leader_id);
+        let committed = self.committed();
+        let mark = (self.mark(committed.min(LogIndex(after)))).or_else(|| self.mark(committed));
         self.send(
             replica,
             Body::Feed(proto::Feed {
@@ -306,6 +323,7 @@ impl Core {
                 entries: entries.collect(),
                 term,
                 leader,
+                mark,
             }),
         );
     }

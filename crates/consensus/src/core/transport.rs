@@ -4,7 +4,7 @@ use raft::eraftpb::{self, MessageType};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
-use crate::proto::{self, Body};
+use crate::proto::{self, Body, Mark};
 use crate::{Event, Position};
 
 /// The kinds of raft-rs message that travel between nodes.
@@ -36,7 +36,15 @@ impl Core {
         if message.term == 0 || !self.may_take_part() {
             return;
         }
-        let members = message.members;
+        let (members, reigns) = (message.members, message.reigns);
+        let previous = Mark {
+            term: message.log_term,
+            index: message.index,
+            nonce: message.nonce,
+        };
+        let is_contradicted = kind == MessageType::MsgAppend
+            && message.term >= self.raft.term
+            && self.is_contradicted(previous, &message.entries);
         let mut message = eraftpb::Message {
             msg_type: kind,
             from: from.0,
@@ -65,13 +73,34 @@ impl Core {
                 if message.term >= self.raft.term {
                     self.hear_leader();
                 }
+                if is_contradicted {
+                    self.raft.become_follower(message.term, from.0);
+                    self.follow_role();
+                    return self.dispute();
+                }
+                let last = message
+                    .entries
+                    .last()
+                    .map_or(previous.position(), |last| Position {
+                        term: Term(last.term),
+                        index: LogIndex(last.index),
+                    });
+                let covers_committed = kind == MessageType::MsgAppend
+                    && message.term >= self.raft.term
+                    && last.index >= self.committed();
                 self.step(message);
+                if covers_committed && self.raft.store().holds(last) {
+                    self.agree();
+                }
             }
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 self.handle_response(message);
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                if !self.teach_members(from, members) {
+                // An abandoned history may end in a later term than the one that was kept.
+                let is_rival = self.reigns.has_rival(Term(previous.term), previous.nonce)
+                    || reigns.is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
+                if !self.teach_members(from, members) && !is_rival {
                     self.handle_vote_request(message);
                 }
             }
@@ -81,7 +110,11 @@ impl Core {
     }
 
     pub(super) fn handle_commit(&mut self, from: NodeId, position: Position) {
-        if self.upstream_peer() == Some(from) {
+        // Without a leader it comes from a node that needs this one to apply as far.
+        if self.upstream_peer().is_none_or(|upstream| upstream == from)
+            && self.leading.is_none()
+            && !self.vetting.is_disputed()
+        {
             self.raft
                 .raft_log
                 .maybe_commit(position.index.0, position.term.0);
@@ -101,7 +134,7 @@ impl Core {
             let (to, kind) = (NodeId(message.to), message.msg_type);
             match kind {
                 MessageType::MsgSnapshot => {
-                    self.send(to, Body::Trimmed(self.raft.store().base().into()));
+                    self.send(to, self.trimmed());
                     continue;
                 }
                 MessageType::MsgAppend => self.note_append_sent(&message),
@@ -139,6 +172,8 @@ impl Core {
                 reject_hint: message.reject_hint,
                 context: message.context,
                 members: self.members.current.version,
+                nonce: self.reigns.nonce(Term(message.log_term)),
+                reigns: (kind == MessageType::MsgRequestPreVote).then(|| (&self.reigns).into()),
             });
             if promises_nothing {
                 self.send(to, body);

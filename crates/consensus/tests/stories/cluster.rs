@@ -11,9 +11,17 @@ pub const MS: Duration = Duration::from_millis(1);
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Ids from here on are replicas.
 pub const REPLICA: u64 = 100;
+/// Node `TWIN + n` is a second process for member `n`.
+pub const TWIN: u64 = 50;
+/// An incarnation is its node's id, plus a multiple of this.
+const GENERATION: u64 = 1000;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Disk {
+    /// Zero until a node starts on it.
+    pub incarnation: u64,
+    pub lacks_checkpoint: bool,
+    pub copied: bool,
     pub state: HardState,
     /// Stands in for a checkpoint too: what comes before the log is kept but never read from it.
     pub entries: Vec<Entry>,
@@ -22,19 +30,13 @@ pub struct Disk {
 
 impl Disk {
     pub fn empty() -> Self {
-        Self {
-            state: HardState {
-                lost: true,
-                ..HardState::default()
-            },
-            entries: Vec::new(),
-            trimmed: 0,
-        }
+        Self::default()
     }
 }
 
 pub struct Node {
     pub core: Core,
+    membership: Membership,
     pub disk_stalled: bool,
     /// How long a sync takes. Writes that come meanwhile wait for the next one.
     pub sync_time: Duration,
@@ -69,36 +71,61 @@ pub struct Cluster {
     pub cut: BTreeSet<(u64, u64)>,
     /// Pairs whose messages wait.
     pub delayed: BTreeSet<(u64, u64)>,
+    /// Members whose URLs lead to their twins.
+    pub moved: BTreeSet<u64>,
     pub repeat_messages: bool,
     pub snapshots_stalled: bool,
+    /// From one incarnation to another.
     pub in_flight: Vec<(u64, u64, Bytes)>,
     /// Counts starts, and so seeds each core.
     pub starts: u64,
 }
 
-pub fn member(id: u64, learner: bool) -> Member {
-    Member {
-        peer_urls: vec![format!("http://node-{id}:2380")],
-        learner,
+pub fn urls(id: u64) -> Vec<String> {
+    vec![format!("http://node-{id}:2380")]
+}
+
+fn member_of(node: u64) -> NodeId {
+    NodeId(if node < REPLICA { node % TWIN } else { node })
+}
+
+fn decode(entries: &[Entry]) -> Vec<Committed> {
+    let decoded = entries.iter().map(Committed::decode);
+    decoded.map(Result::unwrap).collect()
+}
+
+fn reigns(entries: &[Committed]) -> Reigns {
+    let mut reigns = Reigns::default();
+    for entry in entries {
+        reigns.note(entry.position, entry.nonce);
     }
+    reigns
 }
 
 impl Cluster {
     pub fn stopped(voters: u64) -> Self {
         let members = (1..=voters)
-            .map(|id| (NodeId(id), member(id, false)))
+            .map(|id| Member {
+                id: NodeId(id),
+                peer_urls: urls(id),
+                ..Member::default()
+            })
+            .map(|member| (member.id, member))
             .collect();
         Self {
             now: Duration::ZERO,
             limits: Limits::default(),
             membership: Membership {
                 members,
+                lineage: 1,
+                format: FORMAT,
                 ..Membership::default()
             },
             nodes: BTreeMap::new(),
             disks: BTreeMap::new(),
             cut: BTreeSet::new(),
             delayed: BTreeSet::new(),
+            moved: BTreeSet::new(),
             repeat_messages: false,
             snapshots_stalled: false,
             in_flight: Vec::new(),
@@ -117,9 +144,7 @@ impl Cluster {
             ..Self::stopped(voters)
         };
         (1..=voters).for_each(|id| cluster.start(id));
-        cluster.within(SECOND, |cluster| {
-            cluster.all_serve() && (1..=voters).all(|id| cluster.contents(id).count() == 1)
-        });
+        cluster.within(SECOND, Self::all_serve);
         assert_eq!(cluster.leader(), Some(1));
         cluster
     }
@@ -139,12 +164,26 @@ impl Cluster {
 
     pub fn start(&mut self, id: u64) {
         self.starts += 1;
-        let disk = self.disks.entry(id).or_insert_with(Disk::empty);
+        let is_founder = !self.disks.contains_key(&id) && self.membership.is_voter(NodeId(id));
+        let disk = self.disks.entry(id).or_default();
+        if disk.incarnation == 0 {
+            let keeps_id = is_founder || id >= REPLICA;
+            disk.incarnation = id
+                + if keeps_id {
+                    0
+                } else {
+                    GENERATION * self.starts
+                };
+        }
         let (before, log) = disk.entries.split_at(disk.trimmed);
-        let applied: Vec<_> = before
-            .iter()
-            .map(|entry| Committed::decode(entry).unwrap())
-            .collect();
+        let mut applied = decode(before);
+        let base = applied
+            .last()
+            .map(|entry| entry.position)
+            .unwrap_or_default();
+        if disk.lacks_checkpoint {
+            applied.clear();
+        }
         let ends = log
             .chunk_by(|a, b| a.term == b.term)
             .map(|run| &run[run.len() - 1]);
@@ -155,7 +194,7 @@ impl Cluster {
                 .map(|entry| entry.position)
                 .unwrap_or_default(),
             membership: self.membership.clone(),
-            first: LogIndex(disk.trimmed as u64 + 1),
+            base,
             terms: ends
                 .map(|entry| Position {
                     term: entry.term,
@@ -167,11 +206,14 @@ impl Cluster {
                 .filter(|entry| entry.index > disk.state.commit)
                 .cloned()
                 .collect(),
-            may_found: self.membership.version <= 1,
+            reigns: reigns(&decode(&disk.entries)),
+            copied: disk.copied,
         };
         let config = Config {
-            id: NodeId(id),
-            incarnation: self.starts,
+            id: NodeId(disk.incarnation),
+            member: member_of(id),
+            boot: self.starts,
+            seed: Seed([self.starts as u8; 32]),
             heartbeat: 100 * MS,
             election_timeout: SECOND,
             replica: id >= REPLICA,
@@ -179,6 +221,7 @@ impl Cluster {
         };
         let node = Node {
             core: Core::new(config, recovered, self.now),
+            membership: self.membership.clone(),
             disk_stalled: false,
             sync_time: Duration::ZERO,
             syncing: None,
@@ -200,6 +243,18 @@ impl Cluster {
     pub fn restart_with(&mut self, id: u64, disk: Disk) {
         self.disks.insert(id, disk);
         self.start(id);
+    }
+
+    /// Has a running node drop its committed entries, as after a checkpoint.
+    pub fn trim(&mut self, id: u64) {
+        let committed = self.core(id).committed();
+        self.core(id).trim(committed);
+        self.disks.get_mut(&id).unwrap().trimmed = committed.0 as usize;
+    }
+
+    pub fn votes(&self, id: u64) -> bool {
+        self.membership
+            .is_voter(NodeId(self.disks[&id].incarnation))
     }
 
     pub fn node(&mut self, id: u64) -> &mut Node {
@@ -229,6 +284,11 @@ impl Cluster {
 
     pub fn all_serve(&self) -> bool {
         self.nodes.keys().all(|id| self.status(*id).serving)
+    }
+
+    /// Whether every running node serves, and has any vote that it is due.
+    pub fn is_whole(&self) -> bool {
+        self.all_serve() && self.nodes.keys().all(|id| !self.status(*id).recovering)
     }
 
     pub fn separate(&mut self, left: &[u64], right: &[u64]) {
@@ -291,12 +351,11 @@ impl Cluster {
         for _ in 0..time.as_millis() {
             self.now += MS;
             for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
-                if self.delayed.contains(&(from, to)) {
+                let link = (from % GENERATION, to % GENERATION);
+                if self.delayed.contains(&link) {
                     self.in_flight.push((from, to, bytes));
-                } else if let Some(node) = self
-                    .nodes
-                    .get_mut(&to)
-                    .filter(|_| !self.cut.contains(&(from, to)))
+                } else if let Some(node) = (self.nodes.get_mut(&link.1))
+                    .filter(|_| !self.cut.contains(&link) && self.disks[&link.1].incarnation == to)
                 {
                     for _ in 0..=u8::from(self.repeat_messages) {
                         node.core.handle_message(
@@ -309,9 +368,35 @@ impl Cluster {
             }
             for id in self.nodes.keys().copied().collect::<Vec<_>>() {
                 self.sync(id);
+                if self.now.as_millis().is_multiple_of(50) {
+                    self.dial(id);
+                }
                 let (now, mut out) = (self.now, Vec::new());
                 self.core(id).poll(now, &mut out);
                 out.into_iter().for_each(|output| self.perform(id, output));
+            }
+        }
+    }
+
+    /// Tells a node of any stranger at a member's URL.
+    fn dial(&mut self, id: u64) {
+        for (dialled, seat) in self.nodes[&id].membership.members.clone() {
+            let there = seat.id.0
+                + if self.moved.contains(&seat.id.0) {
+                    TWIN
+                } else {
+                    0
+                };
+            if let Some(node) = self.nodes.get(&there)
+                && !self.cut.contains(&(id, there))
+                && self.disks[&there].incarnation != dialled.0
+            {
+                let occupant = Occupant {
+                    id: NodeId(self.disks[&there].incarnation),
+                    member: seat.id,
+                    lineage: node.membership.lineage,
+                };
+                self.core(id).handle_occupant(dialled, occupant);
             }
         }
     }
@@ -352,7 +437,8 @@ impl Cluster {
                 assert_eq!(bytes.len(), message.encoded_len());
                 node.bytes_sent += bytes.len();
                 node.messages_sent += 1;
-                self.in_flight.push((id, to.0, bytes.into()));
+                self.in_flight
+                    .push((self.disks[&id].incarnation, to.0, bytes.into()));
             }
             Output::Write(write) => node.unsynced.push(write),
             Output::Apply(entries) => {
@@ -367,24 +453,32 @@ impl Cluster {
             }
             Output::FetchSnapshot { .. } if self.snapshots_stalled => {}
             Output::FetchSnapshot { from, at_least } => {
-                let entries = self.disks[&from.0].entries[..at_least.0 as usize].to_vec();
-                let applied: Vec<_> = entries
-                    .iter()
-                    .map(|entry| Committed::decode(entry).unwrap())
-                    .collect();
-                if node
-                    .core
-                    .handle_snapshot(applied[applied.len() - 1].position, self.membership.clone())
+                let peer = from.0 % GENERATION;
+                let has_applied = |peer: &Node| peer.applied.len() as u64 >= at_least.0;
+                if self.cut.contains(&(id, peer)) || !self.nodes.get(&peer).is_some_and(has_applied)
+                {
+                    return;
+                }
+                let entries = self.disks[&peer].entries[..at_least.0 as usize].to_vec();
+                let (applied, node) = (decode(&entries), self.nodes.get_mut(&id).unwrap());
+                let position = applied[applied.len() - 1].position;
+                if (node.core).handle_snapshot(position, self.membership.clone(), reigns(&applied))
                 {
                     node.applied = applied;
                     node.core.handle_applied(at_least, true);
-                    self.disks.get_mut(&id).unwrap().entries = entries;
+                    let disk = self.disks.get_mut(&id).unwrap();
+                    if !std::mem::take(&mut disk.lacks_checkpoint) {
+                        disk.entries = entries;
+                    }
                 }
             }
-            Output::Peers(membership) if membership.version > self.membership.version => {
-                self.membership = membership;
+            Output::Peers(membership) => {
+                if membership.version > self.membership.version {
+                    self.membership = membership.clone();
+                }
+                node.membership = membership;
             }
-            Output::Peers(_) | Output::Status(_) => {}
+            Output::Status(_) => {}
         }
     }
 }

@@ -2,7 +2,9 @@
 
 mod batches;
 mod cluster;
+mod divergence;
 mod elections;
+mod incarnations;
 mod lease_clock;
 mod mass_expiry;
 mod members;

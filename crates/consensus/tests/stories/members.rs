@@ -3,7 +3,7 @@ use tidewater_wire::NodeId;
 
 use crate::cluster::*;
 
-fn change(cluster: &mut Cluster, through: u64, change: MemberChange) -> Result<(), Refusal> {
+pub fn change(cluster: &mut Cluster, through: u64, change: MemberChange) -> Result<(), Refusal> {
     let before = cluster.contents(through).count();
     cluster.core(through).propose_change(change).unwrap();
     cluster.within(SECOND, |cluster| cluster.contents(through).count() > before);
@@ -13,10 +13,11 @@ fn change(cluster: &mut Cluster, through: u64, change: MemberChange) -> Result<(
     }
 }
 
-fn add(id: u64, learner: bool) -> MemberChange {
+pub fn add(id: u64, learner: bool) -> MemberChange {
     MemberChange::Add {
         id: NodeId(id),
-        member: member(id, learner),
+        peer_urls: urls(id),
+        learner,
     }
 }
 
@@ -27,7 +28,7 @@ fn one_voter_grows_to_three_and_survives_losing_the_first() {
     for id in [2, 3] {
         change(&mut cluster, 1, add(id, false)).unwrap();
         cluster.start(id);
-        cluster.within(3 * SECOND, Cluster::all_serve);
+        cluster.within(3 * SECOND, Cluster::is_whole);
     }
     cluster.stop(1);
     cluster.write(3, "b");
@@ -85,8 +86,9 @@ fn a_voter_that_stopped_a_moment_ago_does_not_count_towards_the_quorum() {
 #[test]
 fn a_voter_that_is_still_recovering_does_not_count_towards_the_quorum() {
     let mut cluster = Cluster::new(3);
+    let old = cluster.disks[&3].clone();
     cluster.write(1, "a");
-    cluster.restart_with(3, Disk::empty());
+    cluster.restart_with(3, old);
     cluster.within(SECOND, |cluster| cluster.status(3).leader.is_some());
     cluster.node(3).disk_stalled = true;
     cluster.run(SECOND / 2);
@@ -110,7 +112,8 @@ fn ids_and_urls_are_unique_and_the_last_voter_stays() {
     );
     let same_url = MemberChange::Add {
         id: NodeId(2),
-        member: member(1, true),
+        peer_urls: urls(1),
+        learner: true,
     };
     assert_eq!(
         change(&mut cluster, 1, same_url),
@@ -141,7 +144,9 @@ fn a_member_removed_while_away_finds_out_and_disturbs_nobody() {
     });
     assert_eq!(cluster.status(2).term.0, 1);
     cluster.start(3);
-    cluster.within(SECOND, |cluster| cluster.status(3).role == Role::Removed);
+    cluster.within(2 * SECOND, |cluster| {
+        cluster.status(3).role == Role::Removed
+    });
 }
 
 #[test]
@@ -150,7 +155,7 @@ fn a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed() {
     change(&mut cluster, 1, add(2, false)).unwrap();
     cluster.start(1);
     cluster.start(2);
-    cluster.within(3 * SECOND, Cluster::all_serve);
+    cluster.within(6 * SECOND, Cluster::is_whole);
 }
 
 #[test]
@@ -220,21 +225,19 @@ fn the_commit_of_a_change_is_synced_at_once() {
 }
 
 #[test]
-fn a_learner_whose_promotion_is_under_way_counts_as_a_witness() {
+fn a_voter_that_has_not_started_holds_up_no_promotion() {
     let mut cluster = Cluster::new(1);
     change(&mut cluster, 1, add(2, true)).unwrap();
     cluster.start(2);
     cluster.within(SECOND, Cluster::all_serve);
-    // The promotion is logged, but cannot commit until the second voter has started.
     cluster.core(1).propose_change(add(3, false)).unwrap();
     cluster
         .core(1)
         .propose_change(MemberChange::Promote { id: NodeId(2) })
         .unwrap();
-    cluster.run(5 * SECOND);
+    cluster.within(SECOND, |cluster| cluster.votes(2));
     cluster.start(3);
-    cluster.within(5 * SECOND, Cluster::all_serve);
-    assert!(cluster.membership.is_voter(NodeId(2)));
+    cluster.within(2 * SECOND, |cluster| cluster.votes(3));
 }
 
 #[test]
@@ -251,17 +254,4 @@ fn voters_do_not_wait_for_a_log_that_only_a_learner_has() {
     cluster.run(10 * MS);
     (1..=2).for_each(|id| cluster.start(id));
     cluster.write(1, "a");
-}
-
-#[test]
-fn a_change_that_leaves_the_voters_alone_does_not_keep_a_second_voter_out() {
-    let mut cluster = Cluster::new(1);
-    change(&mut cluster, 1, add(2, false)).unwrap();
-    cluster.start(2);
-    cluster.within(3 * SECOND, Cluster::all_serve);
-    cluster.node(2).disk_stalled = true;
-    cluster.core(1).propose_change(add(3, true)).unwrap();
-    cluster.run(10 * MS);
-    cluster.restart_with(2, Disk::empty());
-    cluster.write(2, "a");
 }

@@ -6,8 +6,8 @@ use crate::cluster::*;
 #[test]
 fn another_version_is_refused_by_name() {
     assert!(matches!(
-        Message::decode(Bytes::from_static(&[2, 0])),
-        Err(DecodeError::Version(2))
+        Message::decode(Bytes::from_static(&[3, 0])),
+        Err(DecodeError::Version(3))
     ));
     assert!(Message::decode(Bytes::new()).is_err());
 }

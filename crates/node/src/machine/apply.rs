@@ -83,6 +83,13 @@ impl Applier {
             prepared: 0,
         };
         let compacted = writer.state.compact_revision();
+        if let Some(seed) = entry.seed {
+            writer
+                .state
+                .begin_lineage(point.membership.lineage, &seed.0);
+            store.auth.store(Arc::new(writer.state.auth().clone()));
+        }
+        point.reigns.note(entry.position, entry.nonce);
         writer.state.advance_clock(entry.advance);
         let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);
         writer.state.look_ahead_to_renewals(renewals.copied());
@@ -243,9 +250,7 @@ impl Writer<'_> {
 
     fn forget_all_but(&mut self, membership: &Membership) {
         let published = self.state.members().iter().map(|member| NodeId(member.id));
-        let gone: Vec<_> = published
-            .filter(|id| !membership.members.contains_key(id))
-            .collect();
+        let gone: Vec<_> = published.filter(|id| !membership.has_member(*id)).collect();
         for id in gone {
             self.state.remove_member(id);
         }

@@ -14,7 +14,7 @@ const SETTLE_TIME: Duration = Duration::from_secs(1);
 /// Compares the state's hash with the voters' at the same log index.
 ///
 /// Only a majority that agrees on another hash convicts this node. The conviction is saved before
-/// the node stops, so that it starts again from a peer's snapshot and not from its own checkpoint.
+/// the node stops, so that it stays stopped.
 #[derive(Default)]
 pub struct Auditor {
     next: Duration,
@@ -22,7 +22,7 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// Call about once a second. It also keeps the saved membership up to date.
+    /// Call about once a second. It also keeps the saved membership and stamp up to date.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<(), Fatal> {
         if now >= self.next {
             if let Some((index, hash)) = self.sample.take() {
@@ -34,7 +34,9 @@ impl Auditor {
                 self.next = now + SETTLE_TIME;
             }
         }
-        Ok(store.save_identity(|_| {})?)
+        store.adopt_copy()?;
+        let is_current = store.notes().status.is_some_and(|status| status.serving);
+        Ok(store.save_identity(|identity| identity.incomplete &= !is_current)?)
     }
 }
 
@@ -56,10 +58,8 @@ fn compare(store: &Store, peers: &dyn Peers, index: LogIndex, ours: u64) -> Resu
                 tracing::warn!(%peer, %index, "a peer's state differs from this node's");
                 dissent.push(theirs);
                 if dissent.iter().filter(|&&hash| hash == theirs).count() >= majority {
-                    if let Err(error) = store.save_identity(|identity| identity.diverged = true) {
-                        tracing::error!(%error, "cannot record the divergence: delete the data folder");
-                    }
-                    return Err(Fatal::Diverged { index });
+                    tracing::error!(%index, "this node's state differs from that of most members");
+                    return Err(store.mark_diverged());
                 }
             }
             Err(error) => tracing::debug!(%peer, %error, "no hash to compare"),
@@ -69,6 +69,26 @@ fn compare(store: &Store, peers: &dyn Peers, index: LogIndex, ours: u64) -> Resu
 }
 
 impl Store {
+    /// Keeps this folder from being served again, and gives the reason to stop.
+    pub fn mark_diverged(&self) -> Fatal {
+        if let Err(error) = self.save_identity(|identity| identity.diverged = true) {
+            tracing::error!(%error, "cannot record the divergence: do not start this node again");
+        }
+        Fatal::Diverged
+    }
+
+    /// A copied log that has caught up is as good as its original.
+    fn adopt_copy(&self) -> Result<(), Fatal> {
+        let notes = self.notes();
+        let is_sound = notes.status.is_some_and(|status| !status.recovering);
+        if let Some(stamp) = notes.stamp_once_sound.clone().filter(|_| is_sound) {
+            drop(notes);
+            stamp.save(&self.disks.log)?;
+            self.notes().stamp_once_sound = None;
+        }
+        Ok(())
+    }
+
     /// The state's hash as of a recent entry.
     pub fn hash_at(&self, index: LogIndex) -> Option<u64> {
         let notes = self.notes();

@@ -176,7 +176,8 @@ impl Round {
             Err(error) => {
                 tracing::debug!(%peer, %error, "cannot ask which history a member has");
                 // One that was added and has never started has none.
-                let has_started = store.state().member(peer).is_some();
+                let member = store.membership().member_of(peer).unwrap_or(peer);
+                let has_started = store.state().member(member).is_some();
                 self.silent.extend(has_started.then_some(peer));
                 None
             }

@@ -12,7 +12,7 @@ use bytes::{Buf, Bytes};
 use tidewater_storage::Gap;
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
-use super::{Holdings, Identity, Store, image::Chunks};
+use super::{Description, Holdings, Store, image::Chunks};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 const HISTORY_IS_LENT: &str = "it is sending its history to another node";
@@ -37,7 +37,7 @@ pub struct Request {
 
 #[derive(Clone, prost::Oneof)]
 pub(super) enum Question {
-    /// Answered with an [`Identity`].
+    /// Answered with a [`Description`].
     #[prost(message, tag = "1")]
     Describe(()),
     /// Starts a snapshot that includes this log index. Answered with its [`Point`](super::Point).
@@ -87,12 +87,31 @@ pub(super) fn ask(call: &mut dyn Call, question: Question) -> io::Result<Bytes> 
 }
 
 /// Asks a peer who it is, and so which cluster it belongs to.
-pub fn describe(call: &mut dyn Call) -> io::Result<Identity> {
-    Identity::decode(&ask(call, Question::Describe(()))?).map_err(io::Error::other)
+pub fn describe(call: &mut dyn Call) -> io::Result<Description> {
+    Description::decode(&ask(call, Question::Describe(()))?).map_err(io::Error::other)
 }
 
 pub(super) fn hash_at(call: &mut dyn Call, index: LogIndex) -> io::Result<u64> {
     Ok(ask(call, Question::Hash(index.0))?.try_get_u64_le()?)
+}
+
+impl From<Result<Bytes, String>> for Response {
+    fn from(answer: Result<Bytes, String>) -> Self {
+        Self {
+            declined: answer.as_ref().err().cloned(),
+            answer: answer.unwrap_or_default(),
+        }
+    }
+}
+
+impl Description {
+    /// For a node that has nothing else to tell yet.
+    pub fn answer(&self, request: Request) -> Response {
+        Response::from(match request.question {
+            Some(Question::Describe(())) => Ok(self.encode().into()),
+            _ => Err("it has not started yet".into()),
+        })
+    }
 }
 
 /// The answering end of one connection.
@@ -120,22 +139,13 @@ impl Session {
     }
 
     pub fn answer(&mut self, request: Request) -> Response {
-        match self.try_answer(request) {
-            Ok(answer) => Response {
-                answer,
-                declined: None,
-            },
-            Err(reason) => Response {
-                answer: Bytes::new(),
-                declined: Some(reason),
-            },
-        }
+        self.try_answer(request).into()
     }
 
     fn try_answer(&mut self, request: Request) -> Result<Bytes, String> {
         let store = &self.store;
         match request.question.ok_or(UNKNOWN_QUESTION)? {
-            Question::Describe(()) => Ok(store.identity().encode().into()),
+            Question::Describe(()) => Ok(store.description().encode().into()),
             // From memory rather than from the checkpoint: it is newer, and cannot have rotted.
             Question::Snapshot(at_least) => {
                 let image = store.capture();
@@ -190,25 +200,15 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use tidewater_storage::MemDisk;
-    use tidewater_wire::ClusterId;
 
     use super::*;
-    use crate::machine::{Disks, Tuning, recover};
+    use crate::machine::{Disks, Enrolled, Identity, Tuning, recover};
 
     #[test]
     fn history_goes_to_one_caller_until_it_hangs_up() {
-        let identity = Identity {
-            cluster: ClusterId(1),
-            id: NodeId(1),
-            name: "one".into(),
-            token: 0,
-            membership: Default::default(),
-            replica: false,
-            founder: true,
-            diverged: false,
-        };
+        let identity = Identity::founder(&Default::default(), 0).unwrap();
         let disks = Disks::new(MemDisk::new().disk()).unwrap();
-        let node = recover(disks, Tuning::default(), || Ok(identity)).unwrap();
+        let node = recover(disks, Tuning::default(), Enrolled::as_found(identity)).unwrap();
         let is_turned_away = |session: &mut Session| {
             let question = Some(Question::History(Span::default()));
             session.answer(Request { question }).declined.as_deref() == Some(HISTORY_IS_LENT)

@@ -19,7 +19,6 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_consensus::{Membership, Position};
 use tidewater_storage::{CheckpointWriter, Pace, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
@@ -99,7 +98,7 @@ pub enum Progress {
     Written(Duration),
     /// A peer's is durable. Offer it to consensus, and have it installed or declined before the
     /// next step.
-    Fetched(Position, Membership),
+    Fetched(Point),
 }
 
 /// Why a job ended early. Only the disk's failures can be fatal.
@@ -417,7 +416,7 @@ impl Checkpointer {
             Source::Base(..) | Source::Peer(_) => store.shelf.keep_base(index)?,
         }
         Ok(match job.source {
-            Source::Peer(_) => Progress::Fetched(job.point.position, job.point.membership),
+            Source::Peer(_) => Progress::Fetched(job.point),
             Source::Base(..) | Source::Delta(_) => Progress::Written(took),
         })
     }

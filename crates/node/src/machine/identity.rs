@@ -1,26 +1,26 @@
-//! Who a node is, and how one with an empty disk finds out.
+//! Which member of which cluster a data folder belongs to.
 //!
-//! Founders compute their ids and the cluster's from the flags that they share, so they agree
-//! without talking. An empty node still asks its peers first: it may have been wiped, and since
-//! its flags were written the cluster may have changed members or been restored under a new id.
+//! Founders compute the members' ids and the cluster's from the flags that they share. Those are
+//! only labels: Raft goes by incarnations, and clusters are told apart by lineage.
 
 use std::sync::Arc;
 
 use prost::Message;
-use tidewater_consensus::{Member, Membership};
+use tidewater_consensus::{FORMAT, Member, Membership};
 use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
 use tidewater_wire::{ClusterId, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Fatal, NodeConfig, StartError};
 
-const FILE: &str = "identity";
+pub(crate) const FILE: &str = "identity";
 
 /// Kept in a small file of its own, so that a node that loses its checkpoint can still find its
-/// peers. It is also the answer to a peer that asks for a description of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Identity {
     pub cluster: ClusterId,
+    /// The member's, whatever its incarnation.
     pub id: NodeId,
     /// The `--name` that the folder was made for.
     pub name: String,
@@ -29,10 +29,10 @@ pub struct Identity {
     /// The newest membership heard of.
     pub membership: Membership,
     pub replica: bool,
-    /// The node may start a new cluster, if its peers turn out to be as empty as it is.
-    pub founder: bool,
-    /// The state was found to differ from the peers', and must not be loaded again.
+    /// Its log or state was found to differ from the cluster's, and must not be served again.
     pub diverged: bool,
+    /// Its log was new or damaged, and it has not caught up since.
+    pub incomplete: bool,
 }
 
 #[derive(Message)]
@@ -47,42 +47,18 @@ struct Encoded {
     membership: Vec<u8>,
     #[prost(bool, tag = "5")]
     replica: bool,
-    #[prost(bool, tag = "6")]
-    founder: bool,
     #[prost(bool, tag = "7")]
     diverged: bool,
     #[prost(string, tag = "8")]
     name: String,
+    #[prost(bool, tag = "9")]
+    incomplete: bool,
 }
 
 impl Identity {
-    /// Decides who an empty node is. `peers` holds the descriptions that it could get, and
-    /// `entropy` is any random number.
-    pub fn choose(config: &NodeConfig, peers: Vec<Self>, entropy: u64) -> Result<Self, StartError> {
-        let newest =
-            |peers: Vec<Self>| peers.into_iter().max_by_key(|peer| peer.membership.version);
-        if config.must_join() {
-            let peer = newest(peers).ok_or_else(|| StartError::NoCluster {
-                urls: config.contact_urls().join(","),
-                reason: "none answered".into(),
-            })?;
-            return peer.join(config, entropy);
-        }
-        let mut founder = Self::founder(config, 0)?;
-        if founder.membership.members.len() == 1 {
-            // Nobody has to agree. Should this be the wiped first node of a cluster that grew,
-            // its old peers will refuse it rather than mix two histories under one id.
-            founder.cluster = ClusterId(entropy.max(1));
-        }
-        let ours = |peer: &Self| peer.token == founder.token && peer.find(config).is_some();
-        let running = |peer: &Self| peer.cluster != founder.cluster || peer.membership.version > 0;
-        let same_cluster = peers
-            .into_iter()
-            .filter(|peer| ours(peer) || peer.cluster == founder.cluster);
-        match newest(same_cluster.filter(running).collect()) {
-            Some(peer) => peer.join(config, entropy),
-            None => Ok(founder),
-        }
+    /// A restore or an import leaves an identity that has no lineage yet.
+    pub fn is_founded(&self) -> bool {
+        self.membership.lineage != 0 || !self.membership.is_upgraded()
     }
 
     /// Whether an empty node may heed this description from a member that dialled it. Any cluster
@@ -96,11 +72,14 @@ impl Identity {
         config.contact_urls().is_empty() || (recognised && self.find(config).is_some())
     }
 
-    /// The identity that the flags alone give. `lineage` tells apart clusters with equal flags
+    /// The identity that the flags alone give. `origin` tells apart clusters with equal flags
     /// that start from different data.
-    pub fn founder(config: &NodeConfig, lineage: u64) -> Result<Self, StartError> {
+    pub fn founder(config: &NodeConfig, origin: u64) -> Result<Self, StartError> {
         let token = token(config);
-        let mut membership = Membership::default();
+        let mut membership = Membership {
+            format: FORMAT,
+            ..Membership::default()
+        };
         let mut own = None;
         for (name, urls) in config.founding_members() {
             let peer_urls = sorted(&urls);
@@ -117,8 +96,9 @@ impl Identity {
             membership.members.insert(
                 id,
                 Member {
+                    id,
                     peer_urls,
-                    learner: false,
+                    ..Member::default()
                 },
             );
         }
@@ -129,24 +109,28 @@ impl Identity {
                 config.advertise_peer_urls.join(",")
             ))
         })?;
-        let ids: Vec<u8> = membership
-            .voters()
-            .flat_map(|id| id.0.to_le_bytes())
-            .collect();
         Ok(Self {
-            cluster: ClusterId(xxh3_64_with_seed(&ids, lineage).max(1)),
+            cluster: Self::cluster_of(&membership, origin),
             id,
             name: config.name.clone(),
             token,
             membership,
             replica: false,
-            founder: true,
             diverged: false,
+            incomplete: false,
         })
     }
 
+    pub(super) fn cluster_of(founders: &Membership, origin: u64) -> ClusterId {
+        let ids: Vec<u8> = founders
+            .voters()
+            .flat_map(|id| id.0.to_le_bytes())
+            .collect();
+        ClusterId(xxh3_64_with_seed(&ids, origin).max(1))
+    }
+
     /// Our identity in the cluster that this peer describes.
-    fn join(self, config: &NodeConfig, entropy: u64) -> Result<Self, StartError> {
+    pub(super) fn join(self, config: &NodeConfig, entropy: u64) -> Result<Self, StartError> {
         let replica = !config.replica_of.is_empty();
         let id = match self.find(config) {
             _ if replica => NodeId(entropy.max(1)),
@@ -162,14 +146,13 @@ impl Identity {
             id,
             name: config.name.clone(),
             replica,
-            founder: false,
             diverged: false,
+            incomplete: false,
             ..self
         })
     }
 
-    /// Refuses a copy of another member's folder, with which two processes would vote under one id,
-    /// and a member's folder for a replica or the reverse.
+    /// Refuses another member's folder, and a member's folder for a replica or the reverse.
     /// A member may change its name or its peer URLs, but not both at once, unless it is alone.
     pub fn check_owner(&self, config: &NodeConfig) -> Result<(), StartError> {
         let folder = config.data_dir.display();
@@ -195,15 +178,15 @@ impl Identity {
     }
 
     /// The member that has the configured peer URLs.
-    fn find(&self, config: &NodeConfig) -> Option<NodeId> {
+    pub(super) fn find(&self, config: &NodeConfig) -> Option<NodeId> {
         let urls = sorted(&config.advertise_peer_urls);
-        let mut members = self.membership.members.iter();
-        members.find_map(|(id, member)| (sorted(&member.peer_urls) == urls).then_some(*id))
+        let mut members = self.membership.members.values();
+        members.find_map(|member| (sorted(&member.peer_urls) == urls).then_some(member.id))
     }
 
     /// Whether no other node is sure to hold the data.
     pub fn is_alone(&self) -> bool {
-        self.membership.voters().all(|voter| voter == self.id)
+        (self.membership.members.values()).all(|member| member.learner || member.id == self.id)
     }
 
     pub fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, Fatal> {
@@ -222,8 +205,8 @@ impl Identity {
             token: self.token,
             membership: self.membership.encode(),
             replica: self.replica,
-            founder: self.founder,
             diverged: self.diverged,
+            incomplete: self.incomplete,
             name: self.name.clone(),
         };
         encoded.encode_to_vec()
@@ -238,8 +221,8 @@ impl Identity {
             membership: Membership::decode(&encoded.membership)
                 .map_err(|error| Fatal::unreadable(FILE, error))?,
             replica: encoded.replica,
-            founder: encoded.founder,
             diverged: encoded.diverged,
+            incomplete: encoded.incomplete,
             name: encoded.name,
         })
     }

@@ -7,7 +7,7 @@ use tidewater_consensus::{Core, Entry, HardState, Position, Write};
 use tidewater_storage::{self as storage, Log, LogReader, StorageError};
 use tidewater_wire::{LogIndex, Term};
 
-use super::Store;
+use super::{Store, stamp::POLLED_BYTES};
 
 /// How long after the last chunk of a snapshot its receiver may take to load it and come back.
 const SNAPSHOT_HOLD: Duration = Duration::from_secs(60);
@@ -25,14 +25,19 @@ pub fn stage(log: &mut Log, write: Write) {
         vote,
         commit,
         polled,
-        lost,
     } = write.state;
+    let names = log
+        .hard_state()
+        .floor
+        .get(POLLED_BYTES..)
+        .unwrap_or_default();
+    let floor = Bytes::from([&polled.0.to_le_bytes(), names].concat());
     log.set_hard_state(storage::HardState {
         term,
         vote,
         commit,
-        floor: Bytes::copy_from_slice(&polled.0.to_le_bytes()),
-        lost_entries: lost,
+        floor,
+        lost_entries: false,
     });
 }
 
@@ -43,7 +48,6 @@ pub(super) fn hard_state(log: &Log) -> HardState {
         vote: stored.vote,
         commit: stored.commit,
         polled: Term((&stored.floor[..]).try_get_u64_le().unwrap_or(0)),
-        lost: stored.lost_entries,
     }
 }
 

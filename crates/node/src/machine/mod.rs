@@ -1,5 +1,6 @@
 //! A node without its threads, sockets or clock.
 //!
+//! An [`Enrolment`] finds out who the node is.
 //! [`recover`] turns a disk into a [`Store`] and what consensus needs to start. From then on each
 //! job is a small struct whose `step` does a bounded piece of work. The runtime gives each a
 //! thread; the simulator interleaves the same steps, and cuts the power between any two.
@@ -22,6 +23,8 @@ mod ballast;
 mod calls;
 mod checkpointer;
 mod compaction;
+mod description;
+mod enrolment;
 mod holdings;
 mod identity;
 mod image;
@@ -31,6 +34,7 @@ mod recovery;
 mod salvage;
 mod scrub;
 mod shelf;
+mod stamp;
 mod store;
 
 pub use apply::{Applied, Applier, Outcome};
@@ -39,7 +43,10 @@ pub use backfill::Backfiller;
 pub use calls::{Call, Peers, Request, Response, Session, describe};
 pub use checkpointer::{Checkpointer, Progress};
 pub use compaction::compaction_due;
+pub use description::{Description, Stage};
+pub use enrolment::{Enrolled, Enrolment, Heard, Step};
 pub use holdings::Holdings;
+pub(crate) use identity::FILE as IDENTITY_FILE;
 pub use identity::Identity;
 pub use image::{Image, Point};
 pub use log::{Trimmer, stage};

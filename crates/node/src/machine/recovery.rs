@@ -2,31 +2,32 @@
 //!
 //! | What is found | With peers | As the only voter | Test in `tests/cluster/recovery.rs` |
 //! |---|---|---|---|
-//! | Nothing | Asks who it is; catches up before it votes | Founds a cluster | `a_wiped_member_rejoins` |
 //! | A checkpoint and the log after it | Replays | Replays | `every_node_restarts_from_its_disk` |
-//! | An old copy of that | Consensus notices, and it catches up | Cannot be known | `a_rolled_back_member_catches_up` |
+//! | An old image of that | Consensus notices, and it catches up | Cannot be known | `a_rolled_back_member_catches_up` |
 //! | A torn last write | Drops it | Drops it | storage's own tests |
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
-//! | A damaged log | Keeps what comes before; catches up before it votes | Stops | `a_damaged_log_is_repaired` |
-//! | A damaged or missing checkpoint | Sets it aside; replays, or fetches a snapshot before it votes | Stops | `a_damaged_checkpoint_is_repaired` |
-//! | Damaged or missing history | Fetches it in the background | Stops | `lost_history_is_fetched_from_peers` |
-//! | A damaged identity | Asks who it is | Stops | `a_damaged_identity_is_asked_for_again` |
-//! | A mark that it diverged | Drops its state and history, and fetches both | - | `a_diverged_member_stops_and_is_repaired` |
+//! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
+//! | A damaged log | Keeps what comes before, as a new incarnation | Stops | `a_damaged_log_is_repaired` |
+//! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot | Stops | `a_damaged_checkpoint_is_repaired` |
+//! | Damaged or missing history | Fetches it in the background | Compacts past it | `lost_history_is_fetched_from_peers` |
 //! | Another process's lock | Stops | Stops | `a_second_node_on_the_folder_is_refused` |
 //!
-//! A node that stops has changed nothing.
+//! A node that stops has changed nothing. [`Enrolment`](super::Enrolment) has said who it is.
 
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_consensus::{HardState, Recovered};
+use tidewater_consensus::{Committed, Position, Recovered};
 use tidewater_state::State;
-use tidewater_storage::{Disk, History, Log, StorageError};
-use tidewater_wire::LogIndex;
+use tidewater_storage::{Disk, HardState, History, Log, StorageError};
+use tidewater_wire::{LogIndex, NodeId, planted::Bug};
 
 use super::{
-    Identity, Image, Point, Store, Tuning, log,
+    Enrolled, Identity, Image, Point, Store, Tuning,
+    enrolment::Tenure,
+    log,
     shelf::{Base, Shelf},
+    stamp::{Names, Stamp},
     store::Notes,
 };
 use crate::{Fatal, StartError};
@@ -58,54 +59,39 @@ pub struct Recovery {
     pub recovered: Recovered,
 }
 
-/// Opens a node's folders, which the caller has locked. `choose` is called if they do not say who
-/// the node is; see [`Identity::choose`].
-pub fn recover(
-    disks: Disks,
-    tuning: Tuning,
-    choose: impl FnOnce() -> Result<Identity, StartError>,
-) -> Result<Recovery, StartError> {
+/// Opens a node's folders, which the caller has locked.
+pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recovery, StartError> {
     let shelf = Shelf::open(&disks.data)?;
     let history_folder = disks.data.folder(HISTORY_FOLDER)?;
-    let saved = match Identity::load(&disks.data) {
-        Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
-            tracing::warn!(%damage, "working out this node's identity again");
-            None
-        }
-        loaded => loaded?,
-    };
-    let mut identity = saved.clone().map_or_else(choose, Ok)?;
-    if identity.diverged {
-        tracing::warn!("dropping the diverged state and its history");
-        shelf.set_aside()?;
-        for name in history_folder.list()? {
-            history_folder.remove(&name)?;
-        }
-        history_folder.sync_folder()?;
-        identity.diverged = false;
-    }
-
+    let mut identity = enrolled.identity.clone();
     let (Image { point, state }, base) = load_state(&shelf, &mut identity, &tuning)?;
     let mut log = open_log(&disks, &identity, &tuning)?;
     let applied = point.position;
-    // The log is written before the identity, so only a first start finds it blank.
-    let blank = log::hard_state(&log) == HardState::default();
-    let state_missing = log.base().index > applied.index;
-    if saved.is_none() && (applied.index > LogIndex(0) || log.last().index > LogIndex(0)) {
-        tolerate(&identity, "the identity file is damaged or missing")?;
-    }
-    if saved.is_some() && blank {
+    // A log is named before its cluster is founded, so a blank one is not the member's first.
+    let is_examined = enrolled.tenure != Tenure::Unexamined;
+    let is_blank = *log.hard_state() == HardState::default();
+    if is_examined && enrolled.is_saved && is_blank {
         tolerate(&identity, "the log is missing")?;
     }
-    if state_missing {
+    if log.base().index > applied.index {
         tolerate(&identity, "the checkpoint that the log follows is missing")?;
     }
-    if blank || state_missing {
-        let mut stored = log.hard_state().clone();
-        stored.lost_entries = true;
-        log.set_hard_state(stored);
-        log.sync()?;
+    // Nothing in a log of format 1 says whose it is, so only the data folder beside it can.
+    let is_vouched_for =
+        !identity.membership.is_upgraded() && (enrolled.is_saved || base.is_some());
+    let is_foreign = match Names::in_frames(&log) {
+        Some(names) => names.is_foreign_to(&identity),
+        None => log.last().index > LogIndex(0) && !is_vouched_for,
+    };
+    if is_foreign {
+        return Err(Fatal::ForeignLog("cluster").into());
     }
+    // Before the new stamp hides the loss.
+    identity.incomplete |= is_blank || log.hard_state().lost_entries;
+    if !enrolled.is_saved || identity != enrolled.identity {
+        identity.save(&disks.data)?;
+    }
+    let (id, stamp_once_sound) = stamp_log(&mut log, &disks, &identity, &enrolled)?;
 
     let history = History::open(
         history_folder,
@@ -113,11 +99,8 @@ pub fn recover(
         state.revision(),
         state.compact_revision(),
     )?;
-    if saved.as_ref() != Some(&identity) {
-        identity.save(&disks.data)?;
-    }
 
-    let recovered = for_consensus(&log, &identity, &point)?;
+    let recovered = for_consensus(&log, &identity, &point, stamp_once_sound.is_some())?;
     let notes = Notes {
         applied: applied.index,
         work: point.work,
@@ -125,11 +108,12 @@ pub fn recover(
         hashes: [state.hash()].into(),
         checkpointed: applied.index,
         checkpoint_bytes: base.as_ref().map_or(0, Base::total_bytes),
-        snapshot_served: None,
-        history_is_lent: false,
+        stamp_once_sound,
+        ..Notes::default()
     };
     let store = Arc::new(Store {
-        id: identity.id,
+        id,
+        member: identity.id,
         cluster: identity.cluster,
         tuning,
         point: Mutex::new(point),
@@ -152,6 +136,50 @@ pub fn recover(
     })
 }
 
+/// Settles the log's incarnation. A copy that keeps it also gets the stamp that it has yet to earn.
+fn stamp_log(
+    log: &mut Log,
+    disks: &Disks,
+    identity: &Identity,
+    enrolled: &Enrolled,
+) -> Result<(NodeId, Option<Stamp>), StorageError> {
+    let (stored, stamped) = (log.hard_state(), enrolled.stamp.names.incarnation);
+    let framed = Names::in_frames(log).map(|names| names.incarnation);
+    let intact = match framed {
+        Some(framed) => (!stored.lost_entries && framed == stamped).then_some(framed),
+        None if *stored == HardState::default() || identity.membership.is_upgraded() => None,
+        // Format 1 goes by member ids, and marks even a lone voter's new log as having lost entries.
+        None => (!stored.lost_entries || identity.is_alone()).then_some(identity.id),
+    };
+    let incarnation = match (enrolled.tenure, intact) {
+        (Tenure::Unexamined, _) => return Ok((framed.unwrap_or(identity.id), None)),
+        (Tenure::KeptByCopy, Some(kept)) => {
+            tracing::warn!(
+                "keeping the incarnation of a copied folder, since too few originals are left: \
+                 the copies must be current, and their originals must never run again"
+            );
+            return Ok((
+                kept,
+                Some(Stamp::new(Names::of(identity, kept), &disks.log)?),
+            ));
+        }
+        (Tenure::Kept, Some(kept)) => kept,
+        _ if Bug::ReusedIncarnation.is_planted() => {
+            (identity.membership.voter_of(identity.id)).unwrap_or(enrolled.spare)
+        }
+        _ => {
+            tracing::info!(incarnation = %enrolled.spare, "the log is new, damaged or copied, so it is a new incarnation");
+            enrolled.spare
+        }
+    };
+    let stamp = Stamp::new(Names::of(identity, incarnation), &disks.log)?;
+    if stamp != enrolled.stamp {
+        stamp.save(&disks.log)?;
+    }
+    stamp.names.write_to(log)?;
+    Ok((incarnation, None))
+}
+
 /// Goes on after a loss only if there is a peer to make it good.
 fn tolerate(identity: &Identity, loss: impl ToString) -> Result<(), Fatal> {
     let loss = loss.to_string();
@@ -169,16 +197,22 @@ fn load_state(
     tuning: &Tuning,
 ) -> Result<(Image, Option<Base>), StartError> {
     match shelf.load(tuning.load_threads) {
-        Ok(Some((image, base))) => {
-            if image.point.cluster != identity.cluster {
+        Ok(Some((mut image, base))) => {
+            let known = &mut image.point.membership;
+            if image.point.cluster != identity.cluster
+                || identity.membership.is_foreign(known.lineage)
+            {
                 return Err(StartError::Config(format!(
-                    "the data folder holds a checkpoint of cluster {}, and its identity file is \
-                     damaged, missing or of cluster {}",
+                    "the data folder holds a checkpoint of another cluster ({}) than its identity \
+                     file or its peers do ({}): to fetch theirs, move it away, and any --wal-dir too",
                     image.point.cluster, identity.cluster
                 )));
             }
-            if image.point.membership.version > identity.membership.version {
-                identity.membership = image.point.membership.clone();
+            if known.version > identity.membership.version {
+                identity.membership = known.clone();
+            } else if known.lineage == 0 {
+                // A restore or an import wrote it before the founding.
+                *known = identity.membership.clone();
             }
             return Ok((image, Some(base)));
         }
@@ -213,7 +247,12 @@ fn open_log(disks: &Disks, identity: &Identity, tuning: &Tuning) -> Result<Log, 
     }
 }
 
-fn for_consensus(log: &Log, identity: &Identity, point: &Point) -> Result<Recovered, StorageError> {
+fn for_consensus(
+    log: &Log,
+    identity: &Identity,
+    point: &Point,
+    copied: bool,
+) -> Result<Recovered, Fatal> {
     let (state, reader) = (log::hard_state(log), log.reader());
     let mut next = state
         .commit
@@ -229,13 +268,34 @@ fn for_consensus(log: &Log, identity: &Identity, point: &Point) -> Result<Recove
             .index
             .next();
     }
+    let (base, terms) = (log.base(), log::term_ends(&reader));
+    let mut reigns = point.reigns.clone();
+    if base.index > point.position.index {
+        reigns = Default::default();
+    }
+    let firsts = [base.index]
+        .into_iter()
+        .chain(terms.iter().map(|end| end.index));
+    for first in firsts.map(LogIndex::next).take(terms.len()) {
+        if first > point.position.index {
+            for entry in log::read(&reader, first, first, usize::MAX)? {
+                let entry = Committed::decode(&entry)
+                    .map_err(|error| Fatal::unreadable(format!("log entry {first}"), error))?;
+                reigns.note(entry.position, entry.nonce);
+            }
+        }
+    }
     Ok(Recovered {
         state,
         applied: point.position,
         membership: identity.membership.clone(),
-        first: log.base().index.next(),
-        terms: log::term_ends(&reader),
+        base: Position {
+            term: base.term,
+            index: base.index,
+        },
+        terms,
         tail,
-        may_found: identity.founder,
+        reigns,
+        copied,
     })
 }

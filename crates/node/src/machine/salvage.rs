@@ -6,7 +6,9 @@
 use tidewater_consensus::{Committed, Origin};
 use tidewater_storage::{self as storage, DamagedLog, Overlay};
 
-use super::{Applier, Disks, Identity, Image, Recovery, Tuning, log, recover, shelf::Shelf};
+use super::{
+    Applier, Disks, Enrolled, Identity, Image, Recovery, Tuning, log, recover, shelf::Shelf,
+};
 use crate::{Fatal, StartError};
 
 const READ_BYTES: usize = 8 << 20;
@@ -41,9 +43,6 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     };
     let tuning = Tuning::default();
     let identity = Identity::load(&disks.data)?.ok_or_else(|| unusable("belongs to no node"))?;
-    if identity.diverged {
-        return Err(unusable("was found to differ from the other members'"));
-    }
     // Recovery counts on peers for what is damaged. Here there are none, so look first.
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
     let loaded = Shelf::open(&disks.data)?.load_for_replay(log.indexes(), tuning.load_threads)?;
@@ -57,7 +56,9 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     log.skip_to_checkpoint(covered);
     let loss = match log.damage() {
         Some(damage) if !log.is_whole() => Some(damage.to_string()),
-        _ if log.hard_state().lost_entries => Some("it had yet to catch up after a loss".into()),
+        _ if log.hard_state().lost_entries || identity.incomplete => {
+            Some("it had yet to catch up after a loss".into())
+        }
         _ => None,
     };
     if log.damage().is_some() {
@@ -72,7 +73,7 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     }
     let loss = loss.or(is_empty.then(|| "its log is missing".into()));
 
-    let Recovery { store, log, .. } = recover(disks, tuning, || Ok(identity))?;
+    let Recovery { store, log, .. } = recover(disks, tuning, Enrolled::as_found(identity))?;
     let applier = Applier::new(store.clone(), Origin::default());
     let last = log.last().index;
     while store.applied() < last {

@@ -23,7 +23,10 @@ use super::{
 
 /// Locks are taken in the order of the fields.
 pub struct Store {
+    /// The incarnation, by which peers and the membership know this node.
     pub id: NodeId,
+    /// The id that operators and clients see.
+    pub member: NodeId,
     pub cluster: ClusterId,
     pub tuning: Tuning,
     /// Held for the whole of an entry, so that whoever holds it sees the state between two.
@@ -61,6 +64,9 @@ pub(crate) struct Notes {
     pub snapshot_served: Option<LogIndex>,
     /// Whether a caller is fetching history.
     pub history_is_lent: bool,
+    pub status: Option<tidewater_consensus::Status>,
+    /// Of a copied log that has kept its incarnation.
+    pub stamp_once_sound: Option<super::stamp::Stamp>,
 }
 
 /// Sizes that no operator needs to change. Tests shrink them to reach them.

@@ -14,7 +14,7 @@ use super::{
     Directory, frame,
     handshake::{Connection, Credentials, Lane, Stream},
 };
-use crate::machine::{Call, Peers, Request, Response, Session};
+use crate::machine::{Call, Peers, Request, Response};
 
 /// How long an answer may stall before the caller tries another peer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,7 +54,7 @@ impl Peers for Caller {
 /// Answers one caller until it hangs up.
 pub fn answer_calls(
     connection: Connection,
-    mut session: Session,
+    mut answer: impl FnMut(Request) -> Response,
     is_stopping: impl Fn() -> bool,
 ) -> io::Result<()> {
     let mut stream = Blocking::new(connection.stream, REQUEST_TIMEOUT)?;
@@ -64,7 +64,7 @@ pub fn answer_calls(
         if is_stopping() {
             return Ok(());
         }
-        stream.send(&session.answer(request))?;
+        stream.send(&answer(request))?;
     }
 }
 

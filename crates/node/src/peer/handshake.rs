@@ -1,10 +1,18 @@
 //! Opening a peer connection: TCP, TLS for an `https` URL, then a [`Hello`] and its [`Welcome`].
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::BytesMut;
 use rustls::pki_types::ServerName;
-use tidewater_wire::{ClusterId, NodeId, Url};
+use tidewater_consensus::Occupant;
+use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -17,6 +25,8 @@ use crate::PeerTls;
 
 /// Raised when two versions can no longer understand each other.
 const PROTOCOL_VERSION: u32 = 1;
+const OLDER_RELEASE: &str =
+    "the cluster has moved to a newer format than one end knows: upgrade it";
 const MAX_GREETING_BYTES: usize = 4096;
 /// For each address. Short, because TCP's own retries back off, and a healed link should be found at once.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,6 +60,19 @@ struct Hello {
     /// Where the caller can be called back.
     #[prost(string, tag = "6")]
     url: String,
+    #[prost(message, optional, tag = "7")]
+    names: Option<Names>,
+}
+
+/// What a node of format 1 does not say.
+#[derive(Clone, Copy, prost::Message)]
+struct Names {
+    #[prost(fixed64, tag = "1")]
+    member: u64,
+    #[prost(fixed64, tag = "2")]
+    lineage: u64,
+    #[prost(fixed64, tag = "3")]
+    boot: u64,
 }
 
 #[derive(Clone, prost::Message)]
@@ -58,13 +81,35 @@ struct Welcome {
     id: u64,
     #[prost(string, optional, tag = "2")]
     refusal: Option<String>,
+    #[prost(message, optional, tag = "3")]
+    names: Option<Names>,
 }
 
-/// Who we are to our peers. Both ids are zero until the node has found its cluster.
+/// Why a listener turned this node away, and who it was.
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct Refusal {
+    reason: String,
+    pub by: Option<Occupant>,
+}
+
+/// Who has come to a node that has not yet joined consensus.
+pub enum Visitor {
+    Caller(Connection),
+    /// It expects a member to be listening here, and gets no answer.
+    Dialler(Url),
+}
+
+/// Who we are to our peers. The numbers are zero until the node has found its cluster.
 #[derive(Clone, Default)]
 pub struct Credentials {
     pub cluster: ClusterId,
+    pub lineage: u64,
     pub id: NodeId,
+    pub member: NodeId,
+    pub boot: u64,
+    /// Whether nodes of format 1 are refused.
+    pub upgraded: Arc<AtomicBool>,
     pub url: String,
     pub tls: Option<PeerTls>,
     pub same_user_only: bool,
@@ -108,6 +153,9 @@ pub struct Connection {
     pub stream: Stream,
     pub standing: Standing,
     pub peer: NodeId,
+    pub member: NodeId,
+    /// Names the peer's run.
+    pub boot: u64,
     pub lane: Lane,
 }
 
@@ -131,53 +179,94 @@ impl Credentials {
                 to: to.unwrap_or_default().0,
                 lane: lane.into(),
                 url: self.url.clone(),
+                names: Some(self.names()),
             };
             stream.send(&hello).await?;
             let welcome: Welcome = stream.receive().await?;
-            if welcome.refusal.is_none() {
-                self.check_user(&stream)?;
+            if let Some(reason) = welcome.refusal {
+                let by = welcome.names.map(|names| Occupant {
+                    id: NodeId(welcome.id),
+                    member: NodeId(names.member),
+                    lineage: names.lineage,
+                });
+                return Err(io::Error::new(
+                    io::ErrorKind::PermissionDenied,
+                    Refusal { reason, by },
+                ));
             }
-            match welcome.refusal {
-                Some(reason) => Err(refused(reason)),
-                None => Ok(Connection {
-                    standing: Standing::of(&stream, self),
-                    stream,
-                    peer: NodeId(welcome.id),
-                    lane,
-                }),
-            }
+            self.check_user(&stream)?;
+            self.check_format(welcome.names).map_err(refused)?;
+            Ok(self.connection(stream, welcome.id, welcome.names, lane))
         })
         .await?
     }
 
     pub async fn accept(&self, socket: TcpStream, secure: bool) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
         timeout(GREETING_TIMEOUT, async {
-            let (mut stream, hello) = self.hear(socket, secure).await?;
-            let verdict = self.judge(&hello);
-            let welcome = Welcome {
-                id: self.id.0,
-                refusal: verdict.clone().err(),
-            };
-            stream.send(&welcome).await?;
-            Ok(Connection {
-                standing: Standing::of(&stream, self),
-                stream,
-                peer: NodeId(hello.from),
-                lane: verdict.map_err(refused)?,
-            })
+            let (stream, hello) = self.hear(socket, secure).await?;
+            self.welcome(stream, hello).await
         })
         .await?
     }
 
-    /// The URL of a caller who expects a member to be listening here. It gets no answer.
-    pub(super) async fn overhear(&self, socket: TcpStream, secure: bool) -> Option<Url> {
-        let heard = timeout(GREETING_TIMEOUT, self.hear(socket, secure)).await;
-        let (_, hello) = heard.ok()?.ok()?;
-        hello.url.parse().ok().filter(|_| hello.to != 0)
+    /// Like [`accept`](Self::accept), but for calls only.
+    pub(super) async fn receive(&self, socket: TcpStream, secure: bool) -> io::Result<Visitor> {
+        timeout(GREETING_TIMEOUT, async {
+            let (stream, hello) = self.hear(socket, secure).await?;
+            match self.judge(&hello) {
+                Ok(Lane::Calls) => self.welcome(stream, hello).await.map(Visitor::Caller),
+                _ if hello.to == 0 => Err(io::ErrorKind::NotConnected.into()),
+                _ => hello.url.parse().map(Visitor::Dialler).map_err(refused),
+            }
+        })
+        .await?
+    }
+
+    async fn welcome(&self, mut stream: Stream, hello: Hello) -> io::Result<Connection> {
+        let verdict = self.judge(&hello);
+        let welcome = Welcome {
+            id: self.id.0,
+            refusal: verdict.clone().err(),
+            names: Some(self.names()),
+        };
+        stream.send(&welcome).await?;
+        Ok(self.connection(stream, hello.from, hello.names, verdict.map_err(refused)?))
+    }
+
+    fn names(&self) -> Names {
+        Names {
+            member: self.member.0,
+            lineage: self.lineage,
+            boot: self.boot,
+        }
+    }
+
+    fn connection(
+        &self,
+        stream: Stream,
+        peer: u64,
+        names: Option<Names>,
+        lane: Lane,
+    ) -> Connection {
+        Connection {
+            standing: Standing::of(&stream, self),
+            stream,
+            peer: NodeId(peer),
+            member: NodeId(names.map_or(peer, |names| names.member)),
+            boot: names.unwrap_or_default().boot,
+            lane,
+        }
+    }
+
+    fn check_format(&self, names: Option<Names>) -> Result<(), String> {
+        match names {
+            None if self.upgraded.load(Relaxed) => Err(OLDER_RELEASE.into()),
+            _ => Ok(()),
+        }
     }
 
     async fn hear(&self, socket: TcpStream, secure: bool) -> io::Result<(Stream, Hello)> {
+        socket.set_nodelay(true)?;
         let mut stream = if secure {
             self.accept_tls(socket).await?
         } else {
@@ -223,12 +312,24 @@ impl Credentials {
                 self.cluster
             ));
         }
-        if hello.from == self.id.0 {
+        self.check_format(hello.names)?;
+        let lineage = hello.names.unwrap_or_default().lineage;
+        if lineage.min(self.lineage) != 0
+            && lineage != self.lineage
+            && !Bug::IgnoredLineage.is_planted()
+        {
+            return Err(
+                "the two ends have the data of different clusters that were founded with \
+                        the same flags"
+                    .into(),
+            );
+        }
+        if hello.from == self.id.0 && !looking {
             return Err(format!("both ends claim to be node {}", self.id));
         }
         if hello.to != 0 && hello.to != self.id.0 {
             return Err(format!(
-                "the caller wants node {}, but node {} listens at that URL",
+                "the caller wants incarnation {}, but {} listens at that URL",
                 NodeId(hello.to),
                 self.id
             ));

@@ -9,12 +9,13 @@ use std::{
     collections::{BTreeMap, HashMap},
     io,
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
+use tidewater_consensus::{Membership, Occupant};
 use tidewater_wire::{NodeId, Url};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -25,7 +26,7 @@ use tokio::{
 use super::{
     Caller, Directory, Listener,
     frame::Kind,
-    handshake::{Connection, Credentials, Lane},
+    handshake::{Connection, Credentials, Lane, Refusal},
     link::Link,
 };
 use crate::metrics::Metrics;
@@ -34,7 +35,7 @@ use crate::metrics::Metrics;
 const MAX_EVENTS: usize = 256;
 const MAX_GREETINGS: usize = 128;
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
-pub(super) const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
+pub const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 /// A misconfigured peer calls several times a second, and one line says it all.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
@@ -43,6 +44,7 @@ const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
 pub enum Event {
     Message(NodeId, Bytes),
     Source(NodeId),
+    Occupied(NodeId, Occupant),
     Opened(Slot, Arc<Link>),
     Closed(Slot, Arc<Link>),
 }
@@ -57,6 +59,8 @@ pub enum Arrival {
     Down(NodeId),
     /// This node listens at one of the sources' URLs.
     Source(NodeId),
+    /// Another node listens at this one's URL.
+    Occupied(NodeId, Occupant),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -83,6 +87,8 @@ struct Tasks {
     metrics: Arc<Metrics>,
     answer_calls: Box<dyn Fn(Connection) + Send + Sync>,
     last_complaint: Mutex<Option<Instant>>,
+    /// The peer, and its run, at the other end of each open link.
+    boots: Mutex<Vec<(NodeId, u64)>>,
 }
 
 impl Mesh {
@@ -103,6 +109,7 @@ impl Mesh {
             metrics,
             answer_calls: Box::new(answer_calls),
             last_complaint: Mutex::default(),
+            boots: Mutex::default(),
         });
         for Listener { socket, secure } in listeners {
             tokio::spawn(tasks.clone().listen(TcpListener::from_std(socket)?, secure));
@@ -121,25 +128,35 @@ impl Mesh {
     }
 
     /// Dials these members from now on, and no others.
-    pub fn set_members(&mut self, members: BTreeMap<NodeId, Vec<Url>>) {
+    pub fn set_members(&mut self, membership: &Membership) {
+        let credentials = &self.tasks.credentials;
+        (credentials.upgraded).store(membership.is_upgraded(), Relaxed);
+        let members: BTreeMap<_, (_, Vec<Url>)> = (membership.members.iter())
+            .filter(|(_, member)| member.id != credentials.member)
+            .map(|(peer, member)| {
+                let urls = member.peer_urls.iter().filter_map(|url| url.parse().ok());
+                (*peer, (member.id, urls.collect()))
+            })
+            .collect();
         self.dialers.retain(|peer, (urls, dialers)| {
-            let unchanged = members.get(peer) == Some(urls);
+            let unchanged = members.get(peer).is_some_and(|(_, now)| now == urls);
             if !unchanged {
                 dialers.iter().for_each(AbortHandle::abort);
             }
             unchanged
         });
-        for (peer, urls) in members {
+        for (peer, (member, urls)) in members {
             let is_source = urls.iter().any(|url| self.sources.contains(url));
             let covered = is_source || self.dialers.contains_key(&peer);
-            if peer != self.tasks.credentials.id && !urls.is_empty() && !covered {
-                let dialers = self.spawn_dialers(Some(peer), &urls);
+            if !urls.is_empty() && !covered {
+                let dialers = self.spawn_dialers(Some((peer, member)), &urls);
                 self.dialers.insert(peer, (urls, dialers));
             }
         }
     }
 
-    fn spawn_dialers(&self, peer: Option<NodeId>, urls: &[Url]) -> [AbortHandle; 2] {
+    /// `peer` is an incarnation and its member.
+    fn spawn_dialers(&self, peer: Option<(NodeId, NodeId)>, urls: &[Url]) -> [AbortHandle; 2] {
         LANES.map(|lane| {
             tokio::spawn(self.tasks.clone().dial(peer, urls.to_vec(), lane)).abort_handle()
         })
@@ -175,6 +192,7 @@ impl Mesh {
         match event {
             Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
             Event::Source(peer) => Some(Arrival::Source(peer)),
+            Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {
                 let was_up = self.is_up(slot.peer);
                 self.links.insert(slot, link);
@@ -239,7 +257,8 @@ impl Tasks {
             .ok()
     }
 
-    async fn dial(self: Arc<Self>, peer: Option<NodeId>, urls: Vec<Url>, lane: Lane) {
+    async fn dial(self: Arc<Self>, peer: Option<(NodeId, NodeId)>, urls: Vec<Url>, lane: Lane) {
+        let (peer, member) = peer.unzip();
         let mut pause = FIRST_REDIAL;
         let mut complained: HashMap<String, Instant> = HashMap::new();
         for url in urls.iter().cycle() {
@@ -258,8 +277,14 @@ impl Tasks {
                 }
                 // One lane speaks for both, and says each thing once in a while.
                 Err(error) if lane == Lane::Control => {
-                    if let Some(peer) = peer {
-                        self.metrics.peer(peer).sent_failures.inc();
+                    if let Some(member) = member {
+                        self.metrics.peer(member).sent_failures.inc();
+                    }
+                    let refusal = error
+                        .get_ref()
+                        .and_then(|inner| inner.downcast_ref::<Refusal>());
+                    if let Some((peer, by)) = peer.zip(refusal.and_then(|refusal| refusal.by)) {
+                        let _ = self.events.send(Event::Occupied(peer, by)).await;
                     }
                     complained.retain(|_, at| at.elapsed() < COMPLAINT_INTERVAL);
                     complained
@@ -277,13 +302,20 @@ impl Tasks {
     }
 
     async fn carry(&self, connection: Connection, dialled: bool) {
-        let Connection { peer, lane, .. } = connection;
+        let Connection {
+            peer,
+            member,
+            boot,
+            lane,
+            ..
+        } = connection;
         let slot = Slot {
             peer,
             lane,
             dialled,
         };
-        let link = Arc::new(Link::new(lane, self.metrics.peer(peer)));
+        let link = Arc::new(Link::new(lane, self.metrics.peer(member)));
+        self.boots.lock().push((peer, boot));
         // Sending fails only when the node is stopping.
         let _ = self.events.send(Event::Opened(slot, link.clone())).await;
         let running = link.run(
@@ -295,13 +327,37 @@ impl Tasks {
         let error = tokio::select! {
             biased;
             error = running => error,
+            error = self.watch_for_clone(peer, boot) => error,
             error = connection.standing.lost() => {
                 tracing::warn!(%peer, %error, "closed a link to a peer");
                 error
             }
         };
+        {
+            let mut boots = self.boots.lock();
+            let at = boots.iter().position(|open| *open == (peer, boot));
+            boots.swap_remove(at.expect("it was added above"));
+        }
         tracing::debug!(%peer, ?lane, %error, "a peer link closed");
         let _ = self.events.send(Event::Closed(slot, link)).await;
+    }
+
+    /// Never ends. Links to a peer's earlier run close within seconds, so one that lasts beside
+    /// this one leads to a clone of its disk.
+    async fn watch_for_clone(&self, peer: NodeId, boot: u64) -> io::Error {
+        let mut was_doubled = false;
+        loop {
+            tokio::time::sleep(COMPLAINT_INTERVAL / 2).await;
+            let doubled = (self.boots.lock().iter()).any(|open| open.0 == peer && open.1 != boot);
+            if std::mem::replace(&mut was_doubled, doubled) && doubled {
+                let error = io::Error::other("its disk has been cloned: stop one of them at once");
+                self.complain(
+                    "two processes are running as one incarnation",
+                    &peer,
+                    &error,
+                );
+            }
+        }
     }
 
     /// Warns of what an operator must fix. A peer that is merely down is reported elsewhere.

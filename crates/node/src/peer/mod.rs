@@ -8,6 +8,7 @@ mod call;
 pub(crate) mod frame;
 mod handshake;
 mod link;
+mod lobby;
 mod mesh;
 mod queueing;
 mod same_user;
@@ -17,14 +18,11 @@ use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 
 pub use call::{Caller, answer_calls};
 pub use handshake::{Connection, Credentials, Lane};
-pub use mesh::{Arrival, Mesh};
+pub use lobby::Lobby;
+pub use mesh::{Arrival, Mesh, SLOWEST_REDIAL};
 use parking_lot::Mutex;
 pub use queueing::Queueing;
 use tidewater_wire::{NodeId, Url};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, timeout_at},
-};
 
 /// A runtime that runs only on the thread that blocks on it.
 pub fn new_runtime() -> io::Result<tokio::runtime::Runtime> {
@@ -49,20 +47,6 @@ impl Listener {
         Ok(Self {
             socket,
             secure: url.tls,
-        })
-    }
-
-    /// Listens for as long as it takes running members to dial again, and returns a URL for each
-    /// call. One that has connected in that time is heard out.
-    pub fn await_members(self, credentials: &Credentials) -> io::Result<Vec<Url>> {
-        new_runtime()?.block_on(async {
-            let listener = tokio::net::TcpListener::from_std(self.socket)?;
-            let (mut calls, end) = (JoinSet::new(), Instant::now() + mesh::SLOWEST_REDIAL * 2);
-            while let Ok(accepted) = timeout_at(end, listener.accept()).await {
-                let (socket, credentials) = (accepted?.0, credentials.clone());
-                calls.spawn(async move { credentials.overhear(socket, self.secure).await });
-            }
-            Ok(calls.join_all().await.into_iter().flatten().collect())
         })
     }
 }

@@ -58,9 +58,9 @@ pub fn checkpoint(
                 shared.metrics.checkpoint.observe(took.as_secs_f64());
                 tracing::info!(?took, "wrote a checkpoint");
             }
-            Progress::Fetched(position, membership) => {
+            Progress::Fetched(point) => {
                 let (done, dropped) = oneshot::channel();
-                shared.send(Input::Snapshot(position, membership, done));
+                shared.send(Input::Snapshot(point, done));
                 let _ = dropped.blocking_recv();
             }
         }
@@ -91,7 +91,7 @@ pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
 pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     let (store, config) = (&shared.store, &shared.config);
     let own = pb::Member {
-        id: store.id.0,
+        id: store.member.0,
         name: config.name.clone(),
         client_ur_ls: config.advertise_client_urls.clone(),
         ..pb::Member::default()
@@ -102,7 +102,7 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
         let mut ops = Vec::new();
         if current.serving
             && current.role != Role::Replica
-            && store.state().member(store.id) != Some(&own)
+            && store.state().member(store.member) != Some(&own)
         {
             ops.push(Op::PublishMember(own.clone()));
         }

@@ -115,6 +115,7 @@ impl Driver {
                 tracing::warn!(%peer, "lost the connection to a peer");
                 self.core.handle_unreachable(peer);
             }
+            Arrival::Occupied(peer, by) => self.core.handle_occupant(peer, by),
             Arrival::Source(peer) if self.sources.contains(&peer) => {}
             Arrival::Source(peer) => {
                 self.sources.push(peer);
@@ -159,8 +160,9 @@ impl Driver {
             }
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
-            Input::Snapshot(position, membership, done) => {
-                if core.handle_snapshot(position, membership) {
+            Input::Snapshot(point, done) => {
+                let position = point.position;
+                if core.handle_snapshot(position, point.membership, point.reigns) {
                     hand_over(&self.queues.apply, apply::Job::Install(position, done));
                 }
             }
@@ -216,7 +218,11 @@ impl Driver {
                 hand_over(&self.queues.log, log::Job::Trim(through));
             }
             if self.removed_at.is_some_and(|at| now - at > REMOVAL_GRACE) {
-                return Err(Fatal::Removed(self.shared.store.id));
+                let member = self.shared.store.member;
+                return Err(match self.status.role {
+                    Role::Replaced => Fatal::Replaced(member),
+                    _ => Fatal::Removed(member),
+                });
             }
         }
         Ok(())
@@ -283,11 +289,7 @@ impl Driver {
             .iter()
             .filter(|(_, member)| !member.learner);
         self.pace.voters = voters.map(|(id, _)| *id).collect();
-        let members = membership.members.iter().map(|(id, member)| {
-            let urls = member.peer_urls.iter().filter_map(|url| url.parse().ok());
-            (*id, urls.collect())
-        });
-        self.mesh.set_members(members.collect());
+        self.mesh.set_members(membership);
     }
 
     fn announce(&mut self, status: consensus::Status, now: Duration) {
@@ -309,13 +311,16 @@ impl Driver {
         }
         match status.role {
             Role::Foreign => self.shared.fail(Fatal::Foreign),
-            Role::Removed => _ = self.removed_at.get_or_insert(now),
+            Role::Diverged => self.shared.fail(self.shared.store.mark_diverged()),
+            Role::Removed | Role::Replaced => _ = self.removed_at.get_or_insert(now),
             _ => {}
         }
+        self.shared.store.note_status(status);
         self.shared.raise_term(term.0);
         self.shared.set_health(Health {
             leader,
             role: status.role,
+            recovering: status.recovering,
             serving,
         });
     }

@@ -22,10 +22,12 @@ const ASK_INTERVAL: Duration = Duration::from_millis(50);
 impl Shared {
     /// Refuses a removal unless the members that stay hold every retained revision between them.
     pub async fn check_history_survives(&self, leaving: NodeId) -> Result<(), Status> {
-        let mut staying: Vec<_> = self.store.membership().members.into_keys().collect();
-        let found = staying.extract_if(.., |id| *id == leaving).count();
+        let mut membership = self.store.membership();
+        let found = membership.has_member(leaving);
+        membership.members.retain(|_, member| member.id != leaving);
+        let staying: Vec<_> = membership.members.into_keys().collect();
         // Consensus has its own answers for those.
-        if found == 0 || staying.is_empty() {
+        if !found || staying.is_empty() {
             return Ok(());
         }
         let Some(gap) = self.held_by_none(staying).await else {
@@ -42,9 +44,12 @@ impl Shared {
 
     /// Refuses a promotion until the learner holds every retained revision.
     pub async fn check_history_arrived(&self, id: NodeId) -> Result<(), Status> {
-        let member = self.store.membership().members.remove(&id);
-        match member.is_some_and(|member| member.learner) {
-            true if self.held_by_none(vec![id]).await.is_some() => Err(errors::LEARNER_NOT_READY),
+        let membership = self.store.membership();
+        let learner = (membership.incarnations(id)).find(|(_, member)| !member.is_entitled());
+        match learner {
+            Some((id, _)) if self.held_by_none(vec![id]).await.is_some() => {
+                Err(errors::LEARNER_NOT_READY)
+            }
             _ => Ok(()),
         }
     }

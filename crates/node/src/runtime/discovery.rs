@@ -2,98 +2,97 @@
 
 use std::{
     io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use tidewater_wire::Url;
 
 use crate::{
     NodeConfig, StartError,
-    machine::{self, Identity},
-    peer::{Caller, Credentials, Listener},
+    machine::{self, Description, Enrolled, Enrolment, Heard, Step},
+    peer::{Caller, Credentials, Listener, Lobby, SLOWEST_REDIAL},
 };
 
 /// How long a node that must join keeps asking before it gives up.
 const JOIN_PATIENCE: Duration = Duration::from_secs(20);
-const JOIN_RETRY: Duration = Duration::from_millis(250);
-/// How many of those that dial it an empty node calls back. Each takes a thread.
-const MAX_CALLED_BACK: usize = 16;
+const FIRST_RETRY: Duration = Duration::from_millis(25);
+/// How often a node that is waiting says what for, after the first second.
+const REMINDER: Duration = Duration::from_secs(10);
 
-/// Asks the peers, all at once, who this empty node is.
-pub fn discover(config: &NodeConfig, credentials: Credentials) -> Result<Identity, StartError> {
-    let named = parse_urls(&config.contact_urls())?;
+/// Asks the peers, and answers them, until this node knows who it is.
+pub fn discover(
+    mut enrolment: Enrolment,
+    config: &NodeConfig,
+    credentials: Credentials,
+) -> Result<Enrolled, StartError> {
+    if let Step::Ready(enrolled) = enrolment.step(&Heard::default(), rand::random())? {
+        return Ok(*enrolled);
+    }
+    let contacts = parse_urls(&enrolment.contacts())?;
+    let shown = Arc::new(Mutex::new(enrolment.description()));
+    let lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), {
+        let shown = shown.clone();
+        move |request| shown.lock().answer(request)
+    })?;
     let (caller, started) = (Caller::new(credentials), Instant::now());
-    // Members that have dialled this node, and have yet to say who they are.
-    let mut unanswered = Vec::new();
+    let mut next_reminder = Duration::from_secs(1);
     loop {
-        let answers = describe_all(&caller, &named);
-        let mut reason = answers
-            .iter()
-            .find_map(|answer| answer.as_ref().err())
-            .map(ToString::to_string);
-        let mut peers: Vec<_> = answers.into_iter().flatten().collect();
-        match Identity::choose(config, peers.clone(), rand::random()) {
-            Ok(identity) if identity.founder => {}
-            Err(StartError::NoCluster { .. }) => {}
-            settled => return settled,
-        }
-
         // The flags may name only members that have since been replaced, or none at all. If this
         // is a wiped member, its peers are dialling it, and it must not found a second cluster.
-        let mut dialling = std::mem::take(&mut unanswered);
-        for url in await_members(config, &caller.credentials)? {
-            if dialling.len() < MAX_CALLED_BACK && !dialling.contains(&url) {
-                dialling.push(url);
-            }
-        }
-        for (url, answer) in dialling.iter().zip(describe_all(&caller, &dialling)) {
-            match answer {
-                Ok(peer) if peer.may_claim(config) => peers.push(peer),
-                Ok(peer) => {
-                    reason = Some(format!(
-                        "cluster {} dials this node, but the flags do not show that it is the \
-                         right one; if it is, add one of its members to --initial-cluster",
-                        peer.cluster
-                    ));
-                }
-                // A fellow founder. The survey waits for those.
-                Err(_) if named.contains(url) => {}
-                Err(error) => {
-                    reason = Some(format!(
-                        "{url} dials this node but does not answer: {error}"
-                    ));
-                    unanswered.push(url.clone());
-                }
-            }
-        }
-        let (urls, general) = match Identity::choose(config, peers, rand::random()) {
-            Ok(identity) if identity.founder && !unanswered.is_empty() => {
-                (unanswered[0].to_string(), String::new())
-            }
-            Err(StartError::NoCluster { urls, reason }) => (urls, reason),
-            chosen => return chosen,
+        let has_listened = started.elapsed() >= SLOWEST_REDIAL * 2;
+        let mut diallers = lobby.diallers();
+        diallers.retain(|url| !contacts.contains(url));
+        let mut answers = describe_all(&caller, &[&contacts[..], &diallers].concat());
+        let called_back = answers.split_off(contacts.len());
+        let mute = failure(&diallers, &called_back).map(|(url, error)| StartError::NoCluster {
+            urls: url.to_string(),
+            reason: format!("{url} dials this node but does not answer: {error}"),
+        });
+        let trouble = failure(&contacts, &answers).map(|(url, error)| format!("{url}: {error}"));
+        let heard = Heard {
+            complete: has_listened && mute.is_none(),
+            contacts: answers.into_iter().flatten().collect(),
+            diallers: called_back.into_iter().flatten().collect(),
         };
-        let nobody_to_ask = named.is_empty() && dialling.is_empty();
-        if nobody_to_ask || started.elapsed() > JOIN_PATIENCE {
-            let reason = reason.unwrap_or(general);
-            return Err(StartError::NoCluster { urls, reason });
+        let step = enrolment.step(&heard, rand::random())?;
+        *shown.lock() = enrolment.description();
+        let waited = started.elapsed();
+        let reason = match (step, mute) {
+            (Step::Ready(enrolled), _) => return Ok(*enrolled),
+            (Step::Unanswered(mut error), None) if waited > JOIN_PATIENCE => {
+                if let (StartError::NoCluster { reason, .. }, Some(trouble)) = (&mut error, trouble)
+                {
+                    *reason = format!("{reason} ({trouble})");
+                }
+                return Err(error);
+            }
+            (Step::Unanswered(_), Some(error)) if waited > JOIN_PATIENCE => return Err(error),
+            (Step::Waiting(_), Some(error)) if contacts.is_empty() && waited > JOIN_PATIENCE => {
+                return Err(error);
+            }
+            (Step::Waiting(reason), None) => reason,
+            (Step::Waiting(reason), Some(error)) => format!("{reason}; {error}"),
+            (Step::Unanswered(error), _) => error.to_string(),
+        };
+        if waited >= next_reminder {
+            next_reminder = waited + REMINDER;
+            tracing::warn!(error = trouble, "{reason}");
         }
-        std::thread::sleep(JOIN_RETRY);
+        std::thread::sleep((waited / 32).clamp(FIRST_RETRY, SLOWEST_REDIAL));
     }
 }
 
-/// The URLs of the members that dial this node. None dials a replica.
-fn await_members(config: &NodeConfig, credentials: &Credentials) -> Result<Vec<Url>, StartError> {
-    let mut urls = Vec::new();
-    if config.replica_of.is_empty() {
-        for listener in listen(config, credentials)? {
-            urls.extend(listener.await_members(credentials)?);
-        }
-    }
-    Ok(urls)
+fn failure<'a>(
+    urls: &'a [Url],
+    answers: &'a [io::Result<Description>],
+) -> Option<(&'a Url, &'a io::Error)> {
+    let mut asked = urls.iter().zip(answers);
+    asked.find_map(|(url, answer)| Some((url, answer.as_ref().err()?)))
 }
 
-fn describe_all(caller: &Caller, urls: &[Url]) -> Vec<io::Result<Identity>> {
+fn describe_all(caller: &Caller, urls: &[Url]) -> Vec<io::Result<Description>> {
     std::thread::scope(|scope| {
         let ask = |url| scope.spawn(move || machine::describe(&mut *caller.open_url(url, None)?));
         let asking: Vec<_> = urls.iter().map(ask).collect();

@@ -42,7 +42,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
-use tidewater_consensus::{Entry, MemberChange, Membership, Position, WriteId};
+use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_state::{Proposal, may_grow};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
@@ -64,7 +64,7 @@ pub enum Input {
     Synced(WriteId),
     Fetched(LogIndex, Vec<Entry>),
     /// A peer's checkpoint is durable. The sender is dropped once it is installed or declined.
-    Snapshot(Position, Membership, oneshot::Sender<()>),
+    Snapshot(crate::machine::Point, oneshot::Sender<()>),
     /// Something changed that the thread would otherwise notice only at its next deadline.
     Wake,
 }

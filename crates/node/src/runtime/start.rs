@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_consensus::{self as consensus, Core, Limits};
+use tidewater_consensus::{self as consensus, Core, Limits, Seed};
 use tidewater_storage::LogKeeper;
 use tokio::sync::{Semaphore, watch};
 
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
-    machine::{self, Applier, Checkpointer, Disks, Identity, Recovery, Session, Tuning},
+    machine::{self, Applier, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning},
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
@@ -60,11 +60,7 @@ pub fn start(
     let locks = vec![disks.data.lock()?, disks.log.lock()?];
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
-    // Recovery may repair the folder, which must not happen to someone else's. It also deals with
-    // an identity that is missing or unreadable.
-    if let Ok(Some(identity)) = Identity::load(&disks.data) {
-        identity.check_owner(&config)?;
-    }
+    let enrolment = Enrolment::open(disks.clone(), &config, &tuning, rand::random())?;
     let stranger = Credentials {
         url: config
             .advertise_peer_urls
@@ -72,30 +68,38 @@ pub fn start(
             .cloned()
             .unwrap_or_default(),
         tls: config.peer_tls.clone(),
+        same_user_only: config.same_user_peers,
+        boot: rand::random(),
         ..Credentials::default()
     };
+    // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
+    let discovered = std::thread::scope(|scope| {
+        scope
+            .spawn(|| discover(enrolment, &config, stranger.clone()))
+            .join()
+    });
+    let enrolled = discovered.expect("discovery does not panic")?;
     let Recovery {
         store,
         log,
         recovered,
-    } = machine::recover(disks, tuning, || {
-        // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
-        let discovered =
-            std::thread::scope(|scope| scope.spawn(|| discover(&config, stranger.clone())).join());
-        discovered.expect("discovery does not panic")
-    })?;
+    } = machine::recover(disks, tuning, enrolled)?;
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
+        lineage: recovered.membership.lineage,
         id: store.id,
+        member: store.member,
         ..stranger
     });
     let listeners = listen(&config, &caller.credentials)?;
-    tracing::info!(id = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %log.last().index, "recovered the data folder");
+    tracing::info!(id = %store.member, incarnation = %store.id, cluster = %store.cluster, checkpoint = %store.applied(), last = %log.last().index, "recovered the data folder");
 
     let core_config = consensus::Config {
         id: store.id,
-        incarnation: rand::random(),
+        member: store.member,
+        boot: caller.credentials.boot,
+        seed: Seed(rand::random()),
         heartbeat: config.heartbeat,
         election_timeout: config.election_timeout,
         replica: store.identity().replica,
@@ -241,8 +245,9 @@ fn call_answerer(shared: &Arc<Shared>) -> impl Fn(Connection) + Send + Sync + us
             return;
         };
         let answering = spawn(&shared, "peer-call", Priority::Background, move |shared| {
-            let session = Session::new(shared.store.clone());
-            if let Err(error) = peer::answer_calls(connection, session, || shared.is_stopping()) {
+            let mut session = Session::new(shared.store.clone());
+            let answer = |request| session.answer(request);
+            if let Err(error) = peer::answer_calls(connection, answer, || shared.is_stopping()) {
                 tracing::trace!(%error, "a caller left");
             }
             drop(slot);

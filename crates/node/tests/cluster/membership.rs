@@ -87,41 +87,46 @@ async fn the_wiped_first_node_of_a_grown_cluster_founds_no_second_one() {
     cluster.assert_holds("key", 150).await;
 }
 
-async fn grown_to_two_and_first_wiped() -> (Member, Member) {
+async fn grown_to_three_and_first_wiped() -> (Member, Cluster) {
     let mut cluster = Cluster::start(1).await;
-    add(&mut cluster, "second").await;
-    let (second, mut first) = (cluster.members.remove(1), cluster.members.remove(0));
+    for name in ["second", "third"] {
+        add(&mut cluster, name).await;
+    }
+    let mut first = cluster.members.remove(0);
     first.stop().await;
     first.disk = MemDisk::new();
-    (first, second)
+    (first, cluster)
 }
 
 #[tokio::test]
-async fn a_wiped_first_node_waits_for_a_member_that_dials_it_and_does_not_answer() {
-    let (first, mut second) = grown_to_two_and_first_wiped().await;
-    second.stop().await;
-    second.config.listen_peer_urls = vec![fresh_url()];
-    second.start();
-    let started = tokio::task::spawn_blocking(move || first.try_start().unwrap());
-    tokio::time::sleep(Duration::from_secs(2)).await;
+async fn a_wiped_first_node_waits_for_members_that_dial_it_and_do_not_answer() {
+    let (first, mut cluster) = grown_to_three_and_first_wiped().await;
+    for member in &mut cluster.members {
+        member.stop().await;
+        member.config.listen_peer_urls = vec![fresh_url()];
+        member.start();
+    }
+    let starting = first.assert_waits().await;
 
-    second.stop().await;
-    second.config.listen_peer_urls = second.urls();
-    second.start();
-    let first = started.await.unwrap();
-    assert_eq!(first.cluster_id(), second.node().cluster_id());
+    for member in &mut cluster.members {
+        member.stop().await;
+        member.config.listen_peer_urls = member.urls();
+        member.start();
+    }
+    let first = starting.join().unwrap().unwrap();
+    assert_eq!(first.cluster_id(), cluster.node(0).cluster_id());
 }
 
 #[tokio::test]
 async fn a_caller_that_says_nothing_hides_no_member_from_a_wiped_first_node() {
-    let (first, second) = grown_to_two_and_first_wiped().await;
+    let (first, cluster) = grown_to_three_and_first_wiped().await;
     let address = first.urls()[0].replace("http://", "");
-    let started = tokio::task::spawn_blocking(move || first.try_start().unwrap());
+    let starting = first.begin();
     let _silent = std::iter::repeat_with(|| TcpStream::connect(&address))
-        .take_while(|_| !started.is_finished())
+        .take_while(|_| !starting.is_finished())
         .find_map(Result::ok);
-    let first = started.await.unwrap();
-    assert_eq!(first.cluster_id(), second.node().cluster_id());
+    let first = starting.join().unwrap().unwrap();
+    assert_eq!(first.cluster_id(), cluster.node(0).cluster_id());
 }
 
 async fn add(cluster: &mut Cluster, name: &str) {
@@ -176,7 +181,7 @@ async fn a_wiped_founder_and_an_emptied_former_member_found_no_second_cluster() 
     former.config.name = name;
     former.config.listen_peer_urls = urls.clone();
     former.config.advertise_peer_urls = urls;
-    former.start();
+    former.begin();
     cluster.members[0].start();
     cluster.assert_holds("key", 150).await;
 }
@@ -195,8 +200,7 @@ async fn a_cluster_that_dials_a_recycled_address_captures_no_founder() {
     let mut cluster = with_first_wiped_and_its_peers_replaced("shared").await;
     let mut stranger = cluster.members.remove(0);
     name_an_unknown_peer(&mut stranger);
-    stranger.start();
-    assert_ne!(stranger.node().cluster_id(), cluster.node(0).cluster_id());
+    stranger.assert_waits().await;
 }
 
 #[tokio::test]
@@ -272,11 +276,8 @@ async fn a_node_of_another_cluster_is_kept_out() {
     stranger.stop().await;
     stranger.disk = MemDisk::new();
     stranger.config.cluster_token = "another".into();
-    stranger.start();
-    assert_ne!(stranger.node().cluster_id(), cluster.node(0).cluster_id());
+    stranger.assert_waits().await;
     cluster.fill("key", 150).await;
-    assert!(!stranger.node().status().health.serving);
-    assert_eq!(stranger.node().state().key_count(), 0);
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use tidewater_consensus::Position;
 use tidewater_node::{
     Fatal, StartError,
-    machine::{self, Disks, Image, Tuning},
+    machine::{self, Disks, Enrolled, Identity, Image, Tuning},
 };
 use tidewater_state::{Caller, Change, Command, Op, Terms};
 use tidewater_storage::{Checkpoints, MemDisk, Query, StorageError};
@@ -27,6 +27,11 @@ async fn assert_last_recovers(mut cluster: Cluster) {
     cluster.assert_holds("key", KEYS).await;
     cluster.members[0].stop().await;
     put(cluster.node(2), "after").await;
+}
+
+fn read_folders(disks: Disks) -> machine::Recovery {
+    let identity = Identity::load(&disks.data).unwrap().unwrap();
+    machine::recover(disks, Tuning::default(), Enrolled::as_found(identity)).unwrap()
 }
 
 #[tokio::test]
@@ -177,7 +182,7 @@ async fn a_damaged_checkpoint_is_repaired() {
     member.damage("checkpoints/");
     let copy = member.disk.image();
     let disks = Disks::new(copy.disk()).unwrap();
-    machine::recover(disks, Tuning::default(), || unreachable!()).unwrap();
+    read_folders(disks);
     let is_set_aside = |(name, _): &(String, u64)| name.ends_with(".checkpoint.damaged");
     assert!(copy.files().iter().any(is_set_aside));
     assert_last_recovers(cluster).await;
@@ -198,14 +203,12 @@ async fn a_damaged_identity_is_asked_for_again() {
 }
 
 #[tokio::test]
-async fn a_diverged_member_stops_and_is_repaired() {
+async fn a_diverged_member_stops_and_stays_stopped() {
     let mut cluster = Cluster::start(3).await;
     let member = &mut cluster.members[2];
     member.stop().await;
     let disks = Disks::new(member.disk.disk()).unwrap();
-    let store = machine::recover(disks, Tuning::default(), || unreachable!())
-        .unwrap()
-        .store;
+    let store = read_folders(disks).store;
     let Image {
         mut point,
         mut state,
@@ -232,9 +235,14 @@ async fn a_diverged_member_stops_and_is_repaired() {
     drop(store);
 
     member.start();
-    assert!(matches!(*member.failure().await, Fatal::Diverged { .. }));
+    assert!(matches!(*member.failure().await, Fatal::Diverged));
     assert!(!member.node().status().health.serving);
     member.stop().await;
+    let before = member.disk.files();
+    let refusal = member.try_start().err();
+    assert!(matches!(refusal, Some(StartError::Fatal(Fatal::Diverged))));
+    assert_eq!(member.disk.files(), before);
+    member.disk = MemDisk::new();
     cluster.fill("key", KEYS).await;
     assert_last_recovers(cluster).await;
 }

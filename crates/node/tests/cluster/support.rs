@@ -89,6 +89,22 @@ impl Member {
         Node::start_on(self.config.clone(), disks, self.tuning.clone())
     }
 
+    /// Starts it in the background, for when it will wait. Its thread may outlive the test.
+    pub fn begin(&self) -> std::thread::JoinHandle<Result<Node, StartError>> {
+        let (config, tuning) = (self.config.clone(), self.tuning.clone());
+        let disks = Disks::new(self.disk.disk()).unwrap();
+        std::thread::spawn(move || Node::start_on(config, disks, tuning))
+    }
+
+    /// Shows that it finds no place for itself, and saves none.
+    pub async fn assert_waits(&self) -> std::thread::JoinHandle<Result<Node, StartError>> {
+        let starting = self.begin();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(!starting.is_finished());
+        assert!(!self.disk.files().iter().any(|(name, _)| name == "identity"));
+        starting
+    }
+
     pub fn start(&mut self) {
         self.node = Some(self.try_start().unwrap());
     }
@@ -134,11 +150,20 @@ impl Cluster {
         for member in &mut members {
             member.config.initial_cluster = founders.clone();
             adjust(member);
-            member.start();
         }
-        let cluster = Self { members };
+        let mut cluster = Self { members };
+        cluster.start_all();
         cluster.converge().await;
         cluster
+    }
+
+    /// All at once, since a founder waits for the others.
+    pub fn start_all(&mut self) {
+        std::thread::scope(|scope| {
+            for member in &mut self.members {
+                scope.spawn(|| member.start());
+            }
+        });
     }
 
     pub fn node(&self, number: usize) -> &Node {
@@ -173,7 +198,9 @@ impl Cluster {
             let hashes: Vec<_> = self.running().map(|node| node.state().hash()).collect();
             let mut statuses = self.running().map(Node::status);
             hashes.iter().all(|hash| *hash == hashes[0])
-                && statuses.all(|status| status.health.serving && !status.backfilling)
+                && statuses.all(|status| {
+                    status.health.serving && !status.health.recovering && !status.backfilling
+                })
         })
         .await;
     }

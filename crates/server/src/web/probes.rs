@@ -149,6 +149,9 @@ async fn confirm(server: &Server) -> Result<(), String> {
     if !server.node.health().borrow().serving {
         return Err("this node is catching up or cut off".into());
     }
+    if server.node.health().borrow().recovering {
+        return Err("this node does not count towards a majority yet".into());
+    }
     match tokio::time::timeout(CONFIRM_TIMEOUT, server.node.confirm()).await {
         Ok(confirmed) => confirmed.map_err(|status| status.message.into_owned()),
         Err(_) => Err("no majority answered in time".into()),

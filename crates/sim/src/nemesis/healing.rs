@@ -40,7 +40,7 @@ impl World {
                 .as_ref()
                 .is_some_and(|p| p.store.membership().version == version)
         };
-        let informed = version <= 1
+        let informed = version == 0
             || healed
                 .last()
                 .is_some_and(|index| knows(&self.machines[*index]));

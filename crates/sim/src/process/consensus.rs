@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Committed, Content, Entry, Fate, Message, Output, Role};
+use tidewater_consensus::{Committed, Content, Entry, Fate, Message, Occupant, Output, Role};
 use tidewater_node::Fatal;
 use tidewater_wire::NodeId;
 
@@ -19,7 +19,7 @@ fn changes_membership(entry: &Entry) -> bool {
     let batches = Committed::decode(entry).expect("a core encoded it").batches;
     batches
         .iter()
-        .any(|batch| matches!(&batch.content, Content::Membership(new) if new.version > 1))
+        .any(|batch| matches!(&batch.content, Content::Membership(new) if new.version > 0))
 }
 
 impl World {
@@ -38,7 +38,11 @@ impl World {
             .removed_at
             .is_some_and(|at| self.now > at + REMOVAL_GRACE)
         {
-            return Err(Fatal::Removed(self.process(machine).store.id));
+            let process = self.process(machine);
+            return Err(match process.core.status().role {
+                Role::Replaced => Fatal::Replaced(process.store.member),
+                _ => Fatal::Removed(process.store.member),
+            });
         }
         let deadline = self.process(machine).core.next_deadline();
         self.wake(
@@ -65,8 +69,10 @@ impl World {
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
             Input::Applied(through, needs_ticks) => core.handle_applied(through, needs_ticks),
-            Input::Snapshot(position, membership) => {
-                process.offering = core.handle_snapshot(position, membership);
+            Input::Occupied(dialled, by) => core.handle_occupant(dialled, by),
+            Input::Snapshot(point) => {
+                let position = point.position;
+                process.offering = core.handle_snapshot(position, point.membership, point.reigns);
                 if process.offering {
                     process.apply_jobs.push_back(ApplyJob::Install(position));
                     self.wake_within(machine, Task::Apply, 50 * MS);
@@ -142,13 +148,15 @@ impl World {
             Output::Peers(membership) => process.store.learn(&membership),
             Output::Status(status) => {
                 tracing::info!(?status);
+                process.store.note_status(status);
                 match status.role {
                     Role::Leader => {
                         self.oracle.note_leader(status.term, id);
                         self.tempt_nemesis(machine);
                     }
                     Role::Foreign => panic!("a node took its own cluster for another"),
-                    Role::Removed => {
+                    Role::Diverged => panic!("P2: a node's committed entries are not the leader's"),
+                    Role::Removed | Role::Replaced => {
                         let now = self.now;
                         self.process(machine).removed_at.get_or_insert(now);
                     }
@@ -158,13 +166,46 @@ impl World {
         }
     }
 
+    /// Tells a node who has taken the place of the incarnation that it is trying to reach.
+    fn find_occupant(&mut self, machine: usize, dialled: NodeId) {
+        let Some(seat) = self
+            .process(machine)
+            .store
+            .membership()
+            .members
+            .remove(&dialled)
+        else {
+            return;
+        };
+        if let Some(peer) = self.describe_all(machine, &seat.peer_urls).pop()
+            && self.network.0.lock().machine_of(peer.incarnation).is_some()
+        {
+            let (id, member, lineage) = (
+                peer.incarnation,
+                peer.identity.id,
+                peer.identity.membership.lineage,
+            );
+            self.give(
+                machine,
+                Input::Occupied(
+                    dialled,
+                    Occupant {
+                        id,
+                        member,
+                        lineage,
+                    },
+                ),
+            );
+        }
+    }
+
     fn send(&mut self, machine: usize, from: NodeId, to: NodeId, message: &Message) {
         let Some(receiver) = self
             .machines
             .iter()
             .position(|machine| machine.id == Some(to))
         else {
-            return;
+            return self.find_occupant(machine, to);
         };
         let mut bytes = Vec::with_capacity(message.encoded_len());
         message.encode(&mut bytes);

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{
-    ApplyTime, Committed, Config, Core, Entry, MemberChange, Membership, Position, Role, Seq,
+    ApplyTime, Committed, Config, Core, Entry, MemberChange, Occupant, Position, Role, Seed, Seq,
     Ticket, Write, WriteId,
 };
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
-    Applier, Auditor, Backfiller, Checkpointer, Progress, Recovery, Store, Trimmer, compaction_due,
-    stage,
+    Applier, Auditor, Backfiller, Checkpointer, Point, Progress, Recovery, Store, Trimmer,
+    compaction_due, stage,
 };
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
@@ -35,7 +35,8 @@ pub enum Input {
     Synced(WriteId),
     Fetched(LogIndex, Vec<Entry>),
     Applied(LogIndex, bool),
-    Snapshot(Position, Membership),
+    Snapshot(Point),
+    Occupied(NodeId, Occupant),
     Write(Request),
     Read(Read),
     Change(MemberChange),
@@ -85,7 +86,7 @@ impl Process {
     pub fn new(
         recovery: Recovery,
         settings: &Settings,
-        incarnation: u64,
+        boot: u64,
         now: Duration,
         seen: Revision,
     ) -> Self {
@@ -96,7 +97,9 @@ impl Process {
         } = recovery;
         let config = Config {
             id: store.id,
-            incarnation,
+            member: store.member,
+            boot,
+            seed: Seed([boot as u8; 32]),
             heartbeat: settings.heartbeat,
             election_timeout: settings.heartbeat * ELECTION_HEARTBEATS,
             replica: store.identity().replica,
@@ -296,9 +299,9 @@ impl World {
         match progress {
             Progress::Idle | Progress::Busy => {}
             Progress::Written(_) => self.count("node: checkpoint written"),
-            Progress::Fetched(position, membership) => {
+            Progress::Fetched(point) => {
                 process.offering = true;
-                self.give(machine, Input::Snapshot(position, membership));
+                self.give(machine, Input::Snapshot(point));
             }
         }
         self.wake_within(

@@ -9,7 +9,7 @@ use crate::flow::FULL_ROUND_BYTES;
 use crate::lease_clock::Hold;
 use crate::log::weight;
 use crate::membership::Condition;
-use crate::proto::{Content, EntryBody};
+use crate::proto::{Batch, Content, EntryBody};
 use crate::{Core, Event, MemberChange, Membership, Refusal};
 
 /// How often an idle leader moves the lease clock, which is how late an expiry can be.
@@ -21,7 +21,7 @@ impl Core {
     pub(super) fn append_entries(&mut self) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
-        let needs_lineage = self.members.current.lineage == 0 && self.may_change_members();
+        let mut own_change = self.next_own_change();
         let stall_limit = self.config.election_timeout / 2;
         // With apply stuck everywhere the log still commits, but every renewal is turned away.
         let nobody_serves = !self.some_voter_serves();
@@ -31,7 +31,7 @@ impl Core {
         if leading.intake.bytes() >= 2 * FULL_ROUND_BYTES {
             leading.pacer.hurry();
         }
-        let start_at = if needs_lineage {
+        let start_at = if own_change.is_some() {
             now
         } else if leading.intake.front().is_some() {
             leading.pacer.next_round(unfinished)
@@ -44,7 +44,10 @@ impl Core {
             return;
         }
         while self.has_room() {
-            let mut body = self.next_entry();
+            let mut body = match own_change.take() {
+                Some((event, next)) => self.entry_for(event, next),
+                None => self.next_entry(),
+            };
             // The next batch is a change of membership that must wait.
             if body.batches.is_empty() && self.lead().intake.front().is_some() {
                 return;
@@ -132,12 +135,20 @@ impl Core {
         Some(verdict)
     }
 
+    fn entry_for(&mut self, event: Event, mut next: Membership) -> EntryBody {
+        self.announce_own_change(event, &mut next);
+        let batch = Batch {
+            content: Some(Content::Membership((&next).into())),
+            ..Batch::default()
+        };
+        EntryBody {
+            batches: vec![batch],
+            ..EntryBody::default()
+        }
+    }
+
     fn next_entry(&mut self) -> EntryBody {
         let (mut body, mut bytes) = (EntryBody::default(), 0);
-        if let Some(batch) = self.draw_lineage() {
-            body.batches.push(batch);
-            return body;
-        }
         let may_change = self.may_change_members();
         while bytes < self.config.limits.message
             && let Some(next) = self.lead().intake.front()

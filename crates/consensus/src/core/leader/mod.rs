@@ -4,6 +4,7 @@
 
 mod entries;
 mod replication;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,8 @@ const OUTRUN_FACTOR: u32 = 4;
 pub struct Leading {
     term: Term,
     elected_at: Duration,
+    /// The incarnations that were members by then.
+    inherited: Vec<NodeId>,
     pub intake: Intake,
     pub stamper: Stamper,
     pacer: Pacer,
@@ -53,7 +56,8 @@ pub struct Follower {
     told_commit: LogIndex,
     /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
     check_due: bool,
-    /// These two are as it last reported.
+    /// These three are as it last reported.
+    pub format: u8,
     pub recovering: bool,
     pub not_serving: bool,
 }
@@ -65,14 +69,15 @@ struct Handover {
 }
 
 impl Core {
-    /// `None` picks the best follower. Success shows in the status. The attempt holds up writes,
+    /// `to` is a member, and `None` picks the best follower. Success shows in the status. The attempt holds up writes,
     /// and ends after an election timeout.
     pub fn transfer_leadership(&mut self, to: Option<NodeId>) -> Result<(), TransferError> {
-        let to = to.or_else(|| self.best_follower());
+        let to = to.map_or_else(
+            || self.best_follower(),
+            |member| self.members.current.voter_of(member),
+        );
         let leading = self.leading.as_mut().ok_or(TransferError::NotLeader)?;
-        let to = to
-            .filter(|to| self.members.current.is_voter(*to))
-            .ok_or(TransferError::NotAVoter)?;
+        let to = to.ok_or(TransferError::NotAVoter)?;
         if to != self.config.id {
             let ends_at = self.now + self.config.election_timeout;
             leading.handover = Some(Handover {
@@ -121,6 +126,7 @@ impl Core {
             self.leading = Some(Leading {
                 term,
                 elected_at: self.now,
+                inherited: self.other_members(),
                 intake: Intake::default(),
                 stamper: Stamper::new(self.now, self.config.election_timeout),
                 pacer: Pacer::default(),

@@ -1,0 +1,136 @@
+//! The changes of membership that a leader makes unasked, one at a time.
+//!
+//! A member that has lost its log comes back as a new incarnation, a stranger to Raft:
+//!
+//! ```text
+//!   a b c        c's URL leads to c', and c is silent
+//!   a b c (c')   c' is admitted as a learner, and catches up
+//!   a b   (c')   c is retired
+//!   a b    c'    c' is promoted
+//! ```
+//!
+//! The last two must stay apart. Were c swapped for c' in one entry, {a, c} and {b, c'} would both
+//! be majorities, and c may be alive.
+
+use rand::RngExt;
+use tidewater_wire::NodeId;
+use tidewater_wire::planted::Bug;
+
+use crate::membership::Condition;
+use crate::{Core, Event, FORMAT, Member, Membership};
+
+/// How long no older release must have been heard of, in election timeouts. A replica that has
+/// lost its source finds another sooner.
+const UPGRADE_TIMEOUTS: u32 = 3;
+
+impl Core {
+    pub(super) fn next_own_change(&self) -> Option<(Event, Membership)> {
+        let current = &self.members.current;
+        if !self.may_change_members() {
+            return None;
+        }
+        if !current.is_upgraded() {
+            return self.upgrade();
+        }
+        self.promotion()
+            .or_else(|| self.retirement())
+            .or_else(|| self.admission())
+    }
+
+    pub(super) fn announce_own_change(&mut self, event: Event, next: &mut Membership) {
+        // A cluster of format 1 draws its lineage in its first change, which it may not have made.
+        if next.lineage == 0 {
+            next.lineage = self.rng.random_range(1..=u64::MAX);
+        }
+        tracing::info!(step = ?event, version = next.version, "changing the membership");
+        self.count(event);
+    }
+
+    fn upgrade(&self) -> Option<(Event, Membership)> {
+        let (current, leading) = (&self.members.current, self.leading.as_ref()?);
+        let quiet_since = (leading.elected_at).max(self.members.older_heard_at.unwrap_or_default());
+        let is_ready = |(id, member): (&NodeId, &Member)| {
+            *id == self.config.id
+                || (leading.followers.get(id)).is_some_and(|follower| follower.format >= FORMAT)
+                || self.newcomer_at(member.id).is_some()
+        };
+        (self.now >= quiet_since + self.config.election_timeout * UPGRADE_TIMEOUTS
+            && current.members.iter().all(is_ready))
+        .then(|| {
+            let mut next = current.next_version();
+            next.format = FORMAT;
+            (Event::Upgraded, next)
+        })
+    }
+
+    /// The learners that await their votes and have caught up, each with its member's voter.
+    fn heirs(&self) -> impl Iterator<Item = (NodeId, Option<NodeId>)> {
+        let current = &self.members.current;
+        (current.members.iter())
+            .filter(|(id, member)| member.awaits_vote && self.condition(**id) == Condition::Current)
+            .map(|(id, member)| (*id, current.voter_of(member.id)))
+    }
+
+    fn promotion(&self) -> Option<(Event, Membership)> {
+        let (heir, _) = self.heirs().find(|(_, voter)| voter.is_none())?;
+        let mut next = self.members.current.next_version();
+        next.give_vote(heir);
+        self.if_quorate(Event::Promoted, next)
+    }
+
+    fn retirement(&self) -> Option<(Event, Membership)> {
+        let (heir, voter) = self
+            .heirs()
+            .find_map(|(heir, voter)| Some((heir, voter.filter(|id| self.is_silent(*id))?)))?;
+        let mut next = self.members.current.next_version();
+        next.members.remove(&voter);
+        if Bug::SwappedVoter.is_planted() {
+            next.give_vote(heir);
+        }
+        self.if_quorate(Event::Retired, next)
+    }
+
+    /// Whoever is at a member's URL takes the place of its learner, or drops it if it is the voter.
+    fn admission(&self) -> Option<(Event, Membership)> {
+        let current = &self.members.current;
+        self.members.occupants.keys().find_map(|&member| {
+            let occupant = self.occupant_of(member)?;
+            let others = || (current.incarnations(member)).filter(|(id, _)| *id != occupant);
+            let is_new = !current.members.contains_key(&occupant);
+            let mut rivals = others().filter(|(_, other)| is_new || other.learner);
+            let (first, seat) = rivals.next()?;
+            if !self.is_silent(first) || rivals.any(|(id, _)| !self.is_silent(id)) {
+                return None;
+            }
+            let mut next = current.next_version();
+            (next.members).retain(|_, other| other.id != member || !other.learner);
+            if !is_new {
+                return Some((Event::Dismissed, next));
+            }
+            let newcomer = Member {
+                learner: true,
+                awaits_vote: seat.is_entitled(),
+                ..seat.clone()
+            };
+            next.members.insert(occupant, newcomer);
+            Some((Event::Admitted, next))
+        })
+    }
+
+    fn if_quorate(&self, event: Event, next: Membership) -> Option<(Event, Membership)> {
+        (next.is_quorate(|id| self.condition(id))).then_some((event, next))
+    }
+
+    fn newcomer_at(&self, member: NodeId) -> Option<NodeId> {
+        (self.occupant_of(member)).filter(|id| !self.members.current.members.contains_key(id))
+    }
+
+    /// For an election timeout, or since it was added, so that twins cannot evict each other in turn.
+    fn is_silent(&self, id: NodeId) -> bool {
+        self.condition(id) == Condition::Down
+            && (self.leading.as_ref()).is_some_and(|leading| {
+                self.now >= leading.elected_at + self.config.election_timeout
+                    || !leading.inherited.contains(&id)
+            })
+    }
+}

@@ -1,0 +1,144 @@
+//! Making sure that this node's committed entries are the leader's, before it answers anyone.
+//!
+//! They differ only after a majority has silently lost a write. Such a node holds what may be the
+//! last copy of it, so it neither serves that history nor lets it be overwritten.
+//!
+//! A node asks for no read until its upstream's entries have matched its own. If they contradict
+//! them, it takes nothing more and asks for one read: a deposed leader may contradict it in good
+//! faith, but cannot have a read confirmed.
+
+use rand::RngExt;
+use tidewater_wire::planted::Bug;
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::Core;
+use crate::proto::{self, EntryBody, Mark};
+use crate::{Event, Position, Reigns, Ticket};
+
+#[derive(Default)]
+pub struct Vetting {
+    /// The upstream and term that the verdict is about.
+    against: (Option<NodeId>, Term),
+    /// If they contradicted this node: the read that will settle who is right.
+    dispute: Option<Ticket>,
+    pub diverged: bool,
+}
+
+impl Vetting {
+    pub fn is_disputed(&self) -> bool {
+        self.dispute.is_some()
+    }
+}
+
+impl Core {
+    /// raft-rs gives a new leader an empty first entry, and has already queued it for the others.
+    pub(super) fn sign_first_entry(&mut self) {
+        let members = &self.members.current;
+        let begins_lineage =
+            members.is_upgraded() && members.version == 0 && self.reigns.is_empty();
+        let body = EntryBody {
+            nonce: self.rng.random_range(1..=u64::MAX),
+            seed: begins_lineage.then(|| self.config.seed.0.to_vec()),
+            ..EntryBody::default()
+        };
+        let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));
+        let term = self.raft.term;
+        let sign = |entries: &mut [raft::eraftpb::Entry]| {
+            let own = entries.iter_mut().filter(|entry| entry.term == term);
+            own.for_each(|entry| entry.data = data.clone());
+        };
+        sign(&mut self.raft.raft_log.unstable.entries);
+        (self.raft.msgs.iter_mut()).for_each(|queued| sign(&mut queued.entries));
+        self.vetting.dispute = None;
+    }
+
+    /// Names the entry at `index`, which the log holds, for another node to compare.
+    pub(super) fn mark(&self, index: LogIndex) -> Option<Mark> {
+        let position = self.raft.store().position(index)?;
+        Some(Mark::new(position, self.reigns.nonce(position.term)))
+    }
+
+    pub(super) fn trimmed(&self) -> proto::Body {
+        let Position { term, index } = self.raft.store().base();
+        proto::Body::Trimmed(proto::Trimmed {
+            term: term.0,
+            index: index.0,
+            reigns: (&self.reigns).into(),
+        })
+    }
+
+    /// Whether a log that has these `entries` after `previous` cannot be this node's.
+    pub(super) fn is_contradicted(&self, previous: Mark, entries: &[proto::Entry]) -> bool {
+        let mut before = previous.term;
+        let mut marks = (entries.iter().zip(previous.index + 1..)).map(|(entry, index)| {
+            let (term, is_first) = (entry.term, entry.term != before);
+            before = term;
+            let nonce = if is_first { nonce_in(entry) } else { 0 };
+            Mark { term, index, nonce }
+        });
+        !Bug::UncheckedHistory.is_planted()
+            && (self.contradicts(previous) || marks.any(|mark| self.contradicts(mark)))
+    }
+
+    /// The same for a log of which only the reigns are known.
+    pub(super) fn is_excluded_by(&self, reigns: &Reigns) -> bool {
+        let committed = self.committed_position();
+        !Bug::UncheckedHistory.is_planted()
+            && reigns.exclude(committed, self.reigns.nonce(committed.term))
+    }
+
+    fn contradicts(&self, mark: Mark) -> bool {
+        let (theirs, committed, log) = (
+            mark.position(),
+            self.committed_position(),
+            self.raft.store(),
+        );
+        self.reigns.has_rival(theirs.term, mark.nonce)
+            || match log.position(theirs.index) {
+                _ if theirs.index > committed.index => theirs.term < committed.term,
+                Some(ours) => ours != theirs,
+                None => theirs.term > log.base().term,
+            }
+    }
+
+    fn committed_position(&self) -> Position {
+        let position = self.raft.store().position(self.committed());
+        position.expect("only committed entries are trimmed")
+    }
+
+    pub(super) fn agree(&mut self) {
+        (self.vetting.against, self.vetting.dispute) = (self.upstream_in_term(), None);
+    }
+
+    pub(super) fn dispute(&mut self) {
+        if !self.has_verdict() || self.vetting.dispute.is_none() {
+            tracing::warn!(term = %self.term(), "the leader's log contradicts what this node has committed");
+            self.vetting.against = self.upstream_in_term();
+            self.vetting.dispute = Some(self.reads.issue());
+        }
+    }
+
+    pub(super) fn has_verdict(&self) -> bool {
+        self.vetting.against == self.upstream_in_term() || Bug::UncheckedHistory.is_planted()
+    }
+
+    /// Whether a confirmation of the reads up to `through` may be acted on.
+    pub(super) fn accepts_confirmation(&mut self, through: Ticket) -> bool {
+        let Some(dispute) = self.vetting.dispute else {
+            return true;
+        };
+        if through >= dispute && !std::mem::replace(&mut self.vetting.diverged, true) {
+            self.count(Event::Diverged);
+        }
+        false
+    }
+
+    fn upstream_in_term(&self) -> (Option<NodeId>, Term) {
+        (self.upstream_peer(), self.term())
+    }
+}
+
+fn nonce_in(entry: &proto::Entry) -> u64 {
+    let body: Result<EntryBody, _> = prost::Message::decode(entry.data.clone());
+    body.expect("entries are checked on arrival").nonce
+}

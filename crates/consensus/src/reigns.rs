@@ -1,0 +1,94 @@
+//! Which leader each term had, so that two histories that use the same term can be told apart.
+//!
+//! Raft takes two entries with one index and term to be the same. That fails once a majority has
+//! silently forgotten a term and uses it again. So each leader's first entry carries a random
+//! number, and nodes remember the latest of those long after the entries have been trimmed.
+
+use prost::Message as _;
+use tidewater_wire::{LogIndex, Term};
+
+use crate::{DecodeError, Position, proto};
+
+/// About 6 KiB in a checkpoint. A node that was away for more elections is compared by term alone.
+const MAX_REIGNS: usize = 256;
+
+/// The latest leaders' first entries, oldest first, with none left out between them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reigns(Vec<(Position, u64)>);
+
+impl Reigns {
+    /// Takes note of an entry, which replaces any at or after its index.
+    pub fn note(&mut self, position: Position, nonce: u64) {
+        self.forget_after(LogIndex(position.index.0 - 1));
+        if nonce != 0 {
+            self.0.push((position, nonce));
+            self.0.drain(..self.0.len().saturating_sub(MAX_REIGNS));
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        proto::Reigns::from(self).encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Ok(proto::Reigns::decode(bytes)?.into())
+    }
+
+    pub(crate) fn forget_after(&mut self, index: LogIndex) {
+        while self.0.pop_if(|(first, _)| first.index > index).is_some() {}
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Zero if it is not known.
+    pub(crate) fn nonce(&self, term: Term) -> u64 {
+        let mut recent = self.0.iter().rev();
+        let reign = recent.find(|(first, _)| first.term <= term);
+        reign
+            .filter(|(first, _)| first.term == term)
+            .map_or(0, |(_, nonce)| *nonce)
+    }
+
+    /// Whether `term` is known to have had another leader than the one that drew `nonce`.
+    pub(crate) fn has_rival(&self, term: Term, nonce: u64) -> bool {
+        nonce != 0 && ![0, nonce].contains(&self.nonce(term))
+    }
+
+    /// Whether a log with these reigns, which goes past this entry, certainly does not hold it.
+    pub(crate) fn exclude(&self, entry: Position, nonce: u64) -> bool {
+        let is_out_of_order = |(first, _): &(Position, u64)| {
+            (first.term <= entry.term) != (first.index <= entry.index)
+        };
+        let reaches_back = (self.0.first()).is_some_and(|(first, _)| first.term <= entry.term);
+        self.0.iter().any(is_out_of_order)
+            || (nonce != 0 && reaches_back && self.nonce(entry.term) != nonce)
+    }
+
+    /// Puts a snapshot's reigns in place of those up to its position.
+    pub(crate) fn rebase(&mut self, snapshot: Self, position: Position) {
+        let later = std::mem::replace(self, snapshot).0.into_iter();
+        for (first, nonce) in later.filter(|(first, _)| first.index > position.index) {
+            self.note(first, nonce);
+        }
+    }
+}
+
+impl From<&Reigns> for proto::Reigns {
+    fn from(reigns: &Reigns) -> Self {
+        let marks = reigns.0.iter();
+        Self {
+            firsts: marks
+                .map(|(first, nonce)| proto::Mark::new(*first, *nonce))
+                .collect(),
+        }
+    }
+}
+
+impl From<proto::Reigns> for Reigns {
+    fn from(reigns: proto::Reigns) -> Self {
+        let marks = reigns.firsts.into_iter();
+        Self(marks.map(|mark| (mark.position(), mark.nonce)).collect())
+    }
+}

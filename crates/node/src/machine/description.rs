@@ -1,0 +1,106 @@
+//! What a node tells a peer that has yet to find its own place.
+
+use prost::Message;
+use tidewater_wire::NodeId;
+
+use super::{Identity, Store};
+use crate::Fatal;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    /// Of a founder: its founding record, or else what its flags and its data give.
+    pub identity: Identity,
+    pub incarnation: NodeId,
+    pub stage: Stage,
+    /// Its log is a copy, which it has not yet shown to be current.
+    pub copied: bool,
+    /// Of a founder: a hash of its `--initial-cluster` and token.
+    pub flags: u64,
+    /// Of a founder: it was restored or imported.
+    pub has_data: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum Stage {
+    /// Part of a cluster that has a leader. A node of format 1 says no more than this.
+    Led = 0,
+    Leaderless = 1,
+    /// It has never been part of a cluster, and its flags let it found one.
+    Founding = 2,
+    /// It will found nothing, and is looking for its cluster.
+    Searching = 3,
+}
+
+/// These follow the identity's fields, so that a node of format 1 reads the whole as an identity.
+#[derive(Message)]
+struct Encoded {
+    #[prost(fixed64, optional, tag = "100")]
+    incarnation: Option<u64>,
+    #[prost(enumeration = "Stage", tag = "101")]
+    stage: i32,
+    #[prost(bool, tag = "102")]
+    copied: bool,
+    #[prost(fixed64, tag = "103")]
+    flags: u64,
+    #[prost(bool, tag = "104")]
+    has_data: bool,
+}
+
+impl Description {
+    pub fn is_founded(&self) -> bool {
+        matches!(self.stage, Stage::Led | Stage::Leaderless)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let encoded = Encoded {
+            incarnation: Some(self.incarnation.0),
+            stage: self.stage.into(),
+            copied: self.copied,
+            flags: self.flags,
+            has_data: self.has_data,
+        };
+        [self.identity.encode(), encoded.encode_to_vec()].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Fatal> {
+        let identity = Identity::decode(bytes)?;
+        let encoded =
+            Encoded::decode(bytes).map_err(|error| Fatal::unreadable("a description", error))?;
+        Ok(Self {
+            incarnation: encoded.incarnation.map_or(identity.id, NodeId),
+            stage: Stage::try_from(encoded.stage).unwrap_or(Stage::Searching),
+            copied: encoded.copied,
+            flags: encoded.flags,
+            has_data: encoded.has_data,
+            identity,
+        })
+    }
+}
+
+impl Store {
+    pub fn description(&self) -> Description {
+        let (identity, notes) = (self.identity(), self.notes());
+        Description {
+            identity,
+            incarnation: self.id,
+            stage: match notes.status.and_then(|status| status.leader) {
+                Some(_) => Stage::Led,
+                None => Stage::Leaderless,
+            },
+            copied: notes.stamp_once_sound.is_some(),
+            flags: 0,
+            has_data: false,
+        }
+    }
+
+    /// Call with each status that consensus outputs.
+    pub fn note_status(&self, status: tidewater_consensus::Status) {
+        self.notes().status = Some(status);
+    }
+
+    /// Whether every member and connected replica knows the newest format. Once true it stays so.
+    pub fn is_upgraded(&self) -> bool {
+        self.notes().membership.is_upgraded()
+    }
+}

@@ -1,0 +1,350 @@
+//! Who a node is: what its folders say, and what it must learn from its peers before it starts.
+//!
+//! | The folders hold | The node |
+//! |---|---|
+//! | An identity, and the log that was stamped there | Starts at once |
+//! | An identity, and a copy of a log | Asks whether a majority can do without that incarnation |
+//! | Anything else that a cluster has used | Asks its peers, and never founds |
+//! | Nothing, or a restore or an import | Joins its cluster if that has a leader, or takes part in [`founding`] |
+//! | Parts of two clusters or two members, or the mark of a divergence | Stops, changing nothing |
+
+mod founding;
+
+use tidewater_storage::{HardState, Log, StorageError};
+use tidewater_wire::NodeId;
+
+use super::{
+    CHECKPOINT_FOLDER, Description, Disks, HISTORY_FOLDER, Identity, Stage, Tuning,
+    stamp::{Names, Stamp},
+};
+use crate::{Fatal, NodeConfig, StartError};
+
+/// A node that is finding its place. Until it has, it must answer peers with its description.
+pub struct Enrolment {
+    disks: Disks,
+    config: NodeConfig,
+    goal: Goal,
+    /// As saved, or else as the flags give it.
+    identity: Identity,
+    /// The default if the log has none.
+    stamp: Stamp,
+    copied: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Goal {
+    Resume,
+    Found { flags: u64, has_data: bool },
+    Join { used: bool },
+}
+
+/// What a round of asking has brought.
+#[derive(Default)]
+pub struct Heard {
+    /// From the [`contacts`](Enrolment::contacts).
+    pub contacts: Vec<Description>,
+    /// From other nodes that have dialled this one as a member.
+    pub diallers: Vec<Description>,
+    /// Running members have had time to dial this node, and all that did have been heard.
+    pub complete: bool,
+}
+
+pub enum Step {
+    Ready(Box<Enrolled>),
+    /// Ask again, for as long as it takes. It says what for.
+    Waiting(String),
+    /// Ask again for a while, and then give up with this.
+    Unanswered(StartError),
+}
+
+/// What [`recover`](super::recover) needs to know.
+#[derive(Clone)]
+pub struct Enrolled {
+    pub(super) identity: Identity,
+    /// The data folder had it.
+    pub(super) is_saved: bool,
+    pub(super) stamp: Stamp,
+    pub(super) tenure: Tenure,
+    /// For use if the log cannot keep its incarnation.
+    pub(super) spare: NodeId,
+}
+
+/// What becomes of the log's incarnation, if the log is intact.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tenure {
+    Kept,
+    KeptByCopy,
+    Ended,
+    /// The folders are only being read.
+    Unexamined,
+}
+
+impl Enrolled {
+    /// For reading a stopped node's folders, whose stamp is left as it is.
+    pub fn as_found(identity: Identity) -> Self {
+        Self {
+            spare: identity.id,
+            identity,
+            is_saved: true,
+            stamp: Stamp::default(),
+            tenure: Tenure::Unexamined,
+        }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+}
+
+impl Enrolment {
+    /// The caller has locked the folders. `entropy`, here and below, is a new random number.
+    pub fn open(
+        disks: Disks,
+        config: &NodeConfig,
+        tuning: &Tuning,
+        entropy: u64,
+    ) -> Result<Self, StartError> {
+        let (saved, identity_damaged) = match Identity::load(&disks.data) {
+            Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
+                tracing::warn!(%damage, "working out this node's identity again");
+                (None, true)
+            }
+            loaded => (loaded?, false),
+        };
+        let (stamp, log_used) = read_stamp(&disks, tuning)?;
+        let names = stamp.names;
+        if let Some(saved) = &saved {
+            saved.check_owner(config)?;
+            if saved.diverged {
+                return Err(Fatal::Diverged.into());
+            }
+            if names.is_foreign_to(saved) || (log_used && !saved.is_founded()) {
+                return Err(Fatal::ForeignLog("cluster").into());
+            }
+            if names.is_enrolled() && names.member != saved.id {
+                return Err(Fatal::ForeignLog("member").into());
+            }
+        }
+        let (goal, identity) = match saved {
+            Some(saved) if saved.is_founded() => (Goal::Resume, saved),
+            Some(restored) => (founding::goal(&restored, true), restored),
+            None => {
+                let used = log_used || identity_damaged || holds_data(&disks)?;
+                match config.must_join() {
+                    true => (Goal::Join { used }, Identity::default()),
+                    false => {
+                        let identity = Identity::founder(config, 0)?;
+                        let found = founding::goal(&identity, false);
+                        (if used { Goal::Join { used } } else { found }, identity)
+                    }
+                }
+            }
+        };
+        let mut enrolment = Self {
+            copied: names != Names::default() && stamp.is_copied(&disks.log)?,
+            config: config.clone(),
+            disks,
+            goal,
+            identity,
+            stamp,
+        };
+        if let Goal::Found { .. } = goal {
+            enrolment.name_log(tuning, entropy)?;
+        }
+        Ok(enrolment)
+    }
+
+    /// The peer URLs to ask.
+    pub fn contacts(&self) -> Vec<String> {
+        let others = (self.identity.membership.roster().into_values())
+            .filter(|member| member.id != self.identity.id);
+        match self.goal {
+            Goal::Join { .. } => self.config.contact_urls(),
+            _ => others.flat_map(|member| member.peer_urls.clone()).collect(),
+        }
+    }
+
+    pub fn description(&self) -> Description {
+        let (stage, flags, has_data) = match self.goal {
+            Goal::Resume => (Stage::Leaderless, 0, false),
+            Goal::Found { flags, has_data } => (Stage::Founding, flags, has_data),
+            Goal::Join { .. } => (Stage::Searching, 0, false),
+        };
+        let record = self
+            .stamp
+            .record
+            .as_ref()
+            .filter(|_| stage == Stage::Founding);
+        Description {
+            identity: record.unwrap_or(&self.identity).clone(),
+            incarnation: self.stamp.names.incarnation,
+            stage,
+            copied: self.copied,
+            flags,
+            has_data,
+        }
+    }
+
+    /// Call it first with nothing heard, which is enough for an ordinary restart.
+    pub fn step(&mut self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
+        match self.goal {
+            Goal::Resume => Ok(self.resume(heard, entropy)),
+            Goal::Found { flags, has_data } => self.found(heard, flags, has_data, entropy),
+            Goal::Join { used } => self.join(heard, used, entropy),
+        }
+    }
+
+    /// A copy may be old, and its original may be running, so it is a stranger to Raft. But if the
+    /// originals are no majority, nobody is left to admit a stranger.
+    fn resume(&self, heard: &Heard, entropy: u64) -> Step {
+        let ready = |tenure| self.ready(self.identity.clone(), tenure, entropy);
+        if !self.copied {
+            return ready(Tenure::Kept);
+        }
+        let peers: Vec<_> = (heard.contacts.iter().chain(&heard.diallers))
+            .filter(|peer| peer.is_founded() && !self.stamp.names.is_foreign_to(&peer.identity))
+            .collect();
+        let memberships = peers.iter().map(|peer| &peer.identity.membership);
+        let newest = (memberships.chain([&self.identity.membership]))
+            .max_by_key(|membership| membership.version)
+            .expect("it has its own");
+        let own = self.stamp.names.incarnation;
+        let answer_of = |voter: NodeId| peers.iter().find(|peer| peer.incarnation == voter);
+        let others = || newest.voters().filter(|voter| *voter != own);
+        let originals = others().filter_map(answer_of).filter(|peer| !peer.copied);
+        if !newest.is_voter(own) || originals.count() >= newest.majority() {
+            return ready(Tenure::Ended);
+        }
+        let awaited: Vec<_> = (others().filter(|voter| answer_of(*voter).is_none()))
+            .flat_map(|voter| newest.members[&voter].peer_urls.clone())
+            .collect();
+        if awaited.is_empty() && heard.complete {
+            return ready(Tenure::KeptByCopy);
+        }
+        Step::Waiting(format!(
+            "this folder is a copy: waiting for a majority of original voters, or for every voter; \
+             awaited: {}",
+            awaited.join(",")
+        ))
+    }
+
+    fn join(&self, heard: &Heard, used: bool, entropy: u64) -> Result<Step, StartError> {
+        let names = self.stamp.names;
+        let (foreign, own): (Vec<_>, Vec<_>) = (self.clusters(heard).into_iter())
+            .partition(|peer| names.is_foreign_to(&peer.identity));
+        // A node with a log may be needed to elect a leader, and a replica binds nobody.
+        let needs_leader = !used && self.config.replica_of.is_empty();
+        if let Some(step) = self.join_best(&own, needs_leader, entropy)? {
+            return Ok(step);
+        }
+        if foreign.iter().any(|peer| peer.stage == Stage::Led) {
+            return Err(Fatal::ForeignLog("cluster").into());
+        }
+        let contacts = self.contacts();
+        if self.config.must_join() {
+            let unclaimed = heard.diallers.iter().find(|peer| peer.is_founded());
+            let reason = unclaimed.map_or("none answered".into(), |peer| {
+                format!(
+                    "cluster {} dials this node, but the flags do not show that it is the right \
+                     one; if it is, add one of its members to --initial-cluster",
+                    peer.identity.cluster
+                )
+            });
+            let urls = contacts.join(",");
+            return Ok(Step::Unanswered(StartError::NoCluster { urls, reason }));
+        }
+        let loss = "the identity file is damaged or missing";
+        if contacts.is_empty() && heard.complete {
+            return Err(Fatal::NoPeerToRepair(loss.into()).into());
+        }
+        Ok(Step::Waiting(format!(
+            "{loss}, so check that the data folder is mounted: waiting for a peer that knows this \
+             node's cluster"
+        )))
+    }
+
+    /// The founded peers whose cluster the flags point to.
+    fn clusters<'a>(&self, heard: &'a Heard) -> Vec<&'a Description> {
+        let (config, names) = (&self.config, self.stamp.names);
+        let is_same = |peer: &Identity| names.is_enrolled() && !names.is_foreign_to(peer);
+        let named = (heard.contacts.iter()).filter(|Description { identity: peer, .. }| {
+            config.must_join()
+                || is_same(peer)
+                || peer.cluster == self.identity.cluster
+                || (peer.token == self.identity.token && peer.find(config).is_some())
+        });
+        let dialling = (heard.diallers.iter())
+            .filter(|peer| is_same(&peer.identity) || peer.identity.may_claim(config));
+        named
+            .chain(dialling)
+            .filter(|peer| peer.is_founded())
+            .collect()
+    }
+
+    /// Only a leader shows that a cluster is alive. A node that took its ids from the remains of
+    /// another could never join the right one.
+    fn join_best(
+        &self,
+        peers: &[&Description],
+        needs_leader: bool,
+        entropy: u64,
+    ) -> Result<Option<Step>, StartError> {
+        let rank =
+            |peer: &&&Description| (peer.stage == Stage::Led, peer.identity.membership.version);
+        let Some(best) = peers.iter().max_by_key(rank) else {
+            return Ok(None);
+        };
+        if needs_leader && best.stage != Stage::Led {
+            return Ok(Some(Step::Waiting(format!(
+                "waiting for cluster {} to have a leader, which takes a majority without this node",
+                best.identity.cluster
+            ))));
+        }
+        let identity = best.identity.clone().join(&self.config, entropy)?;
+        let names = self.stamp.names;
+        let is_another = names != Names::default() && names.member != identity.id;
+        let tenure = match self.copied || is_another {
+            true => Tenure::Ended,
+            false => Tenure::Kept,
+        };
+        Ok(Some(self.ready(identity, tenure, entropy)))
+    }
+
+    fn ready(&self, identity: Identity, tenure: Tenure, entropy: u64) -> Step {
+        Step::Ready(Box::new(Enrolled {
+            identity,
+            is_saved: self.goal == Goal::Resume,
+            stamp: self.stamp.clone(),
+            tenure,
+            spare: NodeId(entropy.max(1)),
+        }))
+    }
+}
+
+/// The log's stamp, and whether any cluster has used the log.
+fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, bool), Fatal> {
+    if let Some(stamp) = Stamp::load(&disks.log)? {
+        let used = stamp.names.is_enrolled();
+        return Ok((stamp, used));
+    }
+    let log = match Log::open(disks.log.clone(), tuning.log) {
+        Err(StorageError::Damaged { .. }) => return Ok((Stamp::default(), true)),
+        opened => opened?,
+    };
+    let names = Names::in_frames(&log);
+    let used = names.map_or(
+        *log.hard_state() != HardState::default(),
+        Names::is_enrolled,
+    );
+    // With no birthmark to compare, it passes for a copy.
+    let stamp = Stamp {
+        names: names.unwrap_or_default(),
+        ..Stamp::default()
+    };
+    Ok((stamp, used))
+}
+
+fn holds_data(disks: &Disks) -> Result<bool, StorageError> {
+    let count = |name| Ok::<_, StorageError>(disks.data.folder(name)?.list()?.len());
+    Ok(count(CHECKPOINT_FOLDER)? + count(HISTORY_FOLDER)? > 0)
+}

@@ -1,0 +1,102 @@
+//! The peer port of a node that has not yet joined consensus.
+
+use std::{io, sync::Arc, thread::JoinHandle};
+
+use parking_lot::Mutex;
+use tidewater_wire::Url;
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, oneshot},
+};
+
+use super::{
+    Credentials, Listener, answer_calls, handshake::Visitor, mesh::SLOWEST_REDIAL, new_runtime,
+};
+use crate::machine::{Request, Response};
+
+/// Visitors heard at once, and members remembered. Each takes a thread.
+const MAX_VISITORS: usize = 32;
+
+/// Answers calls, and notes the members that try to open a link, until it is dropped.
+pub struct Lobby {
+    desk: Arc<Desk>,
+    open: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+struct Desk {
+    credentials: Credentials,
+    answer: Box<dyn Fn(Request) -> Response + Send + Sync>,
+    diallers: Mutex<Vec<Url>>,
+}
+
+impl Lobby {
+    pub fn open(
+        listeners: Vec<Listener>,
+        credentials: Credentials,
+        answer: impl Fn(Request) -> Response + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let desk = Arc::new(Desk {
+            credentials,
+            answer: Box::new(answer),
+            diallers: Mutex::default(),
+        });
+        let runtime = new_runtime()?;
+        for Listener { socket, secure } in listeners {
+            let _inside = runtime.enter();
+            runtime.spawn(desk.clone().attend(TcpListener::from_std(socket)?, secure));
+        }
+        let (close, closed) = oneshot::channel();
+        let thread = std::thread::Builder::new().name("lobby".into());
+        let thread = thread.spawn(move || _ = runtime.block_on(closed))?;
+        Ok(Self {
+            desk,
+            open: Some((close, thread)),
+        })
+    }
+
+    /// The URLs of those that have expected a member to be listening here.
+    pub fn diallers(&self) -> Vec<Url> {
+        self.desk.diallers.lock().clone()
+    }
+}
+
+impl Drop for Lobby {
+    /// The ports are free when this returns.
+    fn drop(&mut self) {
+        if let Some((close, thread)) = self.open.take() {
+            drop(close);
+            thread.join().expect("the lobby does not panic");
+        }
+    }
+}
+
+impl Desk {
+    async fn attend(self: Arc<Self>, listener: TcpListener, secure: bool) {
+        let places = Arc::new(Semaphore::new(MAX_VISITORS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let Ok((socket, _)) = listener.accept().await else {
+                tokio::time::sleep(SLOWEST_REDIAL).await;
+                continue;
+            };
+            let desk = self.clone();
+            tokio::spawn(async move {
+                match desk.credentials.receive(socket, secure).await {
+                    Ok(Visitor::Caller(connection)) => {
+                        // One that finds no thread is hung up on, and asks again.
+                        let _ = std::thread::Builder::new().spawn(move || {
+                            let _ = answer_calls(connection, &desk.answer, || false);
+                            drop(place);
+                        });
+                    }
+                    Ok(Visitor::Dialler(url)) => {
+                        let mut diallers = desk.diallers.lock();
+                        if diallers.len() < MAX_VISITORS && !diallers.contains(&url) {
+                            diallers.push(url);
+                        }
+                    }
+                    Err(error) => tracing::debug!(%error, "turned a visitor away"),
+                }
+            });
+        }
+    }
+}
