@@ -89,7 +89,7 @@ impl Op {
 #[derive(Clone, PartialEq, Message)]
 #[prost(skip_debug)]
 pub struct AuthChange {
-    #[prost(oneof = "AuthOp", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    #[prost(oneof = "AuthOp", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
     pub(crate) op: Option<AuthOp>,
 }
 
@@ -121,6 +121,9 @@ pub enum AuthOp {
     RoleGrantPermission(pb::AuthRoleGrantPermissionRequest),
     #[prost(message, tag = "11")]
     RoleRevokePermission(pb::AuthRoleRevokePermissionRequest),
+    /// Carries the next secret, and ends every token. A node of format 1 cannot read it.
+    #[prost(bytes = "bytes", tag = "12")]
+    RotateSecret(Bytes),
 }
 
 #[derive(Clone, PartialEq, Message)]

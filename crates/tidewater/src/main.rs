@@ -11,7 +11,9 @@ mod progress;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use commands::{backup, completions, dev, found, keys, lock, revoke, service, status, watch};
+use commands::{
+    backup, completions, dev, found, keys, lock, revoke, rotate_secret, service, status, watch,
+};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -57,6 +59,8 @@ enum Command {
     Restore(found::RestoreArgs),
     /// Make a member's data folder from an etcd snapshot
     Import(found::FoundArgs),
+    /// Replace the secret that signs login tokens, which ends them all
+    RotateSecret(rotate_secret::RotateSecretArgs),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
@@ -86,6 +90,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
+        Command::RotateSecret(args) => block_on(rotate_secret::run(args)),
         Command::Completions { shell } => completions::print(shell, &Command::command()),
         Command::Supervise(args) => block_on(job::supervisor::run(args)),
         Command::Revoke(args) => block_on(revoke::run(args)),

@@ -121,6 +121,7 @@ methods! {
         RoleDelete = "RoleDelete", Unary;
         RoleGrantPermission = "RoleGrantPermission", Unary;
         RoleRevokePermission = "RoleRevokePermission", Unary;
+        RotateSecret = "RotateSecret", Unary;
     }
     "grpc.health.v1.Health" {
         HealthCheck = "Check", Unary;

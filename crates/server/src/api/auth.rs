@@ -15,6 +15,10 @@ const BAD_HASH: Status = Status::constant(
     Code::InvalidArgument,
     "hashedPassword must be a bcrypt hash in base64",
 );
+const NOT_UPGRADED: Status = Status::constant(
+    Code::FailedPrecondition,
+    "tidewater: the secret can be replaced once every member and replica has been upgraded",
+);
 
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     let change = match call.method {
@@ -35,7 +39,14 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
             let name = pb::AuthRoleGetRequest::decode(request)?.role;
             return look_up(call, |auth, caller| auth.role_get(caller, &name)).await;
         }
-        Method::AuthEnable => AuthOp::Enable(rand::random::<[u8; 32]>().to_vec().into()),
+        Method::AuthEnable => AuthOp::Enable(new_secret()),
+        Method::RotateSecret => {
+            call.require_root(false).await?;
+            if !call.node().is_upgraded() {
+                return Err(NOT_UPGRADED);
+            }
+            AuthOp::RotateSecret(new_secret())
+        }
         Method::AuthDisable => AuthOp::Disable(()),
         Method::UserAdd => AuthOp::UserAdd(new_user(call, Message::decode(request)?).await?),
         Method::UserChangePassword => {
@@ -51,6 +62,10 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         other => return Err(Status::new(Code::Unimplemented, other.path())),
     };
     call.commit(Op::auth(change)).await
+}
+
+fn new_secret() -> Bytes {
+    rand::random::<[u8; 32]>().to_vec().into()
 }
 
 /// Writes nothing to the log, and ignores any token that came with it: that is usually the

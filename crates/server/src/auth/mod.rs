@@ -80,7 +80,7 @@ pub(crate) fn cluster_time(node: &Node) -> ClusterTime {
     ClusterTime {
         cluster: node.cluster_id(),
         lease_clock: node.state().lease_clock(),
-        wall_clock: Some(SystemTime::now()),
+        wall_clock: (!node.is_upgraded()).then(SystemTime::now),
     }
 }
 
@@ -157,7 +157,7 @@ impl Credentials {
         auth: &Auth,
         time: impl FnOnce() -> ClusterTime,
     ) -> bool {
-        matches!(self.check(token, auth, Instant::now(), time), Ok(Caller::Token { auth_revision, .. }) if auth_revision <= auth.revision())
+        self.check(token, auth, Instant::now(), time).is_ok()
     }
 
     /// Whether the certificate has been revoked, or its authority withdrawn, since the handshake.
@@ -178,10 +178,7 @@ impl Credentials {
     /// Whether the user of the certificate, or of the latest token, has been deleted.
     pub fn is_user_deleted(&self, auth: &Auth) -> bool {
         let checked = self.checked.borrow();
-        // A node that is behind has yet to hear of a new user.
-        let of_token = (checked.iter().map(|checked| &checked.claims))
-            .filter(|claims| claims.auth_revision <= auth.revision())
-            .map(|claims| &claims.user);
+        let of_token = checked.iter().map(|checked| &checked.claims.user);
         let of_certificate =
             (self.certificate_user.iter()).filter(|_| self.certificate_user_existed.get());
         auth.enabled()
@@ -204,8 +201,10 @@ impl Credentials {
             Some(checked) if checked.at_auth_revision == auth.revision() => checked,
             known => {
                 let bare = token.strip_prefix(b"Bearer ").unwrap_or(token);
-                let claims =
-                    Claims::verify(bare, auth.token_secret()).ok_or(errors::INVALID_AUTH_TOKEN)?;
+                // A token from a later revision would outlast changes of password and secret.
+                let claims = Claims::verify(bare, auth.token_secret())
+                    .filter(|claims| claims.auth_revision <= auth.revision())
+                    .ok_or(errors::INVALID_AUTH_TOKEN)?;
                 let good_until = match known {
                     Some(checked) => checked.good_until,
                     None => {
@@ -311,6 +310,18 @@ mod tests {
             identify("[::ffff:127.0.0.1]:1", None),
             Ok(Caller::Anonymous)
         );
+    }
+
+    #[test]
+    fn a_token_from_a_revision_to_come_is_refused() {
+        let state = secured();
+        let claims = Claims {
+            user: "root".into(),
+            auth_revision: state.auth().revision() + 1,
+            expires: Expiry::after(TTL, ClusterTime::default()),
+        };
+        let token = claims.sign(b"secret").into();
+        assert!(!client_at("192.0.2.1:1").recognises(&token, state.auth(), ClusterTime::default));
     }
 
     #[test]

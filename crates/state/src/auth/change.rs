@@ -16,6 +16,7 @@ impl Auth {
                 self.settings.enabled = false;
                 self.settings.token_secret.clear();
             }
+            AuthOp::RotateSecret(secret) => self.rotate_secret(&secret)?,
             AuthOp::UserAdd(credentials) => self.add_user(credentials)?,
             AuthOp::UserDelete(request) => {
                 self.protect_root(request.name == ROOT)?;
@@ -70,6 +71,20 @@ impl Auth {
             require(root.holds(ROOT), errors::ROOT_ROLE_MISSING)?;
             self.settings.enabled = true;
             self.settings.token_secret = secret.to_vec();
+        }
+        Ok(())
+    }
+
+    fn rotate_secret(&mut self, secret: &[u8]) -> Result<(), Status> {
+        require(self.enabled(), errors::AUTH_NOT_ENABLED)?;
+        self.settings.token_secret = secret.to_vec();
+        // Calls that are already open have had their signatures checked.
+        let password_revision = self.revision() + 1;
+        for user in self.users.clone().values().cloned() {
+            self.put_user(User {
+                password_revision,
+                ..user
+            });
         }
         Ok(())
     }

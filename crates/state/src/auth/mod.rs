@@ -57,7 +57,7 @@ pub(crate) struct User {
     /// Sorted.
     #[prost(string, repeated, tag = "4")]
     pub roles: Vec<String>,
-    /// The auth revision that set the password. Older tokens are invalid.
+    /// The auth revision that last set the password or the secret. Older tokens are invalid.
     #[prost(uint64, tag = "5")]
     pub password_revision: u64,
 }

@@ -8,6 +8,7 @@ pub mod keys;
 pub mod lock;
 mod position;
 pub mod revoke;
+pub mod rotate_secret;
 pub mod service;
 pub mod status;
 pub mod watch;

@@ -106,6 +106,8 @@ fn table() -> Vec<Row> {
         (UserDelete, "auth/user/delete", Root, json!({"name": "new"}), None),
         (AuthEnable, "auth/enable", Root, json!({}), None),
         (AuthDisable, "auth/disable", Root, json!({}), None),
+        // It would end the callers' tokens. `withdrawal` tries it with authentication on.
+        (RotateSecret, "", Anonymous, json!({}), Some(errors::AUTH_NOT_ENABLED)),
     ]
 }
 

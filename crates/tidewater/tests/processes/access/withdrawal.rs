@@ -3,12 +3,12 @@
 use std::process::Command;
 
 use serde_json::json;
-use tidewater_client::wire::{Method, errors};
+use tidewater_client::wire::{Code, Method, errors};
 
 use super::secured;
 use crate::{
-    calls::{Caller, under},
-    support::eventually,
+    calls::{Caller, password, under},
+    support::{eventually, fail},
     web_client::base64,
 };
 
@@ -92,4 +92,43 @@ async fn a_jwt_ends_at_its_ttl_however_much_it_is_used() {
         owner.call(Method::Range, under("owner")).await == Err(errors::INVALID_AUTH_TOKEN)
     })
     .await;
+}
+
+#[tokio::test]
+async fn only_root_replaces_the_secret_and_that_ends_every_token_and_its_streams() {
+    let (mut cluster, anonymous) = secured(3, &[]).await;
+    let owner = Caller::at(&cluster, 1).await.log_in("owner").await;
+    let mut watch = owner
+        .open(Method::Watch, &json!({"create_request": under("owner")}))
+        .unwrap();
+    watch.next().await.unwrap();
+    let [as_owner, as_root] =
+        ["owner", "root"].map(|name| format!("--user={name}:{}", password(name)));
+    let refusal = fail(&mut cluster.tidewater(&["rotate-secret", &as_owner]), 1);
+    assert!(refusal.contains("permission denied"), "{refusal}");
+    let by_nobody = anonymous.call(Method::RotateSecret, json!({})).await;
+    assert_eq!(by_nobody, Err(errors::USER_EMPTY));
+    owner.ok(Method::Range, under("owner")).await;
+
+    cluster.run(&["rotate-secret", &as_root]);
+    assert_eq!(watch.next().await.unwrap_err().code, Code::Unavailable);
+    assert_eq!(
+        owner.call(Method::Range, under("owner")).await,
+        Err(errors::INVALID_AUTH_TOKEN)
+    );
+    let renewed = owner.log_in("owner").await;
+
+    cluster.start_all().await;
+    for node in cluster.nodes() {
+        for (caller, is_valid) in [(&owner, false), (&renewed, true)] {
+            let caller = Caller {
+                token: caller.token.clone(),
+                ..Caller::at(&cluster, node).await
+            };
+            assert_eq!(
+                caller.call(Method::Range, under("owner")).await.is_ok(),
+                is_valid
+            );
+        }
+    }
 }
