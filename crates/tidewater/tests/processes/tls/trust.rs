@@ -1,6 +1,11 @@
 //! The rules about certificates hold on every listener, in both directions, and on open connections.
 
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    os::unix::process::CommandExt,
+    process::{Command, Stdio},
+    sync::Arc,
+};
 
 use rcgen::{IsCa, date_time_ymd};
 use serde_json::json;
@@ -8,6 +13,7 @@ use tidewater_client::{
     transport::{Connection, Options},
     wire::{Code, Method},
 };
+use tidewater_cluster::Spec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
@@ -16,7 +22,7 @@ use super::{
 use crate::{
     calls::{Caller, password, under},
     certificates::{Authority, named},
-    support::{TestCluster, eventually, spec},
+    support::{Background, TestCluster, eventually, spec, succeed},
     web_client::{get, post},
 };
 
@@ -188,4 +194,29 @@ async fn revoking_a_peers_certificate_cuts_it_off() {
     authority.revoke(&["third"]);
     eventually(async || get(cluster.client_address(2), "/readyz").await.0 == 503).await;
     cluster.client_of(&[0, 1]).get("key").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_peer_port_without_certificates_is_closed_to_other_users() {
+    const NOBODY: u32 = 65_534;
+    let mut cluster = TestCluster::stopped(Spec {
+        replicas: 1,
+        ..spec(1)
+    });
+    if std::os::unix::fs::chown(cluster.dir(), Some(NOBODY), None).is_err() {
+        return eprintln!("skipped: only root can start a process as another user");
+    }
+    cluster.restart(0).unwrap();
+    cluster.wait_for(0).await;
+    // That user may be unable to reach the program where it is.
+    let (usual, copy) = (cluster.command(1), cluster.dir().join("program"));
+    succeed(Command::new("install").arg(usual.get_program()).arg(&copy));
+    let mut replica = Command::new(copy);
+    replica
+        .args(usual.get_args())
+        .uid(NOBODY)
+        .stderr(Stdio::null());
+    let _running = Background::start(replica);
+    eventually(async || has_logged(&cluster, 0, &["it belongs to user 65534"])).await;
+    assert!(!has_logged(&cluster, 0, &["connected to a peer"]));
 }
