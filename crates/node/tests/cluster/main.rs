@@ -1,6 +1,7 @@
 //! Whole nodes, from the outside.
 
 mod history;
+mod identity;
 mod membership;
 mod recovery;
 mod serving;

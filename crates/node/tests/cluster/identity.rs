@@ -1,0 +1,166 @@
+//! Founding, and folders that are not what they were.
+
+use tidewater_node::{
+    Fatal, NodeConfig, StartError,
+    machine::{Description, Disks, Enrolment, Heard, Step, Tuning, recover},
+};
+use tidewater_storage::MemDisk;
+
+use crate::support::*;
+
+/// Three founders that are stepped by hand.
+struct Founders {
+    disks: [MemDisk; 3],
+    entropy: u64,
+}
+
+impl Founders {
+    fn new() -> Self {
+        Self {
+            disks: [(); 3].map(|()| MemDisk::new()),
+            entropy: 0,
+        }
+    }
+
+    fn open(&mut self, number: usize) -> Enrolment {
+        let urls = |number| vec![format!("http://n{number}:2380")];
+        let config = NodeConfig {
+            name: number.to_string(),
+            advertise_peer_urls: urls(number),
+            initial_cluster: (0..3).map(|n| (n.to_string(), urls(n))).collect(),
+            ..NodeConfig::default()
+        };
+        let disks = Disks::new(self.disks[number].disk()).unwrap();
+        self.entropy += 1;
+        Enrolment::open(disks, &config, &Tuning::default(), self.entropy).unwrap()
+    }
+
+    fn describe(&mut self, numbers: &[usize]) -> Vec<Description> {
+        let opened = numbers.iter().map(|number| self.open(*number));
+        opened.map(|founder| founder.description()).collect()
+    }
+
+    /// Cuts a founder's power, and lets it hear the others once. Gives its lineage if it starts.
+    fn step(&mut self, number: usize, running: &[usize]) -> Result<u64, String> {
+        self.disks[number].power_loss(self.entropy);
+        let heard = Heard {
+            contacts: self.describe(running),
+            diallers: Vec::new(),
+            complete: true,
+        };
+        match self.open(number).step(&heard, self.entropy + 1000).unwrap() {
+            Step::Ready(enrolled) => {
+                let disks = Disks::new(self.disks[number].disk()).unwrap();
+                let recovery = recover(disks, Tuning::default(), *enrolled).unwrap();
+                Ok(recovery.store.membership().lineage)
+            }
+            Step::Waiting(reason) => Err(reason),
+            Step::Unanswered(error) => panic!("{error}"),
+        }
+    }
+
+    fn rounds(&mut self, running: &[usize]) -> Vec<Result<u64, String>> {
+        let mut round = || running.iter().map(|n| self.step(*n, running)).collect();
+        [(); 4].map(|()| round()).into_iter().next_back().unwrap()
+    }
+}
+
+#[test]
+fn a_majority_founds_nothing_and_says_whom_it_awaits() {
+    for outcome in Founders::new().rounds(&[0, 1]) {
+        assert!(outcome.unwrap_err().ends_with("awaited: http://n2:2380"));
+    }
+}
+
+#[test]
+fn a_founder_wiped_at_any_step_leads_to_no_second_lineage() {
+    let all = [0, 1, 2];
+    for (steps, wiped) in (0..9).flat_map(|steps| all.map(|wiped| (steps, wiped))) {
+        let mut founders = Founders::new();
+        let mut outcomes: Vec<_> = (0..steps).map(|n| founders.step(n % 3, &all)).collect();
+        founders.disks[wiped] = MemDisk::new();
+        let last = founders.rounds(&all);
+        // The wiped one may have to wait for the others to elect a leader.
+        assert!(all.iter().all(|n| *n == wiped || last[*n].is_ok()));
+        outcomes.extend(last);
+        let mut lineages: Vec<_> = outcomes.into_iter().flatten().collect();
+        lineages.dedup();
+        assert_eq!(lineages.len(), 1, "{wiped} wiped after {steps} steps");
+    }
+}
+
+#[test]
+fn a_wiped_majority_founds_no_second_cluster() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    founders.disks[..2].fill_with(MemDisk::new);
+    assert!(founders.rounds(&[0, 1]).iter().all(Result::is_err));
+    assert!(founders.rounds(&[0, 1, 2])[..2].iter().all(Result::is_err));
+}
+
+fn incarnation(member: &Member) -> u64 {
+    let disks = Disks::new(member.disk.image().disk()).unwrap();
+    let enrolment = Enrolment::open(disks, &member.config, &member.tuning, 1);
+    enrolment.unwrap().description().incarnation.0
+}
+
+#[tokio::test]
+async fn a_copy_waits_for_the_originals_and_returns_as_a_new_incarnation_of_its_member() {
+    let mut cluster = Cluster::start(3).await;
+    let (id, before) = (cluster.node(2).id(), incarnation(&cluster.members[2]));
+    let copy = cluster.members[2].disk.noticed_copy();
+    cluster.members[1].stop().await;
+    put(cluster.node(0), "key").await;
+    for number in [0, 2] {
+        cluster.members[number].stop().await;
+    }
+    cluster.members[2].disk = copy;
+    cluster.members[1].start();
+    let starting = cluster.members[2].begin();
+    tokio::time::sleep(cluster.members[2].config.election_timeout * 5).await;
+    assert!(!starting.is_finished() && cluster.node(1).status().health.leader.is_none());
+
+    cluster.members[0].start();
+    cluster.members[2].node = Some(starting.join().unwrap().unwrap());
+    cluster.assert_holds("key", 1).await;
+    assert_ne!(incarnation(&cluster.members[2]), before);
+    assert_eq!(
+        (cluster.node(2).id(), cluster.node(0).members().len()),
+        (id, 3)
+    );
+}
+
+#[tokio::test]
+async fn a_cluster_moves_whole_to_new_disks() {
+    for size in [1, 3] {
+        let mut cluster = Cluster::start(size).await;
+        put(cluster.node(0), "key").await;
+        for member in &mut cluster.members {
+            member.stop().await;
+            member.disk = member.disk.noticed_copy();
+        }
+        cluster.start_all();
+        cluster.assert_holds("key", 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_log_of_another_cluster_or_member_is_refused_and_left_alone() {
+    let (mut ours, theirs) = (Cluster::start(3).await, Cluster::start(1).await);
+    ours.members[2].stop().await;
+    let member = &ours.members[2];
+    for (stranger, whose) in [
+        (&theirs.members[0], "cluster"),
+        (&ours.members[0], "member"),
+    ] {
+        let stranger = stranger.disk.image();
+        let before = stranger.files();
+        let disks = Disks {
+            data: member.disk.disk(),
+            log: stranger.disk().folder("log").unwrap(),
+        };
+        let error = Enrolment::open(disks, &member.config, &member.tuning, 1).err();
+        assert!(matches!(error, Some(StartError::Fatal(Fatal::ForeignLog(of))) if of == whose));
+        assert_eq!(stranger.files(), before);
+    }
+}
