@@ -1,6 +1,11 @@
 //! The peer port of a node that has not yet joined consensus.
 
-use std::{io, sync::Arc, thread::JoinHandle};
+use std::{
+    io,
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use tidewater_wire::Url;
@@ -16,6 +21,8 @@ use crate::machine::{Request, Response};
 
 /// Visitors heard at once, and members remembered. Each takes a thread.
 const MAX_VISITORS: usize = 32;
+/// How long a member that has stopped dialling is remembered, in case it is only restarting.
+const MEMORY: Duration = Duration::from_secs(20);
 
 /// Answers calls, and notes the members that try to open a link, until it is dropped.
 pub struct Lobby {
@@ -26,7 +33,7 @@ pub struct Lobby {
 struct Desk {
     credentials: Credentials,
     answer: Box<dyn Fn(Request) -> Response + Send + Sync>,
-    diallers: Mutex<Vec<Url>>,
+    diallers: Mutex<Vec<(Url, Instant)>>,
 }
 
 impl Lobby {
@@ -54,9 +61,11 @@ impl Lobby {
         })
     }
 
-    /// The URLs of those that have expected a member to be listening here.
+    /// The URLs of those that have lately expected a member to be listening here.
     pub fn diallers(&self) -> Vec<Url> {
-        self.desk.diallers.lock().clone()
+        let mut diallers = self.desk.diallers.lock();
+        diallers.retain(|(_, at)| at.elapsed() < MEMORY);
+        diallers.iter().map(|(url, _)| url.clone()).collect()
     }
 }
 
@@ -90,8 +99,9 @@ impl Desk {
                     }
                     Ok(Visitor::Dialler(url)) => {
                         let mut diallers = desk.diallers.lock();
-                        if diallers.len() < MAX_VISITORS && !diallers.contains(&url) {
-                            diallers.push(url);
+                        diallers.retain(|(known, _)| *known != url);
+                        if diallers.len() < MAX_VISITORS {
+                            diallers.push((url, Instant::now()));
                         }
                     }
                     Err(error) => tracing::debug!(%error, "turned a visitor away"),
