@@ -225,7 +225,14 @@ pub const ETCD_SNAPSHOT: Target = Target {
             data_dir: dir.path().join("data"),
             ..NodeConfig::default()
         };
-        tidewater_migrate::import(&snapshot, &config, &|_, _, _| true).is_ok()
+        tidewater_migrate::import(
+            &snapshot,
+            &config,
+            None,
+            std::time::UNIX_EPOCH,
+            &|_, _, _| true,
+        )
+        .is_ok()
     },
 };
 

@@ -10,25 +10,37 @@
 //!
 //! Numbers are big-endian. Replaying `key` in order rebuilds the keys, and from the compaction
 //! point on it is also the history. Members and alarms belong to the old cluster, and stay there.
+//!
+//! etcd may have gone on after the snapshot, if only by ending leases. So the revision then skips
+//! ahead of anything that a client can have seen, and a watch or a read that names a skipped
+//! revision fails as compacted. Those that name an imported one carry on.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tidewater_node::{Founding, NodeConfig};
 use tidewater_state::Builder;
+use tidewater_storage::Gap;
 use tidewater_wire::{LeaseId, Revision, authpb};
 
 use crate::{
     Error, Founded,
     bolt::{Database, Entry},
     derive, derive_number,
+    epoch::{self, revision_at},
     error::damaged,
     progress::{Meter, Progress, Stage},
     replay::replay_keys,
     source::{Kind, Source},
     write_state,
 };
+
+/// Most of a year of etcd's writes at 50,000 a second.
+const LEAST_SKIP: i64 = 1_000_000_000_000;
 
 #[derive(Message)]
 struct Lease {
@@ -39,15 +51,30 @@ struct Lease {
 }
 
 /// Makes `config.data_dir` from an etcd snapshot. Every lease starts again with its full TTL.
-pub fn import(path: &Path, config: &NodeConfig, progress: Progress) -> Result<Founded, Error> {
+///
+/// `epoch` is as for a restore. Members that share no time all skip by the same step, which a
+/// second import would take again.
+pub fn import(
+    path: &Path,
+    config: &NodeConfig,
+    epoch: Option<u64>,
+    now: SystemTime,
+    progress: Progress,
+) -> Result<Founded, Error> {
     let source = Source::open(path)?;
     if source.kind == Kind::Backup {
         return Err(Error::WrongKind(
             "this is a Tidewater backup: use `tidewater restore`",
         ));
     }
-    let founding = Founding::begin(config, derive_number("import", [&source.checksum[..]]))?;
-    let builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
+    let by_clock = revision_at(epoch::agreed(epoch, config, now)?.unwrap_or_default());
+    let recipe = [&source.checksum[..], &by_clock.0.to_le_bytes()];
+    let founding = Founding::begin(config, derive_number("import", recipe))?;
+    let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
+    let after = builder.revision();
+    let through = by_clock.max(Revision(after.0 + LEAST_SKIP));
+    builder.skip_to(through);
+    founding.add_history(Gap { after, through }, &[])?;
     write_state(founding, builder, Duration::ZERO, progress)
 }
 

@@ -1,11 +1,12 @@
 //! Making a data folder from a file: an etcd snapshot ([`import`]) or a backup ([`restore`]).
 //!
 //! Each member of the new cluster runs this by itself, on the same file. They must end up with
-//! the same state without talking, so nothing here draws a random number or puts the local clock
-//! into the result. Whatever shapes the state also goes into the cluster's id, so members that
+//! the same state without talking, so nothing here draws a random number, and only a lone member
+//! uses its own clock. Whatever shapes the state also goes into the cluster's id, so members that
 //! were given different files or options refuse each other instead of diverging.
 
 mod bolt;
+mod epoch;
 mod error;
 mod import;
 mod progress;

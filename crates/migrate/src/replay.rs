@@ -34,8 +34,16 @@ const BATCH_BYTES: u64 = 1 << 20;
 /// Batches or segments that may wait for the next stage.
 const QUEUED: usize = 4;
 
-/// Records, and how much of the file they took up.
-type Batch = (Vec<Record>, u64);
+/// What one entry of the bucket stands for.
+enum Step {
+    Change(Record),
+    /// `etcdutl snapshot restore --bump-revision` files an empty value under the new revision, and
+    /// no compaction removes it.
+    Bump(Revision),
+}
+
+/// Steps, and how much of the file they took up.
+type Batch = (Vec<Step>, u64);
 type Segment = (Gap, Vec<Change>);
 
 /// Changes before `compacted` go into no segment.
@@ -63,14 +71,14 @@ pub(crate) fn replay_keys(
 
 fn read(mut entries: Entries, batches: SyncSender<Batch>) -> Result<(), Error> {
     loop {
-        let (mut records, start) = (Vec::new(), entries.bytes_read());
+        let (mut steps, start) = (Vec::new(), entries.bytes_read());
         while entries.bytes_read() - start < BATCH_BYTES
             && let Some(entry) = entries.next()
         {
-            records.push(record(entry?)?);
+            steps.push(step(entry?)?);
         }
         let bytes = entries.bytes_read() - start;
-        if records.is_empty() || batches.send((records, bytes)).is_err() {
+        if steps.is_empty() || batches.send((steps, bytes)).is_err() {
             return Ok(());
         }
     }
@@ -87,8 +95,15 @@ fn build(
     let write = |span, changes| segments.send((span, changes)).map_err(|_| Error::Cancelled);
     let mut after = compacted.previous().max(builder.revision());
     let (mut segment, mut segment_bytes) = (Vec::new(), 0);
-    for (records, bytes) in batches {
-        for record in records {
+    for (steps, bytes) in batches {
+        for step in steps {
+            let record = match step {
+                Step::Change(record) => record,
+                Step::Bump(revision) => {
+                    builder.advance_to(revision);
+                    continue;
+                }
+            };
             let (revision, through) = (record.mod_revision(), builder.revision());
             if revision < through {
                 return Err(damaged(format!("revision {revision} follows {through}")));
@@ -113,13 +128,16 @@ fn build(
     write(Gap { after, through }, segment)
 }
 
-fn record(entry: Entry) -> Result<Record, Error> {
+fn step(entry: Entry) -> Result<Step, Error> {
     let is_deletion = match &entry.key[..] {
         [_, _, _, _, _, _, _, _, b'_', rest @ ..] if rest.len() == 8 => false,
         [_, _, _, _, _, _, _, _, b'_', rest @ .., b't'] if rest.len() == 8 => true,
         _ => return Err(damaged("a change is not filed under a revision")),
     };
     let revision = Revision(number(Some(entry.key))?);
+    if entry.value.is_empty() && !is_deletion {
+        return Ok(Step::Bump(revision));
+    }
     let kv = KeyValue::decode(entry.value)?;
     let is_consistent = is_deletion
         || kv.mod_revision == revision.0
@@ -132,10 +150,9 @@ fn record(entry: Entry) -> Result<Record, Error> {
         )));
     }
     if is_deletion {
-        return Ok(Record::tombstone(&kv.key, revision));
+        return Ok(Step::Change(Record::tombstone(&kv.key, revision)));
     }
     let (created, lease) = (Revision(kv.create_revision), LeaseId(kv.lease));
-    Ok(Record::new(
-        &kv.key, &kv.value, created, revision, kv.version, lease,
-    ))
+    let record = Record::new(&kv.key, &kv.value, created, revision, kv.version, lease);
+    Ok(Step::Change(record))
 }

@@ -3,43 +3,42 @@
 //! A backup knows nothing of the *lost period*, between its making and the end of its cluster.
 //! Clients still hold revisions, tokens and locks from then. So:
 //!
-//! - **The revision jumps to the time of the restore, in microseconds since 1970.** No cluster
-//!   sustains a million revisions a second, so that is past anything it reached. A fixed step
-//!   would not do: restoring one backup twice would hand out the same revisions twice.
+//! - **The revision jumps to the [time of the restore](crate::epoch).** A fixed step would not
+//!   do: restoring one backup twice would hand out the same revisions twice.
 //! - **Everything before the jump is compacted**, so an old watch fails instead of missing changes.
 //! - **Every lease gets a new id.** Otherwise a client that took a lock in the lost period, under
 //!   an older lease, would renew happily for ever while someone else held its lock. Now it hears
-//!   that its lease is gone, and the leased keys expire after one full TTL.
-//! - **Nothing is granted for a while**, until holders that cannot be told have timed out.
+//!   that its lease is gone.
+//! - **Every leased key is created again**, after the jump. Its old create revision may be the
+//!   token of a lock that was released in the lost period, and must not match again.
+//! - **Nothing is granted for a while**, until holders that cannot be told have timed out. The
+//!   leased keys stay for one TTL beyond that, so that their owners have time to replace them.
 
 use std::{
     collections::BTreeMap,
     path::Path,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use tidewater_node::{BackupContents, Founding, NodeConfig, read_backup};
 use tidewater_state::{Builder, Record, State};
 use tidewater_storage::Gap;
-use tidewater_wire::{ClusterId, KeyRange, LeaseId, Revision};
+use tidewater_wire::{ClusterId, KeyRange, LeaseId};
 
 use crate::{
     Contents, Error, Founded, derive_number,
+    epoch::{self, revision_at, since_1970},
     progress::{Progress, Stage},
     source::{Kind, Source},
     write_state,
 };
 
-const REVISIONS_PER_SECOND: u64 = 1_000_000;
 /// The lost period may have had longer leases than the backup. This is the TTL that etcd's
 /// clients give their sessions by default.
 const LEAST_HOLD: Duration = Duration::from_secs(60);
 /// Leases longer than this are more likely to time data out than to hold locks.
 const LONGEST_UNASKED_HOLD: Duration = Duration::from_mins(10);
-/// An epoch older than this was probably left over from an earlier restore.
-const EPOCH_LIFE: Duration = Duration::from_hours(6);
-const CLOCK_SKEW: Duration = Duration::from_mins(5);
 
 /// What the operator decides. It must be the same on every member.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,9 +78,16 @@ pub fn restore(
     progress: Progress,
 ) -> Result<Founded, Error> {
     let source = open(path)?;
-    let epoch = options.epoch(config, now)?;
+    let epoch = epoch::agreed(options.epoch, config, now)?.ok_or_else(|| {
+        Error::Unsafe(format!(
+            "the members must agree on when the restore began: \
+             stop the old cluster, then add `--epoch {}` on every one of them",
+            since_1970(now).as_secs() + 1
+        ))
+    })?;
+    let jump = revision_at(epoch);
     let recipe = format!(
-        "{epoch} {:?} {}",
+        "{jump} {:?} {}",
         options.hold_grants, options.keep_lease_ids
     );
     let lineage = derive_number("restore", [&source.checksum, recipe.as_bytes()]);
@@ -90,44 +96,33 @@ pub fn restore(
         state, taken_at, ..
     } = load(&source, progress)?;
 
-    let jump = Revision((epoch * REVISIONS_PER_SECOND).cast_signed());
-    if jump <= state.revision() || epoch < seconds(taken_at) {
+    if jump <= state.revision() || epoch < since_1970(taken_at) {
         return Err(Error::Unsafe(format!(
-            "the epoch {epoch} is earlier than the backup, so revisions could be reused: \
-             check this machine's clock"
+            "the epoch {} is earlier than the backup, so revisions could be reused: \
+             check this machine's clock",
+            epoch.as_secs()
         )));
     }
     let mut builder = Builder::from(state.clone());
     let hold = options.hold(Duration::from_secs(builder.longest_ttl().unsigned_abs()))?;
-    if !options.keep_lease_ids {
-        rename_leases(&state, lineage, &mut builder);
+    builder.advance_to(jump);
+    if options.keep_lease_ids {
+        recreate_leased_keys(&state, &mut builder, |id| id);
+    } else {
+        let leases = recreate_leased_keys(&state, &mut builder, |id| renamed(id, lineage));
+        // Leases without keys are left out, since nobody could learn their new ids.
+        builder.set_leases(leases);
     }
     drop(state);
-    builder.compact_to(jump);
-    let (after, through) = (jump.previous(), jump);
+    // One more, at which nothing changed, so that a watch from there misses nothing.
+    let through = builder.revision().next();
+    builder.compact_to(through);
+    let after = through.previous();
     founding.add_history(Gap { after, through }, &[])?;
     write_state(founding, builder, hold, progress)
 }
 
 impl RestoreOptions {
-    fn epoch(&self, config: &NodeConfig, now: SystemTime) -> Result<u64, Error> {
-        // Rounded up, so that it is later than everything that happened before now.
-        let now = seconds(now) + 1;
-        let fresh = now.saturating_sub(EPOCH_LIFE.as_secs())..=now + CLOCK_SKEW.as_secs();
-        match self.epoch {
-            Some(epoch) if fresh.contains(&epoch) => Ok(epoch),
-            None if config.initial_cluster.len() <= 1 => Ok(now),
-            Some(epoch) => Err(Error::Unsafe(format!(
-                "--epoch {epoch} is not the time of this restore, so revisions could be reused. \
-                 By this machine's clock it is {now}"
-            ))),
-            None => Err(Error::Unsafe(format!(
-                "the members must agree on when the restore began: \
-                 stop the old cluster, then add `--epoch {now}` on every one of them"
-            ))),
-        }
-    }
-
     fn hold(&self, longest_ttl: Duration) -> Result<Duration, Error> {
         match self.hold_grants {
             Some(hold) => Ok(hold),
@@ -139,12 +134,6 @@ impl RestoreOptions {
             ))),
         }
     }
-}
-
-fn seconds(time: SystemTime) -> u64 {
-    time.duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_secs()
 }
 
 fn open(path: &Path) -> Result<Source, Error> {
@@ -161,26 +150,32 @@ fn load(source: &Source, progress: Progress) -> Result<BackupContents, Error> {
     Ok(read_backup(source.reader(Stage::Reading, progress)?)?)
 }
 
-/// Leases without keys are left out, since nobody could learn their new ids.
-fn rename_leases(state: &State, lineage: u64, builder: &mut Builder) {
+/// Gives each leased key a new revision, in the order of their creation, which is the order of a
+/// lock's queue. Returns the leases that they now name, with their TTLs.
+fn recreate_leased_keys(
+    state: &State,
+    builder: &mut Builder,
+    new_id: impl Fn(LeaseId) -> LeaseId,
+) -> BTreeMap<LeaseId, i64> {
+    let every_key = state.records(&KeyRange::From(Bytes::new()));
+    let mut leased: Vec<_> = every_key
+        .filter_map(|record| Some((record, state.lease_ttl(record.lease())?)))
+        .collect();
+    leased.sort_by_key(|(record, _)| record.create_revision());
     let mut leases = BTreeMap::new();
-    let every_key = KeyRange::From(Bytes::new());
-    for record in state.records(&every_key) {
-        let Some(ttl) = state.lease_ttl(record.lease()) else {
-            continue;
-        };
-        let inputs = [lineage.to_le_bytes(), record.lease().0.to_le_bytes()];
-        let number = derive_number("lease", inputs.iter().map(|input| &input[..]));
-        let id = LeaseId((number >> 1).max(1).cast_signed());
-        leases.insert(id, ttl);
-        builder.replay(Record::new(
-            record.key(),
-            record.value(),
-            record.create_revision(),
-            record.mod_revision(),
-            record.version(),
-            id,
-        ));
+    for together in leased.chunk_by(|a, b| a.0.create_revision() == b.0.create_revision()) {
+        let revision = builder.revision().next();
+        for &(record, ttl) in together {
+            let (key, value, id) = (record.key(), record.value(), new_id(record.lease()));
+            builder.replay(Record::new(key, value, revision, revision, 1, id));
+            leases.insert(id, ttl);
+        }
     }
-    builder.set_leases(leases);
+    leases
+}
+
+fn renamed(id: LeaseId, lineage: u64) -> LeaseId {
+    let inputs = [lineage.to_le_bytes(), id.0.to_le_bytes()];
+    let number = derive_number("lease", inputs.iter().map(|input| &input[..]));
+    LeaseId((number >> 1).max(1).cast_signed())
 }

@@ -42,7 +42,13 @@ impl Attempt {
     }
 
     fn import(&self) -> Result<Founded, Error> {
-        self.tidy_if_failed(import(&self.file, &self.config, &|_, _, _| true))
+        self.tidy_if_failed(import(
+            &self.file,
+            &self.config,
+            None,
+            at(NOW),
+            &|_, _, _| true,
+        ))
     }
 
     fn restore(&self, options: RestoreOptions, now: u64) -> Result<Founded, Error> {
@@ -159,7 +165,11 @@ fn a_backup_of_a_newer_format_is_refused() {
 fn a_folder_in_use_is_left_alone_and_an_empty_one_will_do() {
     let attempt = Attempt::new(SNAPSHOT);
     let folder = &attempt.config.data_dir;
-    let run = || import(&attempt.file, &attempt.config, &|_, _, _| true);
+    let run = || {
+        import(&attempt.file, &attempt.config, None, at(NOW), &|_, _, _| {
+            true
+        })
+    };
     fs::create_dir_all(folder.join("lost+found")).unwrap();
     fs::write(folder.join("notes"), "mine").unwrap();
     assert!(matches!(run(), Err(Error::Folder(StartError::NotEmpty(_)))));
@@ -181,10 +191,16 @@ fn a_folder_in_use_is_left_alone_and_an_empty_one_will_do() {
 #[test]
 fn cancelling_at_the_last_stage_leaves_nothing() {
     let (attempt, reached) = (Attempt::new(SNAPSHOT), Cell::new(false));
-    let outcome = import(&attempt.file, &attempt.config, &|stage, _, _| {
-        reached.set(stage == Stage::Writing);
-        !reached.get()
-    });
+    let outcome = import(
+        &attempt.file,
+        &attempt.config,
+        None,
+        at(NOW),
+        &|stage, _, _| {
+            reached.set(stage == Stage::Writing);
+            !reached.get()
+        },
+    );
     assert!(reached.get());
     assert!(matches!(
         attempt.tidy_if_failed(outcome),
@@ -211,6 +227,30 @@ fn restoring_one_backup_again_jumps_further_and_makes_another_cluster() {
 }
 
 #[test]
+fn importing_one_snapshot_again_skips_further() {
+    let run = |members, epoch, now| {
+        let mut attempt = Attempt::new(SNAPSHOT);
+        let config = &mut attempt.config;
+        config.initial_cluster = vec![(config.name.clone(), config.advertise_peer_urls.clone())];
+        let other = |n| (format!("n{n}"), vec![format!("http://127.0.0.{n}:2380")]);
+        config.initial_cluster.extend((2..=members).map(other));
+        let founded = import(
+            &attempt.file,
+            &attempt.config,
+            epoch,
+            at(now),
+            &|_, _, _| true,
+        );
+        founded.unwrap().contents.revision.0
+    };
+    assert_eq!(run(1, None, NOW + 10) - run(1, None, NOW), 10_000_000);
+    assert_eq!(run(3, None, NOW), 1_000_000_000_074);
+    assert_eq!(run(3, None, NOW + 10), 1_000_000_000_074);
+    assert_eq!(run(3, Some(NOW), NOW + 10), run(1, None, NOW));
+    assert_eq!(run(1, None, 0), 1_000_000_000_074, "a clock that was reset");
+}
+
+#[test]
 fn a_restore_that_could_reuse_revisions_or_block_for_hours_is_refused() {
     let refused = |attempt: Attempt, epoch, now, cause: &str| {
         let options = RestoreOptions {
@@ -222,13 +262,8 @@ fn a_restore_that_could_reuse_revisions_or_block_for_hours_is_refused() {
     };
     let short = || Attempt::new(&backup(10));
     refused(short(), None, 5, "clock");
-    refused(
-        short(),
-        Some(NOW),
-        NOW + 86_400,
-        "not the time of this restore",
-    );
-    refused(short(), Some(u64::MAX), NOW, "not the time of this restore");
+    refused(short(), Some(NOW), NOW + 86_400, "not the present time");
+    refused(short(), Some(u64::MAX), NOW, "not the present time");
     refused(Attempt::new(&backup(86_400)), None, NOW, "--hold-grants");
     let mut pair = short();
     pair.config.initial_cluster = vec![Default::default(); 2];

@@ -33,6 +33,11 @@ pub struct FoundArgs {
     member: Member,
     /// The same file on every member
     file: PathBuf,
+    /// When the work began, as `date +%s` prints it. The same on every member; revisions continue
+    /// from it. A restore needs it, and so does an import that is not the first. A cluster of one
+    /// never does
+    #[arg(long, value_name = "SECONDS")]
+    epoch: Option<u64>,
     #[command(flatten)]
     format: Format,
 }
@@ -48,10 +53,6 @@ struct Member {
 pub struct RestoreArgs {
     #[command(flatten)]
     found: FoundArgs,
-    /// When the restore began, as `date +%s` prints it. The same on every member; revisions
-    /// continue from it. A cluster of one does not need it
-    #[arg(long, value_name = "SECONDS")]
-    epoch: Option<u64>,
     /// Grant no lease or lock for this long [default: the backup's longest TTL, at least 60s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     hold_grants: Option<Duration>,
@@ -66,16 +67,17 @@ fn hide_unless_shown(arg: Arg) -> Arg {
 }
 
 pub async fn import(args: FoundArgs) -> anyhow::Result<ExitCode> {
-    let file = args.file.clone();
-    let job =
-        move |config: &_, progress: Progress| tidewater_migrate::import(&file, config, progress);
+    let (file, epoch) = (args.file.clone(), args.epoch);
+    let job = move |config: &_, progress: Progress| {
+        tidewater_migrate::import(&file, config, epoch, SystemTime::now(), progress)
+    };
     args.found("import", job).await
 }
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let file = args.found.file.clone();
     let options = RestoreOptions {
-        epoch: args.epoch,
+        epoch: args.found.epoch,
         hold_grants: args.hold_grants,
         keep_lease_ids: args.keep_lease_ids,
     };

@@ -16,7 +16,8 @@ fn with_recorded_folder() -> TestCluster {
     cluster
 }
 
-async fn holds_the_recorded_keys(cluster: &TestCluster) {
+/// `leased_at` is the revision that wrote the one leased key.
+async fn holds_the_recorded_keys(cluster: &TestCluster, leased_at: i64) {
     let root = logged_in(cluster, "root", "secret");
     let entries = root.list(prefix("")).await.unwrap().entries;
     let seen: Vec<_> = entries
@@ -25,7 +26,10 @@ async fn holds_the_recorded_keys(cluster: &TestCluster) {
         .collect();
     assert_eq!(
         seen,
-        [(&b"colour"[..], &b"blue"[..], 7), (b"leased", b"value", 6)]
+        [
+            (&b"colour"[..], &b"blue"[..], 7),
+            (b"leased", b"value", leased_at)
+        ]
     );
     assert_eq!(granted_ttl(&root, entries[1].lease).await, 600);
     assert!(cluster.client().get("colour").await.is_err());
@@ -35,7 +39,7 @@ async fn holds_the_recorded_keys(cluster: &TestCluster) {
 async fn a_data_folder_in_format_1_opens_with_its_history() {
     let mut cluster = with_recorded_folder();
     cluster.start_all().await;
-    holds_the_recorded_keys(&cluster).await;
+    holds_the_recorded_keys(&cluster, 6).await;
     let root = logged_in(&cluster, "root", "secret");
     let mut watch = root.watch(prefix(""), from(Revision(3))).await.unwrap();
     assert_eq!(
@@ -53,9 +57,9 @@ async fn a_data_folder_in_format_1_opens_with_its_history() {
 #[tokio::test]
 async fn a_backup_in_format_1_restores() {
     let mut cluster = TestCluster::stopped(spec(1));
-    found(&cluster, &["restore", BACKUP]);
+    let report = found(&cluster, &["restore", BACKUP]);
     cluster.start_all().await;
-    holds_the_recorded_keys(&cluster).await;
+    holds_the_recorded_keys(&cluster, report["revision"].as_i64().unwrap() - 1).await;
 }
 
 #[tokio::test]

@@ -8,7 +8,9 @@ use std::{
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
-use tidewater_client::{Error, Event, KeyValue, Operation, Revision, Txn, wire::errors};
+use tidewater_client::{
+    Condition, Error, Event, KeyRange, KeyValue, Operation, Revision, Txn, wire::errors,
+};
 
 use crate::{shortcuts::*, support::*};
 
@@ -44,14 +46,22 @@ fn key_value(object: &Value) -> KeyValue {
     }
 }
 
+fn revision_in(report: &Value) -> Revision {
+    Revision(report["revision"].as_i64().unwrap())
+}
+
+/// Backs the cluster up, and returns the file.
+fn back_up(cluster: &TestCluster) -> String {
+    let file = cluster.dir().join("backup").display().to_string();
+    cluster.run(&["backup", &file]);
+    file
+}
+
 async fn answers_as_etcd_did(version: &str, voters: usize) {
     let mut cluster = TestCluster::stopped(spec(voters));
     let snapshot = fixture(format!("{version}.db"));
     let report = found(&cluster, &["import", snapshot.to_str().unwrap()]);
-    assert_eq!(
-        (&report["revision"], &report["leases"]),
-        (&74.into(), &2.into())
-    );
+    assert_eq!(report["leases"], 2);
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
 
@@ -97,8 +107,9 @@ async fn answers_as_etcd_did(version: &str, voters: usize) {
 
     let holder = root.contenders("locks/report").await.unwrap().remove(0);
     assert_eq!(granted_ttl(&root, holder.lease).await, 600);
-    assert_eq!(root.put("next", "v").await, Ok(Revision(75)));
-    assert_eq!(next_revisions(&mut watch, 1).await, [Revision(75)]);
+    let next = revision_in(&report).next();
+    assert_eq!(root.put("next", "v").await, Ok(next));
+    assert_eq!(next_revisions(&mut watch, 1).await, [next]);
 
     let reader = logged_in(&cluster, "reader", "password");
     assert!(reader.get("app/old").await.unwrap().is_some());
@@ -126,6 +137,41 @@ async fn an_import_answers_as_etcd_did() {
         answers_as_etcd_did("3.5", 1),
         answers_as_etcd_did("3.6", 1),
         answers_as_etcd_did("3.7", 3),
+    );
+}
+
+#[tokio::test]
+async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    let snapshot = fixture("3.7.db".into());
+    let report = found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    cluster.start_all().await;
+    let root = logged_in(&cluster, "root", "secret");
+    let (saved, seen) = (Revision(74), Revision(104));
+    let mut exact = root.watch(prefix(""), from(saved.next())).await.unwrap();
+    let put = root.put("watched", "v").await.unwrap();
+    assert!(put > seen);
+    assert_eq!(next_revisions(&mut exact, 1).await, [put]);
+
+    let lost = Error::Compacted {
+        oldest: Some(revision_in(&report)),
+    };
+    let page = root.scan(prefix(""), Some(seen)).next_page().await;
+    assert_eq!(page.unwrap_err(), lost);
+}
+
+#[tokio::test]
+async fn an_etcd_that_was_restored_with_a_revision_bump_imports() {
+    let mut cluster = TestCluster::stopped(spec(1));
+    let snapshot = fixture("bumped.db".into());
+    found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    cluster.start_all().await;
+    let root = logged_in(&cluster, "root", "secret");
+    let mut scan = root.scan(prefix(""), Some(Revision(1_000_000_075)));
+    let expected = recorded("bumped", "keys", "kvs");
+    assert_eq!(
+        scan.next_page().await.unwrap().unwrap().entries,
+        expected.iter().map(key_value).collect::<Vec<_>>()
     );
 }
 
@@ -216,14 +262,68 @@ async fn a_restore_reuses_no_revision_token_or_lease() {
 }
 
 #[tokio::test]
+async fn a_restore_revives_no_token_and_keeps_each_queue_in_order() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let ended = session.lock("l").await.unwrap();
+    // Waiters whose keys sort against the order in which they came.
+    for waiter in ["l/z", "l/y"] {
+        session.put(waiter, "").await.unwrap();
+    }
+    let file = back_up(&cluster);
+    let fence = ended.fence().clone();
+    ended.release().await.unwrap();
+    let last = client.put("forgotten", "").await.unwrap();
+
+    for flags in [&[][..], &["--keep-lease-ids"]] {
+        let mut restored = TestCluster::stopped(spec(1));
+        found(&restored, &[&["restore", &file], flags].concat());
+        restored.start_all().await;
+        let client = restored.client();
+        let late = Txn::new().then(Operation::put("k", "stale"));
+        assert_eq!(client.guarded(&fence, late).await, Err(Error::Fenced));
+        let queue = client.contenders("l").await.unwrap();
+        let keys: Vec<_> = queue.iter().map(|kv| &kv.key[..]).collect();
+        assert_eq!(keys, [&fence.key[..], b"l/z", b"l/y"]);
+        assert!(queue[0].create_revision > last.0);
+        if flags.is_empty() {
+            // As etcd's `Mutex.Lock` asks, which takes the key that it finds for its own.
+            let lock_again = Txn::new()
+                .when(Condition::absent(fence.key.clone()))
+                .then(Operation::put_leased(fence.key.clone(), "", session.id()))
+                .otherwise(Operation::get(KeyRange::Key(fence.key.clone())));
+            let refusal = client.txn(lock_again).await.unwrap_err();
+            assert!(refusal.is(&errors::LEASE_NOT_FOUND), "{refusal}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_healthy_instance_stays_listed_through_a_restore() {
+    let mut cluster = TestCluster::start(1).await;
+    let (client, ttl) = (cluster.client(), Duration::from_secs(6));
+    let mut instance = client.register("s", "i", "v", ttl).await.unwrap();
+    let file = back_up(&cluster);
+    cluster.wipe(0).unwrap();
+    let report = found(&cluster, &["restore", &file, "--hold-grants=8s"]);
+    cluster.start_all().await;
+    let session = soon(instance.renewed()).await.unwrap();
+    let listed = client.get(instance.key().clone()).await.unwrap().unwrap();
+    assert_eq!(listed.lease, session.id().0);
+    assert!(
+        listed.create_revision <= revision_in(&report).0,
+        "it was deleted meanwhile"
+    );
+}
+
+#[tokio::test]
 async fn a_restored_cluster_says_why_it_grants_nothing() {
     let mut cluster = TestCluster::start(1).await;
     assert!(!cluster.run(&["status"]).contains("restored"));
-    let path = cluster.dir().join("backup");
-    let file = path.to_str().unwrap();
-    cluster.run(&["backup", file]);
+    let file = back_up(&cluster);
     cluster.wipe(0).unwrap();
-    found(&cluster, &["restore", file, "--hold-grants=1h"]);
+    found(&cluster, &["restore", &file, "--hold-grants=1h"]);
     cluster.start_all().await;
     let status = cluster.run(&["status"]);
     assert!(status.contains("grants no lease or lock for 3"), "{status}");
@@ -247,7 +347,7 @@ fn an_import_shows_its_progress_apart_from_its_result() {
         assert!(progress.contains(stage), "{progress}");
     }
     let result = json_lines(str::from_utf8(&output.stdout).unwrap());
-    assert_eq!(result[0]["revision"], 74);
+    assert_eq!(result[0]["leases"], 2);
 }
 
 #[tokio::test]
