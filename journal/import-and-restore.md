@@ -2,7 +2,9 @@
 
 ## Every member builds its folder alone
 
-As with etcd, the operator runs the command once on each member. So the result may depend on nothing local. The token-signing secret, the new lease ids and the cluster id are all derived from the file and the options, and members that were given different ones refuse each other instead of diverging.
+As with etcd, the operator runs the command once on each member. So the result may depend on nothing local. The restored leases' new ids and the cluster id are derived from the file and the options, and members that were given different ones refuse each other instead of diverging.
+
+At first the token-signing secret and the ids of later leases were derived too. Both were wrong. Whoever had held the file could sign as root for good, a staging copy's tokens opened production, and two imports of one snapshot gave two clients the same lease and so the same lock. Mixing in the epoch would have mended the ids but not the secret, which must follow from nothing that an operator keeps. So both come from random bytes in the lineage's first log entry, and backups leave the secret out. A cluster of format 1 has no such entry and keeps what it has, which is why a rolling upgrade applies nothing differently.
 
 ## How far should a restore jump?
 
@@ -20,11 +22,59 @@ The price is one required flag for clusters of more than one, and revisions that
 
 The plan was to refuse new grants until holders from the lost period have lapsed. But a holder lapses only if its lease is unknown. A client whose *session* is older than the backup and whose *lock* is newer renews happily against the restored cluster, while its key does not exist and someone else gets the lock. The reverse happens too: a lock released after the backup comes back under a live session, and is never released again.
 
-Dropping all leases would fix both, and would delete data that merely has a TTL. So every lease gets a new id: old sessions hear that they are lost, and their keys last one more TTL.
+Dropping all leases would fix both, and would delete data that merely has a TTL. So every lease gets a new id: old sessions hear that they are lost.
+
+## Restored keys: discovery against fencing
+
+Two faults pulled in opposite directions. Restored leases of 10 s ran out while grants were held for 60 s, so every healthy instance was unlisted for 50 s. And a restored lock key kept its create revision, so a token that had ended after the backup passed its fence again: an observer saw tokens 2, 4, 2. Keeping keys longer would have widened that from one TTL to 70 s.
+
+| Option | Outcome |
+|---|---|
+| Drop keys that look like a lock's, `NAME/<lease>` | Many registries name instances in just that way. |
+| Keep lease ids, so that instances simply renew | The two faults of the section above. |
+| Grant leases during the hold, and refuse only new leased keys | Helps only an instance whose key has a fixed name, and a client may ask for its old lease id. |
+| **Create every leased key again after the jump, and start its TTL when the hold ends** | Chosen. No old token matches, queues keep their order, and an instance has a whole TTL to return. |
+
+The price: a lock that was held in the backup is free after the hold plus its TTL, 70 s and not 60 s for a lease of 10 s, and a dead instance is listed for as long.
+
+| Holder | Its token | Its belief that it holds |
+|---|---|---|
+| From before the backup | Matches nothing | Ends at its next renewal, or its own TTL, which the hold covers |
+| From after it | Matches nothing, and is below every new one | The same, if its TTL is within the hold |
+| From before, asking again before it has heard | | etcd's `Mutex` puts its key if absent and otherwise reads it, so it would find the restored key and take it for a grant, in the hold. That transaction is refused with "lease not found" |
+
+One case is left. An etcd `Mutex` waiter whose one read is in flight across the whole restore finds nobody with a lower create revision, and decides by itself that it has won. Its session has ended and its fenced writes fail.
+
+## How far should an import jump?
+
+It did not jump, so that watches could resume. But etcd goes on after a snapshot, if only by ending leases. With a snapshot at 466 and 30 more puts, clients resumed from 497 and silently missed the next 30 changes.
+
+| Option | Outcome |
+|---|---|
+| Refuse a watch from a future revision | Works until the new cluster reaches 497. |
+| Jump and compact, as a restore does | Every watcher and lock waiter fails, even in a clean move, and history is lost. |
+| Jump, and keep history | The watcher gets the new events, but keeps 30 changes that no longer exist. |
+| **The same, and fail whatever names a skipped revision** | Chosen. Exactly those clients that saw lost changes list again. It costs two numbers in the state. |
+
+The step is 10¹², most of a year of etcd at 50,000 writes a second; etcd's customary 10⁹ is under six hours. A second import would take the same step, so the jump goes to the clock whenever the members share one: always for a lone member, and otherwise with `--epoch`. Requiring that flag would have broken every script for the first import, which does not need it.
+
+The first try hung a wiped member: it fetched history 200,000 revisions at a time, so the empty stretch would have taken five million calls. A node now fills that stretch from its own state. Retention by count had to learn to leave it out too.
+
+## What cannot be prevented
+
+| Limit | Why |
+|---|---|
+| A write to etcd after its snapshot is lost, and a lock taken or released by it is not reported to its session | The file does not hold it. Ending all sessions would tell them, and is what an import exists to avoid. |
+| Several members that import again without `--epoch`, or restore again with the same one, reuse revisions | Folders made apart from the same file and flags must be equal. The first leader could jump to its own clock, but one clock that is years fast would then put the revision beyond every later restore, with no operator to refuse. Lease ids and login tokens differ all the same. |
+| A lease longer than the hold, granted after the backup, can overlap a new holder in work that is not fenced | Nothing in the backup knows of it. A hold for the longest possible TTL would last 285 years, and capping TTLs would refuse what etcd grants. |
+| A survivor may lack the last writes | With a majority of disks gone they may be on none that is left. One that knows it has lost entries is refused. |
+| Any holder of a peer certificate can attach a replica and read everything | That certificate is the credential. Listing replicas in the log would add no check that revocation and `--peer-cert-allowed-cn` do not give, and would make each replica's start a write. |
 
 ## A lost majority
 
 At first the only recovery was the last backup. etcd's operators have `--force-new-cluster`, and a survivor's disk is hours newer than any backup. Rather than a second way to found a cluster, `backup --from-data-dir` turns a stopped folder into a backup, which then gets the protections above. It applies the whole log and not just what the node knew to be committed, since a follower learns of a commit after the client does.
+
+The manual first said to restore the survivor with the highest revision. A deposed leader with 100 puts that never committed then beat a follower with 50 that had: 106 against 57. The order must be Raft's own, last term and then index, so format 2 of a backup records both.
 
 ## Reading bbolt
 

@@ -4,12 +4,12 @@ use std::sync::LazyLock;
 
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
-use tidewater_node::{Backup, NodeConfig, read_backup};
+use tidewater_node::{Backup, NodeConfig, machine::Image, read_backup};
 use tidewater_state::Change;
 use tidewater_storage::{
     Checkpoints, Entry, Gap, History, HistoryOptions, Log, LogOptions, MemDisk, Query,
 };
-use tidewater_wire::{ClusterId, KeyRange, LogIndex, Revision, Term};
+use tidewater_wire::{KeyRange, LogIndex, Revision, Term};
 
 use crate::{Target, state::sample_state};
 
@@ -205,8 +205,9 @@ pub const HISTORY_TRANSFER: Target = Target {
 pub const BACKUP: Target = Target {
     name: "backup",
     samples: || {
+        let (point, state) = (Default::default(), sample_state().0);
         vec![
-            Backup::new(sample_state().0, ClusterId(1), std::time::UNIX_EPOCH)
+            Backup::new(Image { point, state }, std::time::UNIX_EPOCH)
                 .flatten()
                 .collect(),
         ]

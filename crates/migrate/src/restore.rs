@@ -21,10 +21,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_node::{BackupContents, Founding, NodeConfig, read_backup};
+use tidewater_node::{BackupContents, BackupHeader, Founding, NodeConfig, read_backup};
 use tidewater_state::{Builder, Record, State};
 use tidewater_storage::Gap;
-use tidewater_wire::{ClusterId, KeyRange, LeaseId};
+use tidewater_wire::{KeyRange, LeaseId};
 
 use crate::{
     Contents, Error, Founded, derive_number,
@@ -54,8 +54,7 @@ pub struct RestoreOptions {
 /// A backup that was read to its end and found sound.
 #[derive(Clone, Copy, Debug)]
 pub struct Verified {
-    pub cluster: ClusterId,
-    pub taken_at: SystemTime,
+    pub header: BackupHeader,
     pub contents: Contents,
 }
 
@@ -63,8 +62,7 @@ pub struct Verified {
 pub fn verify(path: &Path, progress: Progress) -> Result<Verified, Error> {
     let backup = load(&open(path)?, progress)?;
     Ok(Verified {
-        cluster: backup.cluster,
-        taken_at: backup.taken_at,
+        header: backup.header,
         contents: Contents::of(&backup.state),
     })
 }
@@ -92,11 +90,9 @@ pub fn restore(
     );
     let lineage = derive_number("restore", [&source.checksum, recipe.as_bytes()]);
     let founding = Founding::begin(config, lineage)?;
-    let BackupContents {
-        state, taken_at, ..
-    } = load(&source, progress)?;
+    let BackupContents { header, state } = load(&source, progress)?;
 
-    if jump <= state.revision() || epoch < since_1970(taken_at) {
+    if jump <= state.revision() || epoch < since_1970(header.taken_at) {
         return Err(Error::Unsafe(format!(
             "the epoch {} is earlier than the backup, so revisions could be reused: \
              check this machine's clock",

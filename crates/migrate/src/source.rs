@@ -10,7 +10,7 @@ use std::{
 };
 
 use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
-use tidewater_node::BACKUP_MAGIC;
+use tidewater_node::{BACKUP_MAGIC, BackupHeader};
 
 use crate::{
     Error, bolt,
@@ -35,9 +35,14 @@ pub(crate) enum Kind {
     Backup,
 }
 
-/// Checks a snapshot or a backup against its own checksum.
-pub fn check_download(path: &Path, progress: Progress) -> Result<(), Error> {
-    Source::open(path)?.check(progress)
+/// Checks a snapshot or a backup against its own checksum. Returns a backup's header.
+pub fn check_download(path: &Path, progress: Progress) -> Result<Option<BackupHeader>, Error> {
+    let source = Source::open(path)?;
+    source.check(progress)?;
+    Ok(match source.kind {
+        Kind::Backup => Some(BackupHeader::read(File::open(path)?)?),
+        Kind::Snapshot => None,
+    })
 }
 
 impl Source {

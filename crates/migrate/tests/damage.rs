@@ -11,9 +11,9 @@ use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use proptest::prelude::*;
 use tempfile::TempDir;
 use tidewater_migrate::{Error, Founded, RestoreOptions, Stage, import, restore, verify};
-use tidewater_node::{Backup, BackupError, NodeConfig, StartError};
+use tidewater_node::{Backup, BackupError, NodeConfig, StartError, machine::Image};
 use tidewater_state::{Builder, Record};
-use tidewater_wire::{ClusterId, LeaseId, Revision};
+use tidewater_wire::{LeaseId, Revision};
 
 const SNAPSHOT: &[u8] = include_bytes!("data/etcd/3.7.db");
 const NOW: u64 = 1_800_000_000;
@@ -87,9 +87,12 @@ fn backup(ttl: i64) -> Vec<u8> {
         LeaseId(7),
     ));
     builder.set_leases([(LeaseId(7), ttl)]);
-    Backup::new(builder.finish(1), ClusterId(1), at(NOW - 60))
-        .flatten()
-        .collect()
+    let (point, state) = (Default::default(), builder.finish(1));
+    let backup = Backup::new(Image { point, state }, at(NOW - 60));
+    let size = backup.size();
+    let bytes: Vec<_> = backup.flatten().collect();
+    assert_eq!(bytes.len() as u64, size);
+    bytes
 }
 
 fn with_fresh_checksum(mut file: Vec<u8>) -> Vec<u8> {
@@ -153,11 +156,11 @@ fn every_flipped_byte_of_a_backup_is_noticed() {
 #[test]
 fn a_backup_of_a_newer_format_is_refused() {
     let mut newer = backup(10);
-    newer[tidewater_node::BACKUP_MAGIC.len()] = 2;
+    newer[tidewater_node::BACKUP_MAGIC.len()] = 3;
     let outcome = Attempt::new(&with_fresh_checksum(newer)).restore(RestoreOptions::default(), NOW);
     assert!(matches!(
         outcome,
-        Err(Error::Backup(BackupError::NewerFormat(2)))
+        Err(Error::Backup(BackupError::NewerFormat(3)))
     ));
 }
 

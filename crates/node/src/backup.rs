@@ -1,13 +1,14 @@
 //! The backup file: one state, without its history.
 //!
 //! ```text
-//! magic | version u32 | cluster u64 | seconds since 1970 u64
+//! magic | version u32 | cluster u64 | seconds since 1970 u64 | term u64 | log index u64
 //! (length u32 | a chunk of the state)... | 0 u32
 //! zeros up to a multiple of 512 bytes | SHA-256 of everything before
 //! ```
 //!
 //! Numbers are little-endian. The ending is that of an etcd snapshot, which `etcdctl snapshot
 //! save` insists on. History is left out because a restore has to compact all of it anyway.
+//! Version 1 has no term and no log index.
 
 use std::{
     io::{self, BufReader, Read},
@@ -16,9 +17,10 @@ use std::{
 
 use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use bytes::Bytes;
+use tidewater_consensus::Position;
 use tidewater_state::{CheckpointError, Chunk, State};
 use tidewater_storage::StorageError;
-use tidewater_wire::ClusterId;
+use tidewater_wire::{ClusterId, LogIndex, Term};
 
 use crate::{
     NodeConfig, StartError,
@@ -27,22 +29,32 @@ use crate::{
 
 /// How every backup starts.
 pub const BACKUP_MAGIC: &[u8; 16] = b"Tidewater backup";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const BLOCK_BYTES: u64 = 512;
 
 /// A backup's bytes, encoded as they are asked for, about 1 MiB at a time.
 pub struct Backup {
-    /// Waits for the next piece.
     header: Vec<u8>,
+    state: State,
     chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     /// `None` once the checksum has been handed out.
     tally: Option<Tally>,
 }
 
-/// A backup that has been read.
-pub struct BackupContents {
+/// Where a backup comes from.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupHeader {
     pub cluster: ClusterId,
     pub taken_at: SystemTime,
+    /// The last log entry that it holds, unless it is of version 1. Of two backups of one cluster,
+    /// the greater is the better. Revisions cannot tell, since a deposed leader's may count writes
+    /// that never committed.
+    pub position: Option<Position>,
+}
+
+/// A backup that has been read.
+pub struct BackupContents {
+    pub header: BackupHeader,
     pub state: State,
 }
 
@@ -82,16 +94,16 @@ impl Backup {
         if let Some(missing) = needed.find(|folder| !folder.is_dir()) {
             return Err(StorageError::NotFound(missing.display().to_string()).into());
         }
-        let Image { point, state } = salvage(config.open_disks()?)?;
-        Ok(Self::new(state, point.cluster, SystemTime::now()))
+        Ok(Self::new(salvage(config.open_disks()?)?, SystemTime::now()))
     }
 
-    pub fn new(state: State, cluster: ClusterId, taken_at: SystemTime) -> Self {
+    pub fn new(Image { point, state }: Image, taken_at: SystemTime) -> Self {
         let seconds = taken_at
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default()
             .as_secs();
-        let numbers = [cluster.0.to_le_bytes(), seconds.to_le_bytes()];
+        let Position { term, index } = point.position;
+        let numbers = [point.cluster.0, seconds, term.0, index.0].map(u64::to_le_bytes);
         Self {
             header: [
                 &BACKUP_MAGIC[..],
@@ -99,9 +111,18 @@ impl Backup {
                 numbers.as_flattened(),
             ]
             .concat(),
-            chunks: Box::new(state.into_chunks()),
+            chunks: Box::new(state.clone().into_chunks()),
+            state,
             tally: Some(Tally::new()),
         }
+    }
+
+    /// The bytes of all pieces together. It looks at every key.
+    pub fn size(&self) -> u64 {
+        let chunks = self.state.chunk_sizes().chain([0]);
+        let framed: usize = chunks.map(|size| size_of::<u32>() + size).sum();
+        let body = (self.header.len() + framed) as u64;
+        body.next_multiple_of(BLOCK_BYTES) + SHA256_OUTPUT_LEN as u64
     }
 }
 
@@ -112,12 +133,8 @@ impl Iterator for Backup {
         let mut tally = self.tally.take()?;
         let chunk = self.chunks.next().unwrap_or_default();
         let len = u32::try_from(chunk.len()).expect("a chunk is far below 4 GiB");
-        let mut piece = [
-            &std::mem::take(&mut self.header)[..],
-            &len.to_le_bytes(),
-            &chunk,
-        ]
-        .concat();
+        let header = if tally.len == 0 { &self.header[..] } else { &[] };
+        let mut piece = [header, &len.to_le_bytes(), &chunk].concat();
         tally.add(&piece);
         if chunk.is_empty() {
             let padding = vec![0; tally.padding()];
@@ -133,19 +150,8 @@ impl Iterator for Backup {
 
 /// Reads a whole backup, and checks both the file's checksum and the state's own hash.
 pub fn read_backup(input: impl Read) -> Result<BackupContents, BackupError> {
-    let mut reader = Reader {
-        input: BufReader::new(input),
-        tally: Tally::new(),
-    };
-    if reader.array()? != *BACKUP_MAGIC {
-        return Err(damaged("it does not start as a backup does"));
-    }
-    let version = u32::from_le_bytes(reader.array()?);
-    if version > VERSION {
-        return Err(BackupError::NewerFormat(version));
-    }
-    let cluster = ClusterId(u64::from_le_bytes(reader.array()?));
-    let since_1970 = Duration::from_secs(u64::from_le_bytes(reader.array()?));
+    let mut reader = Reader::new(input);
+    let header = reader.header()?;
     let mut chunks = Vec::new();
     while let len @ 1.. = u32::from_le_bytes(reader.array()?) {
         chunks.push(Chunk::decode(&reader.bytes(len as usize)?)?);
@@ -159,10 +165,16 @@ pub fn read_backup(input: impl Read) -> Result<BackupContents, BackupError> {
         return Err(damaged("it goes on after its checksum"));
     }
     Ok(BackupContents {
-        cluster,
-        taken_at: UNIX_EPOCH.checked_add(since_1970).unwrap_or(UNIX_EPOCH),
+        header,
         state: State::from_chunks(chunks)?,
     })
+}
+
+impl BackupHeader {
+    /// Reads the start of a backup, and checks nothing after it.
+    pub fn read(input: impl Read) -> Result<Self, BackupError> {
+        Reader::new(input).header()
+    }
 }
 
 impl Tally {
@@ -184,6 +196,37 @@ impl Tally {
 }
 
 impl<R: Read> Reader<R> {
+    fn new(input: R) -> Self {
+        Self {
+            input: BufReader::new(input),
+            tally: Tally::new(),
+        }
+    }
+
+    fn header(&mut self) -> Result<BackupHeader, BackupError> {
+        if self.array()? != *BACKUP_MAGIC {
+            return Err(damaged("it does not start as a backup does"));
+        }
+        let version = u32::from_le_bytes(self.array()?);
+        if version > VERSION {
+            return Err(BackupError::NewerFormat(version));
+        }
+        let mut number = || self.array().map(u64::from_le_bytes);
+        let (cluster, since_1970) = (ClusterId(number()?), Duration::from_secs(number()?));
+        let position = match version {
+            ..=1 => None,
+            _ => Some(Position {
+                term: Term(number()?),
+                index: LogIndex(number()?),
+            }),
+        };
+        Ok(BackupHeader {
+            cluster,
+            taken_at: UNIX_EPOCH.checked_add(since_1970).unwrap_or(UNIX_EPOCH),
+            position,
+        })
+    }
+
     /// Memory grows with what the file has, not with what a damaged length claims.
     fn bytes(&mut self, len: usize) -> Result<Vec<u8>, BackupError> {
         let mut bytes = Vec::with_capacity(len.min(2 << 20));

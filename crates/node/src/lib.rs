@@ -15,7 +15,7 @@ mod priority;
 mod runtime;
 mod status;
 
-pub use backup::{BACKUP_MAGIC, Backup, BackupContents, BackupError, read_backup};
+pub use backup::{BACKUP_MAGIC, Backup, BackupContents, BackupError, BackupHeader, read_backup};
 pub use config::{NodeConfig, PeerCheck, PeerTls, Retention};
 pub use error::{Fatal, StartError};
 pub use founding::Founding;

@@ -12,7 +12,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tidewater_client::wire::{Method, pb};
 use tidewater_migrate::{Contents, Verified};
-use tidewater_node::{Backup, NodeConfig};
+use tidewater_node::{Backup, BackupHeader, NodeConfig};
 use tokio::time::timeout;
 
 use crate::{
@@ -69,16 +69,22 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
         saved = args.save(path) => saved,
         interrupt = interrupts.next() => return Ok(exit::signalled(interrupt.signal() as i32)),
     };
-    let bytes = saved.with_context(|| format!("cannot back up to {}", path.display()))?;
-    args.format.print(
-        || format!("saved {} ({})", path.display(), progress::size(bytes)),
-        || json!({ "file": path.display().to_string(), "bytes": bytes }),
-    )?;
+    let (bytes, header) = saved.with_context(|| format!("cannot back up to {}", path.display()))?;
+    let saved = format!("saved {} ({})", path.display(), progress::size(bytes));
+    let object = json!({ "file": path.display().to_string(), "bytes": bytes });
+    match header {
+        Some(header) => args.format.print(
+            || format!("{saved}: {}", header_text(header)),
+            || with_header(object.clone(), header),
+        )?,
+        // From etcd.
+        None => args.format.print(|| saved.clone(), || object.clone())?,
+    }
     Ok(ExitCode::SUCCESS)
 }
 
 impl BackupArgs {
-    async fn save(&self, path: &Path) -> anyhow::Result<u64> {
+    async fn save(&self, path: &Path) -> anyhow::Result<(u64, Option<BackupHeader>)> {
         ensure!(!path.is_dir(), "it is a folder");
         ensure!(
             self.overwrite || !path.exists(),
@@ -100,7 +106,7 @@ impl BackupArgs {
         drop(bar);
         file.as_file().sync_all()?;
         let written = file.path().to_owned();
-        progress::run(move |progress| tidewater_migrate::check_download(&written, progress))
+        let header = progress::run(move |progress| tidewater_migrate::check_download(&written, progress))
             .await?;
         let placed = if self.overwrite {
             file.persist(path)
@@ -109,7 +115,7 @@ impl BackupArgs {
         };
         placed.map_err(|failure| failure.error)?;
         File::open(folder)?.sync_all()?;
-        Ok(bytes)
+        Ok((bytes, header))
     }
 
     async fn download(&self, part: &mut Part) -> anyhow::Result<()> {
@@ -158,28 +164,33 @@ impl Part {
 async fn verify(file: PathBuf, format: Format) -> anyhow::Result<ExitCode> {
     let name = file.display().to_string();
     let Verified {
-        cluster,
-        taken_at,
+        header,
         contents,
     } = progress::run(move |progress| tidewater_migrate::verify(&file, progress))
         .await
         .with_context(|| format!("cannot verify {name}"))?;
-    let taken_at = humantime::format_rfc3339_seconds(taken_at).to_string();
     format.print(
-        || {
-            format!(
-                "{name} is sound: cluster {cluster} at {taken_at}\n{}",
-                contents_text(contents)
-            )
-        },
-        || {
-            let mut object = contents_json(contents);
-            object["cluster"] = cluster.to_string().into();
-            object["taken_at"] = taken_at.clone().into();
-            object
-        },
+        || format!("{name} is sound: {}\n{}", header_text(header), contents_text(contents)),
+        || with_header(contents_json(contents), header),
     )?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn header_text(header: BackupHeader) -> String {
+    let taken_at = humantime::format_rfc3339_seconds(header.taken_at);
+    let mut text = format!("cluster {} at {taken_at}", header.cluster);
+    if let Some(position) = header.position {
+        text += &format!(", term {}, index {}", position.term, position.index);
+    }
+    text
+}
+
+fn with_header(mut object: serde_json::Value, header: BackupHeader) -> serde_json::Value {
+    object["cluster"] = header.cluster.to_string().into();
+    object["taken_at"] = humantime::format_rfc3339_seconds(header.taken_at).to_string().into();
+    object["term"] = header.position.map(|position| position.term.0).into();
+    object["index"] = header.position.map(|position| position.index.0).into();
+    object
 }
 
 pub(super) fn contents_text(contents: Contents) -> String {

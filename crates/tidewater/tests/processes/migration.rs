@@ -7,9 +7,10 @@ use std::{
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::future::join_all;
 use serde_json::Value;
 use tidewater_client::{
-    Condition, Error, Event, KeyRange, KeyValue, Operation, Revision, Txn, wire::errors,
+    Condition, Error, Event, KeyRange, KeyValue, Operation, Revision, Txn, wire::{Method, errors, pb},
 };
 
 use crate::{shortcuts::*, support::*};
@@ -417,4 +418,68 @@ async fn a_lone_survivor_seeds_a_new_cluster() {
         restored.client().list(prefix("")).await.unwrap().entries,
         before.entries
     );
+}
+
+#[tokio::test]
+async fn the_survivor_with_the_highest_term_has_the_acknowledged_writes() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.client().put("before", "").await.unwrap();
+    let leader = status(&cluster.client()).await.leader;
+    let mut nodes: Vec<_> = cluster.nodes().collect();
+    for node in cluster.nodes() {
+        if member_id(&cluster.client_of(&[node])).await == leader {
+            nodes.swap(0, node);
+        }
+    }
+    let (deposed, others) = (nodes[0], &nodes[1..]);
+    let lonely = cluster.client_of(&[deposed]).with_timeout(Duration::from_secs(1));
+    lonely.get("before").await.unwrap();
+    cluster.kill_together(others).unwrap();
+    let puts = (0..20).map(|n| lonely.put(format!("unanswered/{n}"), ""));
+    assert!(join_all(puts).await.iter().all(Result::is_err));
+    cluster.kill(deposed).unwrap();
+    for &node in others {
+        cluster.restart(node).unwrap();
+    }
+    let client = cluster.client_of(others);
+    eventually(async || client.put("acknowledged", "").await.is_ok()).await;
+    cluster.kill_together(others).unwrap();
+
+    let saved = cluster.nodes().map(|node| {
+        let file = cluster.dir().join(format!("{node}.backup"));
+        let mut salvage = tidewater(["backup", "--json", "--from-data-dir"]);
+        let saved = json_lines(&succeed(salvage.arg(cluster.data_dir(node)).arg(&file))).remove(0);
+        let verified = succeed(tidewater(["backup", "verify"]).arg(&file));
+        let [term, index] = ["term", "index"].map(|name| saved[name].as_u64().unwrap());
+        assert!(verified.contains(&format!("term {term}, index {index}")));
+        (term, index, file)
+    });
+    let (_, _, best) = saved.max().unwrap();
+    let mut restored = TestCluster::stopped(spec(1));
+    found(&restored, &["restore", best.to_str().unwrap()]);
+    restored.start_all().await;
+    let kept = restored.client().list(prefix("")).await.unwrap().entries;
+    let keys: Vec<_> = kept.iter().map(|kv| &kv.key[..]).collect();
+    assert_eq!(keys, [&b"acknowledged"[..], b"before"]);
+}
+
+#[tokio::test]
+async fn each_piece_of_a_backup_says_how_much_is_to_come() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    for key in ["a", "b", "c"] {
+        client.put(key, vec![0; 900_000]).await.unwrap();
+    }
+    let request = pb::SnapshotRequest {};
+    let mut replies = client.replies(Method::Snapshot, &request).await.unwrap();
+    let mut pieces: Vec<pb::SnapshotResponse> = Vec::new();
+    while let Some(piece) = soon(replies.next()).await.unwrap() {
+        pieces.push(piece);
+    }
+    let mut to_come = 0;
+    for piece in pieces.iter().rev() {
+        assert_eq!(piece.remaining_bytes, to_come);
+        to_come += piece.blob.len() as u64;
+    }
+    assert!(to_come > 2_700_000);
 }
