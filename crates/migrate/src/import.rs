@@ -30,7 +30,7 @@ use tidewater_wire::{LeaseId, Revision, authpb};
 use crate::{
     Error, Founded,
     bolt::{Database, Entry},
-    derive, derive_number,
+    derive_number,
     epoch::{self, revision_at},
     error::damaged,
     progress::{Meter, Progress, Stage},
@@ -93,20 +93,16 @@ fn read(source: &Source, founding: &Founding, progress: Progress) -> Result<Buil
     replay_keys(keys, compacted, &mut builder, founding, meter)?;
     let leases = messages::<Lease>(&database, "lease")?.into_iter();
     builder.set_leases(leases.map(|lease| (LeaseId(lease.id), lease.ttl)));
-    copy_auth(&database, &source.checksum, &mut builder)?;
+    copy_auth(&database, &mut builder)?;
     Ok(builder)
 }
 
-fn copy_auth(database: &Database, checksum: &[u8], builder: &mut Builder) -> Result<(), Error> {
+fn copy_auth(database: &Database, builder: &mut Builder) -> Result<(), Error> {
     let enabled = setting(database, "auth", "authEnabled")?.is_some_and(|byte| byte == [1][..]);
     let revision = number(setting(database, "auth", "authRevision")?)?;
     let users: Vec<authpb::User> = messages(database, "authUsers")?;
     let roles: Vec<authpb::Role> = messages(database, "authRoles")?;
-    // Every member needs the same secret. The salts in the password hashes keep it from anyone
-    // who has seen only the file's checksum.
-    let hashes = users.iter().map(|user| &user.password[..]);
-    let secret = derive("token secret", hashes.chain([checksum]));
-    builder.set_auth(enabled, revision.cast_unsigned(), users, roles, &secret);
+    builder.set_auth(enabled, revision.cast_unsigned(), users, roles);
     Ok(())
 }
 

@@ -70,7 +70,7 @@ fn write_state(
 ) -> Result<Founded, Error> {
     builder.hold_grants(grants_held);
     let cluster = founding.cluster();
-    let state = builder.finish(cluster.0);
+    let state = builder.finish();
     let founded = Founded {
         cluster,
         contents: Contents::of(&state),
@@ -82,16 +82,11 @@ fn write_state(
     Ok(founded)
 }
 
-/// Bytes that every member computes alike, and that say nothing about those for another `purpose`.
-fn derive<'a>(purpose: &str, inputs: impl IntoIterator<Item = &'a [u8]>) -> [u8; 32] {
+/// A number that every member computes alike, and that says nothing about one for another `purpose`.
+fn derive_number<'a>(purpose: &str, inputs: impl IntoIterator<Item = &'a [u8]>) -> u64 {
     let mut context = Context::new(&SHA256);
     context.update(purpose.as_bytes());
     inputs.into_iter().for_each(|input| context.update(input));
     let digest = context.finish();
-    digest.as_ref().try_into().expect("SHA-256 has 32 bytes")
-}
-
-fn derive_number<'a>(purpose: &str, inputs: impl IntoIterator<Item = &'a [u8]>) -> u64 {
-    let bytes = derive(purpose, inputs);
-    u64::from_le_bytes(*bytes.first_chunk().expect("32 bytes hold 8"))
+    u64::from_le_bytes(*digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
 }

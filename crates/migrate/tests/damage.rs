@@ -87,7 +87,7 @@ fn backup(ttl: i64) -> Vec<u8> {
         LeaseId(7),
     ));
     builder.set_leases([(LeaseId(7), ttl)]);
-    let (point, state) = (Default::default(), builder.finish(1));
+    let (point, state) = (Default::default(), builder.finish());
     let backup = Backup::new(Image { point, state }, at(NOW - 60));
     let size = backup.size();
     let bytes: Vec<_> = backup.flatten().collect();

@@ -97,7 +97,9 @@ impl Backup {
         Ok(Self::new(salvage(config.open_disks()?)?, SystemTime::now()))
     }
 
-    pub fn new(Image { point, state }: Image, taken_at: SystemTime) -> Self {
+    pub fn new(Image { point, mut state }: Image, taken_at: SystemTime) -> Self {
+        // Or whoever has held a backup could sign tokens for the running cluster.
+        state.forget_token_secret();
         let seconds = taken_at
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default()
@@ -133,7 +135,11 @@ impl Iterator for Backup {
         let mut tally = self.tally.take()?;
         let chunk = self.chunks.next().unwrap_or_default();
         let len = u32::try_from(chunk.len()).expect("a chunk is far below 4 GiB");
-        let header = if tally.len == 0 { &self.header[..] } else { &[] };
+        let header = if tally.len == 0 {
+            &self.header[..]
+        } else {
+            &[]
+        };
         let mut piece = [header, &len.to_le_bytes(), &chunk].concat();
         tally.add(&piece);
         if chunk.is_empty() {

@@ -100,8 +100,7 @@ impl Node {
 
     /// The state as it is now. It keeps what later writes replace in memory until it is dropped.
     pub fn backup(&self) -> Backup {
-        let state = self.shared.store.capture().state;
-        Backup::new(state, self.cluster_id(), SystemTime::now())
+        Backup::new(self.shared.store.capture(), SystemTime::now())
     }
 
     #[expect(clippy::misnamed_getters, reason = "clients never see an incarnation")]

@@ -21,7 +21,8 @@ pub struct Builder {
 
 impl From<State> for Builder {
     /// Starts from a backup's state.
-    fn from(old: State) -> Self {
+    fn from(mut old: State) -> Self {
+        old.forget_token_secret();
         Self {
             ttls: old
                 .leases
@@ -85,20 +86,19 @@ impl Builder {
         self.ttls = leases.into_iter().filter(|(id, _)| id.0 != 0).collect();
     }
 
-    /// Replaces the access rules with etcd's. `token_secret` must be fresh random bytes.
+    /// Replaces the access rules with etcd's.
     pub fn set_auth(
         &mut self,
         enabled: bool,
         revision: u64,
         users: impl IntoIterator<Item = authpb::User>,
         roles: impl IntoIterator<Item = authpb::Role>,
-        token_secret: &[u8],
     ) {
         let mut auth = Auth::default();
         auth.settings = AuthSettings {
             enabled,
             revision: revision.max(1),
-            token_secret: token_secret.to_vec(),
+            ..AuthSettings::default()
         };
         for mut user in users {
             user.roles.sort();
@@ -121,11 +121,10 @@ impl Builder {
         self.state.grants_from_ms = millis_up(hold);
     }
 
-    /// `seed` is as for [`State::new`], and must differ from the old cluster's. A key whose lease
-    /// is unknown was about to be deleted, so that lease gets the shortest TTL.
-    pub fn finish(self, seed: u64) -> State {
+    /// A key whose lease is unknown was about to be deleted, so that lease gets the shortest TTL.
+    /// Lease ids and the signing secret wait for [`State::begin_lineage`].
+    pub fn finish(self) -> State {
         let mut leases = Leases::default();
-        leases.seed(seed);
         for (id, ttl) in self.ttls {
             leases.grant(id, ttl, self.state.grants_held());
         }

@@ -77,6 +77,11 @@ impl State {
         }
     }
 
+    /// For a state that leaves its cluster. No token passes until [`State::begin_lineage`].
+    pub fn forget_token_secret(&mut self) {
+        self.auth.settings.token_secret.clear();
+    }
+
     pub fn revision(&self) -> Revision {
         self.revision
     }
@@ -90,12 +95,6 @@ impl State {
     pub fn skipped(&self) -> Option<(Revision, Revision)> {
         let Range { start, end } = self.skipped;
         (start < end).then(|| (start.previous(), end))
-    }
-
-    /// Where to go on from, if a watch from `start` has seen a change that an import lacks.
-    pub fn resumes_after_skip(&self, start: Revision) -> Option<Revision> {
-        let has_seen_more = self.skipped.start < start && start < self.skipped.end;
-        has_seen_more.then_some(self.skipped.end)
     }
 
     /// The revision `count` changes ago, not counting those that an import passed over.

@@ -138,20 +138,21 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
     call.require_root(false).await?;
     let _turn = BACKUPS.acquire().await;
-    let mut backup = call.node().backup();
+    let (backup, workers) = (call.node().backup(), &call.server().workers);
+    let measured = workers.run(Length::Long, move || (backup.size(), backup));
+    let (mut remaining_bytes, mut backup) = measured.await?;
     loop {
-        let next = call
-            .server()
-            .workers
-            .run(Length::Long, move || (backup.next(), backup));
+        let next = workers.run(Length::Long, move || (backup.next(), backup));
         let (Some(mut chunk), rest) = next.await? else {
             return Ok(());
         };
         backup = rest;
         while !chunk.is_empty() {
             let blob = chunk.split_to(chunk.len().min(SNAPSHOT_MESSAGE_BYTES));
+            remaining_bytes -= blob.len() as u64;
             outbound
                 .send(pb::SnapshotResponse {
+                    remaining_bytes,
                     blob,
                     version: API_VERSION.into(),
                     ..Default::default()

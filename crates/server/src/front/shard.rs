@@ -1,7 +1,7 @@
 //! One thread of the front end, and what its connections share.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     io,
     rc::Rc,
     sync::Arc,
@@ -63,6 +63,7 @@ pub(crate) struct Shard {
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
     is_starting: Cell<bool>,
+    skipped: OnceCell<Option<(Revision, Revision)>>,
     index: usize,
 }
 
@@ -119,9 +120,16 @@ impl Shard {
             service: watch::Sender::new(Service::NotCurrent),
             service_since: Cell::new(Instant::now()),
             is_starting: Cell::new(true),
+            skipped: OnceCell::new(),
             index,
             server,
         }
+    }
+
+    /// The revisions `(after, through]` that an import passed over. Ask only once the node serves:
+    /// they never change from then on, so watches need not wait for the state's lock.
+    pub(super) fn skipped(&self) -> Option<(Revision, Revision)> {
+        *self.skipped.get_or_init(|| self.node().state().skipped())
     }
 
     pub fn node(&self) -> &Node {

@@ -106,7 +106,15 @@ impl Subscription {
         self.connection
             .credentials
             .may_read(caller, &spec.range, &node.auth())?;
-        let oldest = node.history().oldest();
+        let mut oldest = node.history().oldest();
+        if let Some(start) = spec.start
+            && let Some((imported, resumed)) = self.shard().skipped()
+            && imported.next() < start
+            && start < resumed
+        {
+            // The client has seen changes that etcd made after its snapshot.
+            oldest = oldest.max(resumed);
+        }
         if self.connection.watches.get() >= MAX_WATCHES {
             let message = format!("tidewater: a connection may have at most {MAX_WATCHES} watches");
             return Err(Status::new(Code::ResourceExhausted, message));

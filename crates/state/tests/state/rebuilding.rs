@@ -60,7 +60,7 @@ fn an_import_keeps_revisions_and_ends_keys_whose_lease_is_gone() {
     builder.set_leases([(LeaseId(7), 60)]);
 
     let mut store = Store {
-        state: reload(&builder.finish(1)),
+        state: reload(&builder.finish()),
         ..Store::default()
     };
     assert_eq!(store.state.revision(), Revision(20));
@@ -76,7 +76,7 @@ fn a_restore_jumps_the_revision_and_holds_grants_back() {
     let mut builder = Builder::from(store.state);
     builder.compact_to(Revision(1_000_000));
     builder.hold_grants(Duration::from_secs(30));
-    store.state = reload(&builder.finish(1));
+    store.state = reload(&builder.finish());
 
     let old = tidewater_wire::pb::RangeRequest {
         revision: 3,
@@ -108,7 +108,7 @@ fn a_restored_lease_has_its_whole_ttl_left_when_grants_begin() {
     store.apply(Op::Put(put("instance", "", lease))).unwrap();
     let mut builder = Builder::from(store.state);
     builder.hold_grants(Duration::from_secs(60));
-    store.state = reload(&builder.finish(1));
+    store.state = reload(&builder.finish());
     assert_eq!(store.pass(70_000), 0);
     assert_eq!(store.pass(1), 1);
 }
@@ -119,7 +119,7 @@ fn skipped_revisions_cannot_be_read_or_resumed_from_and_are_not_counted() {
     builder.advance_to(Revision(10));
     builder.skip_to(Revision(100));
     let mut store = Store {
-        state: reload(&builder.finish(1)),
+        state: reload(&builder.finish()),
         ..Store::default()
     };
     store.apply(Op::Put(put("k", "", 0))).unwrap();
@@ -130,9 +130,7 @@ fn skipped_revisions_cannot_be_read_or_resumed_from_and_are_not_counted() {
         [10, 11, 99, 100].map(read),
         [None, lost.clone(), lost, None]
     );
-    let resume = |start| state.resumes_after_skip(Revision(start));
-    let afresh = Some(Revision(100));
-    assert_eq!([11, 12, 99, 100].map(resume), [None, afresh, afresh, None]);
+    assert_eq!(state.skipped(), Some((Revision(10), Revision(100))));
     assert_eq!(
         [0, 1, 2].map(|count| state.revision_before(count).0),
         [101, 100, 9]

@@ -106,8 +106,9 @@ impl BackupArgs {
         drop(bar);
         file.as_file().sync_all()?;
         let written = file.path().to_owned();
-        let header = progress::run(move |progress| tidewater_migrate::check_download(&written, progress))
-            .await?;
+        let header =
+            progress::run(move |progress| tidewater_migrate::check_download(&written, progress))
+                .await?;
         let placed = if self.overwrite {
             file.persist(path)
         } else {
@@ -163,14 +164,18 @@ impl Part {
 
 async fn verify(file: PathBuf, format: Format) -> anyhow::Result<ExitCode> {
     let name = file.display().to_string();
-    let Verified {
-        header,
-        contents,
-    } = progress::run(move |progress| tidewater_migrate::verify(&file, progress))
-        .await
-        .with_context(|| format!("cannot verify {name}"))?;
+    let Verified { header, contents } =
+        progress::run(move |progress| tidewater_migrate::verify(&file, progress))
+            .await
+            .with_context(|| format!("cannot verify {name}"))?;
     format.print(
-        || format!("{name} is sound: {}\n{}", header_text(header), contents_text(contents)),
+        || {
+            format!(
+                "{name} is sound: {}\n{}",
+                header_text(header),
+                contents_text(contents)
+            )
+        },
         || with_header(contents_json(contents), header),
     )?;
     Ok(ExitCode::SUCCESS)
@@ -187,7 +192,9 @@ fn header_text(header: BackupHeader) -> String {
 
 fn with_header(mut object: serde_json::Value, header: BackupHeader) -> serde_json::Value {
     object["cluster"] = header.cluster.to_string().into();
-    object["taken_at"] = humantime::format_rfc3339_seconds(header.taken_at).to_string().into();
+    object["taken_at"] = humantime::format_rfc3339_seconds(header.taken_at)
+        .to_string()
+        .into();
     object["term"] = header.position.map(|position| position.term.0).into();
     object["index"] = header.position.map(|position| position.index.0).into();
     object

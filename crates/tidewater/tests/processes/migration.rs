@@ -3,17 +3,18 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewater_client::{
-    Condition, Error, Event, KeyRange, KeyValue, Operation, Revision, Txn, wire::{Method, errors, pb},
+    Condition, Error, Event, KeyRange, KeyValue, Operation, Revision, Txn,
+    wire::{Method, errors, pb},
 };
 
-use crate::{shortcuts::*, support::*};
+use crate::{calls::Caller, shortcuts::*, support::*};
 
 fn fixture(name: String) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -49,6 +50,10 @@ fn key_value(object: &Value) -> KeyValue {
 
 fn revision_in(report: &Value) -> Revision {
     Revision(report["revision"].as_i64().unwrap())
+}
+
+fn epoch_now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
 
 /// Backs the cluster up, and returns the file.
@@ -159,6 +164,10 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
     };
     let page = root.scan(prefix(""), Some(seen)).next_page().await;
     assert_eq!(page.unwrap_err(), lost);
+    for start in [saved.next().next(), seen.next()] {
+        let resumed = async { root.watch(prefix(""), from(start)).await?.next().await };
+        assert_eq!(soon(resumed).await.unwrap_err(), lost);
+    }
 }
 
 #[tokio::test]
@@ -223,11 +232,7 @@ async fn a_restore_reuses_no_revision_token_or_lease() {
         cluster.wipe(node).unwrap();
     }
 
-    let epoch = SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap()
-        .as_secs()
-        .to_string();
+    let epoch = epoch_now().to_string();
     let report = found(
         &cluster,
         &["restore", file, "--epoch", &epoch, "--hold-grants=4s"],
@@ -330,7 +335,7 @@ async fn a_restored_cluster_says_why_it_grants_nothing() {
     assert!(status.contains("grants no lease or lock for 3"), "{status}");
     eventually(async || cluster.log_tail(0).contains("no lease or lock is granted")).await;
     // On a slow disk the time may run out before the first refusal.
-    let mut lock = cluster.tidewater(&["lock", "l", "--timeout=1s"]);
+    let mut lock = cluster.tidewater(&["lock", "l", "--timeout=1s", "--wait=0"]);
     eventually(async || {
         String::from_utf8_lossy(&lock.output().unwrap().stderr).contains("was just restored")
     })
@@ -363,6 +368,8 @@ async fn a_backup_needs_root_and_carries_users_and_leases() {
     fail(&mut cluster.tidewater(&["backup", file]), 1);
     assert!(!path.exists());
     cluster.run(&["backup", file, "--user=root:secret"]);
+    let saved = tidewater_node::read_backup(fs::File::open(file).unwrap()).unwrap();
+    assert!(saved.state.auth().token_secret().is_empty());
 
     let mut restored = TestCluster::stopped(spec(1));
     found(&restored, &["restore", file, "--keep-lease-ids"]);
@@ -381,6 +388,38 @@ async fn a_backup_needs_root_and_carries_users_and_leases() {
         session.id().0
     );
     assert_eq!(granted_ttl(&root, session.id().0).await, 120);
+}
+
+#[tokio::test]
+async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
+    let snapshot = fixture("3.7.db".into()).display().to_string();
+    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
+    let epoch = format!("--epoch={}", epoch_now());
+    let share_nothing = async |args: &[&str]| {
+        let mut cluster = TestCluster::stopped(spec(3));
+        let (mut leases, mut earlier) = (Vec::new(), None);
+        for _ in 0..2 {
+            found(&cluster, args);
+            cluster.start_all().await;
+            let mut caller = Caller::at(&cluster, 0).await;
+            let login = json!({"name": "root", "password": "secret"});
+            let token = caller.ok(Method::Authenticate, login).await["token"].clone();
+            caller.token = token.as_str().map(String::from);
+            leases.push(caller.ok(Method::LeaseGrant, json!({"TTL": 60})).await["ID"].clone());
+            if let Some(token) = earlier.replace(caller.token.take()) {
+                caller.token = token;
+                let listed = caller.call(Method::UserList, json!({})).await;
+                assert_eq!(listed, Err(errors::INVALID_AUTH_TOKEN));
+            }
+            cluster.nodes().for_each(|node| cluster.wipe(node).unwrap());
+        }
+        assert_ne!(leases[0], leases[1]);
+    };
+    let (import, restore) = (
+        ["import", &snapshot],
+        ["restore", backup, &epoch, "--hold-grants=0s"],
+    );
+    tokio::join!(share_nothing(&import), share_nothing(&restore));
 }
 
 #[tokio::test]
@@ -432,7 +471,9 @@ async fn the_survivor_with_the_highest_term_has_the_acknowledged_writes() {
         }
     }
     let (deposed, others) = (nodes[0], &nodes[1..]);
-    let lonely = cluster.client_of(&[deposed]).with_timeout(Duration::from_secs(1));
+    let lonely = cluster
+        .client_of(&[deposed])
+        .with_timeout(Duration::from_secs(1));
     lonely.get("before").await.unwrap();
     cluster.kill_together(others).unwrap();
     let puts = (0..20).map(|n| lonely.put(format!("unanswered/{n}"), ""));
