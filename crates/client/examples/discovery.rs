@@ -19,9 +19,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut service = client.discover("example").await?;
     let mut interrupted = std::pin::pin!(tokio::signal::ctrl_c());
     loop {
-        println!("revision {}: {:?}", service.revision(), service.instances());
+        if service.is_stale() {
+            println!("stale: last confirmed {:.0?} ago", service.age());
+        } else {
+            println!("revision {}: {:?}", service.revision(), service.instances());
+        }
         tokio::select! {
-            changed = service.changed() => changed?,
+            updated = service.updated() => updated?,
             _ = &mut interrupted => return Ok(registration.deregister().await?),
         }
     }

@@ -1,19 +1,24 @@
 //! The client, and the loop that every single call goes through.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use prost::Message;
 use tidewater_wire::{Code, Method, Status, frame, pb};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    Error, Result, Revision,
+    Credentials, Error, Result, Revision,
+    clock::Moment,
+    link::LinkId,
     retry::{Backoff, Failure},
-    route::Router,
+    route::{Route, Router},
     transport::{Endpoint, Options, Receiver, decode},
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_STALE_AFTER: Duration = Duration::from_secs(10);
+/// A view asks the cluster three times in this time.
+const LEAST_STALE_AFTER: Duration = Duration::from_millis(300);
 /// Stands in for "never" without overflowing an [`Instant`].
 const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 pub(crate) const NO_ANSWER: Status = Status::constant(Code::Unavailable, "no answer in time");
@@ -22,7 +27,8 @@ pub(crate) const NO_ANSWER: Status = Status::constant(Code::Unavailable, "no ans
 #[derive(Clone)]
 pub struct Client {
     pub(crate) router: Arc<Router>,
-    pub(crate) timeout: Duration,
+    timeout: Duration,
+    pub(crate) stale_after: Duration,
 }
 
 /// How to reach a cluster.
@@ -38,20 +44,30 @@ pub struct Config {
     pub timeout: Duration,
 }
 
-/// A user's name and password.
-#[derive(Clone)]
-pub struct Credentials {
-    /// The user's name.
-    pub user: String,
-    /// The user's password.
-    pub password: String,
-}
-
 /// Whether a request may be sent again when its outcome is unknown.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Repeat {
+pub(crate) enum Repeat {
     Freely,
     OnlyIfRefused,
+}
+
+/// What was sent in the course of one call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Attempts {
+    pub last_sent: Moment,
+    pub last_link: LinkId,
+    /// One of them may be applied at any time from now on.
+    pub any_unanswered: bool,
+}
+
+impl Attempts {
+    pub fn new() -> Self {
+        Self {
+            last_sent: Moment::now(),
+            last_link: LinkId::default(),
+            any_unanswered: false,
+        }
+    }
 }
 
 impl Config {
@@ -89,14 +105,24 @@ impl Client {
         Ok(Self {
             router: Arc::new(router),
             timeout: config.timeout.min(FOREVER),
+            stale_after: DEFAULT_STALE_AFTER,
         })
     }
 
     /// The same client and connection, with another [`Config::timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
-            router: self.router.clone(),
             timeout: timeout.min(FOREVER),
+            ..self.clone()
+        }
+    }
+
+    /// The same client and connection, whose new views are stale at this age, or 0.3 s if that is
+    /// more. Each view costs the cluster three small reads in that time.
+    pub fn with_stale_after(&self, limit: Duration) -> Self {
+        Self {
+            stale_after: limit.clamp(LEAST_STALE_AFTER, FOREVER),
+            ..self.clone()
         }
     }
 
@@ -105,13 +131,53 @@ impl Client {
         self.with_timeout(FOREVER)
     }
 
+    pub(crate) fn is_patient(&self) -> bool {
+        self.timeout == FOREVER
+    }
+
+    /// The error of a wait that has run out of time.
+    pub(crate) fn unavailable(&self) -> Error {
+        Error::Unavailable(self.router.cause_of_delay(self.timeout))
+    }
+
+    pub(crate) async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = timeout(self.timeout, work).await;
+        outcome.unwrap_or_else(|_| Err(self.unavailable()))
+    }
+
+    /// The route in use, once there is one.
+    pub(crate) async fn route(&self) -> Result<Arc<Route>> {
+        self.in_time(self.route_after(&mut Backoff::default()))
+            .await
+    }
+
+    pub(crate) async fn route_after(&self, backoff: &mut Backoff) -> Result<Arc<Route>> {
+        loop {
+            backoff.pause().await;
+            match self.router.route().await {
+                Ok(route) => return Ok(route),
+                Err(status) => backoff.failed(self, None, &status)?,
+            }
+        }
+    }
+
     /// Makes any call that does no harm if it is carried out more than once.
     pub async fn read<Reply: Message + Default>(
         &self,
         method: Method,
         request: &impl Message,
     ) -> Result<Reply> {
-        self.call(method, request, Repeat::Freely).await
+        Ok(self.read_traced(method, request).await?.0)
+    }
+
+    pub(crate) async fn read_traced<Reply: Message + Default>(
+        &self,
+        method: Method,
+        request: &impl Message,
+    ) -> Result<(Reply, Attempts)> {
+        let mut attempts = Attempts::new();
+        let reply = self.call(method, request, Repeat::Freely, pending(), &mut attempts);
+        Ok((reply.await?, attempts))
     }
 
     /// Makes any call at most once.
@@ -120,33 +186,34 @@ impl Client {
         method: Method,
         request: &impl Message,
     ) -> Result<Reply> {
-        self.call(method, request, Repeat::OnlyIfRefused).await
+        let attempts = &mut Attempts::new();
+        self.call(method, request, Repeat::OnlyIfRefused, pending(), attempts)
+            .await
     }
 
-    async fn call<Reply: Message + Default>(
+    /// Once `give_up` is ready, nothing more is sent, but an attempt in flight is heard out.
+    pub(crate) async fn call<Reply: Message + Default>(
         &self,
         method: Method,
         request: &impl Message,
         repeat: Repeat,
+        give_up: impl Future<Output = ()>,
+        attempts: &mut Attempts,
     ) -> Result<Reply> {
         let framed = frame::encode(request);
         let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::default();
-        let mut failure = NO_ANSWER;
+        let mut give_up = pin!(give_up);
         loop {
-            let ready = async {
-                backoff.pause().await;
-                self.router.route().await
+            let route = tokio::select! {
+                biased;
+                () = &mut give_up => None,
+                route = timeout_at(deadline, self.route_after(&mut backoff)) => route.ok(),
             };
-            let route = match timeout_at(deadline, ready).await {
-                Ok(Ok(route)) => route,
-                Ok(Err(status)) => {
-                    backoff.failed(&self.router, None, &status)?;
-                    failure = status;
-                    continue;
-                }
-                Err(_) => return Err(Error::Unavailable(failure)),
+            let Some(route) = route.transpose()? else {
+                return Err(self.unavailable());
             };
+            (attempts.last_sent, attempts.last_link) = (Moment::now(), route.id());
             let connection = route.connection();
             let reply =
                 route.probing(connection.unary_raw(method, framed.clone(), &route.metadata));
@@ -154,15 +221,23 @@ impl Client {
                 Repeat::Freely => timeout_at(deadline, route.unless_left(reply)).await,
                 Repeat::OnlyIfRefused => timeout_at(deadline, reply).await,
             };
-            failure = match outcome.map(|reply| reply.and_then(decode)) {
+            let failure = match outcome.map(|reply| reply.and_then(decode)) {
                 Ok(Ok(reply)) => return Ok(reply),
                 Ok(Err(status)) => status,
-                Err(_) if repeat == Repeat::Freely => return Err(Error::Unavailable(NO_ANSWER)),
-                Err(_) => return Err(Error::OutcomeUnknown(NO_ANSWER)),
+                Err(_) => {
+                    attempts.any_unanswered = true;
+                    return Err(match repeat {
+                        Repeat::Freely => Error::Unavailable(NO_ANSWER),
+                        Repeat::OnlyIfRefused => Error::OutcomeUnknown(NO_ANSWER),
+                    });
+                }
             };
-            backoff.failed(&self.router, Some(&route), &failure)?;
-            if repeat == Repeat::OnlyIfRefused && Failure::of(&failure) == Failure::Broken {
-                return Err(Error::OutcomeUnknown(failure));
+            backoff.failed(self, Some(&route), &failure)?;
+            if Failure::of(&failure) == Failure::Broken {
+                attempts.any_unanswered = true;
+                if repeat == Repeat::OnlyIfRefused {
+                    return Err(Error::OutcomeUnknown(failure));
+                }
             }
         }
     }
@@ -191,7 +266,7 @@ impl Client {
     pub async fn replies(&self, method: Method, request: &impl Message) -> Result<Receiver> {
         // A read first, because it finds a working node and renews an expired login.
         let _: pb::StatusResponse = self.read(Method::Status, &pb::StatusRequest {}).await?;
-        let route = self.router.route().await.map_err(Error::Unavailable)?;
+        let route = self.route().await?;
         route
             .connection()
             .request(method, frame::encode(request), &route.metadata)
@@ -202,14 +277,6 @@ impl Client {
 impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Client").finish_non_exhaustive()
-    }
-}
-
-impl fmt::Debug for Credentials {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Credentials")
-            .field("user", &self.user)
-            .finish_non_exhaustive()
     }
 }
 

@@ -1,5 +1,6 @@
 //! What can go wrong, sorted by what the caller should do next.
 
+use bytes::Bytes;
 use tidewater_wire::{Revision, Status, errors};
 
 /// The result of a client call.
@@ -22,6 +23,19 @@ pub enum Error {
     Compacted {
         /// The oldest revision that is. etcd names it only for watches.
         oldest: Option<Revision>,
+    },
+    /// The cluster is not the one that the watch began on, so its revisions mean something else.
+    #[error("the cluster has been replaced: it does not have the history that was being watched")]
+    Replaced,
+    /// A key without a lease is ahead in a lock's queue, and would hold the lock for good.
+    #[error(
+        "the key \"{}\" has no lease, so it holds the lock for good: delete it, and keep other \
+         keys out from under the lock's name",
+        .key.escape_ascii()
+    )]
+    PlainKey {
+        /// The key.
+        key: Bytes,
     },
     /// The session's lease has ended, and with it its keys, locks and leaderships.
     #[error("the session is lost")]
@@ -49,6 +63,11 @@ impl Error {
     /// Whether the cluster rejected the call with this one of [`errors`].
     pub fn is(&self, status: &Status) -> bool {
         matches!(self, Self::Rejected(own) if own.is(status))
+    }
+
+    /// Whether a watch cannot go on, and its keys must be read afresh.
+    pub fn needs_listing(&self) -> bool {
+        matches!(self, Self::Compacted { .. } | Self::Replaced)
     }
 
     /// For calls that name a session's lease.

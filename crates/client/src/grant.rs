@@ -6,19 +6,44 @@
 
 use bytes::Bytes;
 use tidewater_wire::pb::{self, response_op::Response};
+use tokio::time::Instant;
 
 use crate::{
-    Client, Condition, Error, EventType, KeyRange, KeyValue, Operation, Result, Revision, Session,
-    SessionState, Txn, View,
-    client::{NO_ANSWER, revision_of},
-    queue::{self, Claim},
+    Client, Condition, Error, KeyRange, Operation, Result, Revision, Session, SessionState, Txn,
+    client::revision_of,
+    queue::{Claim, Place},
+    tenure::Tenure,
     txn::first_reply,
 };
 
 /// A lock or a leadership, while it is held. Dropping it releases it in the background.
 #[derive(Debug)]
 #[must_use = "dropping a grant releases it"]
-pub struct Grant(Claim);
+pub struct Grant {
+    tenure: Tenure,
+    claim: Claim,
+}
+
+/// Whether a [`Grant`] can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GrantState {
+    /// Its session is being renewed, and its key is there.
+    Held,
+    /// It may pass on at [`Grant::valid_until`], so stop acting as the holder. It is held again,
+    /// with the same token, if the cluster then shows that nobody else has had it.
+    InDoubt,
+    /// It has ended, for good.
+    Gone,
+}
+
+/// What a claim finds when it looks.
+enum Turn {
+    Won(Tenure),
+    /// It is first, but the answer was so long on its way that the lease may have ended since.
+    InDoubt,
+    Behind(Bytes, Revision),
+    Gone,
+}
 
 /// Proof of one grant. It can be handed to another process, for [`Client::guarded`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,14 +54,11 @@ pub struct Fence {
     pub token: Revision,
 }
 
-/// Follows who holds a lock or leads an election.
-pub struct Leaders(View);
-
 impl Session {
     /// Waits for a lock, in order of arrival and through any outage.
     ///
     /// Cancelling the wait gives up the place in the queue. Names must not nest: `a` also waits
-    /// for the holders of `a/b`.
+    /// for the holders of `a/b`. It fails with [`Error::PlainKey`] rather than wait for ever.
     pub async fn lock(&self, name: impl AsRef<[u8]>) -> Result<Grant> {
         self.campaign(name, Bytes::new()).await
     }
@@ -50,44 +72,64 @@ impl Session {
     pub async fn try_campaign(
         &self,
         name: impl AsRef<[u8]>,
-        value: impl Into<Bytes>,
+        value: impl AsRef<[u8]>,
     ) -> Result<Option<Grant>> {
         let client = &self.lease().client;
-        let claim = Claim::join(client, self, name.as_ref(), value.into()).await?;
-        if claim.ahead(client).await?.is_none() {
-            return match self.state() {
-                SessionState::Alive => Ok(Some(Grant(claim))),
-                SessionState::InDoubt => Err(Error::Unavailable(NO_ANSWER)),
-                SessionState::Lost => Err(Error::SessionLost),
-            };
+        let mut claim = Claim::join(client, self, name.as_ref(), value.as_ref()).await?;
+        match self.turn(&mut claim, client).await? {
+            Turn::Won(tenure) => Ok(Some(Grant { tenure, claim })),
+            Turn::InDoubt => Err(client.unavailable()),
+            Turn::Behind(..) => claim.withdraw().await.map(|()| None),
+            Turn::Gone => Err(Error::SessionLost),
         }
-        claim.withdraw().await?;
-        Ok(None)
     }
 
     /// Waits to become the leader, as [`Self::lock`] does. Observers see `value` while it leads.
-    pub async fn campaign(&self, name: impl AsRef<[u8]>, value: impl Into<Bytes>) -> Result<Grant> {
+    pub async fn campaign(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Grant> {
         tokio::select! {
             biased;
             () = self.lost() => Err(Error::SessionLost),
-            grant = self.wait_in_queue(name.as_ref(), value.into()) => grant,
+            grant = self.wait_in_queue(name.as_ref(), value.as_ref()) => grant,
         }
     }
 
-    async fn wait_in_queue(&self, name: &[u8], value: Bytes) -> Result<Grant> {
+    async fn wait_in_queue(&self, name: &[u8], value: &[u8]) -> Result<Grant> {
         let client = self.lease().client.patient();
-        let claim = Claim::join(&client, self, name, value).await?;
+        let mut claim = Claim::join(&client, self, name, value).await?;
         loop {
-            match claim.ahead(&client).await? {
-                Some((key, seen)) => {
-                    queue::perhaps_changed(&client, key, seen, EventType::Delete).await?;
-                }
-                // The answer may have been so long on its way that the lease has ended since.
-                None if self.state() != SessionState::Alive => {
-                    self.changed_from(SessionState::InDoubt).await;
-                }
-                None => return Ok(Grant(claim)),
+            match self.turn(&mut claim, &client).await? {
+                Turn::Won(tenure) => return Ok(Grant { tenure, claim }),
+                Turn::InDoubt => _ = self.changed_from(SessionState::InDoubt).await,
+                Turn::Behind(key, seen) => client.perhaps_deleted(key, seen).await?,
+                // If the lease has gone with the key, this says so.
+                Turn::Gone => claim = Claim::join(&client, self, name, value).await?,
             }
+        }
+    }
+
+    async fn turn(&self, claim: &mut Claim, client: &Client) -> Result<Turn> {
+        let before = self.lease().renewal().ok_or(Error::SessionLost)?;
+        Ok(match claim.place(client).await? {
+            Place::First(seen) => {
+                let tenure = Tenure::begin(self.lease(), claim.fence.clone(), before, seen);
+                match tenure.state() {
+                    SessionState::Alive => Turn::Won(tenure),
+                    SessionState::InDoubt => Turn::InDoubt,
+                    SessionState::Lost => Turn::Gone,
+                }
+            }
+            Place::Behind(key, seen) => Turn::Behind(key, seen),
+            Place::Gone => Turn::Gone,
+        })
+    }
+}
+
+impl From<SessionState> for GrantState {
+    fn from(state: SessionState) -> Self {
+        match state {
+            SessionState::Alive => Self::Held,
+            SessionState::InDoubt => Self::InDoubt,
+            SessionState::Lost => Self::Gone,
         }
     }
 }
@@ -95,17 +137,17 @@ impl Session {
 impl Grant {
     /// The fencing token.
     pub fn token(&self) -> Revision {
-        self.0.fence.token
+        self.claim.fence.token
     }
 
     /// The key and the token.
     pub fn fence(&self) -> &Fence {
-        &self.0.fence
+        &self.claim.fence
     }
 
     /// The session that holds it.
     pub fn session(&self) -> &Session {
-        &self.0.session
+        &self.claim.session
     }
 
     fn client(&self) -> &Client {
@@ -113,7 +155,7 @@ impl Grant {
     }
 
     /// Sets a key, or fails with [`Error::Fenced`] if this grant has ended.
-    pub async fn put(&self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Result<Revision> {
+    pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Revision> {
         self.apply(Operation::put(key, value)).await
     }
 
@@ -124,11 +166,15 @@ impl Grant {
 
     /// Runs a transaction, or fails with [`Error::Fenced`].
     pub async fn txn(&self, txn: Txn) -> Result<pb::TxnResponse> {
-        self.client().guarded(self.fence(), txn).await
+        let reply = self.client().guarded(self.fence(), txn).await;
+        if reply == Err(Error::Fenced) {
+            self.tenure.end();
+        }
+        reply
     }
 
     /// Changes the value that observers see, or fails with [`Error::Fenced`].
-    pub async fn proclaim(&self, value: impl Into<Bytes>) -> Result<Revision> {
+    pub async fn proclaim(&self, value: impl AsRef<[u8]>) -> Result<Revision> {
         let key = self.fence().key.clone();
         self.apply(Operation::put_leased(key, value, self.session().id()))
             .await
@@ -139,43 +185,84 @@ impl Grant {
         Ok(revision_of(reply.header))
     }
 
-    /// Waits until the grant can no longer be relied on: its key is gone, or its session is in
-    /// doubt or lost. Race the holder's work against this.
-    pub async fn ended(&self) {
-        let client = self.client().patient();
-        let key_is_gone = async {
-            loop {
-                let read = client.guarded(self.fence(), Txn::new()).await?;
-                let (key, seen) = (self.fence().key.clone(), revision_of(read.header));
-                queue::perhaps_changed(&client, key, seen, EventType::Delete).await?;
-            }
+    /// The state now. It reads the clock, so it is right even just after a pause or a suspend.
+    pub fn state(&self) -> GrantState {
+        self.tenure.state().into()
+    }
+
+    /// Whether it is safe to act as the holder. Ask before each step of the work.
+    pub fn is_held(&self) -> bool {
+        self.state() == GrantState::Held
+    }
+
+    /// The lease cannot expire before this moment, so work must have stopped by then. `None` once
+    /// the grant is gone. A suspend of the machine brings it forward, so ask again rather than keep it.
+    pub fn valid_until(&self) -> Option<Instant> {
+        self.tenure.valid_until()
+    }
+
+    /// Waits until the state is no longer `known`, and returns it.
+    pub async fn changed_from(&self, known: GrantState) -> GrantState {
+        let known = match known {
+            GrantState::Held => SessionState::Alive,
+            GrantState::InDoubt => SessionState::InDoubt,
+            GrantState::Gone => SessionState::Lost,
         };
-        tokio::select! {
-            _ = self.session().changed_from(SessionState::Alive) => {}
-            Err::<(), Error>(_) = key_is_gone => {}
-        }
+        self.tenure.changed_from(known).await.into()
+    }
+
+    /// Waits until the grant is in doubt or gone. Race the holder's work against this.
+    pub async fn ended(&self) {
+        self.changed_from(GrantState::Held).await;
+    }
+
+    /// Waits until the grant is gone for good.
+    pub async fn gone(&self) {
+        self.tenure.gone().await;
     }
 
     /// Hands the lock or leadership to the next in the queue.
     pub async fn release(self) -> Result<()> {
-        self.0.withdraw().await
+        drop(self.tenure);
+        self.claim.withdraw().await
     }
 }
 
 impl Fence {
     /// Holds as long as the grant does.
     pub fn condition(&self) -> Condition {
-        Condition::created_at(self.key.clone(), self.token)
+        Condition::created_at(&self.key, self.token)
+    }
+
+    /// A key that the holder left in its own queue would hold the lock after it, for good.
+    fn refuse_plain_keys(&self, txn: &Txn) -> Result<()> {
+        let Some(slash) = self.key.iter().rposition(|&byte| byte == b'/') else {
+            return Ok(());
+        };
+        let queue = &self.key[..=slash];
+        let is_plain = |put: &pb::PutRequest| {
+            put.key.starts_with(queue) && put.lease == 0 && !put.ignore_lease
+        };
+        txn.find_put(&is_plain).map_or(Ok(()), |put| {
+            Err(Error::Invalid(format!(
+                "\"{}\" would hold the lock for good, since every key under \"{}\" is in its \
+                 queue: choose a key outside that prefix",
+                put.key.escape_ascii(),
+                queue.escape_ascii(),
+            )))
+        })
     }
 }
 
 impl Client {
     /// Runs `txn` if the grant behind `fence` is still held, or fails with [`Error::Fenced`].
+    /// It refuses to put a key without a lease in the lock's own queue.
     pub async fn guarded(&self, fence: &Fence, txn: Txn) -> Result<pb::TxnResponse> {
         // A missing key compares as revision 0, so that token would pass exactly when it must not.
         if fence.token.0 <= 0 {
             return Err(Error::Fenced);
         }
+        fence.refuse_plain_keys(&txn)?;
         let outer = Txn::new().when(fence.condition()).then(Operation::txn(txn));
         let reply = self.txn(outer).await?;
         let header = reply.header;
@@ -183,34 +270,5 @@ impl Client {
             Some(Response::ResponseTxn(inner)) => Ok(pb::TxnResponse { header, ..inner }),
             _ => Err(Error::Fenced),
         }
-    }
-
-    /// The holder of a lock or election, followed by those who wait, in order.
-    pub async fn contenders(&self, name: impl AsRef<[u8]>) -> Result<Vec<KeyValue>> {
-        let mut entries = self.list(queue::keys_of(name.as_ref())).await?.entries;
-        entries.sort_by_key(|entry| entry.create_revision);
-        Ok(entries)
-    }
-
-    /// Follows an election without taking part.
-    pub async fn observe(&self, name: impl AsRef<[u8]>) -> Result<Leaders> {
-        Ok(Leaders(self.view(queue::keys_of(name.as_ref())).await?))
-    }
-}
-
-impl Leaders {
-    /// The leader's key and value. Its `create_revision` is the fencing token.
-    pub fn current(&self) -> Option<&KeyValue> {
-        let entries = self.0.entries().values();
-        entries.min_by_key(|entry| entry.create_revision)
-    }
-
-    /// Waits for another leader, another value, or for there to be no leader.
-    pub async fn changed(&mut self) -> Result<()> {
-        let known = self.current().cloned();
-        while self.current() == known.as_ref() {
-            self.0.changed().await?;
-        }
-        Ok(())
     }
 }

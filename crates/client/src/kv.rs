@@ -1,13 +1,12 @@
 //! Reading and writing keys.
 
-use bytes::Bytes;
 use prost::Message;
 use tidewater_wire::{Code, Method, pb};
 
 use crate::{
     Client, Error, KeyRange, KeyValue, LeaseId, Result, Revision, Txn,
     client::revision_of,
-    txn::{delete_request, put_request, range_request},
+    txn::{delete_request, owned, put_request, range_request},
 };
 
 /// Even keys of the largest size fit in one reply.
@@ -34,8 +33,8 @@ pub struct Scan {
 
 impl Client {
     /// Reads one key. Like every read here, it is linearizable.
-    pub async fn get(&self, key: impl Into<Bytes>) -> Result<Option<KeyValue>> {
-        Ok(self.list(KeyRange::Key(key.into())).await?.entries.pop())
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<KeyValue>> {
+        Ok(self.list(KeyRange::Key(owned(key))).await?.entries.pop())
     }
 
     /// Reads a whole range into memory.
@@ -65,14 +64,14 @@ impl Client {
     }
 
     /// Sets a key, and returns the revision of the change.
-    pub async fn put(&self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Result<Revision> {
-        self.put_leased(key.into(), value.into(), LeaseId(0)).await
+    pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Revision> {
+        self.put_leased(key, value, LeaseId(0)).await
     }
 
     pub(crate) async fn put_leased(
         &self,
-        key: Bytes,
-        value: Bytes,
+        key: impl AsRef<[u8]>,
+        value: impl AsRef<[u8]>,
         lease: LeaseId,
     ) -> Result<Revision> {
         let request = put_request(key, value, lease);

@@ -24,36 +24,52 @@
 //! | Stay alive, and know when that is in doubt | [`Client::session`] |
 //! | Take a lock or a leadership | [`Session::lock`], [`Session::campaign`], [`Grant`] |
 //! | Announce and find instances | [`Client::register`], [`Client::discover`] |
+//! | Know whether the cluster is in reach | [`Client::connection_state`], [`View::is_stale`] |
 //! | Make any other call | [`Client::read`], [`Client::write`] |
 //!
 //! # Retries
 //!
 //! A client keeps one connection, to an endpoint chosen at random, and moves when that node
 //! fails. Reads and refused writes are sent again until [`Config::timeout`], no sooner than the
-//! server's hint. A write that may have been applied is not: it ends in
+//! node's hint if to the same node. A write that may have been applied is not: it ends in
 //! [`Error::OutcomeUnknown`], and the caller decides.
 
 #![warn(missing_docs)]
 
 mod client;
+mod clock;
+mod connection;
+mod dial;
 mod error;
 mod grant;
 mod kv;
+mod landmark;
+mod leaders;
+mod lease;
+mod link;
+mod login;
 mod queue;
+mod registration;
 mod retry;
 mod route;
 mod service;
 mod session;
+mod task;
+mod tenure;
 pub mod transport;
 mod txn;
 mod view;
 mod watch;
 
-pub use client::{Client, Config, Credentials};
+pub use client::{Client, Config};
+pub use connection::ConnectionState;
 pub use error::{Error, Result};
-pub use grant::{Fence, Grant, Leaders};
+pub use grant::{Fence, Grant, GrantState};
 pub use kv::{Listing, Scan};
-pub use service::{Instance, Registration, Service};
+pub use leaders::Leaders;
+pub use login::Credentials;
+pub use registration::{Registration, RegistrationState};
+pub use service::{Instance, Service};
 pub use session::{Session, SessionState};
 pub use tidewater_wire::{
     self as wire, KeyRange, LeaseId, Revision,

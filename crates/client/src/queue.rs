@@ -2,29 +2,32 @@
 //!
 //! Each contender puts a leased key under `<name>/`. The oldest key holds the name, and the
 //! revision that created it is the fencing token. This is the layout of etcd's own recipes, so
-//! their clients and this one exclude each other. Two things differ:
+//! their clients and this one exclude each other. Three things differ:
 //!
 //! - A contender learns that nobody is ahead and that its own key still exists in one read, so
 //!   one whose lease has ended is never told that it won.
 //! - Every claim has a key of its own, so two tasks that share a session queue like strangers.
+//! - A key without a lease would hold the name for good, so nobody waits behind one.
+
+use std::pin::pin;
 
 use bytes::Bytes;
 use tidewater_wire::{
     Method,
     pb::{
         self,
+        compare::CompareResult,
         range_request::{SortOrder, SortTarget},
         request_op::Request,
-        response_op::Response,
     },
 };
+use tokio::sync::oneshot;
 
 use crate::{
-    Client, Condition, Error, EventType, Fence, KeyRange, KeyValue, Operation, Result, Revision,
-    Session, Txn, WatchOptions,
-    client::revision_of,
-    session::Lease,
-    txn::{delete_request, first_reply, range_request},
+    Client, Condition, Error, Fence, KeyRange, LeaseId, Operation, Result, Revision, Session, Txn,
+    client::{Attempts, Repeat, revision_of},
+    lease::delete_claim,
+    txn::{entries_read, range_request},
 };
 
 /// A place in a queue. Dropping it gives the place up, in the background.
@@ -35,7 +38,15 @@ pub(crate) struct Claim {
     queue: KeyRange,
     /// An attempt to create the key went unanswered, so it may yet be applied.
     may_reappear: bool,
-    withdrawn: bool,
+    exists: bool,
+    has_seen_queue: bool,
+}
+
+/// Where a claim stood at a revision.
+pub(crate) enum Place {
+    First(Revision),
+    Behind(Bytes, Revision),
+    Gone,
 }
 
 /// The keys of everyone who holds or waits for `name`.
@@ -45,138 +56,139 @@ pub(crate) fn keys_of(name: &[u8]) -> KeyRange {
 
 impl Claim {
     /// Joins the queue. `client` sets how long that may take.
+    ///
+    /// If the wait is cancelled, nothing more is sent, but an attempt in flight is still heard out.
+    /// Otherwise every cancellation would leave a key that may turn up at any time.
     pub async fn join(
         client: &Client,
         session: &Session,
         name: &[u8],
-        value: Bytes,
+        value: &[u8],
     ) -> Result<Self> {
-        let suffix = format!("/{}-{}", session.id(), session.next_claim());
-        let key = Bytes::from([name, suffix.as_bytes()].concat());
-        let create = Txn::new()
-            .when(Condition::absent(key.clone()))
-            .then(Operation::put_leased(key.clone(), value, session.id()))
-            .otherwise(Operation::get(KeyRange::Key(key.clone())));
         let mut claim = Self {
             session: session.clone(),
             fence: Fence {
-                key,
+                key: session.key_for_claim(name),
                 token: Revision::default(),
             },
             queue: keys_of(name),
-            may_reappear: true,
-            withdrawn: false,
+            may_reappear: false,
+            exists: false,
+            has_seen_queue: false,
         };
-        let reply = match client.txn(create.clone()).await {
-            // The condition makes the attempts create the key once between them.
-            Err(Error::OutcomeUnknown(_)) => client.read(Method::Txn, &create.0).await,
-            known => {
-                claim.may_reappear = false;
-                claim.withdrawn = known.is_err();
-                known
-            }
-        };
-        let reply = reply.map_err(Error::in_session)?;
-        let created_now = revision_of(reply.header);
-        claim.fence.token =
-            first_key(reply).map_or(created_now, |own| Revision(own.create_revision));
-        Ok(claim)
+        let (mut joined, outcome) = oneshot::channel();
+        let (client, value) = (client.clone(), Bytes::copy_from_slice(value));
+        tokio::spawn(async move {
+            let created = claim.create(&client, value, joined.closed()).await;
+            let _ = joined.send(created.map(|()| claim));
+        });
+        outcome.await.unwrap_or(Err(Error::SessionLost))
     }
 
-    /// The key just ahead, if any, and the revision at which it was. Fails if the place is gone.
-    pub async fn ahead(&self, client: &Client) -> Result<Option<(Bytes, Revision)>> {
-        let newest_before = pb::RangeRequest {
+    async fn create(
+        &mut self,
+        client: &Client,
+        value: Bytes,
+        cancelled: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let mut cancelled = pin!(cancelled);
+        let _room = tokio::select! {
+            room = self.session.room_for_claim() => room,
+            () = &mut cancelled => return Err(client.unavailable()),
+        };
+        let key = &self.fence.key;
+        // The condition makes the attempts create the key once between them.
+        let create = Txn::new()
+            .when(Condition::absent(key))
+            .then(Operation::put_leased(key, value, self.session.id()))
+            .otherwise(Operation::get(KeyRange::Key(key.clone())));
+        let mut attempts = Attempts::new();
+        let reply: Result<pb::TxnResponse> = client
+            .call(
+                Method::Txn,
+                &create.0,
+                Repeat::Freely,
+                cancelled,
+                &mut attempts,
+            )
+            .await;
+        self.may_reappear = attempts.any_unanswered;
+        let reply = reply.map_err(Error::in_session)?;
+        self.exists = true;
+        let created_now = revision_of(reply.header);
+        let own = entries_read(reply).pop();
+        self.fence.token = own.map_or(created_now, |own| Revision(own.create_revision));
+        Ok(())
+    }
+
+    /// Fails if a key without a lease is ahead.
+    pub async fn place(&mut self, client: &Client) -> Result<Place> {
+        let all_ahead = pb::RangeRequest {
             max_create_revision: self.fence.token.previous().0,
             sort_target: SortTarget::Create.into(),
             sort_order: SortOrder::Descend.into(),
-            limit: 1,
             ..range_request(self.queue.clone())
         };
-        let read = Txn::new()
-            .when(self.fence.condition())
-            .then(Operation(Request::RequestRange(newest_before)));
+        let mut look = Operation(Request::RequestRange(pb::RangeRequest {
+            limit: 1,
+            ..all_ahead.clone()
+        }));
+        // Nothing can come in ahead later, so the whole queue is examined only once.
+        if !self.has_seen_queue {
+            let otherwise = Operation(Request::RequestRange(all_ahead));
+            let txn = Txn::new().when(self.all_are_leased());
+            look = Operation::txn(txn.then(look).otherwise(otherwise));
+        }
+        let read = Txn::new().when(self.fence.condition()).then(look);
         let reply = client.txn(read).await?;
         if !reply.succeeded {
-            return Err(Error::SessionLost);
+            return Ok(Place::Gone);
         }
-        let revision = revision_of(reply.header);
-        Ok(first_key(reply).map(|ahead| (ahead.key, revision)))
+        self.has_seen_queue = true;
+        let (revision, ahead) = (revision_of(reply.header), entries_read(reply));
+        if let Some(plain) = ahead.iter().find(|entry| entry.lease == 0) {
+            let key = plain.key.clone();
+            return Err(Error::PlainKey { key });
+        }
+        Ok(match ahead.into_iter().next() {
+            Some(next) => Place::Behind(next.key, revision),
+            None => Place::First(revision),
+        })
+    }
+
+    fn all_are_leased(&self) -> Condition {
+        let (key, range_end) = self.queue.clone().into_wire();
+        Condition(pb::Compare {
+            result: CompareResult::NotEqual.into(),
+            range_end,
+            ..Condition::leased_to(key, LeaseId(0)).0
+        })
     }
 
     pub async fn withdraw(mut self) -> Result<()> {
-        delete(&self.session.lease().client, &self.fence.key).await?;
-        self.withdrawn = !self.may_reappear;
+        delete_claim(&self.session.lease().client, self.fence.key.clone()).await?;
+        self.exists = false;
         Ok(())
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
+        let (lease, key) = (self.session.lease().clone(), self.fence.key.clone());
+        if self.may_reappear {
+            lease.disown(key.clone());
+        }
         // Without a runtime nothing renews the lease, and the key expires with it.
-        if let (false, Ok(runtime)) = (self.withdrawn, tokio::runtime::Handle::try_current()) {
-            let (lease, key) = (self.session.lease().clone(), self.fence.key.clone());
-            let may_reappear = self.may_reappear;
+        if let (true, Ok(runtime)) = (self.exists, tokio::runtime::Handle::try_current()) {
             runtime.spawn(async move {
+                let client = lease.client.patient();
                 tokio::select! {
                     () = lease.over() => {}
-                    _ = clear(&lease, key, may_reappear) => {}
+                    deleted = delete_claim(&client, key.clone()) => if deleted.is_err() {
+                        lease.disown(key);
+                    },
                 }
             });
         }
-    }
-}
-
-/// A key that a delayed request creates after its owner has left would block the queue for as
-/// long as the session lives. The request is applied at most once, but there may be several.
-async fn clear(lease: &Lease, key: Bytes, may_reappear: bool) -> Result<()> {
-    let client = lease.client.patient();
-    loop {
-        let revision = delete(&client, &key).await?;
-        if !may_reappear {
-            return Ok(());
-        }
-        perhaps_changed(&client, key.clone(), revision, EventType::Put).await?;
-    }
-}
-
-/// Repeating this is safe, because no later claim uses the same key.
-async fn delete(client: &Client, key: &Bytes) -> Result<Revision> {
-    let request = delete_request(KeyRange::Key(key.clone()));
-    let reply: pb::DeleteRangeResponse = client.read(Method::DeleteRange, &request).await?;
-    Ok(revision_of(reply.header))
-}
-
-/// Waits for a change of one kind after a revision, or until compaction hides whether there was one.
-pub(crate) async fn perhaps_changed(
-    client: &Client,
-    key: Bytes,
-    after: Revision,
-    kind: EventType,
-) -> Result<()> {
-    let options = WatchOptions {
-        from: Some(after.next()),
-        previous_values: false,
-    };
-    let seen = async {
-        let mut watch = client.watch(KeyRange::Key(key), options).await?;
-        while !watch
-            .next()
-            .await?
-            .events
-            .iter()
-            .any(|e| e.r#type() == kind)
-        {}
-        Ok(())
-    };
-    match seen.await {
-        Err(Error::Compacted { .. }) => Ok(()),
-        outcome => outcome,
-    }
-}
-
-fn first_key(reply: pb::TxnResponse) -> Option<KeyValue> {
-    match first_reply(reply)? {
-        Response::ResponseRange(range) => range.kvs.into_iter().next(),
-        _ => None,
     }
 }

@@ -1,21 +1,18 @@
 //! What a failure means, and when and where to try again.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::{Code, Status, errors};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::{
-    Error, Result,
-    route::{Route, Router},
-};
+use crate::{Client, Error, Result, route::Route};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A server's hint is obeyed up to this long.
 const LONGEST_HINT: Duration = Duration::from_secs(60);
 /// A node that turns calls away is left only after this long, which outlasts an election.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a failed attempt says about the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,60 +68,85 @@ impl Failure {
     }
 }
 
+/// How long the node that sent `status` wants to be left alone.
+pub(crate) fn hint_of(status: &Status) -> Option<Duration> {
+    status.retry_after.map(|hint| hint.min(LONGEST_HINT))
+}
+
 /// One run of failures.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Backoff {
     failures: u32,
     turned_away_since: Option<Instant>,
     next_attempt: Option<Instant>,
+    /// A node's hint, which binds only while the client stays with that node.
+    hint: Option<(Arc<Route>, Instant)>,
 }
 
 impl Backoff {
     /// Notes a failure on `route`, or in getting one. An error means that it is final.
     pub fn failed(
         &mut self,
-        router: &Router,
-        route: Option<&Route>,
+        client: &Client,
+        route: Option<&Arc<Route>>,
         status: &Status,
     ) -> Result<()> {
-        let now = Instant::now();
-        self.next_attempt = Some(now + self.next_pause(status.retry_after));
+        let (router, now) = (&client.router, Instant::now());
+        router.note_failure(status);
+        self.next_attempt = Some(now + self.next_pause());
+        self.hint = route.cloned().zip(hint_of(status).map(|hint| now + hint));
+        if let Some((route, until)) = &self.hint {
+            router.dialler.defer(route.connection().endpoint(), *until);
+        }
         match (Failure::of(status), route) {
             (Failure::LoginExpired, Some(route)) if router.has_credentials() => {
                 route.expire_login();
             }
+            // The password has been changed under a running client, which may yet be given it.
+            (Failure::Final, None) if client.is_patient() && router.has_had_route() => {}
             (Failure::Final | Failure::LoginExpired, _) => {
                 return Err(Error::rejected(status.clone()));
             }
             (Failure::TurnedAway, Some(route)) => {
-                // A refusal without a hint comes from a node that is going away.
-                let going_away = status.is(&errors::REFUSED) && status.retry_after.is_none();
-                if going_away || now - *self.turned_away_since.get_or_insert(now) >= PATIENCE {
+                let refusing_for = now - *self.turned_away_since.get_or_insert(now);
+                let should_move = match hint_of(status) {
+                    Some(hint) => {
+                        refusing_for + hint >= PATIENCE && !router.dialler.welcoming().is_empty()
+                    }
+                    // A refusal without a hint comes from a node that is going away.
+                    None => status.is(&errors::REFUSED) || refusing_for >= PATIENCE,
+                };
+                if should_move {
                     self.turned_away_since = None;
-                    route.leave();
+                    route.leave(status);
                 }
             }
-            (Failure::Broken, Some(route)) if !status.is(&errors::LEADER_CHANGED) => route.leave(),
+            (Failure::Broken, Some(route)) if !status.is(&errors::LEADER_CHANGED) => {
+                route.leave(status);
+            }
             _ => {}
         }
         Ok(())
     }
 
-    fn next_pause(&mut self, hint: Option<Duration>) -> Duration {
+    fn next_pause(&mut self) -> Duration {
         let ceiling = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
         self.failures = self.failures.saturating_add(1);
         // Clients that failed together must not come back together.
-        let jittered = ceiling
+        ceiling
             .min(LONGEST_PAUSE)
-            .mul_f64(rand::random_range(0.5..1.0));
-        jittered.max(hint.unwrap_or_default().min(LONGEST_HINT))
+            .mul_f64(rand::random_range(0.5..1.0))
     }
 
     /// Waits until the next attempt is due. Cancelling the wait does not shorten it.
-    pub async fn pause(&self) {
+    pub async fn pause(&mut self) {
         if let Some(due) = self.next_attempt {
             sleep_until(due).await;
         }
+        if let Some((route, until)) = &self.hint {
+            let _ = timeout_at(*until, route.ended()).await;
+        }
+        self.hint = None;
     }
 }
 
@@ -133,12 +155,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pauses_grow_to_a_ceiling_and_never_undercut_a_hint() {
+    fn pauses_grow_to_a_ceiling() {
         let mut backoff = Backoff::default();
-        assert!(backoff.next_pause(None) <= FIRST_PAUSE);
-        let hint = Duration::from_secs(3);
-        assert_eq!(backoff.next_pause(Some(hint)), hint);
-        let last = (0..100).map(|_| backoff.next_pause(None)).last().unwrap();
+        assert!(backoff.next_pause() <= FIRST_PAUSE);
+        let last = (0..100).map(|_| backoff.next_pause()).last().unwrap();
         assert!((LONGEST_PAUSE / 2..=LONGEST_PAUSE).contains(&last));
     }
 }

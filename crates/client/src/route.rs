@@ -1,123 +1,271 @@
-//! Choosing a node, logging in to it, and leaving it when it fails.
+//! The one connection that all of a client's calls share, and the login that goes with it.
 //!
-//! Every call of a client shares one connection, so a fleet costs the cluster one connection per
-//! process, spread evenly by each client's own shuffle of the endpoints. A node is left when it
-//! is dead, not when it is slow: a fleet that reconnects under load only adds to the load.
+//! Connecting runs as a task of its own. However short the timeouts of the calls that wait for it,
+//! it gets past a silent node, and the next call finds it done.
 
 use std::{
-    convert::Infallible,
-    future::pending,
+    ops::Deref,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use http::HeaderValue;
-use rand::seq::SliceRandom;
-use tidewater_wire::{
-    Code, Method, Status, errors,
-    healthpb::{self, health_check_response::ServingStatus},
-    pb,
-};
+use tidewater_wire::{Code, Status, errors};
 use tokio::{
-    sync::{Mutex, watch},
-    task::JoinSet,
-    time::{Instant, sleep, timeout},
+    sync::watch,
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
-    Credentials,
+    ConnectionState, Credentials,
+    client::NO_ANSWER,
+    dial::Dialler,
+    link::{Link, LinkId},
+    login::Login,
+    retry::{Failure, PATIENCE, hint_of},
     transport::{Connection, Endpoint, Metadata, Options},
 };
 
-/// A silent endpoint gets this head start before the next one is dialled beside it.
-const DIAL_STAGGER: Duration = Duration::from_millis(500);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// Once a call has waited this long, the node is asked whether it is alive.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
-const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(4);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// However many calls are retrying, the client as a whole waits this long after a failed attempt.
+const REST: Duration = Duration::from_millis(100);
+/// Longer, because each password costs the node a slow hash.
+const REST_AFTER_WRONG_PASSWORD: Duration = Duration::from_secs(1);
 
-const LEFT: Status = Status::constant(Code::Unavailable, "the node stopped answering");
+type Outcome = Result<Arc<Route>, Status>;
 
 pub(crate) struct Router {
-    options: Options,
-    credentials: Option<Credentials>,
-    /// Held while dialling, so that many waiting calls make one connection.
-    choice: Mutex<Choice>,
+    pub dialler: Dialler,
+    pub state: watch::Sender<ConnectionState>,
+    shared: Mutex<Shared>,
 }
 
-struct Choice {
-    /// In the order to try them. The one in use is last.
-    endpoints: Vec<Endpoint>,
+struct Shared {
+    login: Option<Login>,
+    /// How often `login` has been replaced.
+    login_changes: u64,
+    /// It is replaced only once it is not usable. It outlasts a login.
+    link: Option<Arc<Link>>,
     route: Option<Arc<Route>>,
+    /// The attempt to make a route that is under way.
+    attempt: Option<watch::Receiver<Option<Outcome>>>,
+    next_attempt: Instant,
+    has_had_route: bool,
+    last_failure: Option<(Instant, Status)>,
 }
 
 /// A connection and the login that goes with it.
 pub(crate) struct Route {
     link: Arc<Link>,
     pub metadata: Metadata,
+    login_changes: u64,
     login_expired: AtomicBool,
-}
-
-struct Link {
-    connection: Connection,
-    left: watch::Sender<bool>,
-    /// When the node last answered a probe. Held while asking, so that waiting calls share one.
-    probed_at: Mutex<Instant>,
 }
 
 impl Router {
     pub fn new(
-        mut endpoints: Vec<Endpoint>,
+        endpoints: Vec<Endpoint>,
         options: Options,
         credentials: Option<Credentials>,
     ) -> Self {
-        endpoints.shuffle(&mut rand::rng());
         Self {
-            options,
-            credentials,
-            choice: Mutex::new(Choice {
-                endpoints,
+            dialler: Dialler::new(endpoints, options),
+            state: watch::Sender::new(ConnectionState::Idle),
+            shared: Mutex::new(Shared {
+                login: credentials.map(|credentials| Login {
+                    credentials,
+                    password_file: None,
+                }),
+                login_changes: 0,
+                link: None,
                 route: None,
+                attempt: None,
+                next_attempt: Instant::now(),
+                has_had_route: false,
+                last_failure: None,
             }),
         }
     }
 
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().unwrap()
+    }
+
     pub fn has_credentials(&self) -> bool {
-        self.credentials.is_some()
+        self.shared().login.is_some()
+    }
+
+    pub fn has_had_route(&self) -> bool {
+        self.shared().has_had_route
+    }
+
+    pub fn set_login(&self, login: Login) {
+        let mut shared = self.shared();
+        shared.login = Some(login);
+        shared.login_changes += 1;
+    }
+
+    pub fn note_failure(&self, status: &Status) {
+        self.shared().last_failure = Some((Instant::now(), status.clone()));
+    }
+
+    /// The best account of why a wait of this length got no answer.
+    pub fn cause_of_delay(&self, waited: Duration) -> Status {
+        let last_failure = self.shared().last_failure.clone();
+        match (last_failure, &*self.state.borrow()) {
+            (Some((at, failure)), _) if at.elapsed() <= waited + REST => failure,
+            (_, ConnectionState::Disconnected(cause)) => cause.clone(),
+            _ => NO_ANSWER,
+        }
     }
 
     /// The route in use, after connecting or logging in if need be.
-    pub async fn route(&self) -> Result<Arc<Route>, Status> {
-        let mut choice = self.choice.lock().await;
-        let link = match &choice.route {
-            Some(route) if route.is_usable() && !route.login_expired.load(Relaxed) => {
-                return Ok(route.clone());
+    pub async fn route(self: &Arc<Self>) -> Outcome {
+        loop {
+            let (mut attempt, login_changes) = {
+                let mut shared = self.shared();
+                if let Some(route) = &shared.route
+                    && route.is_usable()
+                    && route.login_changes == shared.login_changes
+                    && !route.login_expired.load(Relaxed)
+                {
+                    return Ok(route.clone());
+                }
+                // One that has ended has dropped its sender, even if its runtime was shut down.
+                let running = shared.attempt.take().filter(|a| a.has_changed().is_ok());
+                let attempt = running.unwrap_or_else(|| self.start_attempt());
+                (shared.attempt.insert(attempt).clone(), shared.login_changes)
+            };
+            let outcome = attempt.wait_for(Option::is_some).await;
+            match outcome.ok().and_then(|outcome| outcome.clone()) {
+                Some(Ok(route)) if route.login_changes < login_changes => {}
+                Some(outcome) => return outcome,
+                None => return Err(NO_ANSWER),
             }
-            Some(route) if route.is_usable() => route.link.clone(),
-            _ => Box::pin(self.dial(&mut choice.endpoints)).await?,
-        };
-        choice.route = None;
-        let token = timeout(LOGIN_TIMEOUT, self.log_in(&link.connection)).await;
-        let route = Arc::new(Route {
-            link,
-            metadata: Metadata {
-                token: token.unwrap_or(Err(errors::TIMED_OUT))?,
-                require_leader: true,
-            },
-            login_expired: AtomicBool::new(false),
+        }
+    }
+
+    fn start_attempt(self: &Arc<Self>) -> watch::Receiver<Option<Outcome>> {
+        let (done, attempt) = watch::channel(None);
+        let router = self.clone();
+        tokio::spawn(async move {
+            let outcome = router.make_route().await;
+            let mut shared = router.shared();
+            shared.attempt = None;
+            shared.route = outcome.clone().ok();
+            shared.has_had_route |= outcome.is_ok();
+            if outcome.is_err() {
+                shared.next_attempt = shared.next_attempt.max(Instant::now() + REST);
+            }
+            drop(shared);
+            done.send_replace(Some(outcome));
         });
-        Ok(choice.route.insert(route).clone())
+        attempt
+    }
+
+    async fn make_route(self: &Arc<Self>) -> Outcome {
+        let (due, last) = {
+            let shared = self.shared();
+            (shared.next_attempt, shared.link.clone())
+        };
+        if due > Instant::now() {
+            sleep_until(due).await;
+        }
+        let last_id = last.as_ref().map(|link| link.id()).unwrap_or_default();
+        let (link, is_new) = match last.filter(|link| link.is_usable()) {
+            Some(link) => (link, false),
+            None => (self.make_link(last_id.next()).await?, true),
+        };
+        loop {
+            let login_changes = self.shared().login_changes;
+            let login = timeout(LOGIN_TIMEOUT, link.probing(self.log_in(link.connection())));
+            let token = link.unless_left(async { login.await.unwrap_or(Err(errors::TIMED_OUT)) });
+            match token.await {
+                Ok(token) => {
+                    let endpoint = link.connection().endpoint().clone();
+                    self.show(link.id(), ConnectionState::Connected(endpoint));
+                    return Ok(Arc::new(Route {
+                        link,
+                        metadata: Metadata {
+                            token,
+                            require_leader: true,
+                        },
+                        login_changes,
+                        login_expired: AtomicBool::new(false),
+                    }));
+                }
+                // The refusal was of credentials that have been replaced since.
+                Err(_) if login_changes != self.shared().login_changes => {}
+                Err(status) => {
+                    self.login_failed(&link, is_new, &status);
+                    return Err(status);
+                }
+            }
+        }
+    }
+
+    async fn make_link(self: &Arc<Self>, id: LinkId) -> Result<Arc<Link>, Status> {
+        let connection = self.dialler.dial().await.inspect_err(|cause| {
+            self.show(id, ConnectionState::Disconnected(cause.clone()));
+        })?;
+        let link = Link::new(id, connection);
+        self.shared().link = Some(link.clone());
+        let (router, ended) = (Arc::downgrade(self), link.ended());
+        tokio::spawn(async move {
+            let cause = ended.await;
+            if let Some(router) = router.upgrade() {
+                router.show(id, ConnectionState::Disconnected(cause));
+            }
+        });
+        Ok(link)
+    }
+
+    /// Streams that are open go on working without a login, so a link is kept where it can be.
+    fn login_failed(&self, link: &Link, is_new: bool, status: &Status) {
+        self.show(link.id(), ConnectionState::Disconnected(status.clone()));
+        let now = Instant::now();
+        match (Failure::of(status), hint_of(status)) {
+            (Failure::Final, _) => self.shared().next_attempt = now + REST_AFTER_WRONG_PASSWORD,
+            (_, Some(hint)) if !is_new && hint <= PATIENCE => {
+                self.shared().next_attempt = now + hint;
+            }
+            (_, hint) => {
+                let endpoint = link.connection().endpoint();
+                self.dialler.defer(endpoint, now + hint.unwrap_or_default());
+                link.leave(status);
+            }
+        }
+    }
+
+    /// Ignores news of a link that has been replaced, and of the health of one that has ended.
+    fn show(&self, link: LinkId, next: ConnectionState) {
+        use ConnectionState::{Connected, Disconnected};
+        let shared = self.shared();
+        let is_outdated = |current: &Arc<Link>| {
+            current.id() > link || matches!(next, Connected(_)) && !current.is_usable()
+        };
+        if shared.link.as_ref().is_some_and(is_outdated) || *self.state.borrow() == next {
+            return;
+        }
+        let last = self.state.send_replace(next.clone());
+        drop(shared);
+        match (last, next) {
+            (_, Connected(endpoint)) => tracing::info!(%endpoint, "connected"),
+            // An outage alternates between its endpoints' causes for as long as it lasts.
+            (Disconnected(_), Disconnected(cause)) if Failure::of(&cause) != Failure::Final => {
+                tracing::debug!(cause = %cause.message, "still disconnected");
+            }
+            (_, Disconnected(cause)) => tracing::warn!(cause = %cause.message, "disconnected"),
+            (_, ConnectionState::Idle) => {}
+        }
     }
 
     /// A connection to one node, apart from the route in use.
     pub async fn visit(&self, endpoint: &Endpoint) -> Result<(Connection, Metadata), Status> {
-        let connection = Connection::connect(endpoint, &self.options)
+        let connection = Connection::connect(endpoint, &self.dialler.options)
             .await
             .map_err(|error| Status::new(Code::Unavailable, error.to_string()))?;
         let metadata = Metadata {
@@ -127,148 +275,25 @@ impl Router {
         Ok((connection, metadata))
     }
 
-    /// Connects to the first endpoint that proves to be serving.
-    async fn dial(&self, endpoints: &mut [Endpoint]) -> Result<Arc<Link>, Status> {
-        let mut untried = endpoints.iter().cloned().enumerate();
-        let mut attempts = JoinSet::new();
-        let mut failure = LEFT;
-        loop {
-            match untried.next() {
-                Some((index, endpoint)) => {
-                    let options = self.options.clone();
-                    attempts.spawn(async move { (index, connect(&endpoint, &options).await) });
-                }
-                None if attempts.is_empty() => return Err(failure),
-                None => {}
-            }
-            match timeout(DIAL_STAGGER, attempts.join_next()).await {
-                Ok(Some(Ok((index, Ok(connection))))) => {
-                    endpoints.rotate_left(index + 1);
-                    return Ok(Arc::new(Link {
-                        connection,
-                        left: watch::Sender::new(false),
-                        probed_at: Mutex::new(Instant::now()),
-                    }));
-                }
-                Ok(Some(Ok((_, Err(status))))) => failure = status,
-                _ => {}
-            }
-        }
-    }
-
     async fn log_in(&self, connection: &Connection) -> Result<Option<HeaderValue>, Status> {
-        let Some(Credentials { user, password }) = self.credentials.clone() else {
-            return Ok(None);
-        };
-        let request = pb::AuthenticateRequest {
-            name: user,
-            password,
-        };
-        let reply: Result<pb::AuthenticateResponse, _> = connection
-            .unary(Method::Authenticate, &request, &Metadata::default())
-            .await;
-        match reply {
-            Ok(reply) => HeaderValue::try_from(reply.token)
-                .map(Some)
-                .map_err(|_| errors::INVALID_AUTH_TOKEN),
-            Err(status) if status.is(&errors::AUTH_NOT_ENABLED) => Ok(None),
-            Err(status) => Err(status),
+        let credentials = self.shared().login.as_mut().map(Login::refresh);
+        match credentials {
+            Some(credentials) => credentials.log_in(connection).await,
+            None => Ok(None),
         }
     }
 }
 
 impl Route {
-    pub fn connection(&self) -> &Connection {
-        &self.link.connection
-    }
-
-    fn is_usable(&self) -> bool {
-        !*self.link.left.borrow() && !self.connection().is_closed()
-    }
-
-    /// Sends new calls and open streams to another node. Writes in flight may still finish here.
-    pub fn leave(&self) {
-        self.link.left.send_replace(true);
-    }
-
     pub fn expire_login(&self) {
         self.login_expired.store(true, Relaxed);
     }
-
-    /// Waits for `reply`, unless the client leaves this node first.
-    pub async fn unless_left<T>(
-        &self,
-        reply: impl Future<Output = Result<T, Status>>,
-    ) -> Result<T, Status> {
-        let mut left = self.link.left.subscribe();
-        tokio::select! {
-            biased;
-            result = reply => result,
-            _ = left.wait_for(|&left| left) => Err(LEFT),
-        }
-    }
-
-    /// Waits for `reply`. If it is slow because the node is dead, the client leaves the node.
-    pub async fn probing<T>(&self, reply: impl Future<Output = T>) -> T {
-        tokio::select! {
-            biased;
-            result = reply => result,
-            never = self.leave_when_dead() => match never {},
-        }
-    }
-
-    async fn leave_when_dead(&self) -> Infallible {
-        let mut interval = PROBE_INTERVAL;
-        loop {
-            sleep(interval).await;
-            let mut probed_at = self.link.probed_at.lock().await;
-            if probed_at.elapsed() >= PROBE_INTERVAL {
-                let answer = timeout(PROBE_TIMEOUT, Box::pin(probe(self.connection()))).await;
-                if !matches!(answer, Ok(Ok(()))) {
-                    self.leave();
-                    return pending().await;
-                }
-                *probed_at = Instant::now();
-            }
-            interval = LONGEST_PROBE_INTERVAL.min(interval * 2);
-        }
-    }
 }
 
-/// The kernel accepts connections for a paused process too, and a write sent there would have an
-/// unknown outcome. So a connection counts only once the node has answered on it.
-async fn connect(endpoint: &Endpoint, options: &Options) -> Result<Connection, Status> {
-    let attempt = async {
-        let (host, port) = (endpoint.host(), endpoint.port());
-        let socket = tidewater_dial::connect(host, port, options.bind, DIAL_TIMEOUT).await?;
-        let greeting = async {
-            let connection = Connection::over(socket, endpoint, options).await?;
-            probe(&connection).await.map_err(|status| status.message)?;
-            Ok::<_, Box<dyn std::error::Error + Send + Sync>>(connection)
-        };
-        timeout(DIAL_TIMEOUT, greeting)
-            .await
-            .unwrap_or_else(|_| Err("no answer".into()))
-    };
-    attempt
-        .await
-        .map_err(|cause| Status::new(Code::Unavailable, format!("{endpoint}: {cause}")))
-}
+impl Deref for Route {
+    type Target = Arc<Link>;
 
-async fn probe(connection: &Connection) -> Result<(), Status> {
-    let request = healthpb::HealthCheckRequest::default();
-    let reply: Result<healthpb::HealthCheckResponse, _> = connection
-        .unary(Method::HealthCheck, &request, &Metadata::default())
-        .await;
-    match reply {
-        Ok(reply) if reply.status() == ServingStatus::NotServing => Err(Status::constant(
-            Code::Unavailable,
-            "the node is catching up or has no leader",
-        )),
-        Err(status) if status.code == Code::Unavailable && status.retry_after.is_none() => {
-            Err(status)
-        }
-        // Any other answer shows that the node is alive.
-        _ => Ok(()),
+    fn deref(&self) -> &Arc<Link> {
+        &self.link
     }
 }

@@ -5,9 +5,10 @@ use tidewater_wire::pb::{
     self,
     compare::{CompareResult, CompareTarget, TargetUnion},
     request_op::Request,
+    response_op::Response,
 };
 
-use crate::{KeyRange, LeaseId, Revision};
+use crate::{KeyRange, KeyValue, LeaseId, Revision};
 
 /// Operations that run as one step, chosen by conditions.
 ///
@@ -58,6 +59,29 @@ impl Txn {
     pub(crate) fn only_reads(&self) -> bool {
         only_reads(&self.0)
     }
+
+    pub(crate) fn find_put(
+        &self,
+        wanted: &impl Fn(&pb::PutRequest) -> bool,
+    ) -> Option<&pb::PutRequest> {
+        find_put(&self.0, wanted)
+    }
+}
+
+fn find_put<'a>(
+    txn: &'a pb::TxnRequest,
+    wanted: &impl Fn(&pb::PutRequest) -> bool,
+) -> Option<&'a pb::PutRequest> {
+    let mut operations = txn.success.iter().chain(&txn.failure);
+    operations.find_map(|operation| match &operation.request {
+        Some(Request::RequestTxn(nested)) => find_put(nested, wanted),
+        Some(Request::RequestPut(put)) if wanted(put) => Some(put),
+        _ => None,
+    })
+}
+
+pub(crate) fn owned(bytes: impl AsRef<[u8]>) -> Bytes {
+    Bytes::copy_from_slice(bytes.as_ref())
 }
 
 fn only_reads(txn: &pb::TxnRequest) -> bool {
@@ -70,32 +94,32 @@ fn only_reads(txn: &pb::TxnRequest) -> bool {
 
 impl Condition {
     /// The key does not exist.
-    pub fn absent(key: impl Into<Bytes>) -> Self {
+    pub fn absent(key: impl AsRef<[u8]>) -> Self {
         Self::created_at(key, Revision(0))
     }
 
     /// The key was created at `revision`, and has existed ever since.
-    pub fn created_at(key: impl Into<Bytes>, revision: Revision) -> Self {
+    pub fn created_at(key: impl AsRef<[u8]>, revision: Revision) -> Self {
         let value = TargetUnion::CreateRevision(revision.0);
-        Self::equal(key.into(), CompareTarget::Create, value)
+        Self::equal(owned(key), CompareTarget::Create, value)
     }
 
     /// The key was last changed at `revision`.
-    pub fn modified_at(key: impl Into<Bytes>, revision: Revision) -> Self {
+    pub fn modified_at(key: impl AsRef<[u8]>, revision: Revision) -> Self {
         let value = TargetUnion::ModRevision(revision.0);
-        Self::equal(key.into(), CompareTarget::Mod, value)
+        Self::equal(owned(key), CompareTarget::Mod, value)
     }
 
     /// The key exists and holds `value`.
-    pub fn holds(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
-        let value = TargetUnion::Value(value.into());
-        Self::equal(key.into(), CompareTarget::Value, value)
+    pub fn holds(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        let value = TargetUnion::Value(owned(value));
+        Self::equal(owned(key), CompareTarget::Value, value)
     }
 
     /// The key is attached to `lease`.
-    pub fn leased_to(key: impl Into<Bytes>, lease: LeaseId) -> Self {
+    pub fn leased_to(key: impl AsRef<[u8]>, lease: LeaseId) -> Self {
         let value = TargetUnion::Lease(lease.0);
-        Self::equal(key.into(), CompareTarget::Lease, value)
+        Self::equal(owned(key), CompareTarget::Lease, value)
     }
 
     fn equal(key: Bytes, target: CompareTarget, value: TargetUnion) -> Self {
@@ -116,13 +140,13 @@ impl Operation {
     }
 
     /// Sets a key.
-    pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+    pub fn put(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
         Self::put_leased(key, value, LeaseId(0))
     }
 
     /// Sets a key that is deleted when `lease` ends.
-    pub fn put_leased(key: impl Into<Bytes>, value: impl Into<Bytes>, lease: LeaseId) -> Self {
-        let request = put_request(key.into(), value.into(), lease);
+    pub fn put_leased(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, lease: LeaseId) -> Self {
+        let request = put_request(key, value, lease);
         Self(Request::RequestPut(request))
     }
 
@@ -152,10 +176,14 @@ pub(crate) fn range_request(range: KeyRange) -> pb::RangeRequest {
     }
 }
 
-pub(crate) fn put_request(key: Bytes, value: Bytes, lease: LeaseId) -> pb::PutRequest {
+pub(crate) fn put_request(
+    key: impl AsRef<[u8]>,
+    value: impl AsRef<[u8]>,
+    lease: LeaseId,
+) -> pb::PutRequest {
     pb::PutRequest {
-        key,
-        value,
+        key: owned(key),
+        value: owned(value),
         lease: lease.0,
         ..Default::default()
     }
@@ -171,6 +199,17 @@ pub(crate) fn delete_request(range: KeyRange) -> pb::DeleteRangeRequest {
 }
 
 /// The reply to a transaction's first operation.
-pub(crate) fn first_reply(reply: pb::TxnResponse) -> Option<pb::response_op::Response> {
+pub(crate) fn first_reply(reply: pb::TxnResponse) -> Option<Response> {
     reply.responses.into_iter().next()?.response
+}
+
+/// What a transaction's reads found, at any depth, in order.
+pub(crate) fn entries_read(reply: pb::TxnResponse) -> Vec<KeyValue> {
+    let replies = reply.responses.into_iter();
+    let found = replies.flat_map(|reply| match reply.response {
+        Some(Response::ResponseRange(range)) => range.kvs,
+        Some(Response::ResponseTxn(nested)) => entries_read(nested),
+        _ => Vec::new(),
+    });
+    found.collect()
 }

@@ -40,6 +40,7 @@ pub(super) struct Liveness {
     open_calls: AtomicUsize,
     heard: AtomicBool,
     closed: AtomicBool,
+    closing: Notify,
     aborted: Notify,
 }
 
@@ -99,6 +100,14 @@ impl Liveness {
 
     pub fn mark_closed(&self) {
         self.closed.store(true, Relaxed);
+        self.closing.notify_waiters();
+    }
+
+    pub async fn closed(self: Arc<Self>) {
+        let closing = self.closing.notified();
+        if !self.is_closed() {
+            closing.await;
+        }
     }
 
     pub fn abort(&self) {

@@ -146,6 +146,11 @@ impl Connection {
         self.liveness.is_closed()
     }
 
+    /// Waits until [`Self::is_closed`]. The wait does not keep the connection open.
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        self.liveness.clone().closed()
+    }
+
     /// Drops the socket at once, failing every call in progress.
     pub fn abort(&self) {
         self.liveness.abort();

@@ -1,14 +1,20 @@
 //! TLS settings from PEM files.
 
 use std::{
-    fs,
+    fmt, fs,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    client::{
+        ResolvesClientCert, Resumption, WebPkiServerVerifier,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    sign::CertifiedKey,
 };
 
 /// Where a client's certificates are.
@@ -44,45 +50,203 @@ impl From<rustls::Error> for TlsError {
 }
 
 impl TlsFiles {
-    /// Reads the files into settings for [`super::Options::tls`].
+    /// Settings for [`super::Options::tls`]. The files are checked now, and read again for each new
+    /// connection, so renewing them in place is enough. While they are unusable, as they may be
+    /// half-way through a renewal, the last good ones stand.
     pub fn load(&self) -> Result<Arc<ClientConfig>, TlsError> {
-        let mut roots = RootCertStore::empty();
-        if let Some(path) = &self.ca {
-            for certificate in read::<CertificateDer>(path, "certificate")? {
-                roots.add(certificate)?;
-            }
-        } else {
-            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        }
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
-        let mut config = match &self.identity {
-            Some((chain, key)) => builder.with_client_auth_cert(
-                read(chain, "certificate")?,
-                read::<PrivateKeyDer>(key, "unencrypted private key")?.swap_remove(0),
-            )?,
+        let builder = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?;
+        let builder = match &self.ca {
+            Some(path) => {
+                let authorities = Renewable::load([path.clone()], provider.clone(), verifier)?;
+                // It is rustls's own verifier, built again when the authorities change.
+                builder
+                    .dangerous()
+                    .with_custom_certificate_verifier(Arc::new(authorities))
+            }
+            None => {
+                let mut roots = RootCertStore::empty();
+                roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+                builder.with_root_certificates(roots)
+            }
+        };
+        let mut config = match self.identity.clone() {
+            Some(paths) => {
+                let identity = Renewable::load(paths.into(), provider, certified_key)?;
+                builder.with_client_cert_resolver(Arc::new(identity))
+            }
             None => builder.with_no_client_auth(),
         };
+        // A resumed session exchanges no certificates, and would carry on with the old ones.
+        config.resumption = Resumption::disabled();
         config.alpn_protocols = vec![b"h2".to_vec()];
         Ok(Arc::new(config))
     }
 }
 
-/// Every item of one kind in a PEM file. There is at least one.
-fn read<Item: PemObject>(path: &Path, kind: &str) -> Result<Vec<Item>, TlsError> {
-    let failure = |cause: String| TlsError::File {
-        path: path.to_owned(),
-        cause,
-    };
-    let bytes = fs::read(path).map_err(|error| failure(error.to_string()))?;
-    let pem = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-    let items: Vec<Item> = Item::pem_slice_iter(pem)
-        .collect::<Result<_, _>>()
-        .map_err(|error| failure(error.to_string()))?;
-    if items.is_empty() {
-        return Err(failure(format!("it holds no {kind} in PEM form")));
+/// A PEM file as it was read.
+#[derive(PartialEq, Eq)]
+struct Pem {
+    path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+type Build<T, const N: usize> = fn(&[Pem; N], &Arc<CryptoProvider>) -> Result<Arc<T>, TlsError>;
+
+/// Something built from `N` files, and built again when they change.
+struct Renewable<T, const N: usize> {
+    paths: [PathBuf; N],
+    provider: Arc<CryptoProvider>,
+    build: Build<T, N>,
+    latest: Mutex<([Pem; N], Arc<T>)>,
+}
+
+impl<T, const N: usize> Renewable<T, N> {
+    fn load(
+        paths: [PathBuf; N],
+        provider: Arc<CryptoProvider>,
+        build: Build<T, N>,
+    ) -> Result<Self, TlsError> {
+        let files = Pem::read_all(&paths)?;
+        let built = build(&files, &provider)?;
+        Ok(Self {
+            paths,
+            provider,
+            build,
+            latest: Mutex::new((files, built)),
+        })
     }
-    Ok(items)
+
+    fn latest(&self) -> Arc<T> {
+        self.latest.lock().unwrap().1.clone()
+    }
+
+    fn renewed(&self) -> Arc<T> {
+        let renewal = Pem::read_all(&self.paths).and_then(|files| {
+            let mut latest = self.latest.lock().unwrap();
+            if files != latest.0 {
+                latest.1 = (self.build)(&files, &self.provider)?;
+                latest.0 = files;
+                tracing::info!(files = ?self.paths, "read renewed certificates");
+            }
+            Ok(())
+        });
+        if let Err(error) = renewal {
+            tracing::warn!(%error, "keeping the last certificates");
+        }
+        self.latest()
+    }
+}
+
+/// Leaves out the contents, which include a private key.
+impl<T, const N: usize> fmt::Debug for Renewable<T, N> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.paths.fmt(f)
+    }
+}
+
+fn certified_key(
+    [chain, key]: &[Pem; 2],
+    provider: &Arc<CryptoProvider>,
+) -> Result<Arc<CertifiedKey>, TlsError> {
+    let chain = chain.items("certificate")?;
+    let key = key
+        .items::<PrivateKeyDer>("unencrypted private key")?
+        .swap_remove(0);
+    Ok(Arc::new(CertifiedKey::from_der(chain, key, provider)?))
+}
+
+fn verifier(
+    [authorities]: &[Pem; 1],
+    provider: &Arc<CryptoProvider>,
+) -> Result<Arc<WebPkiServerVerifier>, TlsError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in authorities.items("certificate")? {
+        roots.add(certificate)?;
+    }
+    WebPkiServerVerifier::builder_with_provider(Arc::new(roots), provider.clone())
+        .build()
+        .map_err(|error| unusable(&authorities.path, error))
+}
+
+impl ResolvesClientCert for Renewable<CertifiedKey, 2> {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.renewed())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+impl ServerCertVerifier for Renewable<WebPkiServerVerifier, 1> {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.renewed()
+            .verify_server_cert(certificate, intermediates, name, ocsp, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.latest()
+            .verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.latest()
+            .verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.latest().supported_verify_schemes()
+    }
+}
+
+impl Pem {
+    fn read_all<const N: usize>(paths: &[PathBuf; N]) -> Result<[Self; N], TlsError> {
+        let mut files = paths.clone().map(|path| Self {
+            path,
+            bytes: Vec::new(),
+        });
+        for Self { path, bytes } in &mut files {
+            *bytes = fs::read(&path).map_err(|error| unusable(path, error))?;
+        }
+        Ok(files)
+    }
+
+    /// Every item of one kind. There is at least one.
+    fn items<Item: PemObject>(&self, kind: &str) -> Result<Vec<Item>, TlsError> {
+        let Self { path, bytes } = self;
+        let pem = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+        let items: Vec<Item> = Item::pem_slice_iter(pem)
+            .collect::<Result<_, _>>()
+            .map_err(|error| unusable(path, error))?;
+        if items.is_empty() {
+            return Err(unusable(path, format!("it holds no {kind} in PEM form")));
+        }
+        Ok(items)
+    }
+}
+
+fn unusable(path: &Path, cause: impl ToString) -> TlsError {
+    TlsError::File {
+        path: path.to_owned(),
+        cause: cause.to_string(),
+    }
 }

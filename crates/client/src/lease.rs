@@ -1,0 +1,308 @@
+//! The work behind a session: renewing its lease, and cleaning up after it.
+//!
+//! The cluster promises that a lease lasts a full TTL from when an acknowledged renewal was
+//! *sent*. A session counts from that moment on the local clock:
+//!
+//! ```text
+//! renewal sent        next renewal       in doubt   may expire
+//!      |-------------------|----------------|----------|
+//!      0                  1/3              4/5        TTL
+//! ```
+//!
+//! Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps
+//! trying, and is lost only when the cluster says so. For the same reason a session that is closed
+//! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
+
+use std::{collections::HashSet, convert::Infallible, future::pending, time::Duration};
+
+use bytes::Bytes;
+use tidewater_wire::{Code, Method, Status, errors, pb};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Client, KeyRange, LeaseId, Result, SessionState, client::Attempts, clock::Moment, link::LinkId,
+    retry::Backoff, route::Route, txn::delete_request,
+};
+
+const RENEWALS_PER_TTL: u32 = 3;
+/// Doubt begins with this share of the TTL left, so that the holder has time to stop.
+const WARNING_DIVISOR: u32 = 5;
+/// The pause between searches for stray keys doubles from the first of these to the second.
+const FIRST_SWEEP: Duration = Duration::from_millis(50);
+const LONGEST_SWEEP: Duration = Duration::from_secs(4);
+
+const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
+
+/// A session's lease, which does not keep the session open.
+#[derive(Clone, Debug)]
+pub(crate) struct Lease {
+    pub client: Client,
+    pub id: LeaseId,
+    pub ttl: Duration,
+    standing: watch::Sender<Standing>,
+    /// Keys that nobody wants, but that a request which went unanswered may yet create. It gains
+    /// one for each claim that was in flight when a connection broke.
+    strays: watch::Sender<HashSet<Bytes>>,
+}
+
+/// An acknowledged renewal.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Renewal {
+    sent: Moment,
+    link: LinkId,
+    /// Renewals share this number if they came over one connection, with no doubt in between.
+    pub run: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Standing {
+    Renewed(Renewal),
+    Revoking,
+    /// An error means that the cluster would not revoke the lease, which is left to expire.
+    Ended(Result<()>),
+}
+
+impl Lease {
+    /// Takes over a lease that the last of `attempts` was granted.
+    pub fn start(client: Client, granted: &pb::LeaseGrantResponse, attempts: &Attempts) -> Self {
+        let lease = Self {
+            client,
+            id: LeaseId(granted.id),
+            ttl: Duration::from_secs(granted.ttl.unsigned_abs()),
+            standing: watch::Sender::new(Standing::Renewed(Renewal {
+                sent: attempts.last_sent,
+                link: attempts.last_link,
+                run: 0,
+            })),
+            strays: watch::Sender::default(),
+        };
+        tokio::spawn(lease.clone().maintain());
+        lease
+    }
+
+    /// The latest renewal, or `None` once the session is lost or closed.
+    pub fn renewal(&self) -> Option<Renewal> {
+        match *self.standing.borrow() {
+            Standing::Renewed(renewal) => Some(renewal),
+            Standing::Revoking | Standing::Ended(_) => None,
+        }
+    }
+
+    pub fn changes(&self) -> watch::Receiver<Standing> {
+        self.standing.subscribe()
+    }
+
+    fn time_to_doubt(&self) -> Duration {
+        self.ttl - self.ttl / WARNING_DIVISOR
+    }
+
+    pub fn expiry_after(&self, renewal: Renewal) -> Instant {
+        renewal.sent.instant_after(self.ttl)
+    }
+
+    pub fn state_after(&self, renewal: Option<Renewal>) -> SessionState {
+        match renewal {
+            Some(renewal) if renewal.sent.elapsed() < self.time_to_doubt() => SessionState::Alive,
+            Some(_) => SessionState::InDoubt,
+            None => SessionState::Lost,
+        }
+    }
+
+    /// Waits until the state that follows from `latest` is not `known`. It moves with `changes`.
+    pub async fn state_change<T>(
+        &self,
+        known: SessionState,
+        mut changes: watch::Receiver<T>,
+        latest: impl Fn() -> Option<Renewal>,
+    ) -> SessionState {
+        loop {
+            let renewal = latest();
+            match (self.state_after(renewal), renewal) {
+                (state, _) if state != known => return state,
+                (SessionState::Alive, Some(renewal)) => tokio::select! {
+                    () = renewal.sent.sleep_for(self.time_to_doubt()) => {}
+                    _ = changes.changed() => {}
+                },
+                _ => _ = changes.changed().await,
+            }
+        }
+    }
+
+    pub async fn changed_from(&self, known: SessionState) -> SessionState {
+        self.state_change(known, self.changes(), || self.renewal())
+            .await
+    }
+
+    pub async fn over(&self) {
+        let is_over = |standing: &Standing| !matches!(standing, Standing::Renewed(_));
+        let _ = self.changes().wait_for(is_over).await;
+    }
+
+    /// Stops renewing, and has the lease revoked.
+    pub fn close(&self) {
+        self.advance(|_| Standing::Revoking);
+    }
+
+    pub async fn ended(&self) -> Result<()> {
+        let mut changes = self.changes();
+        loop {
+            if let Standing::Ended(outcome) = &*changes.borrow_and_update() {
+                return outcome.clone();
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// A late acknowledgement must not bring a closed session back.
+    fn advance(&self, next: impl FnOnce(Renewal) -> Standing) {
+        self.standing.send_modify(|standing| {
+            if let Standing::Renewed(last) = *standing {
+                *standing = next(last);
+            }
+        });
+    }
+
+    async fn maintain(self) {
+        let outcome = tokio::select! {
+            () = self.over() => None,
+            () = self.renew_until_gone() => {
+                tracing::warn!(lease = %self.id, "the session is lost");
+                Some(Ok(()))
+            }
+            never = self.log_doubts() => match never {},
+            never = self.sweep_strays() => match never {},
+        };
+        let outcome = match outcome {
+            Some(outcome) => outcome,
+            None => self.revoke().await,
+        };
+        self.standing.send_replace(Standing::Ended(outcome));
+    }
+
+    async fn log_doubts(&self) -> Infallible {
+        while self.changed_from(SessionState::Alive).await == SessionState::InDoubt {
+            tracing::warn!(lease = %self.id, "the session is in doubt");
+            if self.changed_from(SessionState::InDoubt).await == SessionState::Alive {
+                tracing::info!(lease = %self.id, "the session is alive again");
+            }
+        }
+        pending().await
+    }
+
+    async fn renew_until_gone(&self) {
+        let mut backoff = Backoff::default();
+        loop {
+            backoff.pause().await;
+            let (route, failure) = match self.client.router.route().await {
+                Ok(route) => match route.unless_left(self.renew_on(&route, &mut backoff)).await {
+                    Ok(()) if self.renewal().is_none() => return pending().await,
+                    Ok(()) => return,
+                    Err(status) => (Some(route), status),
+                },
+                Err(status) => (None, status),
+            };
+            // Even a final error, such as a changed password, does not show that the lease is
+            // gone. The session falls into doubt, and recovers if the cause is put right.
+            let _ = backoff.failed(&self.client, route.as_ref(), &failure);
+        }
+    }
+
+    /// Renews on one stream, until it breaks, the lease is gone or the session is closed.
+    async fn renew_on(
+        &self,
+        route: &Route,
+        backoff: &mut Backoff,
+    ) -> std::result::Result<(), Status> {
+        let connection = route.connection();
+        let (mut requests, mut replies) =
+            connection.stream(Method::LeaseKeepAlive, &route.metadata)?;
+        let interval = self.ttl / RENEWALS_PER_TTL;
+        while let Some(last) = self.renewal() {
+            tokio::select! {
+                () = last.sent.sleep_for(interval) => {}
+                // Nothing is owed, so this is the stream ending. Move now, with time to spare.
+                end = replies.next_raw() => return Err(end.err().unwrap_or(ENDED)),
+            }
+            let (sent, link) = (Moment::now(), route.id());
+            requests.send(&pb::LeaseKeepAliveRequest { id: self.id.0 });
+            // A node can be alive and still unable to renew. Leave it while there is time.
+            let reply: Option<pb::LeaseKeepAliveResponse> =
+                timeout(interval, route.probing(replies.next()))
+                    .await
+                    .unwrap_or(Err(errors::TIMED_OUT))?;
+            if reply.ok_or(ENDED)?.ttl <= 0 {
+                break;
+            }
+            self.advance(|last| {
+                let had_gap =
+                    link != last.link || self.state_after(Some(last)) != SessionState::Alive;
+                let run = last.run + u64::from(had_gap);
+                Standing::Renewed(Renewal { sent, link, run })
+            });
+            *backoff = Backoff::default();
+        }
+        Ok(())
+    }
+
+    async fn revoke(&self) -> Result<()> {
+        let (client, request) = (
+            self.client.patient(),
+            pb::LeaseRevokeRequest { id: self.id.0 },
+        );
+        let reply: Result<pb::LeaseRevokeResponse> =
+            client.read(Method::LeaseRevoke, &request).await;
+        match reply {
+            Err(error) if !error.is(&errors::LEASE_NOT_FOUND) => {
+                tracing::warn!(lease = %self.id, %error, "the lease is left to expire");
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Has `key` deleted whenever it turns up, for as long as the session lives.
+    pub fn disown(&self, key: Bytes) {
+        self.strays.send_modify(|strays| _ = strays.insert(key));
+    }
+
+    /// One call lists all the lease's keys, so a thousand strays cost no more than one.
+    async fn sweep_strays(&self) -> Infallible {
+        let (client, mut strays) = (self.client.patient(), self.strays.subscribe());
+        let _ = strays.wait_for(|strays| !strays.is_empty()).await;
+        let mut pause = FIRST_SWEEP;
+        loop {
+            sleep(FIRST_SWEEP).await;
+            if let Err(error) = self.sweep(&client).await {
+                tracing::warn!(lease = %self.id, %error, "cannot clear abandoned places in line");
+            }
+            pause = match timeout(pause, strays.changed()).await {
+                Ok(_) => FIRST_SWEEP,
+                Err(_) => LONGEST_SWEEP.min(pause * 2),
+            };
+        }
+    }
+
+    async fn sweep(&self, client: &Client) -> Result<()> {
+        let request = pb::LeaseTimeToLiveRequest {
+            id: self.id.0,
+            keys: true,
+        };
+        let mut reply: pb::LeaseTimeToLiveResponse =
+            client.read(Method::LeaseTimeToLive, &request).await?;
+        reply.keys.retain(|key| self.strays.borrow().contains(key));
+        for key in reply.keys {
+            delete_claim(client, key).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Repeating this is safe, because no later claim uses the same key.
+pub(crate) async fn delete_claim(client: &Client, key: Bytes) -> Result<()> {
+    let request = delete_request(KeyRange::Key(key));
+    let _: pb::DeleteRangeResponse = client.read(Method::DeleteRange, &request).await?;
+    Ok(())
+}
