@@ -39,9 +39,12 @@ impl From<StorageError> for StartError {
 pub enum Fatal {
     #[error(transparent)]
     Storage(#[from] StorageError),
+    /// A [`Mender`](crate::machine::Mender) can deal with it.
+    #[error("{0}")]
+    DamagedLog(StorageError),
     #[error(
-        "{0}. This node is the only voter, so no peer can repair it: \
-         restore a backup with `tidewater restore`"
+        "{0}. This node is the only voter, so no peer can repair it: use `tidewater restore`, \
+         with a backup or with what `tidewater backup --from-data-dir` can still save"
     )]
     NoPeerToRepair(String),
     #[error("cannot read {what}: {reason}. A newer Tidewater may have written it")]

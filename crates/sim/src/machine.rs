@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use strum::VariantArray;
-use tidewater_node::machine::{Description, Disks, Enrolment, Heard, Step, Tuning, recover};
+use tidewater_node::machine::{
+    Description, Disks, Enrolment, Heard, Mender, Mending, Peers, Step, Tuning, recover,
+};
 use tidewater_node::{Fatal, NodeConfig, StartError};
 use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, StorageError};
 use tidewater_wire::{NodeId, Revision};
@@ -317,7 +319,16 @@ impl World {
             complete: true,
         };
         match enrolment.step(&heard, self.dice.number())? {
-            Step::Ready(enrolled) => return recover(disks, tuning, *enrolled).map(Some),
+            Step::Ready(enrolled) => {
+                match recover(disks.clone(), tuning.clone(), (*enrolled).clone()) {
+                    Err(StartError::Fatal(Fatal::DamagedLog(_))) => {}
+                    recovered => return recovered.map(Some),
+                }
+                let mender = Mender::open(&disks, &tuning, &enrolled)?;
+                let (dialler, ids) = (self.dialler(index), self.resolve(&mender.contacts()));
+                let mut peers: Vec<_> = ids.into_iter().flat_map(|id| dialler.open(id)).collect();
+                while let Mending::Busy = mender.step(&mut peers)? {}
+            }
             Step::Waiting(_) | Step::Unanswered(_) => {
                 self.machines[index].enrolment = Some(enrolment)
             }

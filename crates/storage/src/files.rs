@@ -22,6 +22,8 @@ const SYNC_STEP_BYTES: u64 = 1 << 20;
 /// The same, from a file that writes are waiting for.
 const HURRIED_STEP_BYTES: u64 = 8 << 20;
 const SHRINK_STEP_BYTES: u64 = 16 << 20;
+/// The kernel reads, and fails to read, this much at a time.
+const PAGE_BYTES: u64 = 4096;
 /// A footer's length, as a block.
 const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
 
@@ -190,6 +192,30 @@ impl Drop for NewFile {
             tracing::debug!(%error, "left an unfinished file for the next start to remove");
         }
     }
+}
+
+/// Reads an extent, with zeroes for the pages that cannot be read, and says if there were any.
+/// Checksums then tell whether those held anything else.
+pub(crate) fn read_what_is_left(
+    file: &dyn DiskFile,
+    extent: Extent,
+    bytes: &mut Vec<u8>,
+) -> Result<Option<StorageError>> {
+    let damage = match file.read_into(extent.offset, extent.len as usize, bytes) {
+        Err(damage @ StorageError::Damaged { .. }) => damage,
+        read => return read.map(|()| None),
+    };
+    bytes.clear();
+    let mut at = extent.offset;
+    while at < extent.end() {
+        let len = ((at + 1).next_multiple_of(PAGE_BYTES).min(extent.end()) - at) as usize;
+        bytes.extend(match file.read(at, len) {
+            Err(StorageError::Damaged { .. }) => vec![0; len],
+            read => read?,
+        });
+        at += len as u64;
+    }
+    Ok(Some(damage))
 }
 
 pub(crate) fn read_block(file: &dyn DiskFile, extent: Extent, seed: u64) -> Result<Vec<u8>> {

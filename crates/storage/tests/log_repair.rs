@@ -245,6 +245,20 @@ fn an_unreadable_sector_is_damage_like_any_other() {
 }
 
 #[test]
+fn an_unreadable_sector_that_held_only_zeroes_costs_nothing() {
+    let (disk, data) = (MemDisk::new(), vec![0; 12_000].into());
+    let zeroes = Entry {
+        data,
+        ..entry(1, 1)
+    };
+    let mut log = open(&disk).unwrap();
+    log.append(zeroes.clone());
+    log.sync().unwrap();
+    disk.make_unreadable(&disk.files()[0].0, 5000);
+    assert_eq!(entries(&open(&disk).unwrap()), [zeroes]);
+}
+
+#[test]
 fn a_crash_during_repair_loses_nothing() {
     let start = damaged(&[50]);
     for gives_up in [false, true] {

@@ -12,12 +12,12 @@ use bytes::{Buf, Bytes};
 use tidewater_storage::Gap;
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
-use super::{Description, Holdings, Store, image::Chunks};
+use super::{Description, Holdings, Store, image::Chunks, mend::Wanted};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 const HISTORY_IS_LENT: &str = "it is sending its history to another node";
 pub(super) const UNKNOWN_QUESTION: &str = "this version does not know that question";
-const OTHER_LINEAGE: &str = "it may have another cluster's data";
+pub(super) const OTHER_LINEAGE: &str = "it may have another cluster's data";
 
 /// The way to other nodes.
 pub trait Peers {
@@ -31,8 +31,8 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15")]
-    question: Option<Question>,
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16")]
+    pub(super) question: Option<Question>,
 }
 
 #[derive(Clone, prost::Oneof)]
@@ -54,6 +54,9 @@ pub(super) enum Question {
     /// Answered with [`Holdings`], to a caller of this lineage.
     #[prost(fixed64, tag = "15")]
     Holdings(u64),
+    /// Answered with log entries for a [`Mender`](super::Mender).
+    #[prost(message, tag = "16")]
+    Entries(Wanted),
 }
 
 #[derive(Clone, prost::Message)]
@@ -187,6 +190,7 @@ impl Session {
                 Err(OTHER_LINEAGE.into())
             }
             Question::Holdings(_) => Ok(Holdings::of(&store.history).encode().into()),
+            Question::Entries(wanted) => store.offer_entries(&wanted),
             Question::Hash(index) => {
                 let hash = store
                     .hash_at(LogIndex(index))

@@ -130,6 +130,7 @@ impl Trimmer {
         if let Some(needed) = needed_by_peers.into_iter().chain(held).min() {
             through = through.min(needed.max(keeping(8 * tuning.log_bytes + 2 * state_bytes)));
         }
+        through = through.max(log.damaged_through());
         if store.is_short_of_space() {
             through = last;
         }

@@ -7,8 +7,8 @@
 //! | A torn last write | Drops it | Drops it | storage's own tests |
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
-//! | A damaged log | Keeps what comes before, as a new incarnation | Stops | `a_damaged_log_is_repaired` |
-//! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot | Stops | `a_damaged_checkpoint_is_repaired` |
+//! | A log that has lost entries | Needs a [`Mender`](super::Mender) first | The same | `a_damaged_log_is_repaired` |
+//! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot | Replays if the log allows, or stops | `a_damaged_checkpoint_is_repaired` |
 //! | Damaged or missing history | Fetches it in the background | Compacts past it | `lost_history_is_fetched_from_peers` |
 //! | Another process's lock | Stops | Stops | `a_second_node_on_the_folder_is_refused` |
 //!
@@ -64,8 +64,11 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
     let shelf = Shelf::open(&disks.data)?;
     let history_folder = disks.data.folder(HISTORY_FOLDER)?;
     let mut identity = enrolled.identity.clone();
-    let (Image { point, state }, base) = load_state(&shelf, &mut identity, &tuning)?;
-    let mut log = open_log(&disks, &identity, &tuning)?;
+    let mut log = match Log::open(disks.log.clone(), tuning.log) {
+        Err(damage @ StorageError::Damaged { .. }) => return Err(Fatal::DamagedLog(damage).into()),
+        opened => opened?,
+    };
+    let (Image { point, state }, base) = load_state(&shelf, &log, &mut identity, &tuning)?;
     let applied = point.position;
     // A log is named before its cluster is founded, so a blank one is not the member's first.
     let is_examined = enrolled.tenure != Tenure::Unexamined;
@@ -193,10 +196,11 @@ fn tolerate(identity: &Identity, loss: impl ToString) -> Result<(), Fatal> {
 /// The newest checkpoint, or else the state before the first entry.
 fn load_state(
     shelf: &Shelf,
+    log: &Log,
     identity: &mut Identity,
     tuning: &Tuning,
 ) -> Result<(Image, Option<Base>), StartError> {
-    match shelf.load(tuning.load_threads) {
+    match shelf.load_for_replay(log.base().index..=log.last().index, tuning.load_threads) {
         Ok(Some((mut image, base))) => {
             let known = &mut image.point.membership;
             if image.point.cluster != identity.cluster
@@ -235,16 +239,6 @@ fn load_state(
         },
         None,
     ))
-}
-
-fn open_log(disks: &Disks, identity: &Identity, tuning: &Tuning) -> Result<Log, Fatal> {
-    match Log::open(disks.log.clone(), tuning.log) {
-        Err(damage @ StorageError::Damaged { .. }) => {
-            tolerate(identity, damage)?;
-            Ok(Log::salvage(disks.log.clone(), tuning.log)?)
-        }
-        opened => Ok(opened?),
-    }
 }
 
 fn for_consensus(

@@ -4,10 +4,11 @@
 //! and any other is never passed over in silence.
 
 use tidewater_consensus::{Committed, Origin};
-use tidewater_storage::{self as storage, DamagedLog, Overlay};
+use tidewater_storage::{DamagedLog, Overlay, StorageError};
 
 use super::{
-    Applier, Disks, Enrolled, Identity, Image, Recovery, Tuning, log, recover, shelf::Shelf,
+    Applier, Disks, Enrolled, Identity, Image, Recovery, Tuning, log, mend::position, recover,
+    shelf::Shelf, stamp::Names,
 };
 use crate::{Fatal, StartError};
 
@@ -42,16 +43,21 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         log: Overlay::over(disks.log)?,
     };
     let tuning = Tuning::default();
-    let identity = Identity::load(&disks.data)?.ok_or_else(|| unusable("belongs to no node"))?;
     // Recovery counts on peers for what is damaged. Here there are none, so look first.
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
     let loaded = Shelf::open(&disks.data)?.load_for_replay(log.indexes(), tuning.load_threads)?;
-    let covered = loaded
-        .map(|(image, _)| image.point.position)
-        .unwrap_or_default();
-    let covered = storage::Position {
-        index: covered.index,
-        term: covered.term,
+    let point = loaded.map(|(image, _)| image.point);
+    let covered = point.as_ref().map(position).unwrap_or_default();
+    let identity = match Identity::load(&disks.data) {
+        // The cluster's id is all that the state needs of it.
+        Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
+            let logged = Names::in_state(log.hard_state()).map(|names| names.cluster);
+            Identity {
+                cluster: point.map(|point| point.cluster).or(logged).ok_or(damage)?,
+                ..Identity::default()
+            }
+        }
+        loaded => loaded?.ok_or_else(|| unusable("belongs to no node"))?,
     };
     log.skip_to_checkpoint(covered);
     let loss = match log.damage() {

@@ -5,16 +5,22 @@
 //!
 //! | Damaged | Repair |
 //! |---|---|
-//! | The identity file | It is saved again |
+//! | The identity, or the log's stamp | It is saved again |
 //! | Log entries | A checkpoint that covers them, after which the log is trimmed past them |
 //! | A checkpoint | A new base |
+//!
+//! It also removes a log that was set aside, once the node has caught up.
 
 use std::time::Duration;
 
 use tidewater_storage::{StorageError, scrub_small_file};
 use tidewater_wire::LogIndex;
 
-use super::{Store, shelf::Kind};
+use super::{
+    IDENTITY_FILE, Store,
+    shelf::Kind,
+    stamp::{self, Names, Stamp},
+};
 
 /// Steps in each of history's scrub intervals, which makes about 1 MiB a second.
 const STEPS_PER_INTERVAL: u32 = 60;
@@ -68,10 +74,9 @@ impl Scrubber {
             Part::Identity => {
                 let (after, until) = (LogIndex(0), store.log.last().index);
                 self.next = Part::Log { after, until };
-                let saved = store.saved_identity.lock();
-                let read = scrub_small_file(&store.disks.data, "identity");
-                if is_lost(read, "saving the identity again")? {
-                    saved.save(&store.disks.data)?;
+                check_names(store)?;
+                if has_caught_up(store) {
+                    store.log.remove_set_aside()?;
                 }
             }
             Part::Log { after, until } => {
@@ -97,6 +102,34 @@ impl Scrubber {
         }
         Ok(false)
     }
+}
+
+fn check_names(store: &Store) -> Result<(), StorageError> {
+    let (disks, saved) = (&store.disks, store.saved_identity.lock());
+    let read = scrub_small_file(&disks.data, IDENTITY_FILE);
+    if is_lost(read, "saving the identity again")? {
+        saved.save(&disks.data)?;
+    }
+    // A copy must not get a stamp of its own before it has caught up.
+    let is_stamped = store.notes().stamp_once_sound.is_none();
+    if is_stamped
+        && is_lost(
+            scrub_small_file(&disks.log, stamp::FILE),
+            "stamping the log again",
+        )?
+    {
+        Stamp::new(Names::of(&saved, store.id), &disks.log)?.save(&disks.log)?;
+    }
+    Ok(())
+}
+
+/// Whether the node has all that the cluster has committed, so that no log that it set aside can
+/// hold the only copy of a write.
+fn has_caught_up(store: &Store) -> bool {
+    let base = store.log.base().index;
+    let notes = store.notes();
+    let is_current = (notes.status).is_some_and(|status| status.serving && !status.recovering);
+    is_current && notes.checkpointed >= base
 }
 
 /// Whether what should have been read is damaged or missing.

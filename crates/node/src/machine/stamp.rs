@@ -17,7 +17,7 @@ use tidewater_wire::{ClusterId, NodeId};
 use super::Identity;
 use crate::Fatal;
 
-const FILE: &str = "stamp";
+pub(super) const FILE: &str = "stamp";
 const WITNESS: &str = "birthmark";
 /// What comes before the names in a frame's opaque bytes.
 pub(super) const POLLED_BYTES: usize = size_of::<u64>();
@@ -63,7 +63,11 @@ impl Names {
 
     /// `None` for a new log, and for one of format 1.
     pub fn in_frames(log: &Log) -> Option<Self> {
-        Self::decode(log.hard_state().floor.get(POLLED_BYTES..)?)
+        Self::in_state(log.hard_state())
+    }
+
+    pub fn in_state(state: &HardState) -> Option<Self> {
+        Self::decode(state.floor.get(POLLED_BYTES..)?)
     }
 
     /// Puts them in this and every later frame. A new incarnation has lost nothing.

@@ -27,6 +27,7 @@ mod consensus;
 mod custody;
 mod discovery;
 mod log;
+mod mend;
 mod pace;
 mod runway;
 mod start;

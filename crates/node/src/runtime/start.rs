@@ -16,12 +16,12 @@ use super::{
     MAX_QUEUED_WEIGHT, Shared, apply, background,
     consensus::{Driver, Queues},
     discovery::{discover, listen, parse_urls},
-    log,
+    log, mend,
     waiters::Waiters,
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
-    machine::{self, Applier, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning},
+    machine::{Applier, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning},
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
@@ -73,17 +73,16 @@ pub fn start(
         ..Credentials::default()
     };
     // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
-    let discovered = std::thread::scope(|scope| {
-        scope
-            .spawn(|| discover(enrolment, &config, stranger.clone()))
-            .join()
-    });
-    let enrolled = discovered.expect("discovery does not panic")?;
+    let recover = || {
+        let enrolled = discover(enrolment, &config, stranger.clone())?;
+        mend::recover(disks, tuning, enrolled, &config, stranger.clone())
+    };
+    let recovery = std::thread::scope(|scope| scope.spawn(recover).join());
     let Recovery {
         store,
         log,
         recovered,
-    } = machine::recover(disks, tuning, enrolled)?;
+    } = recovery.expect("recovery does not panic")?;
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,

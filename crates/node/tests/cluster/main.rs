@@ -4,6 +4,7 @@ mod history;
 mod identity;
 mod membership;
 mod recovery;
+mod repair;
 mod serving;
 mod space;
 mod support;

@@ -186,8 +186,9 @@ impl LogReader {
                 .disk
                 .open(&SegmentId::name(spans[0].0.segment.number))?;
             for &(span, last) in spans {
-                let offset = span.extent.offset;
-                let bytes = Bytes::from(file.read(offset, span.extent.len as usize)?);
+                let (offset, mut bytes) = (span.extent.offset, Vec::new());
+                files::read_what_is_left(&*file, span.extent, &mut bytes)?;
+                let bytes = Bytes::from(bytes);
                 let Some((frame, _)) = Frame::decode(&bytes, span.segment, offset) else {
                     let reason = format!("the frame at offset {offset} is wrong");
                     return Err(StorageError::damaged(file.path(), reason));

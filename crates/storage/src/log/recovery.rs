@@ -31,7 +31,7 @@ use super::{
     mark::Marked,
 };
 use crate::{
-    Disk, DiskFile,
+    Disk,
     error::{Result, StorageError},
     files::{self, Extent, SET_ASIDE_SUFFIX},
 };
@@ -41,8 +41,6 @@ pub(super) const SALVAGING: &str = "salvaging";
 /// A rewritten log numbers its frames from the next multiple of this, which no log reaches by
 /// counting. Such a frame makes all earlier segments obsolete.
 const GENERATION_FRAMES: u64 = 1 << 40;
-/// The kernel reads, and fails to read, this much at a time.
-const PAGE_BYTES: usize = 4096;
 
 /// What reading the whole folder found. Reading changes no segment.
 #[derive(Default)]
@@ -109,7 +107,8 @@ impl Survey {
         let mut buffer = Vec::new();
         for number in numbers() {
             let file = disk.open(&SegmentId::name(number))?;
-            let mut damage = read_what_is_left(&*file, &mut buffer)?;
+            let (offset, len) = (0, file.size()?);
+            let mut damage = files::read_what_is_left(&*file, Extent { offset, len }, &mut buffer)?;
             let bytes = Bytes::from(buffer);
             let segment = match SegmentId::decode(file.path(), number, &bytes) {
                 Err(error @ StorageError::Damaged { .. }) => {
@@ -244,23 +243,6 @@ impl Survey {
 
 fn about_log(reason: String) -> StorageError {
     StorageError::damaged("the log", reason)
-}
-
-/// Reads a whole file, with zeroes for the pages that cannot be read, and says if there were any.
-fn read_what_is_left(file: &dyn DiskFile, bytes: &mut Vec<u8>) -> Result<Option<StorageError>> {
-    let size = file.size()? as usize;
-    let damage = match file.read_into(0, size, bytes) {
-        Err(damage @ StorageError::Damaged { .. }) => damage,
-        read => return read.map(|()| None),
-    };
-    *bytes = vec![0; size];
-    for (number, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
-        match file.read((number * PAGE_BYTES) as u64, page.len()) {
-            Err(StorageError::Damaged { .. }) => {}
-            read => page.copy_from_slice(&read?),
-        }
-    }
-    Ok(Some(damage))
 }
 
 /// For a segment with a bad header. Its salt may be unharmed, and is otherwise likely to be that

@@ -1,0 +1,79 @@
+//! Recovery on the network: a node with a damaged log asks its peers, and answers them.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tidewater_wire::Url;
+
+use super::discovery::{listen, parse_urls};
+use crate::{
+    Fatal, NodeConfig, StartError,
+    machine::{self, Call, Disks, Enrolled, Mender, Mending, Recovery, Tuning},
+    peer::{Caller, Credentials, Lobby, SLOWEST_REDIAL},
+};
+
+/// How often a node that is waiting says what for.
+const REMINDER: Duration = Duration::from_secs(10);
+
+/// [`machine::recover`], after any repair that the log needs. It must not be called inside a tokio
+/// runtime.
+pub fn recover(
+    disks: Disks,
+    tuning: Tuning,
+    enrolled: Enrolled,
+    config: &NodeConfig,
+    credentials: Credentials,
+) -> Result<Recovery, StartError> {
+    match machine::recover(disks.clone(), tuning.clone(), enrolled.clone()) {
+        Err(StartError::Fatal(Fatal::DamagedLog(_))) => {}
+        recovered => return recovered,
+    }
+    let mender = Mender::open(&disks, &tuning, &enrolled)?;
+    mend(Arc::new(mender), config, credentials)?;
+    machine::recover(disks, tuning, enrolled)
+}
+
+fn mend(
+    mender: Arc<Mender>,
+    config: &NodeConfig,
+    credentials: Credentials,
+) -> Result<(), StartError> {
+    if let Mending::Done = mender.step(&mut [])? {
+        return Ok(());
+    }
+    let contacts = parse_urls(&mender.contacts())?;
+    let _lobby = Lobby::open(listen(config, &credentials)?, credentials.clone(), {
+        let mender = mender.clone();
+        move |request| mender.answer(request)
+    })?;
+    let (caller, mut next_reminder) = (Caller::new(credentials), Instant::now());
+    let mut peers = open_all(&caller, &contacts);
+    loop {
+        match mender.step(&mut peers)? {
+            Mending::Done => return Ok(()),
+            Mending::Busy => {}
+            Mending::Waiting(reason) => {
+                if Instant::now() >= next_reminder {
+                    next_reminder = Instant::now() + REMINDER;
+                    tracing::warn!(reached = peers.len(), "{reason}");
+                }
+                peers.clear();
+                std::thread::sleep(SLOWEST_REDIAL);
+                peers = open_all(&caller, &contacts);
+            }
+        }
+    }
+}
+
+/// All at once, so that dead peers cost one timeout between them.
+fn open_all(caller: &Caller, urls: &[Url]) -> Vec<Box<dyn Call>> {
+    std::thread::scope(|scope| {
+        let open = |url| scope.spawn(move || caller.open_url(url, None));
+        let opening: Vec<_> = urls.iter().map(open).collect();
+        (opening.into_iter())
+            .flat_map(|thread| thread.join().expect("dialling does not panic"))
+            .collect()
+    })
+}
