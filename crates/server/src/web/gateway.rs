@@ -10,7 +10,7 @@ use http::{
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use serde_json::json;
-use tidewater_wire::{Code, Method, MethodKind, Status, frame::Deframer};
+use tidewater_wire::{Code, Method, MethodKind, Status, errors, frame::Deframer};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use super::{Body, JSON, RequestBody, json, objects::Objects, page, whole};
@@ -30,18 +30,19 @@ const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-re
 /// Without it nginx holds a stream's messages back until they fill its buffer.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 
-/// How long a request may pause in the middle of an object.
+/// How long a request, or a reply that holds a permit, may pause in the middle of an object.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Unlike gRPC's, a JSON reply is built whole in memory.
 const MAX_REPLY_BYTES: usize = 128 << 20;
 /// Anything longer is translated on a worker, where it cannot hold up renewals.
 const INLINE_BYTES: usize = 32 << 10;
-/// A longer reply draws its length from [`REPLY_BYTES`] before it is gathered, since one event
+/// A longer reply draws its length from [`MEDIUM_REPLIES`] before it is gathered, since one event
 /// may be owed to thousands of watchers at once.
 const SMALL_REPLY_BYTES: usize = 32 << 10;
-static REPLY_BYTES: Semaphore = Semaphore::const_new(4 * MOST_DRAWN_BYTES);
-/// So that no one reply keeps all others waiting.
-const MOST_DRAWN_BYTES: usize = 16 << 20;
+static MEDIUM_REPLIES: Semaphore = Semaphore::const_new(32 << 20);
+/// A longer one takes one of [`LARGE_REPLIES`] instead, so that slow lists hold up no watcher.
+const MEDIUM_REPLY_BYTES: usize = 4 << 20;
+static LARGE_REPLIES: Semaphore = Semaphore::const_new(4);
 
 const CUT_SHORT: Status =
     Status::constant(Code::InvalidArgument, "bad JSON request: it was cut short");
@@ -178,14 +179,24 @@ impl Replies {
         let mut permit = None;
         let message = loop {
             let len = self.deframer.next_len().map_err(|_| TOO_LONG)?;
-            if let Some(len) = len.filter(|&len| len > SMALL_REPLY_BYTES && permit.is_none()) {
-                let drawn = len.min(MOST_DRAWN_BYTES) as u32;
-                permit = REPLY_BYTES.acquire_many(drawn).await.ok();
+            if let (Some(len), None) = (len, &permit) {
+                permit = match len {
+                    0..=SMALL_REPLY_BYTES => None,
+                    ..=MEDIUM_REPLY_BYTES => MEDIUM_REPLIES.acquire_many(len as u32).await.ok(),
+                    _ => LARGE_REPLIES.acquire().await.ok(),
+                };
             }
             if let Some(message) = self.deframer.next_message().map_err(|_| TOO_LONG)? {
                 break message;
             }
-            let Some(mut chunk) = self.chunks.recv().await.transpose()? else {
+            let next = match permit {
+                // The call pauses while other replies on its connection go unread.
+                Some(_) => tokio::time::timeout(BODY_TIMEOUT, self.chunks.recv())
+                    .await
+                    .map_err(|_| errors::TIMED_OUT)?,
+                None => self.chunks.recv().await,
+            };
+            let Some(mut chunk) = next.transpose()? else {
                 return Ok(None);
             };
             // Part by part, so that what is shared with other calls is not copied.
