@@ -52,3 +52,89 @@ impl Server {
         self.last_summary.lock().clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        net::{Ipv4Addr, SocketAddr},
+        sync::{Arc, mpsc},
+    };
+
+    use tidewater_node::Node;
+    use tidewater_state::{Caller, Op, Proposal};
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpStream,
+        time::timeout,
+    };
+
+    use super::*;
+    use crate::{
+        ServeArgs,
+        config::Config,
+        front::{Front, Listener},
+    };
+
+    async fn ask(address: SocketAddr, request: &str) -> String {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let request = format!("{request} HTTP/1.0\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        let reading = timeout(Duration::from_secs(30), stream.read_to_string(&mut reply));
+        reading.await.expect(&request).unwrap();
+        reply
+    }
+
+    fn put(node: &Node, key: &'static str) -> impl Future + use<> {
+        let put = pb::PutRequest {
+            key: key.into(),
+            ..Default::default()
+        };
+        node.write(Proposal::of(Caller::Server, [Op::Put(put)]))
+    }
+
+    #[tokio::test]
+    async fn probes_and_status_answer_while_the_state_is_locked() {
+        let dir = tempfile::tempdir().unwrap();
+        let host = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), 1);
+        let flags = [
+            format!("--data-dir={}", dir.path().display()),
+            format!("--listen-peer-urls=http://{host}:12380"),
+            format!("--initial-advertise-peer-urls=http://{host}:12380"),
+        ];
+        let config = Config::load(&ServeArgs::parse(flags).unwrap()).unwrap();
+        let node = Node::start(config.node.clone()).unwrap();
+        let server = Arc::new(Server::new(node.clone(), config).unwrap());
+        let address = SocketAddr::from((host, 12379));
+        let _front = Front::start(&server, vec![Listener::bind(address, None).unwrap()]).unwrap();
+        drop(node.health().wait_for(|health| health.serving).await);
+        put(&node, "seen").await;
+        assert_eq!(server.summary().await.keys, 1);
+
+        // A writer that waits for this reader keeps all others out, as one that loads does.
+        let (_release, released) = mpsc::channel::<()>();
+        let (locked, is_locked) = mpsc::channel();
+        let reader = node.clone();
+        std::thread::spawn(move || {
+            let _state = reader.state();
+            locked.send(()).unwrap();
+            released.recv()
+        });
+        is_locked.recv().unwrap();
+        drop(put(&node, "unseen"));
+        while node.try_state().is_some() {
+            tokio::time::sleep(PAUSE).await;
+        }
+
+        for (request, expected) in [
+            ("GET /livez", " 200 OK"),
+            ("GET /readyz?verbose", "[+]data_corruption ok"),
+            ("GET /health?serializable=true", " 200 OK"),
+            ("GET /metrics", "tidewater_keys 1\n"),
+            ("POST /v3/maintenance/status", r#""keys":"1""#),
+        ] {
+            let reply = ask(address, request).await;
+            assert!(reply.contains(expected), "{request}: {reply}");
+        }
+    }
+}

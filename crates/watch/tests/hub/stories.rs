@@ -1,7 +1,7 @@
-use tidewater_watch::Lane;
+use tidewater_watch::{Lane, Output, Resumption, WatchSpec};
 use tidewater_wire::{Revision, pb};
 
-use crate::rig::{FRAGMENT_BYTES, Rig, responses, revisions, watch};
+use crate::rig::{FRAGMENT_BYTES, Rig, read, responses, revisions, watch};
 
 #[test]
 fn an_idle_watch_outlives_compaction() {
@@ -18,6 +18,67 @@ fn an_idle_watch_outlives_compaction() {
     let revision = rig.write([("quiet", 1)]);
     rig.follow();
     assert_eq!(revisions(&rig.drain(stream)), [revision.0]);
+}
+
+#[test]
+fn only_a_quiet_client_that_understands_is_told_its_place_and_only_once() {
+    let mut rig = Rig::new();
+    let stream = rig.hub.open(0);
+    let asking = pb::WatchCreateRequest {
+        progress_notify: true,
+        ..watch("quiet", "", 0)
+    };
+    let watches = [
+        (watch("quiet", "", 0), Resumption::Unprompted),
+        (asking, Resumption::Unknown),
+        (watch("quiet", "", 0), Resumption::Unknown),
+        (watch("quiet", "", 0), Resumption::Never),
+        (watch("quiet", "", 100), Resumption::Unprompted),
+        (watch("busy", "", 0), Resumption::Unprompted),
+    ];
+    for (request, resumption) in watches {
+        let spec = WatchSpec::from(&request).for_client(resumption);
+        responses(|out| rig.hub.create(stream, &spec, Revision(0), out));
+    }
+    let horizon = rig.write([("busy", 1)]);
+    let head = rig.write([("busy", 1)]);
+    rig.follow();
+    assert_eq!(rig.drain(stream).len(), 1);
+
+    rig.hub.remind_before(horizon);
+    assert_eq!(rig.hub.take_due(Lane::FanOut), Some(&0));
+    let notices = rig.drain(stream).into_iter();
+    let told = notices.map(|notice| (notice.watch_id, notice.header.unwrap().revision));
+    assert_eq!(Vec::from_iter(told), [(0, head.0), (1, head.0)]);
+    rig.hub.remind_before(head);
+    assert_eq!(rig.drain(stream), []);
+
+    let next = rig.write([("quiet", 1)]);
+    rig.follow();
+    assert_eq!(revisions(&rig.drain(stream)), [next.0; 4]);
+}
+
+#[test]
+fn watches_that_read_a_large_value_from_the_disk_share_it() {
+    let mut rig = Rig::new();
+    let start = rig.write([("a", 100_000)]);
+    for _ in 0..200 {
+        rig.write([("b", 200)]);
+    }
+    rig.maintain();
+    rig.follow();
+    let sent = [0, 1].map(|number| {
+        let stream = rig.hub.open(number);
+        rig.create(stream, &watch("a", "", start.0));
+        let mut out = Output::new(pb::ResponseHeader::default(), FRAGMENT_BYTES);
+        rig.hub.fill(stream, &rig.history, &mut out);
+        let mut page = read(&rig.history, &rig.hub.next_fetch(stream).unwrap()).unwrap();
+        rig.hub.share(&mut page);
+        rig.hub.fetched(stream, Ok(page), &mut out);
+        out.take_chunk().1
+    });
+    assert!(sent[0].len() > 100_000);
+    assert_eq!(sent[0].as_ptr(), sent[1].as_ptr());
 }
 
 #[test]

@@ -1,0 +1,118 @@
+package front
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"tidewater/tests/internal/cluster"
+)
+
+// The tests here hold an acknowledgement up inside its node while the lease clock runs. By P7 the
+// lease must still have its whole TTL when the acknowledgement is written.
+
+// agedBy is in seconds, and well over the slack and the rounding of a TTL.
+const agedBy = 4
+
+func (r *rig) secondsLeft(client *clientv3.Client, lease int64) int64 {
+	left, err := client.TimeToLive(r.ctx, clientv3.LeaseID(lease))
+	r.must(err)
+	return left.TTL
+}
+
+func (r *rig) awaitAged(client *clientv3.Client, lease int64) {
+	r.await("the lease to age", func() bool {
+		left := r.secondsLeft(client, lease)
+		return left > 0 && left <= longTTL-agedBy
+	})
+}
+
+func (r *rig) requireRenewedSince(client *clientv3.Client, lease int64, since time.Time) {
+	left := r.secondsLeft(client, lease)
+	require.GreaterOrEqual(r.t, float64(left+1), longTTL-time.Since(since).Seconds())
+}
+
+func TestGrantThatWaitedForItsClientHasItsTTL(t *testing.T) {
+	const lease = 7
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	node := followers[0]
+	client, conn := r.client(leader), r.connect(node, smallWindow)
+	r.put(client, "large", mebibyte)
+	_, err := pb.NewKVClient(conn).Range(r.ctx, &pb.RangeRequest{Key: []byte("none")})
+	r.must(err)
+
+	// The grant is let in while the connection has room, and is applied once it has none.
+	r.SetLink(leader, node, cluster.Link{Cut: true})
+	granted := make(chan error, 1)
+	go func() {
+		_, err := pb.NewLeaseClient(conn).LeaseGrant(r.ctx, &pb.LeaseGrantRequest{ID: lease, TTL: longTTL})
+		granted <- err
+	}()
+	r.await("the grant to commit", func() bool { return r.secondsLeft(client, lease) > 0 })
+	unread, giveUp := context.WithCancel(r.ctx)
+	defer giveUp()
+	var begun atomic.Int64
+	for range 100 {
+		stream, err := conn.NewStream(unread, &grpc.StreamDesc{}, "/etcdserverpb.KV/Range")
+		r.must(err)
+		r.must(stream.SendMsg(&pb.RangeRequest{Key: []byte("large"), Serializable: true}))
+		go func() {
+			if _, err := stream.Header(); err == nil {
+				begun.Add(1)
+			}
+		}()
+	}
+	r.await("4 MiB of replies, at 128 KiB each", func() bool { return begun.Load() >= 32 })
+	time.Sleep(100 * time.Millisecond)
+	r.Heal()
+	r.awaitAged(client, lease)
+	require.Empty(t, granted, "the connection had room")
+	since := time.Now()
+	giveUp()
+	r.must(<-granted)
+	r.requireRenewedSince(client, lease, since)
+}
+
+func TestRenewalThatWaitedOutASuspendHasItsTTL(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	library := filepath.Join(t.TempDir(), "suspend.so")
+	output, err := exec.Command("cc", "-shared", "-fPIC", "-o", library, "testdata/suspend.c").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	leader, followers := r.roles()
+	node := followers[0]
+	node.Env = append(node.Env, "LD_PRELOAD="+library)
+	r.must(node.Restart())
+	r.must(node.WaitReady(r.ctx))
+	client := r.client(leader)
+	lease := r.grant(client)
+	renewals, err := pb.NewLeaseClient(r.connect(node)).LeaseKeepAlive(r.ctx)
+	r.must(err)
+	request := &pb.LeaseKeepAliveRequest{ID: lease}
+	r.must(renewals.Send(request))
+	_, err = renewals.Recv()
+	r.must(err)
+
+	// The renewal commits, and the node hears of that when it wakes, within its slack by its clock.
+	time.Sleep(time.Second)
+	r.SetLink(leader, node, cluster.Link{Cut: true})
+	r.must(renewals.Send(request))
+	time.Sleep(40 * time.Millisecond)
+	node.Pause()
+	r.Heal()
+	r.awaitAged(client, lease)
+	since := time.Now()
+	node.Resume()
+	// Ending the stream, so that the client asks elsewhere, is as safe as renewing again.
+	if _, err = renewals.Recv(); err == nil {
+		r.requireRenewedSince(client, lease, since)
+	}
+}

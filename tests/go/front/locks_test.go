@@ -1,0 +1,92 @@
+package front
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"tidewater/tests/internal/cluster"
+)
+
+// writeTimeout is longer than a node waits for a write before it says "timed out".
+const writeTimeout = 9 * time.Second
+
+// lock makes one Lock call on the name "line", with a new lease.
+func (r *rig) lock(ctx context.Context, node *cluster.Node) func() error {
+	request := &v3lockpb.LockRequest{Name: []byte("line"), Lease: r.grant(r.client(node))}
+	locks := v3lockpb.NewLockClient(r.connect(node))
+	return func() error {
+		_, err := locks.Lock(ctx, request)
+		return err
+	}
+}
+
+// queueBehindHolder returns a client of the node, and what cancels the waiter's call.
+func (r *rig) queueBehindHolder(node *cluster.Node) (*clientv3.Client, context.CancelFunc) {
+	client := r.client(node)
+	r.must(r.lock(r.ctx, node)())
+	ctx, cancel := context.WithCancel(r.ctx)
+	go r.lock(ctx, node)()
+	r.awaitLine(client, 2)
+	return client, cancel
+}
+
+func (r *rig) awaitLine(client *clientv3.Client, length int64) {
+	r.t.Helper()
+	r.await(fmt.Sprint("a line of ", length), func() bool { return r.count(client, "line/") == length })
+}
+
+func TestWaiterLeavesTheLineThoughItsNodeWasCutOff(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	_, cancel := r.queueBehindHolder(followers[0])
+	r.Isolate(followers[0])
+	cancel()
+	time.Sleep(writeTimeout)
+	r.ResetConnections(followers[0])
+	r.Heal()
+	r.awaitLine(r.client(leader), 1)
+}
+
+// The cluster takes the key, but the node hears of that only after it has given up on the write.
+func TestCandidateLeavesTheLineThoughItsPutTimedOut(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client, lock := r.client(leader), r.lock(r.ctx, followers[0])
+	r.SetLinks(cluster.Except(r.Nodes(), followers[0]), followers[:1], cluster.Link{Cut: true})
+	require.Error(t, lock())
+	r.awaitLine(client, 1)
+	time.Sleep(writeTimeout)
+	r.Heal()
+	r.awaitLine(client, 0)
+}
+
+func TestWaiterLeavesTheLineWhenItsNodeStops(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	r.queueBehindHolder(followers[0])
+	r.must(followers[0].Stop(r.ctx))
+	r.awaitLine(r.client(leader), 1)
+}
+
+func TestCallEndsAtItsGRPCTimeout(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client, url := r.client(r.first), r.first.ClientURL+"/v3/lock/lock"
+	r.must(r.lock(r.ctx, r.first)())
+	request := fmt.Sprintf(`{"name":%q,"lease":%d}`, encoded("line"), r.grant(client))
+	web := r.web(1)
+	web.Timeout = patience
+	status, _ := r.fetch(web, url, request, "Grpc-Timeout", "300m")
+	require.Equal(t, http.StatusGatewayTimeout, status)
+	r.awaitLine(client, 1)
+
+	status, text := r.fetch(web, url, request, "Grpc-Timeout", "soon")
+	require.Equal(t, http.StatusBadRequest, status)
+	require.Contains(t, text, "grpc-timeout")
+}
