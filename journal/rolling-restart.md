@@ -24,7 +24,17 @@ A restarted node loads its checkpoint and then replays its log for up to 3 s. It
 | Refuse at once | Clients that never retry would fail on a node that is a moment from ready. |
 | **Leave new connections in the kernel's queue until the node serves** | Chosen. A Go client uses its other endpoints, and a client with one endpoint waits. |
 
-The price is that `/livez` and `status` on the client port get no answer meanwhile. So the wait ends after 5 s, or after an election timeout if the node finds no leader. A separate metrics port answers throughout.
+The price was that `/livez` and `status` on the client port got no answer meanwhile, so the wait ended after 5 s. That was too short for a node that needs a snapshot: it took Go clients while it loaded, and one health check, blocked on the state's lock, froze their shard for 11 s and cost sessions.
+
+| Option | Outcome |
+|---|---|
+| Stay out of `accept` until the node serves, as etcd does | A restart probe on the client port would kill a node that is recovering. |
+| Answer HTTP/1 and hold HTTP/2 | Over TLS, curl and Kubernetes' probes use HTTP/2, and so does `tidewater status`. |
+| **Withhold HTTP/2's settings until the node serves or the client sends a request** | Chosen. gRPC's libraries wait for the settings and so stay away. Probes do not wait, and are answered. |
+
+`etcdctl endpoint status` hangs on such a node. One that has served and then lost its leader still greets, since that is when an operator most needs it.
+
+Reports try the state's lock for 50 ms and then use the last figures. Publishing them from apply would be exact, but would add to every entry for the sake of a call a second.
 
 ## What remains
 

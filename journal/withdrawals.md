@@ -1,0 +1,16 @@
+# Taking a candidate out of the line
+
+A Lock or Campaign call puts a key. If the call ends and the key stays, it comes to hold the lock for a client that does not know, for as long as that client's session lives. Two ways were found by reading, and both reproduced on the first try (`tests/go/front/locks_test.go`).
+
+**The withdrawal failed.** It was tried once, and the outage that made the client give up failed it too. It is a guarded delete, so it is now repeated while the key is there. It is made as the node, since the caller's password may have changed, and a stopping node waits for it.
+
+**The put timed out, and landed later.** The node then has no revision to guard a delete with.
+
+| Option | Outcome |
+|---|---|
+| After a later write, delete the key if it is there | The client may have repeated the call on another node, and been granted. A key at version 1 is ours or the repeat's, and deleting the wrong one gives two holders. |
+| Put again until the outcome is known | Makes this call look like a repeat, which must not withdraw from the head of the line. |
+| Mark the key's value | Clients see it. |
+| **Deliver the put's reply even when it is late** | Chosen. Apply builds it anyway. A node's batches commit in order, so a later one ends the wait. |
+
+A node that crashes, or gets the put inside a snapshot, has no reply, and a grant can cross a cancellation on the wire. Only the client can settle those, as with etcd.
