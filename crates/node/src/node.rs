@@ -146,6 +146,13 @@ impl Node {
         self.shared.submit(proposal, Some(overdue))
     }
 
+    /// Where history would start under half of the retention. It asks the disk how full it is.
+    pub fn half_retention(&self) -> Option<Revision> {
+        self.shared
+            .store
+            .half_retention(self.shared.config.retention)
+    }
+
     /// Resolves when the local state holds everything that was committed before the call.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Status>> + use<> {
         self.confirm_for(1)

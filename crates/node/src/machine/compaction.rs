@@ -36,14 +36,8 @@ pub fn compaction_due(
     });
     let mut by_size = None;
     if let Some(limit) = retention.disk_bytes {
-        // The next checkpoint is written beside the last, and segments are merged into new ones.
-        let used = history.disk_bytes();
-        let room = used
-            .saturating_add(store.disks.data.available_bytes()?)
-            .saturating_sub(store.notes().checkpoint_bytes);
-        let least = MIN_BUDGET_BYTES.min(store.disks.data.capacity_bytes()? / MIN_BUDGET_DIVISOR);
-        let budget = limit.min((room / 2).max(least));
-        if used > budget {
+        let budget = store.history_budget(limit)?;
+        if history.disk_bytes() > budget {
             by_size = history.revision_within(budget - budget / u64::from(OVERSHOOT_DIVISOR));
         }
     }
@@ -52,4 +46,28 @@ pub fn compaction_due(
     Ok(target
         .map(|target| target.min(current))
         .filter(|target| *target > compacted))
+}
+
+impl Store {
+    /// The most disk that history may take now.
+    fn history_budget(&self, limit: u64) -> Result<u64, StorageError> {
+        // The next checkpoint is written beside the last, and segments are merged into new ones.
+        let room = (self.history.disk_bytes())
+            .saturating_add(self.disks.data.available_bytes()?)
+            .saturating_sub(self.notes().checkpoint_bytes);
+        let least = MIN_BUDGET_BYTES.min(self.disks.data.capacity_bytes()? / MIN_BUDGET_DIVISOR);
+        Ok(limit.min((room / 2).max(least)))
+    }
+
+    /// Where history would start under half of `retention`, or later. Takes no lock on the state.
+    pub fn half_retention(&self, retention: Retention) -> Option<Revision> {
+        let history = &self.history;
+        let by_age = retention.age.and_then(|age| history.revision_aged(age / 2));
+        let by_count = (retention.revisions)
+            .map(|count| Revision(history.head().0.saturating_sub_unsigned(count / 2)));
+        let by_size = retention.disk_bytes.and_then(|limit| {
+            history.revision_within(self.history_budget(limit).unwrap_or(limit) / 2)
+        });
+        by_age.max(by_count).max(by_size)
+    }
 }

@@ -7,11 +7,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use tidewater_node::Retention;
-use tidewater_storage::History;
-use tidewater_wire::Revision;
-
-use super::shard::Shard;
+use super::{shard::Shard, workers::Length};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
@@ -25,21 +21,14 @@ pub(super) async fn run(shard: Rc<Shard>) {
     });
     loop {
         tokio::time::sleep(pause).await;
-        if let Some(horizon) = halfway(shard.node().history(), retention) {
+        let node = shard.node().clone();
+        let workers = &shard.server.workers;
+        if let Ok(Some(horizon)) = workers
+            .run(Length::Short, move || node.half_retention())
+            .await
+        {
             shard.hub.borrow_mut().remind_before(horizon);
             shard.wake_due();
         }
     }
-}
-
-/// Where history would start under half of `retention`.
-fn halfway(history: &History, retention: Retention) -> Option<Revision> {
-    let by_age = retention.age.and_then(|age| history.revision_aged(age / 2));
-    let by_count = retention
-        .revisions
-        .map(|count| Revision(history.head().0.saturating_sub_unsigned(count / 2)));
-    let by_size = retention
-        .disk_bytes
-        .and_then(|bytes| history.revision_within(bytes / 2));
-    by_age.max(by_count).max(by_size)
 }
