@@ -22,7 +22,7 @@ At first four permits covered all replies over 256 KiB. They never bound: withou
 |---|---|
 | Make the four permits bind | Four slow readers would hold up every watcher of a large value. Each waiter also gathers 256 KiB first, which is 1.5 GB for 6,000. Not built. |
 | One pool of 64 MiB, drawn as soon as the length is known | 248 MiB in that test. Four slow lists of 16 MiB would still hold up every reply over 32 KiB. |
-| **32 MiB for replies up to 4 MiB, and four places for longer ones** | Chosen. A slow list holds up only other long lists. |
+| **32 MiB for replies up to 4 MiB, and four places for longer ones** | Chosen: 126 MiB, on two cores. A slow list holds up only other long lists. |
 
 What is left: 32 watchers that never read a 1 MiB event hold up other middling JSON replies for the 20 s until they are cut off.
 

@@ -8,6 +8,8 @@ Every stream encoded its own copy of an event, and every node gets the event at 
 | Encode the event once and share it | The header, the id and `prev_kv` differ between watches, and it needs a cache. |
 | **Send the stored record itself** | Chosen. Records are already in wire form and counted by reference. The same test grows by 5 MiB. |
 
+With 6,000 Go connections that all read, one node grew by 2,552 MiB before and by 113 MiB after. Those are single runs on a busy machine, sampled for the 2 s after the put, and the second was a debug build.
+
 Sharing a small record costs more than copying it, so it starts at 8 KiB. That figure was not tuned. Three other copies had to go as well:
 
 - A revision of many small records was encoded whole up to 512 KiB. It is now 96 KiB, and then 64 KiB at a time.

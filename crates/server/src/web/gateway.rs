@@ -179,9 +179,8 @@ impl Replies {
         let mut permit = None;
         let message = loop {
             let len = self.deframer.next_len().map_err(|_| TOO_LONG)?;
-            if let (Some(len), None) = (len, &permit) {
+            if let Some(len) = len.filter(|&len| len > SMALL_REPLY_BYTES && permit.is_none()) {
                 permit = match len {
-                    0..=SMALL_REPLY_BYTES => None,
                     ..=MEDIUM_REPLY_BYTES => MEDIUM_REPLIES.acquire_many(len as u32).await.ok(),
                     _ => LARGE_REPLIES.acquire().await.ok(),
                 };
