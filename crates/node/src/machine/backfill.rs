@@ -175,10 +175,8 @@ impl Round {
             }
             Err(error) => {
                 tracing::debug!(%peer, %error, "cannot ask which history a member has");
-                // One that was added and has never started has none.
-                let member = store.membership().member_of(peer).unwrap_or(peer);
-                let has_started = store.state().member(member).is_some();
-                self.silent.extend(has_started.then_some(peer));
+                self.silent
+                    .push(store.membership().member_of(peer).unwrap_or(peer));
                 None
             }
         }
@@ -187,7 +185,12 @@ impl Round {
 
 impl Visit {
     fn next_part(&mut self, store: &Store) -> Option<Backfill> {
-        let newest = common(&store.history.gaps(), &self.offered).pop()?;
+        let mut gaps = store.history.gaps();
+        // On a tight disk, the oldest history would only be dropped again to make room.
+        if store.history.is_tight() {
+            gaps.retain(|gap| gap.after > store.history.retained().after);
+        }
+        let newest = common(&gaps, &self.offered).pop()?;
         let part = store.history.backfill_of(newest);
         let taken = [part.wanted()?];
         self.offered = (self.offered.iter().flat_map(|span| span.without(&taken))).collect();

@@ -32,6 +32,8 @@ use super::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A checkpoint that did not fit waits this long, unless there is more room or less data sooner.
+const CRAMPED_DELAY: Duration = Duration::from_secs(15);
 /// Writes that make a checkpoint's worth of work in this long are a flood.
 const FLOOD_PERIOD: Duration = Duration::from_secs(4);
 /// The rate of writes is taken over this long.
@@ -65,9 +67,19 @@ pub struct Checkpointer {
     /// The live bytes in the last base written, if there has been one since the start.
     base_live_bytes: Option<u64>,
     has_ballast: bool,
+    /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
+    cramped: Option<Cramped>,
     scrubber: Scrubber,
     /// Until a new base replaces a checkpoint that the scrubber found damaged.
     is_damaged: bool,
+}
+
+/// How things stood when a checkpoint did not fit.
+#[derive(Clone, Copy)]
+struct Cramped {
+    at: Duration,
+    free_bytes: u64,
+    live_bytes: u64,
 }
 
 struct Job {
@@ -126,6 +138,7 @@ impl Checkpointer {
             base: None,
             base_live_bytes: None,
             has_ballast: false,
+            cramped: None,
             scrubber: Scrubber::default(),
             is_damaged: false,
         }
@@ -152,11 +165,11 @@ impl Checkpointer {
             Err(Failure::Disk(error)) if !matches!(error, StorageError::Full(_)) => Err(error),
             Err(error) => {
                 tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
-                let spent = self
-                    .job
-                    .take()
-                    .map_or(Duration::ZERO, |job| now - job.started);
-                self.retry_at = now + RETRY_DELAY.max(spent);
+                let spent = self.job.take().map(|job| now - job.started);
+                self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
+                if spent.is_some() && matches!(error, Failure::Disk(_)) {
+                    self.cramped = Some(self.measure(now)?);
+                }
                 Ok(Progress::Idle)
             }
         }
@@ -170,7 +183,7 @@ impl Checkpointer {
         self.take_rate(now);
         let is_pressing = self.is_pressing() || self.store.is_short_of_space();
         let Some(job) = &mut self.job else {
-            if now < self.retry_at {
+            if now < self.retry_at || self.is_still_cramped(now)? {
                 return Ok(Progress::Idle);
             }
             let is_resting = self.flooded && now < self.rest_until;
@@ -258,6 +271,23 @@ impl Checkpointer {
         covers_log || (self.is_damaged && notes.applied >= notes.checkpointed)
     }
 
+    fn measure(&self, at: Duration) -> Result<Cramped, StorageError> {
+        Ok(Cramped {
+            at,
+            free_bytes: self.store.disks.data.available_bytes()?,
+            live_bytes: self.store.state().live_bytes(),
+        })
+    }
+
+    fn is_still_cramped(&self, now: Duration) -> Result<bool, StorageError> {
+        let Some(then) = self.cramped.filter(|then| now < then.at + CRAMPED_DELAY) else {
+            return Ok(false);
+        };
+        let (present, notable) = (self.measure(now)?, self.store.tuning.reserve_bytes);
+        Ok(present.free_bytes < then.free_bytes.saturating_add(notable)
+            && then.live_bytes < present.live_bytes + notable)
+    }
+
     fn would_free_room(&self) -> Result<bool, StorageError> {
         let store = &self.store;
         let checkpointed = store.notes().checkpointed;
@@ -269,7 +299,7 @@ impl Checkpointer {
             return Ok(false);
         }
         let live_bytes = store.state().live_bytes();
-        let fits = live_bytes < store.disks.data.available_bytes()? + store.ballast_bytes()?;
+        let fits = live_bytes < store.utmost_room()?;
         let can_be_delta = self.base.is_some() || store.loaded_base.lock().is_some();
         Ok((is_log_crowding && (fits || can_be_delta)) || (fits && self.has_shrunk(live_bytes)))
     }
@@ -287,7 +317,7 @@ impl Checkpointer {
             self.store.disks.data.available_bytes()?,
             self.store.ballast_bytes()?,
         );
-        if free < bytes + ballast && bytes < free + ballast {
+        if free.abs_diff(bytes) < ballast {
             self.has_ballast = false;
             self.store.drop_ballast()?;
         }
@@ -342,8 +372,7 @@ impl Checkpointer {
             image.state.live_bytes(),
         );
         let room = free.saturating_sub(store.tuning.reserve_bytes);
-        let frees_room =
-            self.has_shrunk(live_bytes) && live_bytes < free + store.ballast_bytes()?;
+        let frees_room = self.has_shrunk(live_bytes) && live_bytes < store.utmost_room()?;
         let usable =
             |base: &&Base| !frees_room && (!base.is_worn_out(live_bytes) || room < live_bytes);
         let (source, meta, writer) = match self.base.as_ref().filter(usable) {

@@ -41,7 +41,9 @@ pub fn write(shared: &Shared, mut log: Log, jobs: Receiver<Job>) -> Result<(), F
         let started = Instant::now();
         loop {
             match log.sync() {
-                Err(StorageError::Full(_)) if shared.pause(FULL_DISK_RETRY) => {}
+                Err(StorageError::Full(_)) if shared.pause(FULL_DISK_RETRY) => {
+                    shared.store.history.evict_oldest()?;
+                }
                 result => break result?,
             }
         }

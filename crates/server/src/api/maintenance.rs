@@ -31,6 +31,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let summary = server.summary().await;
     // `etcdctl endpoint status` divides by the size.
     let size = summary.live_bytes.max(1) as i64;
+    let has_no_vote_yet = status.health.recovering && status.health.serving;
     let problems = [
         (status.health.leader.is_none(), errors::NO_LEADER),
         (status.disk_full, errors::NO_SPACE),
@@ -39,6 +40,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
         .into_iter()
         .filter(|(holds, _)| *holds)
         .map(|(_, error)| error.message.into_owned())
+        .chain(has_no_vote_yet.then(|| "tidewater: does not count towards a majority yet".into()))
         .chain(gap.map(|gap| {
             let (first, last) = (gap.after.next(), gap.through);
             format!("tidewater: lacks the history of revisions {first} to {last}, and is asking its peers")

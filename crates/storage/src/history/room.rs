@@ -8,12 +8,19 @@
 //! | Under two segments | Compacted files go at once, with no grace |
 //! | Under a third of one, after the write | Is not written. The rest is for the log and checkpoints |
 //! | The same, and writes would have to wait | The oldest unsealed changes become a gap |
+//! | None, and the log or the live data needs it | The oldest segment is removed, and becomes a gap |
 
 use tidewater_state::Change;
 use tidewater_wire::Revision;
 
-use super::{History, segment::Segment};
-use crate::error::{Result, StorageError};
+use super::{
+    History,
+    segment::{Segment, segments_after},
+};
+use crate::{
+    error::{Result, StorageError},
+    files,
+};
 
 const TIGHT_SEGMENTS: u64 = 2;
 const RESERVE_DIVISOR: u64 = 3;
@@ -45,11 +52,34 @@ impl History {
         }
     }
 
+    /// Frees a full disk at once. The log must go on, or the compaction could never arrive.
+    pub fn evict_oldest(&self) -> Result<()> {
+        // The log may be on another disk.
+        if self.shelf.disk.available_bytes()? >= self.reserve_bytes() {
+            return Ok(());
+        }
+        let _no_merge_meanwhile = self.upkeep.lock();
+        let Some(&segment) = self.view.load().segments.first() else {
+            return Ok(());
+        };
+        let (first, last) = (segment.after.next(), segment.through);
+        tracing::warn!(%first, %last, "dropping the history of these revisions to make room for the log");
+        self.skip_through(last);
+        self.update(|view| view.segments = segments_after(&view.segments, last).into());
+        self.shelf.close(&segment);
+        files::remove_gently(&*self.shelf.disk, &segment.name())
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.options.segment_bytes / RESERVE_DIVISOR
+    }
+
     pub(super) fn skip_through(&self, revision: Revision) {
         self.update(|view| view.skipped = view.skipped.max(revision));
     }
 
-    pub(super) fn is_tight(&self) -> bool {
+    /// Whether the disk has less than two segments free.
+    pub fn is_tight(&self) -> bool {
         let free = self.shelf.disk.available_bytes();
         free.is_ok_and(|free| free < TIGHT_SEGMENTS * self.options.segment_bytes)
     }
@@ -60,7 +90,7 @@ impl History {
             let carried = prev.as_ref().filter(|p| p.mod_revision() <= segment.after);
             (record.wire().len() + carried.map_or(0, |prev| prev.wire().len())) as u64
         });
-        let needed = bytes.sum::<u64>() + self.options.segment_bytes / RESERVE_DIVISOR;
+        let needed = bytes.sum::<u64>() + self.reserve_bytes();
         match self.shelf.disk.available_bytes()? < needed {
             true => Err(StorageError::Full(segment.name())),
             false => Ok(()),
