@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub election_timeout: Duration,
     /// The most live data that the store accepts.
     pub quota_bytes: u64,
+    /// Memory for live data, if that is to lower the quota.
+    pub data_memory_bytes: Option<u64>,
     /// Also write a checkpoint after this many writes, however cheap they are to replay, and
     /// keep no more than this many log entries behind it.
     pub snapshot_count: Option<u64>,
@@ -61,6 +63,7 @@ impl Default for NodeConfig {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),
             quota_bytes: 8 << 30,
+            data_memory_bytes: None,
             snapshot_count: None,
             retention: Retention::default(),
             replica_of: Vec::new(),
@@ -71,6 +74,20 @@ impl Default for NodeConfig {
 }
 
 impl NodeConfig {
+    /// The quota for this node's proposals while the store has `keys` keys. It travels in the log,
+    /// so it may differ from node to node and from moment to moment.
+    pub fn quota_with(&self, keys: usize) -> u64 {
+        /// A checkpoint or a backup holds on to every value that is replaced meanwhile.
+        const MEMORY_PER_QUOTA_BYTE: u64 = 2;
+        /// Beyond that: its place in the trees, and its event when all keys are deleted at once.
+        const MEMORY_PER_KEY: u64 = 240;
+        let fits = self.data_memory_bytes.map_or(u64::MAX, |memory| {
+            memory.saturating_sub(keys as u64 * MEMORY_PER_KEY) / MEMORY_PER_QUOTA_BYTE
+        });
+        // Zero would mean no quota.
+        self.quota_bytes.min(fits.max(1))
+    }
+
     /// Whether an empty node has to find a running cluster.
     pub(crate) fn must_join(&self) -> bool {
         self.cluster_state_existing || !self.replica_of.is_empty()

@@ -197,7 +197,7 @@ impl Node {
             checkpointed,
             trimmed,
             proposals_pending: shared.pending_writes() as u64,
-            quota_bytes: shared.config.quota_bytes,
+            quota_bytes: shared.quota_bytes.load(Relaxed),
             log_bytes: store.log.bytes_after(trimmed),
             checkpoint_bytes,
             history_bytes: store.history.disk_bytes(),

@@ -168,16 +168,12 @@ async fn take_part(assignment: Assignment) -> anyhow::Result<()> {
 
 async fn reach(coordinator: &str) -> anyhow::Result<TcpStream> {
     let deadline = Instant::now() + JOIN_LIMIT;
+    let url: tidewater_wire::Url = (format!("http://{coordinator}").parse().ok())
+        .with_context(|| format!("the coordinator {coordinator:?} is not of the form host:port"))?;
     loop {
-        match TcpStream::connect(coordinator).await {
-            Ok(stream) => {
-                stream.set_nodelay(true)?;
-                return Ok(stream);
-            }
-            Err(error)
-                if error.kind() == std::io::ErrorKind::InvalidInput
-                    || Instant::now() > deadline =>
-            {
+        match tidewater_dial::connect(url.bare_host(), url.port, None, JOIN_LIMIT).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) if Instant::now() > deadline => {
                 return Err(error)
                     .with_context(|| format!("cannot reach the coordinator at {coordinator}"));
             }

@@ -119,6 +119,8 @@ impl Announcer<'_> {
         if shared.health.borrow().leader == Some(shared.store.id) {
             self.time.runway = self.runway.after(self.time.advance, &state);
         }
+        let quota = shared.config.quota_with(state.key_count());
+        shared.quota_bytes.store(quota, Relaxed);
         drop(state);
 
         let mut waiters = shared.waiters.lock();

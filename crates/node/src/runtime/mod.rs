@@ -81,6 +81,8 @@ pub struct Shared {
     pub term: AtomicU64,
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
+    /// See [`NodeConfig::quota_with`].
+    pub quota_bytes: AtomicU64,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     peers: Caller,
@@ -142,7 +144,7 @@ impl Shared {
             reply(answer, Ok(applied));
             self.queue(&proposal, oneshot::channel().0, None);
         } else {
-            proposal.quota_bytes = self.config.quota_bytes;
+            proposal.quota_bytes = self.quota_bytes.load(Relaxed);
             self.queue(&proposal, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();

@@ -112,6 +112,7 @@ pub fn start(
         (state.revision(), state.needs_ticks())
     };
     let shared = Arc::new(Shared {
+        quota_bytes: config.quota_with(store.state().key_count()).into(),
         config,
         metrics: Arc::default(),
         health: watch::Sender::default(),

@@ -1,4 +1,4 @@
-//! How much memory this process may use, and how much live data fits in that.
+//! How much memory this process may use, and how much of that is for live data.
 
 use std::{fs, path::Path};
 
@@ -6,15 +6,10 @@ use rustix::process::{Resource, getrlimit};
 
 /// For history in memory, caches, buffers and some thousands of clients.
 const RESERVE_BYTES: u64 = 768 << 20;
-/// What a byte of quota may cost, in tenths. The smallest keys cost this much at rest. Large values
-/// cost 12.5, which leaves room for the old ones that a checkpoint or backup holds on to.
-const TENTHS_PER_QUOTA_BYTE: u64 = 21;
 
-/// The most live data, as the quota counts it, that a node with `memory` bytes can hold.
-pub fn quota_within(memory: u64) -> u64 {
-    let reserve = RESERVE_BYTES.min(memory / 4 * 3);
-    // Zero would mean no quota.
-    ((memory - reserve) / TENTHS_PER_QUOTA_BYTE * 10).max(1)
+/// What is left for live data on a node with `memory` bytes.
+pub fn for_data(memory: u64) -> u64 {
+    memory - RESERVE_BYTES.min(memory / 4 * 3)
 }
 
 /// The least of the machine's memory, the control groups' limits and the process's own.
@@ -23,11 +18,16 @@ pub fn available() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = [
         group_limit(&groups, Path::new("/sys/fs/cgroup")),
-        getrlimit(Resource::Data).current,
-        getrlimit(Resource::As).current,
+        resident_within(Resource::Data),
+        resident_within(Resource::As),
     ];
     let installed = machine.totalram * u64::from(machine.mem_unit);
     limits.into_iter().flatten().fold(installed, u64::min)
+}
+
+/// These limits count mapped memory, of which about two thirds is in use.
+fn resident_within(limit: Resource) -> Option<u64> {
+    getrlimit(limit).current.map(|mapped| mapped / 3 * 2)
 }
 
 /// `groups` is the text of `/proc/self/cgroup`. Every group above ours limits us too. A container
@@ -85,6 +85,10 @@ mod tests {
 
     #[test]
     fn six_gibibytes_hold_two_million_values_of_a_kibibyte() {
-        assert!(quota_within(6 << 30) > 2_000_000 * (1024 + 128));
+        let node = tidewater_node::NodeConfig {
+            data_memory_bytes: Some(for_data(6 << 30)),
+            ..Default::default()
+        };
+        assert!(node.quota_with(2_000_000) > 2_000_000 * (1024 + 128));
     }
 }

@@ -138,9 +138,13 @@ impl Config {
             notices: settings.notices,
         };
         let memory = memory::available();
-        if config.node.quota_bytes > memory::quota_within(memory) {
+        let fitted = NodeConfig {
+            data_memory_bytes: Some(memory::for_data(memory)),
+            ..config.node.clone()
+        };
+        if config.node.quota_with(0) > fitted.quota_with(0) {
             config.notices.push(format!(
-                "--quota-backend-bytes is more than is sure to fit in {} MiB of memory, so this node may be killed before it refuses writes",
+                "--quota-backend-bytes is more than fits safely in {} MiB of memory, so this node may be killed before it refuses writes",
                 memory >> 20
             ));
         }

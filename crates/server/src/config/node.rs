@@ -72,6 +72,10 @@ pub fn read(
             "--election-timeout ({election_timeout:?}) must be at least {MIN_HEARTBEATS_PER_ELECTION} times --heartbeat-interval ({heartbeat:?})"
         )));
     }
+    // As in etcd, zero is the default and a negative quota is none.
+    let quota = (settings.number("quota-backend-bytes", -1..=i64::MAX)?)
+        .filter(|&bytes| bytes != 0)
+        .map(|bytes| bytes.try_into().unwrap_or(i64::MAX as u64));
     let data_dir = data_dir(settings)?;
     let texts = |urls: &[Url]| urls.iter().map(Url::to_string).collect();
     Ok(NodeConfig {
@@ -98,11 +102,10 @@ pub fn read(
             .map_or(defaults.cluster_token.clone(), str::to_owned),
         heartbeat,
         election_timeout,
-        // As in etcd, zero is the default and a negative quota is none.
-        quota_bytes: match settings.number("quota-backend-bytes", -1..=i64::MAX)? {
-            None | Some(0) => memory::quota_within(memory::available()).min(defaults.quota_bytes),
-            Some(bytes) => bytes.try_into().unwrap_or(i64::MAX as u64),
-        },
+        quota_bytes: quota.unwrap_or(defaults.quota_bytes),
+        data_memory_bytes: quota
+            .is_none()
+            .then(|| memory::for_data(memory::available())),
         snapshot_count: settings
             .number("snapshot-count", 0..=u64::MAX)?
             .filter(|&count| count > 0),

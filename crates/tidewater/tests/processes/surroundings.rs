@@ -201,6 +201,10 @@ async fn the_default_quota_is_what_fits_in_memory() {
     let quota = status(&cluster.client()).await.db_size_quota;
     assert!((1..MEMORY_KIB * 1024 / 2).contains(&quota), "{quota}");
 
+    // A small key takes more memory than it counts for.
+    cluster.client().put("a", "").await.unwrap();
+    assert!(status(&cluster.client()).await.db_size_quota < quota - 64);
+
     *cluster.extra_flags_mut() = vec!["--quota-backend-bytes=8589934592".into()];
     cluster.start_all().await;
     assert_eq!(status(&cluster.client()).await.db_size_quota, 8 << 30);
