@@ -19,12 +19,13 @@ use aws_lc_rs::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use bytes::Bytes;
 use tidewater_consensus::Position;
 use tidewater_state::{CheckpointError, Chunk, State};
-use tidewater_storage::StorageError;
+use tidewater_storage::RealDisk;
 use tidewater_wire::{ClusterId, LogIndex, Term};
 
 use crate::{
     NodeConfig, StartError,
-    machine::{CHECKPOINT_FOLDER, Image, salvage},
+    founding::refuse_unfinished,
+    machine::{Disks, Image, salvage, salvage_what_is_intact},
 };
 
 /// How every backup starts.
@@ -83,18 +84,23 @@ struct Reader<R> {
 }
 
 impl Backup {
-    /// All that a stopped node's folders hold; see [`salvage`].
-    pub fn of_stopped_node(config: &NodeConfig) -> Result<Self, StartError> {
-        // Opening them would create them.
-        let mut needed = config
-            .wal_dir
-            .iter()
-            .cloned()
-            .chain([config.data_dir.join(CHECKPOINT_FOLDER)]);
-        if let Some(missing) = needed.find(|folder| !folder.is_dir()) {
-            return Err(StorageError::NotFound(missing.display().to_string()).into());
-        }
-        Ok(Self::new(salvage(config.open_disks()?)?, SystemTime::now()))
+    /// All that a stopped node's folders hold; see [`salvage`]. With `accept_loss`, it may come with
+    /// the reason why it lacks some of what they once held.
+    pub fn of_stopped_node(
+        config: &NodeConfig,
+        accept_loss: bool,
+    ) -> Result<(Self, Option<String>), StartError> {
+        refuse_unfinished(&config.data_dir)?;
+        let data = RealDisk::read_only(&config.data_dir)?;
+        let disks = match config.separate_wal_dir().map(RealDisk::read_only) {
+            Some(log) => Disks { data, log: log? },
+            None => Disks::new(data)?,
+        };
+        let (image, loss) = match accept_loss {
+            true => salvage_what_is_intact(disks).map(|found| (found.image, found.loss))?,
+            false => (salvage(disks)?, None),
+        };
+        Ok((Self::new(image, SystemTime::now()), loss))
     }
 
     pub fn new(Image { point, mut state }: Image, taken_at: SystemTime) -> Self {

@@ -43,6 +43,9 @@ pub struct BackupArgs {
     /// That node's log folder, if it has a separate one
     #[arg(long, value_name = "DIR", requires = "from_data_dir")]
     wal_dir: Option<PathBuf>,
+    /// If that folder has lost writes, save what comes before the damage
+    #[arg(long, requires = "from_data_dir")]
+    accept_loss: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -134,11 +137,15 @@ impl BackupArgs {
     }
 
     fn salvage(&self, data_dir: &Path, part: &mut Part) -> anyhow::Result<()> {
-        let mut backup = Backup::of_stopped_node(&NodeConfig {
+        let config = NodeConfig {
             data_dir: data_dir.to_owned(),
             wal_dir: self.wal_dir.clone(),
             ..NodeConfig::default()
-        })?;
+        };
+        let (mut backup, loss) = Backup::of_stopped_node(&config, self.accept_loss)?;
+        if let Some(loss) = loss {
+            eprintln!("warning: this backup lacks writes that the node once held: {loss}");
+        }
         Ok(backup.try_for_each(|piece| part.append(&piece))?)
     }
 }

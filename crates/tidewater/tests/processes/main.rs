@@ -6,6 +6,7 @@ mod access;
 mod calls;
 mod certificates;
 mod commands;
+mod damage;
 mod drill;
 mod formats;
 mod gateway;
