@@ -370,6 +370,15 @@ pub struct Feed {
     /// The entry at `after`, or else the last that the source knows to be committed.
     #[prost(message, optional, tag = "5")]
     pub mark: Option<Mark>,
+    /// The source cannot keep a replica current now.
+    #[prost(bool, tag = "6")]
+    pub unready: bool,
+    /// The nodes that entries pass before the source, nearest first.
+    #[prost(fixed64, repeated, tag = "7")]
+    pub via: Vec<u64>,
+    /// In answer to an enquiry: the index that the source's log starts after.
+    #[prost(uint64, tag = "8")]
+    pub base: u64,
 }
 
 impl From<Origin> for crate::Origin {

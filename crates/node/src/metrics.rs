@@ -1,7 +1,11 @@
 //! Counters and histograms, under the names that etcd's stock alerts use where it has one.
 
-use std::sync::atomic::AtomicU64;
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::AtomicU64},
+};
 
+use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -30,15 +34,19 @@ pub(crate) struct Metrics {
     received_bytes: ByPeer<Counter>,
     sent_failures: ByPeer<Counter>,
     round_trip: ByPeer<Histogram>,
+    /// How many [`PeerMetrics`] there are for each peer.
+    holders: Mutex<HashMap<NodeId, usize>>,
 }
 
-/// One peer's share of [`Metrics`], looked up once for each connection.
-#[derive(Clone)]
+/// One peer's share of [`Metrics`], held by each connection and by whatever dials a member. The
+/// series go with the last holder, since every empty replica brings a new id.
 pub(crate) struct PeerMetrics {
     pub sent_bytes: Counter,
     pub received_bytes: Counter,
     pub sent_failures: Counter,
     pub round_trip: Histogram,
+    all: Arc<Metrics>,
+    peer: NodeId,
 }
 
 /// From 0.1 ms to 52 s.
@@ -61,18 +69,42 @@ impl Default for Metrics {
             received_bytes: Family::default(),
             sent_failures: Family::default(),
             round_trip: Family::new_with_constructor(seconds),
+            holders: Mutex::default(),
+        }
+    }
+}
+
+fn labels(peer: NodeId) -> [[(&'static str, String); 1]; 2] {
+    ["To", "From"].map(|name| [(name, peer.to_string())])
+}
+
+impl Drop for PeerMetrics {
+    fn drop(&mut self) {
+        let (all, [to, from]) = (&self.all, labels(self.peer));
+        let mut holders = all.holders.lock();
+        let count = holders.get_mut(&self.peer).expect("this one is counted");
+        *count -= 1;
+        if *count == 0 {
+            holders.remove(&self.peer);
+            all.sent_bytes.remove(&to);
+            all.received_bytes.remove(&from);
+            all.sent_failures.remove(&to);
+            all.round_trip.remove(&to);
         }
     }
 }
 
 impl Metrics {
-    pub fn peer(&self, peer: NodeId) -> PeerMetrics {
-        let (to, from) = ([("To", peer.to_string())], [("From", peer.to_string())]);
+    pub fn peer(self: &Arc<Self>, peer: NodeId) -> PeerMetrics {
+        *self.holders.lock().entry(peer).or_default() += 1;
+        let [to, from] = labels(peer);
         PeerMetrics {
             sent_bytes: self.sent_bytes.get_or_create_owned(&to),
             received_bytes: self.received_bytes.get_or_create_owned(&from),
             sent_failures: self.sent_failures.get_or_create_owned(&to),
             round_trip: self.round_trip.get_or_create_owned(&to),
+            all: Arc::clone(self),
+            peer,
         }
     }
 

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tidewater_consensus::Event;
 use tidewater_wire::{LogIndex, NodeId};
 
@@ -149,4 +151,78 @@ fn a_replica_gives_up_a_term_that_no_voter_remembers() {
     cluster.disks.get_mut(&REPLICA).unwrap().state.term.0 += 1;
     start_replica(&mut cluster, REPLICA, 2);
     assert!(cluster.write(REPLICA, "b") < 50 * MS);
+}
+
+/// The longest that a write on `replica` takes, over the next `seconds`.
+fn longest_stall(cluster: &mut Cluster, replica: u64, seconds: u32) -> Duration {
+    let stalls = (0..seconds * 20).map(|_| {
+        cluster.run(50 * MS);
+        cluster.write(replica, &format!("{:?}", cluster.now))
+    });
+    stalls.max().unwrap()
+}
+
+#[track_caller]
+fn assert_needs_no_member(cluster: &mut Cluster, replica: u64) {
+    cluster.separate(&[replica], &[1, 2, 3]);
+    assert!(cluster.write(replica, "without the members") < 20 * MS);
+}
+
+#[test]
+fn a_replica_waits_for_a_recovering_source_and_then_needs_no_snapshot() {
+    let (first, second) = (REPLICA, REPLICA + 1);
+    let mut cluster = Cluster::new(3);
+    cluster.start(second);
+    cluster.run(SECOND);
+    (1..=3).for_each(|id| cluster.core(id).trim(LogIndex(u64::MAX)));
+    cluster.snapshots_stalled = true;
+    cluster.start(first);
+    cluster.core(second).set_sources(vec![NodeId(first)]);
+    assert!(longest_stall(&mut cluster, second, 5) < 20 * MS);
+    cluster.snapshots_stalled = false;
+    assert!(longest_stall(&mut cluster, second, 3) < 20 * MS);
+    assert!(!cluster.saw(second, Event::SnapshotInstalled));
+    assert_needs_no_member(&mut cluster, second);
+}
+
+#[test]
+fn a_replica_does_not_leave_a_new_leader_for_a_member_that_is_behind() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    cluster.separate(&[3], &[1, 2]);
+    cluster.separate(&[REPLICA], &[1]);
+    cluster.run(SECOND);
+    cluster
+        .core(1)
+        .transfer_leadership(Some(NodeId(2)))
+        .unwrap();
+    cluster.within(SECOND, |cluster| cluster.leader() == Some(2));
+    assert!(longest_stall(&mut cluster, REPLICA, 12) < 200 * MS);
+}
+
+#[test]
+fn the_second_tier_leaves_the_members_again_after_a_blackout() {
+    for outage in 5..=10 {
+        let mut cluster = Cluster::new(3);
+        start_replica(&mut cluster, REPLICA, 2);
+        start_replica(&mut cluster, REPLICA + 1, REPLICA);
+        (1..=3).for_each(|id| cluster.stop(id));
+        cluster.run(outage * SECOND);
+        (1..=3).for_each(|id| cluster.start(id));
+        cluster.within(10 * SECOND, Cluster::all_serve);
+        cluster.run(SECOND);
+        assert_needs_no_member(&mut cluster, REPLICA + 1);
+    }
+}
+
+#[test]
+fn replicas_that_list_each_other_in_a_ring_settle() {
+    let mut cluster = Cluster::new(3);
+    (0..3).for_each(|n| start_replica(&mut cluster, REPLICA + n, 2));
+    for n in 0..3 {
+        let next = NodeId(REPLICA + (n + 1) % 3);
+        cluster.core(REPLICA + n).set_sources(vec![next]);
+    }
+    cluster.run(15 * SECOND);
+    assert!(longest_stall(&mut cluster, REPLICA, 15) < 50 * MS);
 }

@@ -6,7 +6,7 @@
 //! replies instead of costing a packet each.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -57,8 +57,8 @@ pub enum Arrival {
     Up(NodeId),
     /// One no longer is. Messages may have been lost.
     Down(NodeId),
-    /// This node listens at one of the sources' URLs.
-    Source(NodeId),
+    /// A node has answered at one of the sources' URLs.
+    Source,
     /// Another node listens at this one's URL.
     Occupied(NodeId, Occupant),
 }
@@ -76,6 +76,8 @@ pub struct Mesh {
     links: HashMap<Slot, Arc<Link>>,
     /// Dialled whether or not they are members.
     sources: Vec<Url>,
+    /// Those who answered there, for as long as a link to them is open.
+    at_sources: BTreeSet<NodeId>,
     dialers: HashMap<NodeId, (Vec<Url>, [AbortHandle; 2])>,
 }
 
@@ -119,6 +121,7 @@ impl Mesh {
             events,
             links: HashMap::new(),
             sources,
+            at_sources: BTreeSet::new(),
             dialers: HashMap::new(),
         };
         for url in mesh.sources.chunks(1) {
@@ -162,6 +165,12 @@ impl Mesh {
         })
     }
 
+    /// The nodes at the sources' URLs that are up.
+    pub fn sources(&self) -> Vec<NodeId> {
+        let known = self.at_sources.iter().copied();
+        known.filter(|&peer| self.is_up(peer)).collect()
+    }
+
     /// Queues the message that `write` encodes, or drops it if there is no link.
     pub fn send(&self, peer: NodeId, lane: Lane, write: impl FnOnce(&mut BytesMut)) {
         if let Some(link) = self.link(peer, lane) {
@@ -191,7 +200,7 @@ impl Mesh {
     fn handle(&mut self, event: Event) -> Option<Arrival> {
         match event {
             Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
-            Event::Source(peer) => Some(Arrival::Source(peer)),
+            Event::Source(peer) => self.at_sources.insert(peer).then_some(Arrival::Source),
             Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {
                 let was_up = self.is_up(slot.peer);
@@ -203,6 +212,12 @@ impl Mesh {
                 // The peer may have dialled again before we noticed the old link's end.
                 if Arc::ptr_eq(self.links.get(&slot)?, &link) {
                     self.links.remove(&slot);
+                }
+                if LANES
+                    .iter()
+                    .all(|&lane| self.link(slot.peer, lane).is_none())
+                {
+                    self.at_sources.remove(&slot.peer);
                 }
                 (was_up && !self.is_up(slot.peer)).then_some(Arrival::Down(slot.peer))
             }
@@ -259,6 +274,7 @@ impl Tasks {
 
     async fn dial(self: Arc<Self>, peer: Option<(NodeId, NodeId)>, urls: Vec<Url>, lane: Lane) {
         let (peer, member) = peer.unzip();
+        let metrics = member.map(|member| self.metrics.peer(member));
         let mut pause = FIRST_REDIAL;
         let mut complained: HashMap<String, Instant> = HashMap::new();
         for url in urls.iter().cycle() {
@@ -277,8 +293,8 @@ impl Tasks {
                 }
                 // One lane speaks for both, and says each thing once in a while.
                 Err(error) if lane == Lane::Control => {
-                    if let Some(member) = member {
-                        self.metrics.peer(member).sent_failures.inc();
+                    if let Some(metrics) = &metrics {
+                        metrics.sent_failures.inc();
                     }
                     let refusal = error
                         .get_ref()

@@ -49,8 +49,6 @@ pub struct Driver {
     status: consensus::Status,
     /// As last reported to the core.
     applied: Option<LogIndex>,
-    /// For a replica: the configured sources that have answered.
-    sources: Vec<NodeId>,
     next_sweep: Duration,
     removed_at: Option<Duration>,
 }
@@ -67,7 +65,6 @@ impl Driver {
             outputs: Vec::new(),
             status: consensus::Status::default(),
             applied: None,
-            sources: Vec::new(),
             next_sweep: Duration::ZERO,
             removed_at: None,
         }
@@ -110,17 +107,17 @@ impl Driver {
     fn handle_arrival(&mut self, arrival: Arrival) {
         match arrival {
             Arrival::Message(peer, bytes) => self.handle_message(peer, bytes),
-            Arrival::Up(peer) => tracing::info!(%peer, "connected to a peer"),
+            Arrival::Up(peer) => {
+                tracing::info!(%peer, "connected to a peer");
+                self.core.set_sources(self.mesh.sources());
+            }
             Arrival::Down(peer) => {
                 tracing::warn!(%peer, "lost the connection to a peer");
                 self.core.handle_unreachable(peer);
+                self.core.set_sources(self.mesh.sources());
             }
             Arrival::Occupied(peer, by) => self.core.handle_occupant(peer, by),
-            Arrival::Source(peer) if self.sources.contains(&peer) => {}
-            Arrival::Source(peer) => {
-                self.sources.push(peer);
-                self.core.set_sources(self.sources.clone());
-            }
+            Arrival::Source => self.core.set_sources(self.mesh.sources()),
         }
     }
 

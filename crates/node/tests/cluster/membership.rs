@@ -5,7 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_node::{Fatal, NodeConfig, Role, StartError};
+use prometheus_client::registry::Registry;
+use tidewater_node::{Fatal, Node, NodeConfig, Role, StartError};
 use tidewater_storage::MemDisk;
 use tidewater_wire::errors;
 
@@ -300,4 +301,40 @@ async fn a_replica_serves_and_outlives_its_source() {
     put(cluster.node(1), "through a member").await;
     cluster.node(3).confirm().await.unwrap();
     assert!(cluster.node(3).state().get(b"through a member").is_some());
+}
+
+fn peers_in_metrics(node: &Node) -> usize {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    node.register_metrics(&mut registry);
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    text.matches("etcd_network_peer_sent_bytes_total{").count()
+}
+
+#[tokio::test]
+async fn replicas_that_are_gone_are_forgotten() {
+    let cluster = Cluster::start(1).await;
+    let mut first = Member::new("first");
+    first.config.replica_of = cluster.members[0].urls();
+    let mut second = Member::new("second");
+    second.config.replica_of = first.urls();
+    // Trying each dead source for five of these would take longer than a write may.
+    second.config.heartbeat = Duration::from_millis(250);
+    second.config.election_timeout = Duration::from_millis(2500);
+    for life in 0..10 {
+        first.disk = MemDisk::new();
+        first.start();
+        if life == 0 {
+            second.start();
+        }
+        eventually("the second connects to the first", || {
+            peers_in_metrics(first.node()) >= 2
+        })
+        .await;
+        put(second.node(), "before").await;
+        first.stop().await;
+        put(second.node(), "after").await;
+    }
+    for node in [cluster.node(0), second.node()] {
+        eventually("one peer is left", || peers_in_metrics(node) == 1).await;
+    }
 }

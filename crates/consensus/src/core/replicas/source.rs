@@ -1,0 +1,281 @@
+//! Which node a replica copies from.
+//!
+//! A source that has failed is replaced at once, by the best that has not been tried. One that
+//! works is left only for a better one that has just said that it is ready. A source that is still
+//! recovering would stall the replica's clients, and then have a log that starts too late for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tidewater_wire::NodeId;
+
+use crate::Event;
+use crate::core::{Core, SILENT_HEARTBEATS};
+use crate::proto::{self, Body, Pull};
+
+/// A pull after this index only asks whether its receiver would make a good source. No log gets
+/// so far, so a node of format 1 too answers it without entries.
+pub const ENQUIRY: u64 = 1 << 62;
+/// How long a source gets to make its replica current, in election timeouts.
+const SOURCE_TIMEOUTS: u32 = 2;
+/// How long a replica stays put after a move that soon failed, at most, likewise.
+const REST_TIMEOUTS: u32 = 10;
+/// How lately a node must have shown itself current, to say that it is ready.
+const READY_HEARTBEATS: u32 = SILENT_HEARTBEATS + 2;
+
+#[derive(Default)]
+pub struct Source {
+    preferred: Vec<NodeId>,
+    /// Those that have failed since one last worked.
+    tried: BTreeSet<NodeId>,
+    pub(super) link: Option<Link>,
+    next_enquiry: Duration,
+    rests_until: Duration,
+}
+
+pub(super) struct Link {
+    pub peer: NodeId,
+    since: Duration,
+    heard_at: Option<Duration>,
+    /// When it last sent entries, or offered a snapshot.
+    fed_at: Duration,
+    doubted: bool,
+    /// Taken in place of one that had not failed.
+    by_choice: bool,
+    /// What it last said of itself.
+    unready: bool,
+    via: Vec<u64>,
+    pub next_pull: Duration,
+    pub rewind: bool,
+    pub next_rewind: Duration,
+    pub unacknowledged_bytes: usize,
+}
+
+/// From the best source to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Preferred,
+    StandIn,
+    Leader,
+}
+
+impl Source {
+    pub fn peer(&self) -> Option<NodeId> {
+        self.link.as_ref().map(|link| link.peer)
+    }
+
+    pub fn note_snapshot_offer(&mut self, peer: NodeId, now: Duration) {
+        if let Some(link) = self.link.as_mut().filter(|link| link.peer == peer) {
+            link.fed_at = now;
+        }
+    }
+
+    pub fn doubt(&mut self, peer: NodeId) {
+        if let Some(link) = &mut self.link {
+            link.doubted |= link.peer == peer;
+        }
+    }
+}
+
+impl Link {
+    pub fn hear(&mut self, feed: &proto::Feed, now: Duration) {
+        (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
+        self.via.clone_from(&feed.via);
+        if !feed.entries.is_empty() {
+            self.fed_at = now;
+        }
+    }
+}
+
+impl Core {
+    /// For a replica: the members or replicas to prefer as its source, of those that it is
+    /// connected to now. It falls back on all members.
+    pub fn set_sources(&mut self, sources: Vec<NodeId>) {
+        let Some(source) = &mut self.source else {
+            return;
+        };
+        // Sources become known only after the start. A member that was picked meanwhile would have
+        // to send every new replica its snapshot.
+        if source.preferred.is_empty() && !sources.is_empty() {
+            (source.link).take_if(|link| link.heard_at.is_none() && !sources.contains(&link.peer));
+        }
+        source.preferred = sources;
+    }
+
+    pub(in crate::core) fn poll_source(&mut self) {
+        let Some(mut source) = self.source.take() else {
+            return;
+        };
+        if (source.link.as_ref()).is_none_or(|link| self.has_failed(link)) {
+            self.replace_source(&mut source);
+        }
+        if self.now >= source.next_enquiry
+            && let Some(&peer) = self.better_sources(&source).choose(&mut self.rng)
+        {
+            // One at a time, or every replica would go to whichever answers first.
+            source.next_enquiry = self.now + self.config.heartbeat;
+            self.pull(peer, ENQUIRY, false);
+        }
+        if let Some(link) = &mut source.link
+            && (self.is_due(link.next_pull)
+                || link.unacknowledged_bytes >= self.config.limits.window / 4)
+        {
+            link.next_pull = self.now + self.config.heartbeat;
+            link.unacknowledged_bytes = 0;
+            let rewind = std::mem::take(&mut link.rewind);
+            self.pull(link.peer, self.committed().0, rewind);
+        }
+        self.source = Some(source);
+    }
+
+    fn pull(&mut self, from: NodeId, after: u64, rewind: bool) {
+        let members = self.members.current.version;
+        let pull = Pull {
+            after,
+            rewind,
+            members,
+        };
+        self.send(from, Body::Pull(pull));
+    }
+
+    fn has_failed(&self, link: &Link) -> bool {
+        let (heartbeat, timeout) = (self.config.heartbeat, self.config.election_timeout);
+        let silence = if link.doubted {
+            heartbeat / 2
+        } else {
+            heartbeat * (SILENT_HEARTBEATS + 2)
+        };
+        let heard_at = link.heard_at.unwrap_or(link.since);
+        // A replica that is catching up stays put, since only this source keeps the log for it.
+        let fed_at = link.fed_at.max(self.reads.current_at.unwrap_or_default());
+        let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
+        self.now >= heard_at.max(self.reads.confirmed_at) + silence
+            || self.now >= useful_at + timeout * SOURCE_TIMEOUTS
+            || link.via.contains(&self.config.id.0)
+    }
+
+    fn replace_source(&mut self, source: &mut Source) {
+        if let Some(link) = source.link.take() {
+            self.count(Event::SourceChanged);
+            if self.reads.current_at > Some(link.since) {
+                source.tried.clear();
+            }
+            source.tried.insert(link.peer);
+            // A node that can answer but cannot feed would otherwise draw it back at once.
+            let rest = self.config.election_timeout * REST_TIMEOUTS;
+            if link.by_choice && !link.doubted && self.now < link.since + rest {
+                // Replicas that made a loop by moving together must not do so again.
+                source.rests_until = self.now + rest.mul_f64(self.rng.random_range(0.5..1.0));
+            }
+        }
+        let mut untried = self.ranked_sources(source);
+        untried.retain(|(_, id)| !source.tried.contains(id));
+        let best = untried.iter().map(|(rank, _)| *rank).min();
+        untried.retain(|(rank, _)| Some(*rank) == best);
+        match untried.choose(&mut self.rng) {
+            Some(&(_, peer)) => source.link = Some(self.link_to(peer, false)),
+            None => source.tried.clear(),
+        }
+    }
+
+    fn link_to(&self, peer: NodeId, by_choice: bool) -> Link {
+        tracing::debug!(source = %peer, "copying entries");
+        Link {
+            peer,
+            since: self.now,
+            heard_at: None,
+            fed_at: self.now,
+            doubted: false,
+            by_choice,
+            unready: false,
+            via: Vec::new(),
+            next_pull: self.now,
+            rewind: true,
+            next_rewind: self.now + self.config.heartbeat,
+            unacknowledged_bytes: 0,
+        }
+    }
+
+    fn rank(&self, source: &Source, id: NodeId) -> Rank {
+        if Some(id) == self.leader() {
+            Rank::Leader
+        } else if source.preferred.contains(&id) {
+            Rank::Preferred
+        } else {
+            Rank::StandIn
+        }
+    }
+
+    fn ranked_sources(&self, source: &Source) -> Vec<(Rank, NodeId)> {
+        let members = self.members.current.members.keys();
+        let known: BTreeSet<_> = source.preferred.iter().chain(members).copied().collect();
+        let others = known.into_iter().filter(|id| *id != self.config.id);
+        others.map(|id| (self.rank(source, id), id)).collect()
+    }
+
+    /// Those to move to, if they are ready.
+    fn better_sources(&self, source: &Source) -> Vec<NodeId> {
+        let Some(link) = &source.link else {
+            return Vec::new();
+        };
+        let is_late = link.heard_at.is_none() && self.now >= link.since + self.config.heartbeat;
+        let present = self.rank(source, link.peer);
+        let must_beat = match link.unready || is_late {
+            true if self.is_current() => Rank::Leader,
+            // After a blackout the members are ready first, and must not draw every tier.
+            true => present.max(Rank::StandIn),
+            false if present == Rank::Preferred || self.now < source.rests_until => {
+                return Vec::new();
+            }
+            false => present,
+        };
+        let ranked = self.ranked_sources(source).into_iter();
+        let better = ranked.filter(|(rank, id)| *rank < must_beat && *id != link.peer);
+        better.map(|(_, id)| id).collect()
+    }
+
+    pub(super) fn answer_enquiry(&mut self, from: NodeId) {
+        let lately = self
+            .now
+            .saturating_sub(self.config.heartbeat * READY_HEARTBEATS);
+        // Until a new source has proved itself, this node does not know who feeds it.
+        let linked_at = self.source.as_ref().map_or(Some(Duration::ZERO), |source| {
+            let link = source.link.as_ref()?;
+            link.heard_at.and(Some(link.since))
+        });
+        let is_ready = self.status.serving
+            && linked_at.is_some_and(|at| self.reads.current_at > Some(lately.max(at)));
+        let answer = proto::Feed {
+            after: ENQUIRY,
+            unready: !is_ready,
+            base: self.raft.store().base().index.0,
+            ..self.empty_feed()
+        };
+        self.send(from, Body::Feed(answer));
+    }
+
+    pub(super) fn handle_enquiry_answer(&mut self, from: NodeId, answer: &proto::Feed) {
+        // A node of format 1 says only whether it knows a leader.
+        let is_ready = !answer.unready && answer.leader != raft::INVALID_ID;
+        let is_fed_from_here =
+            answer.via.contains(&self.config.id.0) || self.feeds.contains_key(&from);
+        let is_better = |source| self.better_sources(source).contains(&from);
+        if is_ready
+            && !is_fed_from_here
+            && answer.base <= self.committed().0
+            && self.source.as_ref().is_some_and(is_better)
+        {
+            self.count(Event::SourceChanged);
+            let link = self.link_to(from, true);
+            self.source.as_mut().expect("it is a replica").link = Some(link);
+        }
+    }
+
+    /// The nodes that entries pass on their way here, nearest first.
+    pub(super) fn via(&self) -> Vec<u64> {
+        let link = self.source.as_ref().and_then(|source| source.link.as_ref());
+        link.map_or_else(Vec::new, |link| [&[link.peer.0], &link.via[..]].concat())
+    }
+}
