@@ -50,6 +50,9 @@ pub struct ConnectArgs {
     /// The password. Prefer the variable: other users can see a command line
     #[arg(long, env = "TIDEWATER_PASSWORD", hide_env_values = true)]
     password: Option<String>,
+    /// A file with the password, which is read again at each login
+    #[arg(long, env = "TIDEWATER_PASSWORD_FILE", value_name = "FILE", requires = "user", conflicts_with = "password")]
+    password_file: Option<PathBuf>,
     /// How long one request may take, retries included
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     timeout: Duration,
@@ -61,7 +64,7 @@ impl ConnectArgs {
             ca: self.cacert.clone(),
             identity: self.cert.clone().zip(self.tls_key.clone()),
         };
-        Ok(Client::new(Config {
+        let client = Client::new(Config {
             endpoints: self.endpoints(),
             transport: Options {
                 tls: self.uses_tls().then(|| files.load()).transpose()?,
@@ -69,7 +72,11 @@ impl ConnectArgs {
             },
             credentials: self.credentials()?,
             timeout: self.timeout,
-        })?)
+        })?;
+        if let Some((user, file)) = self.user.as_ref().zip(self.password_file.as_ref()) {
+            client.set_password_file(user, file)?;
+        }
+        Ok(client)
     }
 
     pub fn endpoints(&self) -> Vec<Endpoint> {
@@ -98,6 +105,7 @@ impl ConnectArgs {
             ("TIDEWATER_CACERT", &self.cacert),
             ("TIDEWATER_CERT", &self.cert),
             ("TIDEWATER_KEY", &self.tls_key),
+            ("TIDEWATER_PASSWORD_FILE", &self.password_file),
         ] {
             if let Some(file) = file {
                 variables.push((name, path::absolute(file)?.into()));
@@ -117,7 +125,7 @@ impl ConnectArgs {
     }
 
     fn credentials(&self) -> anyhow::Result<Option<Credentials>> {
-        let Some(user) = self.user.as_deref() else {
+        let (Some(user), None) = (self.user.as_deref(), &self.password_file) else {
             return Ok(None);
         };
         let (user, password) = match self.password.as_deref() {

@@ -65,7 +65,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     }
     ExitCode::from(match error.downcast_ref() {
         Some(Error::OutcomeUnknown(_)) => OUTCOME_UNKNOWN,
-        Some(Error::Compacted { .. }) => COMPACTED,
+        Some(Error::Compacted { .. } | Error::Replaced) => COMPACTED,
         Some(Error::SessionLost | Error::Fenced) => NO_LONGER_HELD,
         _ => 1,
     })

@@ -13,7 +13,7 @@ use serde_json::json;
 use tidewater_client::{Client, Error, Fence, Grant, Session, SessionState};
 use tokio::time::{Instant, interval, sleep, sleep_until};
 
-use super::{Ttl, Wait, bytes, revoke, when_available};
+use super::{Ttl, Wait, bytes, revoke, staleness::{StaleAfter, Staleness}, when_available};
 use crate::{
     connect::{ConnectArgs, parse_duration},
     exit,
@@ -66,6 +66,8 @@ pub struct ElectArgs {
     #[arg(long, conflicts_with_all = ["value", "command"])]
     observe: bool,
     #[command(flatten)]
+    limit: StaleAfter,
+    #[command(flatten)]
     lock: LockArgs,
 }
 
@@ -76,7 +78,7 @@ pub async fn lock(args: LockArgs) -> anyhow::Result<ExitCode> {
 pub async fn elect(args: ElectArgs) -> anyhow::Result<ExitCode> {
     match args.value {
         Some(value) => args.lock.contend(value).await,
-        None => args.lock.observe().await,
+        None => args.lock.observe(args.limit.stale_after).await,
     }
 }
 
@@ -199,8 +201,8 @@ impl LockArgs {
         variables.push(("TIDEWATER_TOKEN", token.to_string().into()));
         variables.push(("TIDEWATER_FENCE", fence));
 
-        let session = grant.session();
-        let deadline = || Some(Deadline::new(session.valid_until()?, session.ttl() / 5));
+        let warning = grant.session().ttl() / 5;
+        let deadline = || Some(Deadline::new(grant.valid_until()?, warning));
         let Some(first) = deadline() else {
             return Ok(End::Code(self.report_loss(grant)));
         };
@@ -265,22 +267,26 @@ impl LockArgs {
         }
     }
 
-    async fn observe(&self) -> anyhow::Result<ExitCode> {
-        let client = self.connect.client()?;
+    async fn observe(&self, stale_after: Duration) -> anyhow::Result<ExitCode> {
+        let client = self.connect.client()?.with_stale_after(stale_after);
         let give_up = Wait { wait: self.wait }.give_up(&self.connect);
         let mut leaders =
             when_available(give_up, async || client.observe(&self.name).await).await?;
+        let (mut printed, mut staleness) = (None, Staleness::default());
         loop {
             let leader = leaders.current();
-            let token = leader.map(|leader| leader.create_revision);
-            self.format.print(
-                || match leader {
-                    Some(l) => format!("{}\t{}", l.create_revision, escape(&l.value)),
-                    None => "no leader".into(),
-                },
-                || json!({ "token": token, "leader": leader.map(entry_json) }),
-            )?;
-            leaders.changed().await?;
+            if printed.replace(leader.cloned()) != Some(leader.cloned()) {
+                let token = leader.map(|leader| leader.create_revision);
+                self.format.print(
+                    || match leader {
+                        Some(l) => format!("{}\t{}", l.create_revision, escape(&l.value)),
+                        None => "no leader".into(),
+                    },
+                    || json!({ "token": token, "leader": leader.map(entry_json) }),
+                )?;
+            }
+            staleness.report(leaders.is_stale(), leaders.age(), self.format)?;
+            leaders.updated().await?;
         }
     }
 }

@@ -10,6 +10,7 @@ mod position;
 pub mod revoke;
 pub mod rotate_secret;
 pub mod service;
+mod staleness;
 pub mod status;
 pub mod watch;
 

@@ -1,12 +1,12 @@
 //! `register` and `discover`.
 
-use std::{collections::BTreeMap, ffi::OsString, io, process::ExitCode};
+use std::{collections::BTreeMap, ffi::OsString, process::ExitCode};
 
 use bytes::Bytes;
 use serde_json::json;
-use tidewater_client::{Registration, Session, SessionState};
+use tidewater_client::{Registration, RegistrationState};
 
-use super::{Ttl, Wait, bytes, when_available};
+use super::{Ttl, Wait, bytes, staleness::{StaleAfter, Staleness}, when_available};
 use crate::{
     connect::ConnectArgs,
     interrupt::Interrupts,
@@ -38,6 +38,8 @@ pub struct DiscoverArgs {
     #[arg(long)]
     watch: bool,
     #[command(flatten)]
+    limit: StaleAfter,
+    #[command(flatten)]
     wait: Wait,
     #[command(flatten)]
     format: Format,
@@ -54,52 +56,36 @@ pub async fn register(args: RegisterArgs) -> anyhow::Result<ExitCode> {
             .register(&args.service, &id, value.clone(), ttl)
             .await
     };
-    let mut registration = when_available(args.wait.give_up(&args.connect), open).await?;
+    let registration = when_available(args.wait.give_up(&args.connect), open).await?;
     let mut interrupts = Interrupts::catch()?;
     let outcome = tokio::select! {
-        failure = report_states(&mut registration, args.format) => failure,
+        failure = report_states(&registration, args.format) => failure,
         _ = interrupts.next() => Ok(ExitCode::SUCCESS),
     };
     registration.deregister().await?;
     outcome
 }
 
-async fn report_states(
-    registration: &mut Registration,
-    format: Format,
-) -> anyhow::Result<ExitCode> {
-    let mut session = registration.session()?;
+async fn report_states(registration: &Registration, format: Format) -> anyhow::Result<ExitCode> {
+    let (key, mut state) = (registration.key(), registration.state());
     loop {
-        let state = session.state();
-        print_state(registration.key(), &session, state, format)?;
-        if state == SessionState::Lost {
-            session = registration.renewed().await?;
-        } else {
-            session.changed_from(state).await;
-        }
+        let word = match state {
+            RegistrationState::Listed => "registered",
+            RegistrationState::InDoubt => "in-doubt",
+            RegistrationState::Unlisted => "lost",
+            RegistrationState::Replaced => "replaced",
+        };
+        let lease = registration.session()?.id().to_string();
+        format.print(
+            || format!("{word}\t{}", escape(key)),
+            || with_bytes(json!({ "state": word, "lease": lease }), "key", key),
+        )?;
+        state = registration.changed_from(state).await?;
     }
 }
 
-fn print_state(
-    key: &[u8],
-    session: &Session,
-    state: SessionState,
-    format: Format,
-) -> io::Result<()> {
-    let state = match state {
-        SessionState::Alive => "registered",
-        SessionState::InDoubt => "in-doubt",
-        SessionState::Lost => "lost",
-    };
-    let lease = session.id().to_string();
-    format.print(
-        || format!("{state}\t{}", escape(key)),
-        || with_bytes(json!({ "state": state, "lease": lease }), "key", key),
-    )
-}
-
 pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
-    let client = args.connect.client()?;
+    let client = args.connect.client()?.with_stale_after(args.limit.stale_after);
     let open = async || client.discover(&args.service).await;
     let mut service = if args.watch || args.wait.wait.is_some() {
         when_available(args.wait.give_up(&args.connect), open).await?
@@ -107,6 +93,7 @@ pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
         open().await?
     };
     let mut printer = args.format.printer();
+    let mut staleness = Staleness::default();
     let mut known = BTreeMap::<String, Bytes>::new();
     loop {
         let instances = service.instances().into_iter();
@@ -136,6 +123,7 @@ pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
         known = now;
-        service.changed().await?;
+        staleness.report(service.is_stale(), service.age(), args.format)?;
+        service.updated().await?;
     }
 }
