@@ -51,7 +51,13 @@ pub struct ConnectArgs {
     #[arg(long, env = "TIDEWATER_PASSWORD", hide_env_values = true)]
     password: Option<String>,
     /// A file with the password, which is read again at each login
-    #[arg(long, env = "TIDEWATER_PASSWORD_FILE", value_name = "FILE", requires = "user", conflicts_with = "password")]
+    #[arg(
+        long,
+        env = "TIDEWATER_PASSWORD_FILE",
+        value_name = "FILE",
+        requires = "user",
+        conflicts_with = "password"
+    )]
     password_file: Option<PathBuf>,
     /// How long one request may take, retries included
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]

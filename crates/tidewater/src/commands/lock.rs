@@ -13,7 +13,11 @@ use serde_json::json;
 use tidewater_client::{Client, Error, Fence, Grant, Session, SessionState};
 use tokio::time::{Instant, interval, sleep, sleep_until};
 
-use super::{Ttl, Wait, bytes, revoke, staleness::{StaleAfter, Staleness}, when_available};
+use super::{
+    Ttl, Wait, bytes, revoke,
+    staleness::{StaleAfter, Staleness},
+    when_available,
+};
 use crate::{
     connect::{ConnectArgs, parse_duration},
     exit,

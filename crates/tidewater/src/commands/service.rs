@@ -6,7 +6,11 @@ use bytes::Bytes;
 use serde_json::json;
 use tidewater_client::{Registration, RegistrationState};
 
-use super::{Ttl, Wait, bytes, staleness::{StaleAfter, Staleness}, when_available};
+use super::{
+    Ttl, Wait, bytes,
+    staleness::{StaleAfter, Staleness},
+    when_available,
+};
 use crate::{
     connect::ConnectArgs,
     interrupt::Interrupts,
@@ -85,7 +89,10 @@ async fn report_states(registration: &Registration, format: Format) -> anyhow::R
 }
 
 pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
-    let client = args.connect.client()?.with_stale_after(args.limit.stale_after);
+    let client = args
+        .connect
+        .client()?
+        .with_stale_after(args.limit.stale_after);
     let open = async || client.discover(&args.service).await;
     let mut service = if args.watch || args.wait.wait.is_some() {
         when_available(args.wait.give_up(&args.connect), open).await?
