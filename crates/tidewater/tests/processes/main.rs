@@ -16,6 +16,7 @@ mod library;
 mod membership;
 mod migration;
 mod queues;
+mod reports;
 mod serve;
 mod shortcuts;
 mod status;

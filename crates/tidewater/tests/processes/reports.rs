@@ -7,7 +7,9 @@ use crate::{shortcuts::enable_auth, support::*};
 /// The next line that says something other than how fresh the view is.
 fn next_change(view: &Background) -> String {
     let is_change = |line: &String| line != "current" && !line.starts_with("stale");
-    std::iter::repeat_with(|| view.line()).find(is_change).unwrap()
+    std::iter::repeat_with(|| view.line())
+        .find(is_change)
+        .unwrap()
 }
 
 #[tokio::test]
@@ -16,8 +18,13 @@ async fn views_say_when_they_are_stale_and_notice_a_new_cluster() {
     for key in ["/services/api/old", "padding", "padding"] {
         cluster.run(&["put", key, "a:1"]);
     }
-    let start = |args: &[&str]| Background::start(cluster.tidewater(&[args, &["--stale-after=2s"]].concat()));
-    let (service, leader) = (start(&["discover", "api", "--watch"]), start(&["elect", "e", "--observe"]));
+    let start = |args: &[&str]| {
+        Background::start(cluster.tidewater(&[args, &["--stale-after=2s"]].concat()))
+    };
+    let (service, leader) = (
+        start(&["discover", "api", "--watch"]),
+        start(&["elect", "e", "--observe"]),
+    );
     let watch = Background::start(cluster.tidewater(&["watch", "padding", "--rev=4"]));
     assert_eq!(service.line(), "up\told\ta:1");
     assert_eq!(leader.line(), "no leader");
@@ -46,7 +53,10 @@ async fn register_says_when_it_is_not_listed_and_comes_back() {
     let first = register("a:1");
     assert_eq!(first.line(), "registered\t/services/api/one");
     let second = register("b:2");
-    assert_eq!(first.line(), "replaced\t/services/api/one");
+    // It may see that its key is gone a moment before it learns why.
+    let mut news = std::iter::repeat_with(|| first.line());
+    let cause = news.find(|line| !line.starts_with("lost"));
+    assert_eq!(cause.unwrap(), "replaced\t/services/api/one");
     second.line();
     second.signal(nix::sys::signal::Signal::SIGTERM);
     while !first.line().starts_with("registered") {}
@@ -60,9 +70,13 @@ async fn a_running_command_reads_a_new_password_from_its_file() {
     let file = cluster.dir().join("password");
     fs::write(&file, "secret\r\n").unwrap();
     let login = ["--user=root", "--password-file", file.to_str().unwrap()];
-    let put = |id: &str| cluster.run(&[&["put", &format!("/services/api/{id}"), "v"], &login[..]].concat());
+    let put = |id: &str| {
+        cluster.run(&[&["put", &format!("/services/api/{id}"), "v"], &login[..]].concat())
+    };
     put("before");
-    let view = Background::start(cluster.tidewater(&[&["discover", "api", "--watch"], &login[..]].concat()));
+    let view = Background::start(
+        cluster.tidewater(&[&["discover", "api", "--watch"], &login[..]].concat()),
+    );
     assert_eq!(view.line(), "up\tbefore\tv");
 
     let change = tidewater_client::wire::pb::AuthUserChangePasswordRequest {
@@ -82,6 +96,9 @@ async fn a_running_command_reads_a_new_password_from_its_file() {
 async fn a_plain_key_never_holds_a_lock_in_silence() {
     let cluster = TestCluster::start(1).await;
     cluster.run(&["put", "nightly/last-run", "ok"]);
-    let complaint = fail(&mut cluster.tidewater(&["lock", "nightly", "--", "true"]), 1);
+    let complaint = fail(
+        &mut cluster.tidewater(&["lock", "nightly", "--", "true"]),
+        1,
+    );
     assert!(complaint.contains("nightly/last-run"), "{complaint}");
 }
