@@ -1,6 +1,6 @@
 //! The loops of the threads that nothing waits for. Each has its own, because each can block.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tidewater_state::{Caller, Op, Proposal};
 use tidewater_storage::{LogKeeper, StorageError};
@@ -25,9 +25,8 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
             Err(StorageError::Full(_)) => history.shed(),
             maintained => maintained?,
         }
-        if shared.store.is_short_of_space() {
-            history.drop_compaction_point();
-        }
+        let is_outgrown = shared.store.relieve_disk()?;
+        shared.room.is_outgrown.store(is_outgrown, Relaxed);
     }
     Ok(())
 }

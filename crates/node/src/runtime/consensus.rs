@@ -13,7 +13,9 @@ use tidewater_wire::{LogIndex, NodeId, errors};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
-    Input, Shared, apply, log,
+    Input, Shared, apply,
+    full_disks::{FullDisks, Notice},
+    log,
     pace::{Pace, Price},
     waiters::reply,
 };
@@ -45,6 +47,7 @@ pub struct Driver {
     queues: Queues,
     trimmer: Trimmer,
     pace: Pace,
+    full_disks: FullDisks,
     outputs: Vec<Output>,
     status: consensus::Status,
     /// As last reported to the core.
@@ -62,6 +65,7 @@ impl Driver {
             queues,
             trimmer: Trimmer::default(),
             pace: Pace::default(),
+            full_disks: FullDisks::default(),
             outputs: Vec::new(),
             status: consensus::Status::default(),
             applied: None,
@@ -109,10 +113,12 @@ impl Driver {
             Arrival::Message(peer, bytes) => self.handle_message(peer, bytes),
             Arrival::Up(peer) => {
                 tracing::info!(%peer, "connected to a peer");
+                self.full_disks.linked.insert(peer);
                 self.core.set_sources(self.mesh.sources());
             }
             Arrival::Down(peer) => {
                 tracing::warn!(%peer, "lost the connection to a peer");
+                self.full_disks.linked.remove(&peer);
                 self.core.handle_unreachable(peer);
                 self.core.set_sources(self.mesh.sources());
             }
@@ -123,6 +129,9 @@ impl Driver {
 
     fn handle_message(&mut self, peer: NodeId, bytes: Bytes) {
         let now = self.shared.now();
+        if let Some(notice) = Notice::decode(&bytes) {
+            return self.full_disks.handle_notice(now, peer, notice);
+        }
         if let Some(price) = Price::decode(&bytes) {
             // A learner or a replica that falls behind holds up nobody else.
             if self.pace.voters.contains(&peer) {
@@ -134,6 +143,23 @@ impl Driver {
             Ok(message) => self.core.handle_message(peer, message, now),
             Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
         }
+    }
+
+    fn share_room(&mut self, now: Duration) {
+        let (store, disks) = (&self.shared.store, &mut self.full_disks);
+        if store.is_short_of_space() && disks.is_notice_due(now) {
+            let is_outgrown = self.shared.room.is_outgrown.load(Relaxed);
+            for &peer in &disks.linked {
+                self.mesh.send(peer, Lane::Control, |out| {
+                    Notice { is_outgrown }.encode(out)
+                });
+            }
+        }
+        let forbidden = disks.forbid_puts(now, store.id, &self.pace.voters);
+        self.shared
+            .room
+            .is_lacking_elsewhere
+            .store(forbidden, Relaxed);
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -183,6 +209,7 @@ impl Driver {
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.core.report_front_end(lag, has_clients);
         }
+        self.share_room(now);
         let history = &self.shared.store.history;
         if let Some(price) = self.pace.observe(now, || history.backlog()) {
             for &voter in &self.pace.voters {

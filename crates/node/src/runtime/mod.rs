@@ -26,6 +26,7 @@ mod background;
 mod consensus;
 mod custody;
 mod discovery;
+mod full_disks;
 mod log;
 mod mend;
 mod pace;
@@ -86,6 +87,7 @@ pub struct Shared {
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     peers: Caller,
+    room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,
     room_for_writes: Arc<Semaphore>,
     waiters: Mutex<Waiters>,
@@ -119,7 +121,7 @@ impl Shared {
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         // Deletes, compactions and renewals go ahead on a full disk: they are the way out.
         let mut refused = Vec::new();
-        if self.store.is_short_of_space() {
+        if self.store.is_short_of_space() || self.room.is_lacking_elsewhere.load(Relaxed) {
             refused.extend(
                 (0..proposal.commands.len()).filter(|&at| may_grow(&proposal.commands[at].op)),
             );

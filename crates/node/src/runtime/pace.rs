@@ -33,6 +33,8 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Price(Duration);
 
 impl Price {
+    pub const ENCODED_BYTES: usize = 1 + size_of::<u64>();
+
     pub fn encode(self, out: &mut impl BufMut) {
         out.put_u8(PLEA_TAG);
         out.put_u64_le(self.0.as_micros() as u64);

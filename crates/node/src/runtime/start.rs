@@ -123,6 +123,7 @@ pub fn start(
         apply_lag_micros: 0.into(),
         front_end: Mutex::default(),
         peers: caller.clone(),
+        room: Default::default(),
         inputs,
         room_for_writes: Arc::new(Semaphore::new(MAX_QUEUED_WEIGHT)),
         waiters: Mutex::new(waiters),

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_node::{Node, machine::Tuning};
 use tidewater_state::Op;
-use tidewater_storage::{HistoryOptions, LogOptions};
+use tidewater_storage::{Disk, HistoryOptions, LogOptions};
 use tidewater_wire::{KeyRange, errors, pb};
 
 use crate::support::*;
@@ -49,6 +49,35 @@ async fn put_large(node: &Node, number: usize) -> bool {
     }
 }
 
+async fn fill_until_refused(node: &Node) {
+    let mut refused_since = None;
+    for number in 0.. {
+        assert!(number < 5000, "puts are never refused");
+        match put_large(node, number).await {
+            true => refused_since = None,
+            false
+                if refused_since
+                    .get_or_insert_with(Instant::now)
+                    .elapsed()
+                    .as_secs()
+                    > 1 =>
+            {
+                break;
+            }
+            false => {}
+        }
+    }
+}
+
+/// Leaves this much free, on a disk that is mostly another program's.
+fn crowd(member: &Member, free: u64) {
+    let other = member.disk.folder("other").unwrap().create("file").unwrap();
+    other.write(0, &vec![0; (4096 * MIB) as usize]).unwrap();
+    member
+        .disk
+        .set_capacity(Some(member.disk.used_bytes() + free));
+}
+
 async fn delete_and_compact(node: &Node) {
     let (key, range_end) = KeyRange::prefix("bulk".into()).into_wire();
     let delete = Op::DeleteRange(pb::DeleteRangeRequest {
@@ -76,22 +105,7 @@ async fn assert_all_have_room(cluster: &Cluster) {
 #[tokio::test]
 async fn deleting_and_compacting_bring_back_disks_that_puts_have_filled() {
     let cluster = start(3, Some(1024 * MIB)).await;
-    let mut refused_since = None;
-    for number in 0.. {
-        match put_large(cluster.node(0), number).await {
-            true => refused_since = None,
-            false
-                if refused_since
-                    .get_or_insert_with(Instant::now)
-                    .elapsed()
-                    .as_secs()
-                    > 1 =>
-            {
-                break;
-            }
-            false => {}
-        }
-    }
+    fill_until_refused(cluster.node(0)).await;
     delete_and_compact(cluster.node(0)).await;
     assert_all_have_room(&cluster).await;
 }
@@ -171,4 +185,39 @@ async fn deleting_a_few_large_keys_holds_up_no_other_write() {
     });
     run(node, delete).await.unwrap();
     run(node, put_op("next")).await.unwrap();
+}
+
+#[tokio::test]
+async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
+    let cluster = start(3, None).await;
+    let leader = cluster.leader().await;
+    cluster.members[(leader + 1) % 3]
+        .disk
+        .set_capacity(Some(512 * MIB));
+    fill_until_refused(cluster.node(leader)).await;
+    delete_and_compact(cluster.node(leader)).await;
+    assert_all_have_room(&cluster).await;
+}
+
+#[tokio::test]
+async fn disks_that_something_else_fills_stop_puts_only_on_a_majority() {
+    let cluster = start(3, None).await;
+    let leader = cluster.leader().await;
+    let [first, second] = [1, 2].map(|n| &cluster.members[(leader + n) % 3]);
+    for number in 0..350 {
+        assert!(put_large(cluster.node(leader), number % 4).await);
+    }
+    crowd(first, 0);
+    eventually("it notices", || first.node().status().disk_full).await;
+    for number in 0..100 {
+        assert!(put_large(cluster.node(leader), number % 4).await);
+    }
+    // Its log has had the room of its history.
+    let applied = cluster.node(leader).status().applied;
+    eventually("it keeps up", || first.node().status().applied >= applied).await;
+
+    crowd(second, 200 * MIB);
+    fill_until_refused(cluster.node(leader)).await;
+    delete_and_compact(cluster.node(leader)).await;
+    put(cluster.node(leader), "after").await;
 }

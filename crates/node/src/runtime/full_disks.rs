@@ -1,0 +1,89 @@
+//! Refuses puts on every node before they can fill the log of a full one.
+//!
+//! A node refuses its own clients' puts when its disk is full, but its log still takes everyone
+//! else's. Once that has no room, the deletion that would free the disk cannot reach it. So a full
+//! node tells its peers, and what they do depends on the cause:
+//!
+//! | A voter's disk is full of | The others refuse puts |
+//! |---|---|
+//! | The store | Yes, as at the quota. Their own disks are likely to be next |
+//! | Something else | Only if they are no majority without it |
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::AtomicBool,
+    time::Duration,
+};
+
+use tidewater_wire::NodeId;
+
+use super::pace::Price;
+
+const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
+/// Several heartbeats, since the consensus thread may sleep that long.
+const NOTICE_LASTS: Duration = Duration::from_secs(1);
+
+/// What the threads tell each other of room.
+#[derive(Default)]
+pub struct Room {
+    /// See [`Store::relieve_disk`](crate::machine::Store::relieve_disk).
+    pub is_outgrown: AtomicBool,
+    /// See [`FullDisks::forbid_puts`].
+    pub is_lacking_elsewhere: AtomicBool,
+}
+
+/// Says that the sender's disk is full.
+#[derive(Clone, Copy)]
+pub struct Notice {
+    pub is_outgrown: bool,
+}
+
+impl Notice {
+    /// To a node that knows only pleas, it is one that asks for nothing.
+    pub fn encode(self, out: &mut impl bytes::BufMut) {
+        Price::default().encode(out);
+        out.put_u8(self.is_outgrown.into());
+    }
+
+    /// `None` if the message is of another kind.
+    pub fn decode(message: &[u8]) -> Option<Self> {
+        Price::decode(message)?;
+        let is_outgrown = *message.get(Price::ENCODED_BYTES)? != 0;
+        Some(Self { is_outgrown })
+    }
+}
+
+#[derive(Default)]
+pub struct FullDisks {
+    /// The peers with a link to this node.
+    pub linked: BTreeSet<NodeId>,
+    /// Each full peer's last notice, and until when it holds.
+    notices: BTreeMap<NodeId, (Notice, Duration)>,
+    next_notice: Duration,
+}
+
+impl FullDisks {
+    /// Call while this node's disk is full. Returns whether it is time to tell the peers again.
+    pub fn is_notice_due(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_notice;
+        if is_due {
+            self.next_notice = now + NOTICE_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn handle_notice(&mut self, now: Duration, peer: NodeId, notice: Notice) {
+        self.notices.insert(peer, (notice, now + NOTICE_LASTS));
+    }
+
+    /// Whether the other voters' disks are a reason to refuse puts here.
+    pub fn forbid_puts(&mut self, now: Duration, own: NodeId, voters: &[NodeId]) -> bool {
+        self.notices.retain(|_, (_, until)| now < *until);
+        let is_up = |id: &NodeId| *id == own || self.linked.contains(id);
+        let has_room = |id: &&NodeId| is_up(id) && !self.notices.contains_key(id);
+        let mut notices = voters.iter().filter_map(|id| self.notices.get(id));
+        notices.any(|(notice, _)| {
+            notice.is_outgrown || voters.iter().filter(has_room).count() <= voters.len() / 2
+        })
+    }
+}
