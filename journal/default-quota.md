@@ -14,6 +14,13 @@ The first attempt was a fixed share: memory, less a reserve, over 2.1, which is 
 | 2 GiB | The same on a lease | 1,787 | 1,935 | **3,596** |
 | 1 GiB | 1.8 million on a lease | 619 | 680 | **1,072** |
 
-So it held until the operator did the obvious thing about a full store. An event for each deleted key costs more than the key. A divisor of 5 would cover that, but would refuse 2 GB of ordinary values on a node of 6 GiB. The limit therefore falls by 120 bytes for each key in the store, which is the same as counting keys dearer but needs no change to apply.
+So it held until the operator did the obvious thing about a full store. An event for each deleted key costs more than the key. A divisor of 5 would cover that, but would refuse 2 GB of ordinary values on a node of 6 GiB. The limit therefore falls for each key in the store, which is the same as counting keys dearer but needs no change to apply. Allowing 240 bytes of memory for a key, worked out from the table, still peaked at 2,213 MiB: with fewer keys the deletion cost more for each. With 320, on a node of 2 GiB (`ulimit -d` of 3 GiB):
+
+| Keys | Full | Rewritten | Deleted |
+|---|---|---|---|
+| 10,200 of 64 KiB | 899 | 1,538 | 1,540 |
+| 537,000 of 1 KiB | 865 | 1,087 | 1,222 |
+| 2.9 million, empty | 623 | 769 | 1,811 |
+| The same on a lease | 788 | 873 | 1,872 |
 
 What it does not cover: clients take about 100 KiB each and only some thousands fit in the reserve; and a node is not protected from writes that a larger node accepts. Publishing each node's memory through the log would mend that, at the price of letting one small replica stop everyone's writes.

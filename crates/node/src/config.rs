@@ -80,7 +80,7 @@ impl NodeConfig {
         /// A checkpoint or a backup holds on to every value that is replaced meanwhile.
         const MEMORY_PER_QUOTA_BYTE: u64 = 2;
         /// Beyond that: its place in the trees, and its event when all keys are deleted at once.
-        const MEMORY_PER_KEY: u64 = 240;
+        const MEMORY_PER_KEY: u64 = 320;
         let fits = self.data_memory_bytes.map_or(u64::MAX, |memory| {
             memory.saturating_sub(keys as u64 * MEMORY_PER_KEY) / MEMORY_PER_QUOTA_BYTE
         });

@@ -287,7 +287,9 @@ async fn switching_authentication_on_ends_an_anonymous_watch() {
     let cluster = TestCluster::start(1).await;
     let (_sender, mut events) = watch(&cluster.connection(0).await, "key").await;
     crate::shortcuts::enable_auth(&cluster.client()).await;
-    assert!(next_response(&mut events).await.canceled);
+    let ended = soon(events.next::<pb::WatchResponse>()).await.unwrap_err();
+    assert_eq!(ended.code, Code::Unavailable);
+    assert!(ended.message.ends_with(&*errors::USER_EMPTY.message));
 }
 
 #[tokio::test]

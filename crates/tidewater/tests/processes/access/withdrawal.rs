@@ -3,12 +3,16 @@
 use std::process::Command;
 
 use serde_json::json;
-use tidewater_client::wire::{Code, Method, errors};
+use tidewater_client::{
+    WatchOptions,
+    wire::{Code, Method, errors},
+};
 
 use super::secured;
 use crate::{
     calls::{Caller, password, under},
-    support::{eventually, fail},
+    shortcuts::logged_in,
+    support::{eventually, fail, prefix, soon},
     web_client::base64,
 };
 
@@ -131,4 +135,26 @@ async fn only_root_replaces_the_secret_and_that_ends_every_token_and_its_streams
             );
         }
     }
+}
+
+#[tokio::test]
+async fn the_clients_watch_outlasts_a_new_secret_and_reports_a_lost_right() {
+    let (cluster, anonymous) = secured(1, &[]).await;
+    let owner = logged_in(&cluster, "owner", &password("owner"));
+    let mut watch = owner
+        .watch(prefix("/owner/"), WatchOptions::default())
+        .await
+        .unwrap();
+    anonymous
+        .log_in("root")
+        .await
+        .ok(Method::RotateSecret, json!({}))
+        .await;
+    owner.put("/owner/key", "value").await.unwrap();
+    while soon(watch.next()).await.unwrap().events.is_empty() {}
+
+    let root = anonymous.log_in("root").await;
+    root.ok(Method::RoleDelete, json!({"role": "owner"})).await;
+    let ended = soon(watch.next()).await.unwrap_err();
+    assert!(ended.is(&errors::PERMISSION_DENIED), "{ended}");
 }
