@@ -524,3 +524,15 @@ async fn each_piece_of_a_backup_says_how_much_is_to_come() {
     }
     assert!(to_come > 2_700_000);
 }
+
+#[tokio::test]
+async fn a_cluster_founded_again_with_the_same_flags_reuses_no_lease_id() {
+    let mut cluster = TestCluster::start(3).await;
+    let old = cluster.client().session(LONG_TTL).await.unwrap();
+    for node in cluster.nodes() {
+        cluster.wipe(node).unwrap();
+    }
+    cluster.start_all().await;
+    let new = cluster.client().session(LONG_TTL).await.unwrap();
+    assert_ne!(old.id(), new.id());
+}
