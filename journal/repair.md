@@ -34,7 +34,8 @@ little or no asking. Of five rules that were broken on purpose, it caught three 
 a checkpoint that conflicts with the log, which it seldom makes, so they have a test of their own.
 
 The first version read an unreadable page as zeroes at start-up, and not when it copied the frames.
-A value that *was* zeroes passed the first read and failed the second. The simulator found that.
+A value that *was* zeroes passed the first read and failed the second. The simulator found that,
+and that rewritten frames of 256 KiB let the next flipped bit cost hundreds of entries. They are 4 KiB.
 
 What it does not do: protocol-aware recovery discards a lost entry once a majority says that it never
 had it. Here such a node waits for a leader instead. That stalls a cluster only if a majority have each lost an

@@ -322,6 +322,32 @@ fn a_scrub_finds_damage_under_a_running_log() {
     );
 }
 
+#[test]
+fn a_segment_with_a_bad_sector_is_not_recycled() {
+    let disk = written();
+    let mut log = open(&disk).unwrap();
+    let (name, at) = find(&disk, &entry(1, 1)).unwrap();
+    disk.make_unreadable(&name, at + 8192);
+    assert!(log.reader().scrub(LogIndex(0), 1 << 20).unwrap().1.is_err());
+    log.trim(LogIndex(COUNT));
+    log.sync().unwrap();
+    log.keeper().maintain().unwrap();
+    for (name, size) in disk.files() {
+        assert!(disk.open(&name).unwrap().read(0, size as usize).is_ok());
+    }
+}
+
+#[test]
+fn damage_after_a_repair_costs_few_entries() {
+    let disk = damaged(&[1]);
+    let mut log = examine(&disk);
+    fill(&mut log);
+    log.rewrite().unwrap();
+    let (name, at) = find(&disk, &entry(30, 1)).unwrap();
+    disk.damage(&name, at, 1);
+    assert!((30..45).contains(&examine(&disk).gap().unwrap().through.0));
+}
+
 /// One of five nodes in a model of Raft's replication.
 struct Node {
     disk: MemDisk,

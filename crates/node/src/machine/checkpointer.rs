@@ -164,7 +164,16 @@ impl Checkpointer {
             Ok(progress) => Ok(progress),
             Err(Failure::Disk(error)) if !matches!(error, StorageError::Full(_)) => Err(error),
             Err(error) => {
-                tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
+                if self.store.applied() < self.store.log.base().index {
+                    tracing::warn!(
+                        %error,
+                        "this node's checkpoint is damaged or missing, and a peer did not replace \
+                         it; asking again, with every file kept. If no member has a whole one, \
+                         use `tidewater restore`"
+                    );
+                } else {
+                    tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
+                }
                 let spent = self.job.take().map(|job| now - job.started);
                 self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
                 if spent.is_some() && matches!(error, Failure::Disk(_)) {

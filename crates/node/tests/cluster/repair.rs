@@ -155,7 +155,10 @@ async fn a_lost_tail_costs_the_incarnation() {
         !has_set_aside(&cluster.members[0])
     })
     .await;
-    assert_eq!(keys_salvaged(&cluster.members[0].disk), Some(KEYS));
+    eventually("it has recorded that it is complete again", || {
+        keys_salvaged(&cluster.members[0].disk) == Some(KEYS)
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -33,7 +33,9 @@ use crate::{
     files::{self, NewFile},
 };
 
-const REWRITTEN_FRAME_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 4 << 20;
+/// Later damage costs a whole frame, and a bad sector costs this much anyway.
+const REWRITTEN_FRAME_BYTES: usize = 4096;
 
 pub struct DamagedLog {
     disk: Arc<dyn Disk>,
@@ -262,12 +264,21 @@ impl DamagedLog {
             while next <= through {
                 let entries = match source {
                     Some(number) => {
-                        (self.remnants[number].reader).read(next, through, REWRITTEN_FRAME_BYTES)?
+                        (self.remnants[number].reader).read(next, through, READ_BYTES)?
                     }
                     None => vec![self.fetched[&next].clone()],
                 };
                 next = entries.last().expect("it holds them").index.next();
-                write(entries)?;
+                let mut bytes = 0;
+                let mut frames = entries.chunk_by(|entry, _| {
+                    bytes += entry.data.len();
+                    if bytes < REWRITTEN_FRAME_BYTES {
+                        return true;
+                    }
+                    bytes = 0;
+                    false
+                });
+                frames.try_for_each(|entries| write(entries.to_vec()))?;
             }
         }
         file.install()?;

@@ -27,6 +27,8 @@ pub(super) struct Index {
     pub last: Position,
     /// The end of the last stretch that could not be read back.
     pub damaged_through: LogIndex,
+    /// The segment in which it ends.
+    pub damaged_segment: u64,
     spans: VecDeque<Span>,
     /// The first entry of each term.
     terms: Vec<Position>,

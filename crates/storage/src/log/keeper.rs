@@ -45,6 +45,8 @@ pub(super) struct Lists {
     pub used: VecDeque<u64>,
     /// Segments before this one hold nothing that is needed.
     pub oldest_needed: u64,
+    /// Segments up to this one may have a bad sector, and are not recycled.
+    newest_damaged: u64,
     pub spares: VecDeque<OpenSegment>,
     /// A segment that must grow to take more, though a spare of full size is ready.
     outgrown: Option<u64>,
@@ -61,7 +63,8 @@ impl LogKeeper {
         // Oldest first, and each one durably: a hole among the segments would be damage.
         while let Some(number) = segments.oldest_unneeded() {
             let name = SegmentId::name(number);
-            let recycle = segments.spare_count() < segments.most_spares()?;
+            let is_sound = number > segments.lists.lock().newest_damaged;
+            let recycle = is_sound && segments.spare_count() < segments.most_spares()?;
             if recycle {
                 segments.disk.rename(&name, &scratch)?;
             } else {
@@ -161,8 +164,9 @@ impl Segments {
         }
     }
 
-    pub fn release_before(&self, number: u64) {
-        self.lists.lock().oldest_needed = number;
+    pub fn release_before(&self, number: u64, newest_damaged: u64) {
+        let mut lists = self.lists.lock();
+        (lists.oldest_needed, lists.newest_damaged) = (number, newest_damaged);
     }
 
     fn oldest_unneeded(&self) -> Option<u64> {

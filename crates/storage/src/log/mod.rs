@@ -311,7 +311,8 @@ impl Log {
         *offset = extent.end();
         let mut index = self.reader.index.write();
         index.apply(&self.pending, segment.id, extent);
-        segments.release_before(index.oldest_segment().unwrap_or(segment.id.number));
+        let oldest_needed = index.oldest_segment().unwrap_or(segment.id.number);
+        segments.release_before(oldest_needed, index.damaged_segment);
         drop(index);
         self.pending.number += 1;
         self.pending.entries.clear();

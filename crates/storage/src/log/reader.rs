@@ -75,11 +75,14 @@ impl LogReader {
     }
 
     fn note_damage<T>(&self, spans: &[(Span, LogIndex)], read: Result<T>) -> Result<T> {
-        if let (Err(StorageError::Damaged { .. } | StorageError::NotFound(_)), Some(&(_, last))) =
-            (&read, spans.last())
+        if let (
+            Err(StorageError::Damaged { .. } | StorageError::NotFound(_)),
+            Some(&(span, last)),
+        ) = (&read, spans.last())
         {
             let mut index = self.index.write();
             index.damaged_through = index.damaged_through.max(last);
+            index.damaged_segment = index.damaged_segment.max(span.segment.number);
         }
         read
     }
