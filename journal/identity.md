@@ -32,7 +32,7 @@ The review proposed seven rules, which `docs/guarantees.md` now states. They are
 
 **A learner's log is not part of the floor.** The survey's "everyone" includes a learner that awaits its vote. If its log counted, an entry that only it received before a blackout would be a floor that no voter reaches. When it is ahead, the node falls to the 3 s wait and warns.
 
-**A node without its vote is not ready.** It serves as a learner, so a roll that waits only for that would wipe the next of three and lose the majority. `/readyz` and systemd's notice wait for the vote.
+**A node without its vote answers nobody.** At first it served as a learner, and only `/readyz` and systemd's notice waited for the vote. A fault test then saw a wiped node answer, killed another of the three 20 ms later, and stopped the cluster. `etcdctl endpoint health` is such a read, so now serving itself waits.
 
 **Copies that keep their incarnations stay marked** until they have caught up. Otherwise one restart would turn them into originals that may use the 3 s wait.
 

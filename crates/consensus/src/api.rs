@@ -214,7 +214,7 @@ pub struct Status {
     /// The member, not its incarnation.
     pub leader: Option<NodeId>,
     /// Within the last three election timeouts, this node has applied everything that a leader
-    /// confirmed as committed. While false, it must answer no client.
+    /// confirmed as committed, and it awaits no vote. While false, it must answer no client.
     pub serving: bool,
     /// This node has not yet shown that its log holds everything it ever acknowledged, or it
     /// awaits its vote. The others cannot yet count on it for a majority.

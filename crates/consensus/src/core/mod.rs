@@ -342,10 +342,14 @@ impl Core {
             StateRole::Follower if seats.any(|(_, seat)| seat.is_entitled()) => Role::Follower,
             StateRole::Follower => Role::Learner,
         };
-        let serving = self.is_current() && !self.members.removed && !self.vetting.is_disputed();
         let members = &self.members.current;
         let seat = members.members.get(&self.config.id);
         let lacks_vote = !self.config.replica && seat.is_none_or(|seat| seat.awaits_vote);
+        // Whoever sees it answer may take the next member away, and the majority with it.
+        let serving = self.is_current()
+            && !lacks_vote
+            && !self.members.removed
+            && !self.vetting.is_disputed();
         let recovering = self.recovery.is_some() || lacks_vote;
         Status {
             role,
