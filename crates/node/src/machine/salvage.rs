@@ -13,6 +13,7 @@ use super::{
 use crate::{Fatal, StartError};
 
 const READ_BYTES: usize = 8 << 20;
+const NOT_CAUGHT_UP: &str = "it had yet to catch up after a loss";
 
 pub struct Salvaged {
     pub image: Image,
@@ -62,9 +63,7 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     log.skip_to_checkpoint(covered);
     let loss = match log.damage() {
         Some(damage) if !log.is_whole() => Some(damage.to_string()),
-        _ if log.hard_state().lost_entries || identity.incomplete => {
-            Some("it had yet to catch up after a loss".into())
-        }
+        _ if log.hard_state().lost_entries => Some(NOT_CAUGHT_UP.into()),
         _ => None,
     };
     if log.damage().is_some() {
@@ -89,6 +88,9 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
             applier.apply(entry, &mut Vec::new(), Default::default)?;
         }
     }
+    // Its vote shows that it had caught up, even if the identity file has yet to say so.
+    let is_behind = store.identity().incomplete && !store.membership().is_voter(store.id);
+    let loss = loss.or(is_behind.then(|| NOT_CAUGHT_UP.into()));
     let image = store.capture();
     Ok(Salvaged { image, loss })
 }
