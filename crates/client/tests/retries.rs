@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use h2::server::SendResponse;
 use tidewater_client::{
-    Client, Config, Error, KeyRange, KeyValue,
+    Client, Config, Error, KeyRange, KeyValue, SessionState,
     wire::{Code, Method, Status, errors, frame, pb},
 };
 use tokio::net::{TcpListener, TcpStream};
@@ -17,16 +17,21 @@ use tokio::net::{TcpListener, TcpStream};
 enum Answer {
     Page(pb::RangeResponse),
     Fail(Status),
+    /// The first message of a stream that then stays open and quiet.
+    Stream(Bytes),
+    Lease(pb::LeaseGrantResponse),
     HangUp,
     Silence,
 }
 
-/// Nodes that share one script, and succeed once it has run out. Health checks always pass.
+/// Nodes that share one script, and succeed once it has run out. Health checks pass,
+/// unless the node is frozen.
 #[derive(Default)]
 struct Script {
     answers: VecDeque<Answer>,
     /// Which node got each call, and when.
     calls: Vec<(usize, Instant)>,
+    frozen: Option<usize>,
 }
 
 type Shared = Arc<Mutex<Script>>;
@@ -51,10 +56,12 @@ async fn nodes(count: usize, answers: impl IntoIterator<Item = Answer>) -> (Conf
 async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let mut connection = h2::server::handshake(socket).await.ok()?;
-    let mut unanswered = Vec::new();
+    let (mut unanswered, mut open) = (Vec::new(), Vec::new());
     loop {
-        let (request, respond) = connection.accept().await?.ok()?;
-        let answer = if request.uri().path() == Method::HealthCheck.path() {
+        let (request, mut respond) = connection.accept().await?.ok()?;
+        let answer = if script.lock().unwrap().frozen == Some(node) {
+            Some(Answer::Silence)
+        } else if request.uri().path() == Method::HealthCheck.path() {
             None
         } else {
             let mut script = script.lock().unwrap();
@@ -65,6 +72,12 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
             None => reply(respond, Ok(frame::encode(&())))?,
             Some(Answer::Page(page)) => reply(respond, Ok(frame::encode(&page)))?,
             Some(Answer::Fail(status)) => reply(respond, Err(status))?,
+            Some(Answer::Lease(lease)) => reply(respond, Ok(frame::encode(&lease)))?,
+            Some(Answer::Stream(first)) => {
+                let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+                body.send_data(first, false).ok()?;
+                open.push((request, body));
+            }
             Some(Answer::HangUp) => return None,
             Some(Answer::Silence) => unanswered.push((request, respond)),
         }
@@ -196,4 +209,82 @@ async fn a_page_that_turns_out_too_large_is_asked_for_again_with_fewer_keys() {
             .await
             .is_err()
     );
+}
+
+#[tokio::test]
+async fn a_long_hint_binds_only_the_node_that_gave_it() {
+    let refusal = || Answer::Fail(errors::refused(Duration::from_secs(50)));
+    let (config, script) = nodes(3, [refusal(), refusal(), Answer::HangUp]).await;
+    assert_eq!(Client::new(config).unwrap().get("k").await, Ok(None));
+    let asked: Vec<_> = calls(&script).into_iter().map(|(node, _)| node).collect();
+    assert_eq!(asked[..3].iter().collect::<HashSet<_>>().len(), 3);
+    assert_eq!(asked[3..], [asked[2]], "the other two are left alone");
+}
+
+#[tokio::test]
+async fn calls_with_a_short_timeout_still_get_a_client_off_a_silent_node() {
+    let (config, script) = nodes(2, []).await;
+    let hasty = || {
+        let client = Client::new(config.clone()).unwrap();
+        client.with_timeout(Duration::from_millis(300))
+    };
+    let mut running = Client::new(config.clone()).unwrap();
+    running.get("k").await.unwrap();
+    running = running.with_timeout(Duration::from_millis(300));
+    let in_use = calls(&script)[0].0;
+    script.lock().unwrap().frozen = Some(in_use);
+
+    // About half of the new ones start with the silent node.
+    let mut clients = tokio::task::JoinSet::new();
+    for client in std::iter::repeat_with(hasty).take(20).chain([running]) {
+        clients.spawn(async move { while client.get("k").await.is_err() {} });
+    }
+    let all_moved = tokio::time::timeout(Duration::from_secs(30), clients.join_all());
+    all_moved.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_session_counts_time_in_which_the_monotonic_clock_stood_still() {
+    let lease = pb::LeaseGrantResponse {
+        id: 1,
+        ttl: 2,
+        ..Default::default()
+    };
+    let (config, _) = nodes(1, [Answer::Lease(lease)]).await;
+    let client = Client::new(config).unwrap();
+    let session = client.session(Duration::from_secs(2)).await.unwrap();
+    // To the client, this is what a suspend looks like.
+    tokio::time::pause();
+    std::thread::sleep(session.ttl());
+    assert_eq!(session.state(), SessionState::InDoubt);
+    assert!(session.valid_until().unwrap() <= tokio::time::Instant::now());
+}
+
+#[tokio::test]
+async fn a_view_is_stale_while_its_node_answers_but_its_watch_lags() {
+    let at = |revision| {
+        Some(pb::ResponseHeader {
+            revision,
+            ..Default::default()
+        })
+    };
+    let page = |revision| {
+        Answer::Page(pb::RangeResponse {
+            header: at(revision),
+            ..Default::default()
+        })
+    };
+    let created = frame::encode(&pb::WatchResponse {
+        header: at(5),
+        created: true,
+        ..Default::default()
+    });
+    let (config, _) = nodes(1, [page(5), Answer::Stream(created), page(9)]).await;
+    let limit = Duration::from_secs(1);
+    let client = Client::new(config).unwrap().with_stale_after(limit);
+    let mut view = client.view(KeyRange::From("a".into())).await.unwrap();
+    view.updated().await.unwrap();
+    assert!(view.is_stale());
+    assert!(tokio::time::timeout(limit, view.updated()).await.is_err());
+    assert!(view.age() >= limit * 2);
 }

@@ -1,5 +1,10 @@
 //! The client library against real nodes.
 
+mod cancelling;
+mod relay;
+mod states;
+mod surprises;
+
 use std::time::Duration;
 
 use tidewater_client::{
