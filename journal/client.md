@@ -28,7 +28,7 @@ Go's session ends when the TTL passes on the local clock. Here leases do not age
 
 The Lock call would be shorter, but etcd removes a waiter's key when its call is cancelled, so a waiter loses its place whenever its node dies. The client keeps the queue itself, in etcd's key layout. It reads "is my key still there" and "who is ahead" in one transaction, which closes Go's flaw.
 
-**A wrong first guess:** that joining the queue, being "create if absent", could simply be repeated. It is applied once only while the key exists. An attempt stuck in a paused node can commit after the second attempt has won *and released*, and then the ghost key blocks the lock for as long as its session lives. No condition on a missing key can prevent that. So each claim has a key of its own, and a claim that ever had an unanswered attempt watches that key after release and deletes it if it returns. `late_requests.rs` holds a request in a proxy to show it. Separate keys also mean that two tasks sharing a session exclude each other, which with etcd's recipe they do not.
+**A wrong first guess:** that joining the queue, being "create if absent", could simply be repeated. It is applied once only while the key exists. An attempt stuck in a paused node can commit after the second attempt has won *and released*, and then the ghost key blocks the lock for as long as its session lives. No condition on a missing key can prevent that. So each claim has a key of its own, and a claim that ever had an unanswered attempt has its key deleted if it returns ([client-beliefs.md](client-beliefs.md)). `late_requests.rs` holds a request in a proxy to show it. Separate keys also mean that two tasks sharing a session exclude each other, which with etcd's recipe they do not.
 
 A related trap: a missing key compares as revision 0, so a fence with token 0 would pass exactly when nobody holds it. It is refused in the client.
 

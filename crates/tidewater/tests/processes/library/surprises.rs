@@ -72,6 +72,25 @@ async fn a_watch_does_not_carry_on_in_another_history() {
 }
 
 #[tokio::test]
+async fn a_watch_knows_its_own_cluster_again_whatever_it_last_saw() {
+    let mut cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    let session = client.session(LONG_TTL).await.unwrap();
+    let options = WatchOptions::default();
+    let mut watch = client.watch(prefix("v/"), options).await.unwrap();
+    // It resumes after nothing, a leased key that has since changed, and a deletion.
+    for step in 0..4 {
+        cluster.start_all().await;
+        client.get("v/a").await.unwrap();
+        match step {
+            2 => _ = client.delete(prefix("v/")).await.unwrap(),
+            _ => _ = session.put("v/a", [step]).await.unwrap(),
+        }
+        assert_eq!(soon(watch.next()).await.unwrap().events.len(), 1);
+    }
+}
+
+#[tokio::test]
 async fn a_key_without_a_lease_is_kept_out_of_a_queue_or_named() {
     let cluster = TestCluster::start(1).await;
     let client = cluster.client();
