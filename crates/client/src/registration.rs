@@ -110,6 +110,26 @@ impl Announcer {
         Ok(Entry::Ours(tenure))
     }
 
+    /// Takes the key only if it is free, or two processes with one id would fight without end.
+    ///
+    /// A restore leaves the instance's own key under a lease that nobody renews. So a new session
+    /// also takes a key that has its value, which changes nothing for those who discover it.
+    async fn announce_again(
+        &self,
+        client: &Client,
+        session: &Session,
+        is_new: bool,
+    ) -> Result<Entry> {
+        if is_new {
+            let if_same = Txn::new().when(Condition::holds(&self.key, &self.value));
+            if let ours @ Entry::Ours(_) = self.announce(client, session, if_same).await? {
+                return Ok(ours);
+            }
+        }
+        let if_free = Txn::new().when(Condition::absent(&self.key));
+        self.announce(client, session, if_free).await
+    }
+
     /// Gives up only if the cluster rejects the instance.
     async fn keep(
         &self,
@@ -124,14 +144,18 @@ impl Announcer {
                 Entry::Ours(tenure) => tenure.gone().await,
                 Entry::Theirs(seen) => {
                     tracing::warn!(key = ?self.key, "another process has registered this id");
-                    client.perhaps_deleted(self.key.clone(), *seen).await?;
+                    tokio::select! {
+                        deleted = client.perhaps_deleted(self.key.clone(), *seen) => deleted?,
+                        () = session.lost() => {}
+                    }
                 }
             }
             let former = session.id();
             entry = loop {
-                // Two processes with one id would otherwise take it from each other without end.
-                let if_free = Txn::new().when(Condition::absent(&self.key));
-                match self.announce(&client, &session, if_free).await {
+                match self
+                    .announce_again(&client, &session, session.id() != former)
+                    .await
+                {
                     Err(Error::SessionLost) => {
                         session = self.client.wait_for_session(self.ttl).await?;
                     }
