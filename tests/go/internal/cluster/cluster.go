@@ -188,9 +188,9 @@ func (c *Cluster) newNode() (*Node, error) {
 		LogPath:   filepath.Join(c.config.Dir, name+".log"),
 		command:   c.config.Command,
 	}
-	peerAddress := fmt.Sprintf("%s:%d", host, peerPort)
+	node.peerAddress = fmt.Sprintf("%s:%d", host, peerPort)
 	if c.config.Direct {
-		node.PeerURL = scheme + peerAddress
+		node.PeerURL = scheme + node.peerAddress
 	}
 	if cores := c.config.Cores; cores > 0 {
 		node.command = Pinned(c.config.FirstCore+index*cores, cores, node.command...)
@@ -200,7 +200,7 @@ func (c *Cluster) newNode() (*Node, error) {
 		"--data-dir=" + node.DataDir,
 		"--listen-client-urls=" + node.ClientURL,
 		"--advertise-client-urls=" + node.ClientURL,
-		"--listen-peer-urls=" + scheme + peerAddress,
+		"--listen-peer-urls=" + scheme + node.peerAddress,
 		"--initial-advertise-peer-urls=" + node.PeerURL,
 	}, security, c.config.Flags)
 	if c.config.Prepare != nil {
@@ -209,7 +209,7 @@ func (c *Cluster) newNode() (*Node, error) {
 		}
 	}
 	// The proxy listens even if nobody dials it: its port is the claim on the subnet.
-	if err := c.proxy(node, fmt.Sprintf("%s:%d", host, peerProxyPort), peerAddress); err != nil {
+	if err := c.proxy(node, fmt.Sprintf("%s:%d", host, peerProxyPort)); err != nil {
 		return nil, err
 	}
 	c.nodes = append(c.nodes, node)
@@ -242,6 +242,20 @@ func (c *Cluster) NewMember(members []*Node) (*Node, error) {
 	return node, nil
 }
 
+// NewTwin lays out a second node with a member's name and peer URL, like the pod that replaces one
+// on a cut-off host. Peers that dial the URL reach it once Route says so. The caller starts it.
+func (c *Cluster) NewTwin(original *Node, members []*Node) (*Node, error) {
+	node, err := c.newNode()
+	if err != nil {
+		return nil, err
+	}
+	node.PeerURL = original.PeerURL
+	node.SetFlag("--name", original.Name)
+	node.SetFlag("--initial-advertise-peer-urls", original.PeerURL)
+	node.Flags = append(node.Flags, c.memberFlags(original, members, "new")...)
+	return node, nil
+}
+
 // NewReplica lays out a non-voting replica that follows the given nodes. The caller starts it.
 func (c *Cluster) NewReplica(upstreams []*Node) (*Node, error) {
 	node, err := c.newNode()
@@ -254,13 +268,11 @@ func (c *Cluster) NewReplica(upstreams []*Node) (*Node, error) {
 
 // Follow says which nodes a replica pulls from, from its next start.
 func (n *Node) Follow(upstreams []*Node) {
-	const flag = "--replica-of="
 	var urls []string
 	for _, upstream := range upstreams {
 		urls = append(urls, upstream.PeerURL)
 	}
-	n.Flags = slices.DeleteFunc(n.Flags, func(f string) bool { return strings.HasPrefix(f, flag) })
-	n.Flags = append(n.Flags, flag+strings.Join(urls, ","))
+	n.SetFlag("--replica-of", strings.Join(urls, ","))
 }
 
 // Nodes returns every node ever laid out, in order of Index.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -31,9 +32,11 @@ type direction struct{ from, to *Node }
 type network struct {
 	nodes func() []*Node
 
-	mu        sync.Mutex
-	changed   *sync.Cond
-	links     map[direction]Link
+	mu      sync.Mutex
+	changed *sync.Cond
+	links   map[direction]Link
+	// routes holds the nodes whose peer URL leads to another node.
+	routes    map[*Node]*Node
 	listeners []net.Listener
 	circuits  map[*circuit]struct{}
 }
@@ -45,7 +48,7 @@ type circuit struct {
 }
 
 func newNetwork(nodes func() []*Node) *network {
-	n := &network{nodes: nodes, links: map[direction]Link{}, circuits: map[*circuit]struct{}{}}
+	n := &network{nodes: nodes, links: map[direction]Link{}, routes: map[*Node]*Node{}, circuits: map[*circuit]struct{}{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -83,6 +86,13 @@ func (n *network) Isolate(nodes ...*Node) {
 func (n *network) Delay(delay time.Duration, nodes ...*Node) {
 	n.SetLinks(nodes, n.nodes(), Link{Delay: delay})
 	n.SetLinks(n.nodes(), nodes, Link{Delay: delay})
+}
+
+// Route sends new connections to the peer URL of named to another node, as a change in DNS would.
+func (n *network) Route(named, to *Node) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.routes[named] = to
 }
 
 // Heal makes every link perfect.
@@ -123,7 +133,7 @@ func (n *network) dropLocked(c *circuit) {
 }
 
 // proxy forwards connections made to the advertised address to the one where node listens.
-func (n *network) proxy(node *Node, advertised, actual string) error {
+func (n *network) proxy(node *Node, advertised string) error {
 	listener, err := net.Listen("tcp", advertised)
 	if err != nil {
 		return err
@@ -137,19 +147,22 @@ func (n *network) proxy(node *Node, advertised, actual string) error {
 			if err != nil {
 				return
 			}
-			go n.serve(conn, node, actual)
+			go n.serve(conn, node)
 		}
 	}()
 	return nil
 }
 
-func (n *network) serve(dialler net.Conn, to *Node, address string) {
+func (n *network) serve(dialler net.Conn, named *Node) {
 	defer dialler.Close()
 	from := n.owner(dialler)
 	if from == nil { // It closed already. Letting its bytes pass could cross a partition.
 		return
 	}
-	listener, err := net.Dial("tcp", address)
+	n.mu.Lock()
+	to := cmp.Or(n.routes[named], named)
+	n.mu.Unlock()
+	listener, err := net.Dial("tcp", to.peerAddress)
 	if err != nil {
 		return
 	}

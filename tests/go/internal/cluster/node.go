@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +37,8 @@ type Node struct {
 	Env   []string
 
 	command []string
+	// peerAddress is where it listens, behind the proxy at PeerURL.
+	peerAddress string
 
 	mu      sync.Mutex
 	process *process
@@ -140,6 +144,15 @@ func (n *Node) Stop(ctx context.Context) error {
 func (n *Node) Restart() error {
 	n.Kill()
 	return n.Start()
+}
+
+// Install changes the server's binary, from the next start.
+func (n *Node) Install(binary string) { n.command = Command(binary) }
+
+// SetFlag gives a flag a new value, from the next start.
+func (n *Node) SetFlag(name, value string) {
+	n.Flags = slices.DeleteFunc(n.Flags, func(flag string) bool { return strings.HasPrefix(flag, name+"=") })
+	n.Flags = append(n.Flags, name+"="+value)
 }
 
 // Confine pins the node, from its next start, to one of the cores that this process may use.
@@ -284,12 +297,29 @@ func (n *Node) SaveData(to string) error {
 	return copyFolder(n.DataDir, to)
 }
 
-// RollBack kills the node and replaces its data folder with a copy made by SaveData.
+// RollBack kills the node and replaces its data folder with a copy made by SaveData. The files are
+// new ones, so the server can tell.
 func (n *Node) RollBack(from string) error {
 	if err := n.Wipe(); err != nil {
 		return err
 	}
 	return copyFolder(from, n.DataDir)
+}
+
+// RollBackInPlace is RollBack as a block snapshot does it: the folders and files that remain keep
+// their inodes, so nothing on the disk tells that they are old.
+func (n *Node) RollBackInPlace(from string) error {
+	n.Kill()
+	err := fs.WalkDir(os.DirFS(n.DataDir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if _, err = os.Stat(filepath.Join(from, path)); errors.Is(err, fs.ErrNotExist) {
+			return os.Remove(filepath.Join(n.DataDir, path))
+		}
+		return err
+	})
+	return errors.Join(err, copyFolder(from, n.DataDir))
 }
 
 func copyFolder(from, to string) error {
