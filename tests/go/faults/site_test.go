@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -192,11 +193,11 @@ func (s *site) read(node *cluster.Node) error {
 	})
 }
 
-// serve waits until each node answers with the right keys.
+// serve waits until each node answers with the right keys, and is ready.
 func (s *site) serve(nodes ...*cluster.Node) {
 	s.t.Helper()
 	for _, node := range nodes {
-		s.eventually(node, func() error { return s.read(node) })
+		s.eventually(node, func() error { return errors.Join(s.read(node), node.Ready()) })
 	}
 }
 

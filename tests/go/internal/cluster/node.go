@@ -229,10 +229,27 @@ func (n *Node) Status(ctx context.Context) (*clientv3.StatusResponse, error) {
 	return status, err
 }
 
+func (n *Node) get(path string) (*http.Response, error) {
+	transport := &http.Transport{TLSClientConfig: TLS(n.ClientURL), DisableKeepAlives: true}
+	return (&http.Client{Transport: transport, Timeout: probeTimeout}).Get(n.ClientURL + path)
+}
+
+// Ready asks /readyz once. It is what an operator waits for before touching the next node.
+func (n *Node) Ready() error {
+	reply, err := n.get("/readyz")
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("/readyz answers %s", reply.Status)
+	}
+	return nil
+}
+
 // Metric returns the value of a series without labels.
 func (n *Node) Metric(name string) (float64, error) {
-	transport := &http.Transport{TLSClientConfig: TLS(n.ClientURL), DisableKeepAlives: true}
-	reply, err := (&http.Client{Transport: transport, Timeout: probeTimeout}).Get(n.ClientURL + "/metrics")
+	reply, err := n.get("/metrics")
 	if err != nil {
 		return 0, err
 	}
@@ -257,13 +274,17 @@ func (n *Node) probe(ctx context.Context, call func(context.Context, *clientv3.C
 	return call(ctx, client)
 }
 
-// WaitReady waits until the node serves a linearizable read. It fails at once if the node exits.
+// WaitReady waits until the node serves a linearizable read and says that it is ready. It fails at
+// once if the node exits.
 func (n *Node) WaitReady(ctx context.Context) error {
 	for {
 		err := n.probe(ctx, func(ctx context.Context, client *clientv3.Client) error {
 			_, err := client.Get(ctx, "ready")
 			return err
 		})
+		if err == nil {
+			err = n.Ready()
+		}
 		if err == nil {
 			return nil
 		}

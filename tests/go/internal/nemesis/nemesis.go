@@ -31,7 +31,7 @@ var Catalogue = []Fault{
 	{"wipe", strike(wipe)},
 	{"roll-back", strike(rollBack)},
 	{"damage", strike(damage)},
-	{"mixed", strike(kill, pause, isolate, cutPower, stallDisk, wipe, rollBack, damage)},
+	{"mixed", strike(kill, pause, isolate, cutPower, stallDisk, wipe, rollBack, copyBack, damage)},
 	{"depose", depose},
 	{"one-way", oneWayPartition},
 	{"partial", partialPartition},
@@ -52,6 +52,7 @@ var Catalogue = []Fault{
 	{"forget-membership", forgetMembership},
 	{"all-disks-slow", allDisksSlow},
 	{"risky-change", riskyChange},
+	{"copy-back", strike(copyBack)},
 }
 
 // Select returns the named faults.

@@ -109,8 +109,12 @@ func wipe(t *trial.Trial, node *cluster.Node) error {
 	return errors.Join(t.Wipe(node), maybeRestart(t, node))
 }
 
-func rollBack(t *trial.Trial, node *cluster.Node) error {
-	restore, err := t.Image(node)
+func rollBack(t *trial.Trial, node *cluster.Node) error { return goBack(t, node, t.Image) }
+
+func copyBack(t *trial.Trial, node *cluster.Node) error { return goBack(t, node, t.Copy) }
+
+func goBack(t *trial.Trial, node *cluster.Node, save func(*cluster.Node) (func() error, error)) error {
+	restore, err := save(node)
 	if err != nil {
 		return err
 	}

@@ -262,13 +262,23 @@ func (t *Trial) Wipe(node *cluster.Node) error {
 	return err
 }
 
-// Image copies the node's disk, and returns a function that kills the node and puts the copy back.
+// Image copies the node's disk, and returns a function that kills the node and silently puts the
+// copy back, as a block snapshot would.
 func (t *Trial) Image(node *cluster.Node) (rollBack func() error, err error) {
+	return t.save(node, node.RollBackInPlace, "in place")
+}
+
+// Copy is like Image, but the folder comes back as new files, which the node can notice.
+func (t *Trial) Copy(node *cluster.Node) (putBack func() error, err error) {
+	return t.save(node, node.RollBack, "as a copy")
+}
+
+func (t *Trial) save(node *cluster.Node, putBack func(from string) error, how string) (func() error, error) {
 	t.copies++
 	image, taken := fmt.Sprintf("%s.image%d", node.DataDir, t.copies), t.Load.Now()
 	return func() error {
-		err := errors.Join(node.RollBack(image), t.disks[node].Settle(), os.RemoveAll(image))
-		t.noteStop([]*cluster.Node{node}, "roll %v back to %.2fs", node, taken.Seconds())
+		err := errors.Join(putBack(image), t.disks[node].Settle(), os.RemoveAll(image))
+		t.noteStop([]*cluster.Node{node}, "roll %v back to %.2fs %s", node, taken.Seconds(), how)
 		return err
 	}, node.SaveData(image)
 }
