@@ -216,7 +216,7 @@ pub struct Raft {
     /// Of `log_term`.
     #[prost(fixed64, tag = "11")]
     pub nonce: u64,
-    /// In a request for a pre-vote.
+    /// In a request for a pre-vote, and in an append that probes.
     #[prost(message, optional, tag = "12")]
     pub reigns: Option<Reigns>,
 }

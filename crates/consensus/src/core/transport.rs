@@ -1,5 +1,6 @@
 //! The border between peers' messages and raft-rs: what is let in, and what waits for the disk.
 
+use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
@@ -36,7 +37,9 @@ impl Core {
         if message.term == 0 || !self.may_take_part() {
             return;
         }
-        let (members, reigns) = (message.members, message.reigns);
+        let members = message.members;
+        let is_excluded =
+            (message.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
         let previous = Mark {
             term: message.log_term,
             index: message.index,
@@ -44,7 +47,7 @@ impl Core {
         };
         let is_contradicted = kind == MessageType::MsgAppend
             && message.term >= self.raft.term
-            && self.is_contradicted(previous, &message.entries);
+            && (is_excluded || self.is_contradicted(previous, &message.entries));
         let mut message = eraftpb::Message {
             msg_type: kind,
             from: from.0,
@@ -98,8 +101,8 @@ impl Core {
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 // An abandoned history may end in a later term than the one that was kept.
-                let is_rival = self.reigns.has_rival(Term(previous.term), previous.nonce)
-                    || reigns.is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
+                let is_rival =
+                    is_excluded || self.reigns.has_rival(Term(previous.term), previous.nonce);
                 if !self.teach_members(from, members) && !is_rival {
                     self.handle_vote_request(message);
                 }
@@ -155,6 +158,11 @@ impl Core {
                 | MessageType::MsgTimeoutNow => true,
                 _ => false,
             };
+            // A probe may name only entries that the follower has trimmed, and so cannot compare.
+            let progress = self.raft.prs().get(message.to);
+            let shows_reigns = kind == MessageType::MsgRequestPreVote
+                || (kind == MessageType::MsgAppend
+                    && progress.is_some_and(|progress| progress.state == ProgressState::Probe));
             let entries = message.entries.into_iter();
             let body = Body::Raft(proto::Raft {
                 kind: kind as i32,
@@ -173,7 +181,7 @@ impl Core {
                 context: message.context,
                 members: self.members.current.version,
                 nonce: self.reigns.nonce(Term(message.log_term)),
-                reigns: (kind == MessageType::MsgRequestPreVote).then(|| (&self.reigns).into()),
+                reigns: shows_reigns.then(|| (&self.reigns).into()),
             });
             if promises_nothing {
                 self.send(to, body);

@@ -52,6 +52,27 @@ fn a_node_with_a_lost_write_stops_whether_its_term_is_lower_repeated_or_higher()
     }
 }
 
+/// The leader can then name no entry that this node has, and must not take its word for any.
+#[test]
+fn a_node_that_has_trimmed_past_the_end_of_the_leaders_log_stops() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(5 * MS);
+    let old = cluster.disks[&2].clone();
+    cluster.stop(3);
+    for number in 0..300 {
+        cluster.write(1, &format!("lost {number}"));
+    }
+    cluster.run(500 * MS);
+    cluster.trim(1);
+    cluster.run(5 * MS);
+    cluster.stop(1);
+    cluster.in_flight.clear();
+    cluster.restart_with(2, old);
+    cluster.start(3);
+    cluster.write(2, "kept");
+    assert_stops_unheard(&mut cluster, 1);
+}
+
 #[test]
 fn a_replica_with_a_lost_write_stops() {
     for elections in 0..3 {
