@@ -28,7 +28,7 @@ use crate::{
 const SIDE_FOLDER: &str = "tidewater-unfinished";
 /// What a file system puts in its root, which makes a good data folder.
 const HARMLESS: &str = "lost+found";
-const FIRST_ENTRY: Position = Position {
+pub(crate) const FIRST_ENTRY: Position = Position {
     term: Term(1),
     index: LogIndex(1),
 };

@@ -34,6 +34,8 @@ struct Desk {
     credentials: Credentials,
     answer: Box<dyn Fn(Request) -> Response + Send + Sync>,
     diallers: Mutex<Vec<(Url, Instant)>>,
+    /// When each visitor arrived that has yet to say who it is.
+    unheard: Mutex<Vec<Instant>>,
 }
 
 impl Lobby {
@@ -46,6 +48,7 @@ impl Lobby {
             credentials,
             answer: Box::new(answer),
             diallers: Mutex::default(),
+            unheard: Mutex::default(),
         });
         let runtime = new_runtime()?;
         for Listener { socket, secure } in listeners {
@@ -59,6 +62,11 @@ impl Lobby {
             desk,
             open: Some((close, thread)),
         })
+    }
+
+    /// Whether everyone who connected before then has been heard, or has run out of time.
+    pub fn has_heard_all_before(&self, then: Instant) -> bool {
+        self.desk.unheard.lock().iter().all(|at| *at >= then)
     }
 
     /// The URLs of those that have lately expected a member to be listening here.
@@ -87,10 +95,12 @@ impl Desk {
                 tokio::time::sleep(SLOWEST_REDIAL).await;
                 continue;
             };
-            let desk = self.clone();
+            let (desk, arrived) = (self.clone(), Instant::now());
+            self.unheard.lock().push(arrived);
             tokio::spawn(async move {
                 match desk.credentials.receive(socket, secure).await {
                     Ok(Visitor::Caller(connection)) => {
+                        let desk = desk.clone();
                         // One that finds no thread is hung up on, and asks again.
                         let _ = std::thread::Builder::new().spawn(move || {
                             let _ = answer_calls(connection, &desk.answer, || false);
@@ -106,6 +116,9 @@ impl Desk {
                     }
                     Err(error) => tracing::debug!(%error, "turned a visitor away"),
                 }
+                let mut unheard = desk.unheard.lock();
+                let own = unheard.iter().position(|at| *at == arrived);
+                unheard.swap_remove(own.expect("it was noted"));
             });
         }
     }

@@ -10,14 +10,15 @@
 //! imported, the empty ones begin as learners: they would otherwise elect a log without the data.
 
 use tidewater_consensus::Member;
-use tidewater_storage::{Log, StorageError};
+use tidewater_storage::{Log, Position, StorageError};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
 
 use super::{Enrolment, Goal, Heard, Step, Tenure};
 use crate::StartError;
+use crate::founding::FIRST_ENTRY;
 use crate::machine::{
-    Description, Identity, Stage, Tuning,
+    Description, Identity, Stage,
     stamp::{Names, Stamp},
 };
 
@@ -27,7 +28,7 @@ pub(super) fn goal(identity: &Identity, has_data: bool) -> Goal {
 }
 
 impl Enrolment {
-    pub(super) fn name_log(&mut self, tuning: &Tuning, entropy: u64) -> Result<(), StorageError> {
+    pub(super) fn name_log(&mut self, entropy: u64) -> Result<(), StorageError> {
         let (disk, member) = (&self.disks.log, self.identity.id);
         if self.copied || self.stamp.names.member != member {
             let names = Names {
@@ -48,7 +49,7 @@ impl Enrolment {
             self.copied = false;
         }
         // It holds no entry and no vote, so damage has cost it nothing.
-        (self.stamp.names).write_to(&mut Log::salvage(disk.clone(), tuning.log)?)
+        (self.stamp.names).write_to(&mut Log::salvage(disk.clone(), self.log_options)?)
     }
 
     pub(super) fn found(
@@ -63,7 +64,7 @@ impl Enrolment {
             |peer: &Description| lineage(peer).is_some() && lineage(peer) == lineage(&own);
         let mut everyone = heard.contacts.iter().chain(&heard.diallers);
         if everyone.any(|peer| peer.is_founded() && has_own_record(peer)) {
-            return self.begin(entropy);
+            return self.begin(flags, has_data, entropy);
         }
 
         let (mut founders, mut awaited) = (Vec::new(), Vec::new());
@@ -117,7 +118,7 @@ impl Enrolment {
             founder.incarnation == own.incarnation || lineage(founder).is_some()
         };
         if awaited.is_empty() && self.stamp.record.is_some() && founders.iter().all(agreed) {
-            return self.begin(entropy);
+            return self.begin(flags, has_data, entropy);
         }
         Ok(Step::Waiting(match awaited.is_empty() {
             true => "waiting for the founders to agree".into(),
@@ -169,8 +170,19 @@ impl Enrolment {
 
     /// The identity is saved before the log names the cluster. The other way round, a power cut
     /// could leave every founder looking for a peer that knows it.
-    fn begin(&mut self, entropy: u64) -> Result<Step, StartError> {
+    fn begin(&mut self, flags: u64, has_data: bool, entropy: u64) -> Result<Step, StartError> {
         let record = self.stamp.record.clone().expect("it has agreed");
+        let members = &record.membership;
+        let is_restored = has_data || (members.members.len() > 1 && record.cluster.0 != flags);
+        if is_restored && members.is_voter(self.stamp.names.incarnation) {
+            // Should the restored checkpoint be lost, an empty log would stand for an empty store.
+            let mut log = Log::salvage(self.disks.log.clone(), self.log_options)?;
+            log.reset(Position {
+                term: FIRST_ENTRY.term,
+                index: FIRST_ENTRY.index,
+            });
+            log.sync()?;
+        }
         record.save(&self.disks.data)?;
         tracing::info!(cluster = %record.cluster, "every founder has agreed");
         (self.goal, self.identity) = (Goal::Resume, record.clone());

@@ -10,7 +10,7 @@
 
 mod founding;
 
-use tidewater_storage::{HardState, Log, StorageError};
+use tidewater_storage::{HardState, Log, LogOptions, StorageError};
 use tidewater_wire::NodeId;
 
 use super::{
@@ -23,6 +23,7 @@ use crate::{Fatal, NodeConfig, StartError};
 pub struct Enrolment {
     disks: Disks,
     config: NodeConfig,
+    log_options: LogOptions,
     goal: Goal,
     /// As saved, or else as the flags give it.
     identity: Identity,
@@ -121,7 +122,9 @@ impl Enrolment {
             if names.is_foreign_to(saved) || (log_used && !saved.is_founded()) {
                 return Err(Fatal::ForeignLog("cluster").into());
             }
-            if names.is_enrolled() && names.member != saved.id {
+            // A replica draws a new id whenever it starts without its data folder.
+            let is_a_members = !saved.replica || saved.membership.has_member(names.member);
+            if names.is_enrolled() && names.member != saved.id && is_a_members {
                 return Err(Fatal::ForeignLog("member").into());
             }
         }
@@ -143,13 +146,14 @@ impl Enrolment {
         let mut enrolment = Self {
             copied: names != Names::default() && stamp.is_copied(&disks.log)?,
             config: config.clone(),
+            log_options: tuning.log,
             disks,
             goal,
             identity,
             stamp,
         };
         if let Goal::Found { .. } = goal {
-            enrolment.name_log(tuning, entropy)?;
+            enrolment.name_log(entropy)?;
         }
         Ok(enrolment)
     }
@@ -212,7 +216,8 @@ impl Enrolment {
         let answer_of = |voter: NodeId| peers.iter().find(|peer| peer.incarnation == voter);
         let others = || newest.voters().filter(|voter| *voter != own);
         let originals = others().filter_map(answer_of).filter(|peer| !peer.copied);
-        if !newest.is_voter(own) || originals.count() >= newest.majority() {
+        // It may be a voter without knowing, since the identity file follows the log by a moment.
+        if self.identity.replica || originals.count() >= newest.majority() {
             return ready(Tenure::Ended);
         }
         let awaited: Vec<_> = (others().filter(|voter| answer_of(*voter).is_none()))
@@ -232,9 +237,8 @@ impl Enrolment {
         let names = self.stamp.names;
         let (foreign, own): (Vec<_>, Vec<_>) = (self.clusters(heard).into_iter())
             .partition(|peer| names.is_foreign_to(&peer.identity));
-        // A node with a log may be needed to elect a leader, and a replica binds nobody.
-        let needs_leader = !used && self.config.replica_of.is_empty();
-        if let Some(step) = self.join_best(&own, needs_leader, entropy)? {
+        // A node with a log may be needed to elect a leader.
+        if let Some(step) = self.join_best(&own, !used, entropy)? {
             return Ok(step);
         }
         if foreign.iter().any(|peer| peer.stage == Stage::Led) {
