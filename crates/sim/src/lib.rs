@@ -7,18 +7,24 @@
 //!
 //! | Module | Part |
 //! |---|---|
-//! | `world` | the event loop, and the three stages of a run |
-//! | `machine`, `clock`, `process` | one computer, and the node that runs on it |
-//! | `network` | messages and calls between them |
-//! | `nemesis`, `operator` | faults, and changes of membership |
+//! | `world`, `fork` | the event loop, and the stages of a run |
+//! | `machine`, `volumes`, `clock`, `boot`, `process` | one computer, and the node that runs on it |
+//! | `network`, `dialling` | messages and calls between them |
+//! | `nemesis`, `leftovers`, `operator` | faults, and changes of membership |
+//! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
 //! | `oracle` | the one true log and history, which every answer must agree with |
 //!
 //! A broken promise panics with its number, as does a broken invariant in the code under test.
 
+mod boot;
 mod clients;
 mod clock;
+mod copies;
+mod dialling;
 mod dice;
+mod fork;
+mod leftovers;
 mod machine;
 mod nemesis;
 mod network;
@@ -26,6 +32,7 @@ mod operator;
 mod oracle;
 mod process;
 mod report;
+mod volumes;
 mod watchers;
 mod world;
 

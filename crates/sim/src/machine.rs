@@ -3,26 +3,29 @@
 use std::time::Duration;
 
 use strum::VariantArray;
-use tidewater_node::machine::{
-    Description, Disks, Enrolment, Heard, Mender, Mending, Peers, Step, Tuning, recover,
-};
-use tidewater_node::{Fatal, NodeConfig, StartError};
-use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, StorageError};
+use tidewater_node::machine::Tuning;
+use tidewater_node::{Fatal, NodeConfig};
+use tidewater_storage::{HistoryOptions, LogOptions, StorageError};
 use tidewater_wire::{NodeId, Revision};
 
+use crate::boot::Lobby;
 use crate::clock::Clock;
 use crate::dice::{Dice, MS, SECOND};
 use crate::network::Dialler;
 use crate::process::{Input, Process};
+use crate::volumes::{Part, Volumes};
 use crate::world::{Event, World};
 
-pub const MAX_MACHINES: usize = 10;
+pub const MAX_TWINS: usize = 2;
+/// Founders, replicas, added members and twins.
+pub const MAX_MACHINES: usize = 5 + 2 + 3 + MAX_TWINS;
 
 /// What the threads of a real node do. The simulator interleaves their steps at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Task {
     Start,
     Consensus,
+    Dial,
     Log,
     Fetch,
     Apply,
@@ -33,7 +36,7 @@ pub enum Task {
 
 impl Task {
     fn uses_disk(self) -> bool {
-        !matches!(self, Self::Consensus | Self::Apply)
+        !matches!(self, Self::Consensus | Self::Dial | Self::Apply)
     }
 }
 
@@ -51,21 +54,32 @@ pub struct Ailments {
 }
 
 /// Why a machine's data cannot be relied on, until it has caught up again.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Loss {
     Known,
+    /// An old copy, which the node can tell from its original.
+    Stale,
     /// Rolled back, which the node cannot see for itself.
     Hidden,
 }
 
 pub struct Machine {
     pub config: NodeConfig,
-    tuning: Tuning,
-    pub disk: MemDisk,
-    pub old_disk: Option<MemDisk>,
+    pub tuning: Tuning,
+    pub volumes: Volumes,
+    /// What a rollback goes back to.
+    pub old_volumes: Option<Volumes>,
+    /// Its own folders, while others stand in for them.
+    pub aside: Option<(Part, Volumes)>,
+    /// Its folders hold another history than the oracle's, so it must never serve or lead.
+    pub stranger: bool,
+    /// The other machine with its name, and the machines whose calls to that name arrive here.
+    pub twin: Option<usize>,
+    pub found_by: [bool; MAX_MACHINES],
+    pub lobby: Option<Lobby>,
     pub process: Option<Process>,
-    /// While it is finding its place.
-    enrolment: Option<Enrolment>,
+    /// How often the node has stopped itself.
+    pub stops: u32,
     /// As of its last start.
     pub id: Option<NodeId>,
     wakes: [Option<Duration>; Task::VARIANTS.len()],
@@ -76,8 +90,8 @@ pub struct Machine {
     pub sync_sabotaged: bool,
     /// Removed from the cluster.
     pub retired: bool,
-    /// It has said so itself, and is not started again.
-    departed: bool,
+    /// It is not started again.
+    pub departed: bool,
     /// When the last write that it acknowledged was sent.
     pub wrote_at: Duration,
     pub clock: Clock,
@@ -88,7 +102,7 @@ pub fn url(machine: usize) -> String {
 }
 
 impl Machine {
-    pub fn new(config: NodeConfig, dice: &mut Dice) -> Self {
+    pub fn new(config: NodeConfig, volumes: Volumes, dice: &mut Dice) -> Self {
         let tuning = Tuning {
             checkpoint_work: dice.size(100_000..=4_000_000),
             log_bytes: dice.size(200..=50_000),
@@ -112,10 +126,15 @@ impl Machine {
         Self {
             config,
             tuning,
-            disk: MemDisk::new(),
-            old_disk: None,
+            volumes,
+            old_volumes: None,
+            aside: None,
+            stranger: false,
+            twin: None,
+            found_by: [true; MAX_MACHINES],
+            lobby: None,
             process: None,
-            enrolment: None,
+            stops: 0,
             id: None,
             wakes: Default::default(),
             ailments: Ailments::default(),
@@ -127,6 +146,14 @@ impl Machine {
             wrote_at: Duration::ZERO,
             clock: Clock::new(dice),
         }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.config.advertise_peer_urls[0]
+    }
+
+    pub fn is_founder(&self) -> bool {
+        !self.is_replica() && !self.config.cluster_state_existing
     }
 
     pub fn is_replica(&self) -> bool {
@@ -181,7 +208,7 @@ impl World {
         let blocked_until = self.network.0.lock().paused_until[index].max(match task {
             Task::Start => ailments.down_until,
             Task::Apply => ailments.apply_stalled_until,
-            Task::Consensus => Duration::ZERO,
+            Task::Consensus | Task::Dial => Duration::ZERO,
             _ => ailments.disk_stalled_until,
         });
         if self.now < blocked_until {
@@ -190,20 +217,19 @@ impl World {
         }
         let _span = tracing::info_span!("on", machine = index).entered();
         if task.uses_disk() && self.now >= ailments.disk_full_until {
-            machine.disk.set_capacity(None);
+            (machine.volumes.each()).for_each(|disk| disk.set_capacity(None));
         }
         let ambush = ailments
             .ambush
             .filter(|(target, _)| *target == task)
             .map(|(_, steps)| steps);
-        let disk = machine.disk.clone();
-        disk.crash_after(ambush);
+        machine.volumes.crash_after(ambush);
         let result = if task == Task::Start {
             self.start(index)
         } else {
             self.step(index, task)
         };
-        disk.crash_after(None);
+        self.machines[index].volumes.crash_after(None);
         if let Err(fatal) = result {
             self.die(index, task, ambush.is_some(), fatal);
         }
@@ -214,6 +240,7 @@ impl World {
         tracing::info!(%fatal, ?task, "the node stopped");
         let machine = &mut self.machines[index];
         let mut power_fails = false;
+        machine.stops += 1;
         match fatal {
             Fatal::Storage(StorageError::Io(..)) if ambushed => {
                 (machine.ailments.ambush, power_fails) = (None, true);
@@ -230,7 +257,17 @@ impl World {
             {
                 self.count("node: stopped on finding damage");
             }
-            Fatal::Replaced(_) => self.count("node: stopped once replaced"),
+            Fatal::Replaced(_) if machine.id.is_some_and(|id| self.oracle.has_retired(id)) => {
+                self.count("node: stopped once replaced");
+            }
+            Fatal::Foreign | Fatal::ForeignLog(_) if machine.stranger => {
+                self.count("node: refused another cluster's folder");
+            }
+            Fatal::Diverged if machine.stranger => self.count("node: stopped as diverged"),
+            Fatal::Diverged => panic!("P2: machine {index} took the true history for another"),
+            Fatal::NoPeerToRepair(_) if self.nemesis.reckless && machine.loss.is_some() => {
+                self.count("node: stopped with no peer to repair it");
+            }
             Fatal::Removed(_) if machine.retired => {
                 machine.departed = true;
                 self.count("node: stopped once removed");
@@ -241,52 +278,6 @@ impl World {
         self.crash(index, power_fails, down_for);
     }
 
-    fn start(&mut self, index: usize) -> Result<(), Fatal> {
-        let recovery = match self.enrol(index) {
-            Ok(Some(recovery)) => recovery,
-            Err(StartError::Fatal(fatal)) => return Err(fatal),
-            // No peer that knows of this node can be reached just now.
-            Ok(None) | Err(StartError::NotAMember { .. }) => {
-                self.wake_within(index, Task::Start, 100 * MS);
-                return Ok(());
-            }
-            Err(error) => panic!("machine {index} cannot start: {error}"),
-        };
-        let machine = &self.machines[index];
-        tracing::info!(id = %recovery.store.id, state = ?recovery.recovered.state, terms = ?recovery.recovered.terms, "started");
-        // Repair from peers would otherwise hide a bug that spoils a node's own files.
-        let excused = machine.loss.is_some() || machine.damaged || machine.is_replica();
-        assert!(
-            excused || machine.id == Some(recovery.store.id),
-            "P1: machine {index} lost data that no fault took"
-        );
-        self.oracle.note_start(&recovery);
-        self.network.0.lock().listen(index, recovery.store.clone());
-        let machine = &mut self.machines[index];
-        machine.id = Some(recovery.store.id);
-        let now = machine.clock.read(self.now);
-        let process = Process::new(
-            recovery,
-            &self.settings,
-            self.dice.number(),
-            now,
-            self.oracle.seen(),
-        );
-        machine.process = Some(process);
-        if machine.old_disk.is_none() && self.dice.one_in(2) {
-            self.copy_disk(index);
-        }
-        for task in [
-            Task::Consensus,
-            Task::Checkpoint,
-            Task::History,
-            Task::Chores,
-        ] {
-            self.wake_within(index, task, MS);
-        }
-        Ok(())
-    }
-
     pub fn dialler(&self, machine: usize) -> Dialler {
         Dialler {
             network: self.network.clone(),
@@ -294,75 +285,24 @@ impl World {
         }
     }
 
-    /// The ids of the nodes at these URLs.
-    pub fn resolve(&self, urls: &[String]) -> Vec<NodeId> {
-        let named = self
-            .machines
-            .iter()
-            .filter(|machine| urls.contains(&machine.config.advertise_peer_urls[0]));
-        named.filter_map(|machine| machine.id).collect()
-    }
-
-    fn enrol(
-        &mut self,
-        index: usize,
-    ) -> Result<Option<tidewater_node::machine::Recovery>, StartError> {
-        let machine = &mut self.machines[index];
-        let (disks, tuning) = (Disks::new(machine.disk.disk())?, machine.tuning.clone());
-        let mut enrolment = match machine.enrolment.take() {
-            Some(enrolment) => enrolment,
-            None => Enrolment::open(disks.clone(), &machine.config, &tuning, self.dice.number())?,
-        };
-        let heard = Heard {
-            contacts: self.describe_all(index, &enrolment.contacts()),
-            diallers: Vec::new(),
-            complete: true,
-        };
-        match enrolment.step(&heard, self.dice.number())? {
-            Step::Ready(enrolled) => {
-                match recover(disks.clone(), tuning.clone(), (*enrolled).clone()) {
-                    Err(StartError::Fatal(Fatal::DamagedLog(_))) => {}
-                    recovered => return recovered.map(Some),
-                }
-                let mender = Mender::open(&disks, &tuning, &enrolled)?;
-                let (dialler, ids) = (self.dialler(index), self.resolve(&mender.contacts()));
-                let mut peers: Vec<_> = ids.into_iter().flat_map(|id| dialler.open(id)).collect();
-                while let Mending::Busy = mender.step(&mut peers)? {}
-            }
-            Step::Waiting(_) | Step::Unanswered(_) => {
-                self.machines[index].enrolment = Some(enrolment)
-            }
-        }
-        Ok(None)
-    }
-
-    /// What the nodes at these URLs say of themselves, if they can be reached.
-    pub fn describe_all(&self, index: usize, urls: &[String]) -> Vec<Description> {
-        let reached = self.machines.iter().enumerate().filter(|(peer, machine)| {
-            urls.contains(&machine.config.advertise_peer_urls[0])
-                && self.network.0.lock().check_connected(index, *peer).is_ok()
-        });
-        let describe = |(_, machine): (_, &Machine)| match &machine.process {
-            Some(process) => Some(process.store.description()),
-            None => machine.enrolment.as_ref().map(Enrolment::description),
-        };
-        reached.filter_map(describe).collect()
-    }
-
     /// Ends the process without letting it tidy up.
     pub fn stop(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        machine.disk.crash_after(Some(0));
-        machine.enrolment = None;
+        machine.volumes.crash_after(Some(0));
+        machine.lobby = None;
         self.network.0.lock().hang_up(index);
         if let Some(process) = machine.process.take() {
             for (event, times) in process.core.events() {
                 self.coverage.add(&format!("consensus: {event:?}"), *times);
             }
         }
-        machine.disk.crash_after(None);
+        machine.volumes.crash_after(None);
         machine.wakes = Default::default();
         self.network.0.lock().paused_until[index] = Duration::ZERO;
+    }
+
+    pub fn crash_all(&mut self, down_for: Duration) {
+        (0..self.machines.len()).for_each(|index| self.crash(index, false, down_for));
     }
 
     pub fn crash(&mut self, index: usize, power_fails: bool, down_for: Duration) {
@@ -371,7 +311,7 @@ impl World {
         let machine = &mut self.machines[index];
         machine.ailments.down_until = self.now + down_for;
         if power_fails {
-            machine.disk.power_loss(self.dice.number());
+            machine.volumes.power_loss(self.dice.number());
         } else if let Some(id) = machine.id {
             // Its kernel resets its connections.
             (0..self.machines.len()).for_each(|peer| self.give(peer, Input::Unreachable(id)));

@@ -30,12 +30,12 @@ impl Operator {
 
 impl World {
     pub fn build_cluster(&mut self) {
-        let voters = self.dice.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5]);
+        let voters = self.settings.layout.founders;
         let initial_cluster: Vec<_> = (0..voters)
             .map(|index| (url(index), vec![url(index)]))
             .collect();
         for _ in 0..voters {
-            self.add_machine(
+            self.add_node(
                 url(self.machines.len()),
                 NodeConfig {
                     initial_cluster: initial_cluster.clone(),
@@ -43,13 +43,16 @@ impl World {
                 },
             );
         }
+        for index in 0..self.settings.layout.restored {
+            self.machines[index].volumes = self.restored_volumes(index);
+        }
         for _ in 0..self.dice.pick(&[0, 0, 1, 2]) {
             // The second source may be another replica, or even this one.
             let replica_of = vec![
                 url(self.dice.below(voters)),
                 url(self.dice.below(voters + 2)),
             ];
-            self.add_machine(
+            self.add_node(
                 url(self.machines.len()),
                 NodeConfig {
                     replica_of,
@@ -59,8 +62,7 @@ impl World {
         }
     }
 
-    fn add_machine(&mut self, url: String, config: NodeConfig) {
-        let index = self.machines.len();
+    fn add_node(&mut self, url: String, config: NodeConfig) {
         let retention = Retention {
             age: self
                 .dice
@@ -75,8 +77,15 @@ impl World {
             retention,
             ..config
         };
-        self.machines.push(Machine::new(config, &mut self.dice));
+        self.add_machine(config);
+    }
+
+    pub fn add_machine(&mut self, config: NodeConfig) -> usize {
+        let (index, volumes) = (self.machines.len(), self.blank_volumes());
+        self.machines
+            .push(Machine::new(config, volumes, &mut self.dice));
         self.wake_within(index, Task::Start, 200 * MS);
+        index
     }
 
     /// Asks any node for any change. Two may be under way at once.
@@ -131,18 +140,19 @@ impl World {
         for machine in self
             .machines
             .iter_mut()
-            .filter(|machine| !machine.is_replica())
+            .filter(|machine| !machine.is_replica() && !machine.retired)
         {
             machine.retired = !urls.contains(&machine.config.advertise_peer_urls);
         }
         // An empty replica can ask only the peers in its flags.
-        if self.machines.iter().any(|machine| machine.retired) {
+        if self.operator.removal_requested {
             for machine in self
                 .machines
                 .iter_mut()
                 .filter(|machine| machine.is_replica())
             {
                 machine.config.replica_of.extend(urls[0].clone());
+                machine.lobby = None;
             }
         }
         let has_machine = |urls: &Vec<String>| {
@@ -155,7 +165,7 @@ impl World {
                 .iter()
                 .map(|urls| (urls.concat(), urls.clone()))
                 .collect();
-            self.add_machine(
+            self.add_node(
                 added.concat(),
                 NodeConfig {
                     initial_cluster,

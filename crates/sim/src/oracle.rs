@@ -8,18 +8,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Committed, Content, Membership, Origin, Position, Seq};
+use tidewater_consensus::{Committed, Content, Entry, Membership, Origin, Position, Seq};
 use tidewater_node::machine::{Recovery, Store};
 use tidewater_state::{Change, Op, Proposal, Record, State};
-use tidewater_wire::{KeyRange, LeaseId, LogIndex, NodeId, Revision, Term};
+use tidewater_wire::{ClusterId, KeyRange, LeaseId, LogIndex, NodeId, Revision, Term};
 
 use crate::clients::{SLACK, TTL};
 
 /// The most that a monotonic clock which jumps forward may take off a lease.
 const JUMP_ALLOWANCE: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
+/// The entry that a restored checkpoint stands for.
+pub const RESTORED_ENTRY: Position = Position {
+    term: Term(1),
+    index: LogIndex(1),
+};
+
+#[derive(Clone, Default)]
 pub struct Oracle {
+    restored: Option<ClusterId>,
+    retired: BTreeSet<NodeId>,
     /// Each entry, and the state's hash after it.
     log: Vec<(Committed, u64)>,
     state: State,
@@ -48,6 +56,42 @@ pub struct Oracle {
 }
 
 impl Oracle {
+    /// Every restored folder may be lost before the founding, which then begins with nothing.
+    pub fn expect_restore(&mut self, cluster: ClusterId) {
+        self.restored = Some(cluster);
+    }
+
+    pub fn was_restored(&self) -> bool {
+        self.restored.is_some()
+    }
+
+    pub fn has_retired(&self, incarnation: NodeId) -> bool {
+        self.retired.contains(&incarnation)
+    }
+
+    pub fn is_founded(&self) -> bool {
+        self.founded
+    }
+
+    /// Whether the node has ever synced this committed entry.
+    pub fn has_synced(&self, node: NodeId, index: LogIndex) -> bool {
+        let entry = (index.0 as usize)
+            .checked_sub(1)
+            .and_then(|at| self.log.get(at));
+        entry.is_none_or(|(entry, _)| self.synced.get(&(node, entry.position.term)) >= Some(&index))
+    }
+
+    /// What clients wrote in the entries after this one.
+    pub fn payloads_after(&self, index: LogIndex) -> impl Iterator<Item = (LogIndex, &Bytes)> {
+        let entries = self.log.iter().skip(index.0 as usize);
+        entries.flat_map(|(entry, _)| {
+            (entry.batches.iter()).filter_map(|batch| match &batch.content {
+                Content::Payload(payload) => Some((entry.position.index, payload)),
+                _ => None,
+            })
+        })
+    }
+
     pub fn committed(&self) -> LogIndex {
         LogIndex(self.log.len() as u64)
     }
@@ -90,7 +134,19 @@ impl Oracle {
             self.state = recovery.store.state().clone();
             self.membership = recovery.recovered.membership.clone();
             self.earlier_membership = self.membership.clone();
+            self.restored
+                .take_if(|cluster| *cluster != recovery.store.cluster);
+            if self.restored.is_some() {
+                let Position { term, index } = RESTORED_ENTRY;
+                let data = Bytes::new();
+                let entry = Committed::decode(&Entry { term, index, data }).expect("it is empty");
+                self.log.push((entry, self.state.hash()));
+            }
         }
+        assert_eq!(
+            recovery.recovered.membership.lineage, self.membership.lineage,
+            "P9: a second cluster was founded"
+        );
         // A write that the crash cut short may have reached the disk all the same.
         self.note_synced(recovery.store.id, recovery.recovered.terms.clone());
         self.check_state(&recovery.store);
@@ -152,6 +208,9 @@ impl Oracle {
                         self.membership.version + 1,
                         "changes of membership crossed"
                     );
+                    let seats = self.membership.members.keys();
+                    self.retired
+                        .extend(seats.filter(|id| !membership.members.contains_key(id)));
                     self.changes_accepted += u64::from(batch.origin != Origin::default());
                     self.earlier_membership =
                         std::mem::replace(&mut self.membership, membership.clone());

@@ -99,6 +99,9 @@ impl Watcher {
 
 impl World {
     pub fn run_watcher(&mut self, index: usize) {
+        if index >= self.watchers.len() {
+            return;
+        }
         let longest = if self.dice.one_in(40) {
             8 * SECOND
         } else {

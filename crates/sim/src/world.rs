@@ -1,10 +1,11 @@
 //! The event loop, and the stages of a run.
 //!
-//! 1. Faults, under load.
+//! 1. Faults, under load. A reckless run, whose faults may leave no majority, ends soon after.
 //! 2. Only a majority is healed, and each of its nodes must commit a write.
 //! 3. Everything is healed and the load stops. Every lease must expire, every node must reach the
 //!    same state with all its history, and every watch must catch up.
 //! 4. A minority stays overloaded, and a lease must expire within the stated bound all the same.
+//! 5. Sometimes, the cluster silently abandons some writes that one node still holds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tidewater_consensus::Limits;
 use tidewater_wire::NodeId;
 
 use crate::clients::Clients;
+use crate::copies::Copies;
 use crate::dice::{Dice, MS, SECOND};
 use crate::machine::{Machine, Task};
 use crate::nemesis::{Move, Nemesis};
@@ -25,6 +27,8 @@ use crate::report::Coverage;
 use crate::watchers::Watcher;
 
 const FAULT_STAGE: Duration = Duration::from_secs(12);
+/// How long a reckless run goes on once its faults have ended.
+const AFTERMATH: Duration = Duration::from_secs(8);
 /// Covers the longest message delay, a recovery that runs out of patience, and some elections.
 const HEALING_LIMIT: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,6 +51,26 @@ pub enum Event {
 pub struct Settings {
     pub heartbeat: Duration,
     pub limits: Limits,
+    pub layout: Layout,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub founders: usize,
+    /// How many of them start from a restore.
+    pub restored: usize,
+    /// Whether each log is on a disk of its own.
+    pub separate_logs: bool,
+}
+
+impl Layout {
+    /// Those that are not restored, beside some that are, begin as learners.
+    pub fn first_voters(self) -> usize {
+        match self.restored {
+            0 => self.founders,
+            restored => restored,
+        }
+    }
 }
 
 pub struct World {
@@ -63,11 +87,30 @@ pub struct World {
     pub clients: Clients,
     pub watchers: Vec<Watcher>,
     pub oracle: Oracle,
+    pub copies: Copies,
     pub coverage: Coverage,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let founders = dice.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5]);
+        let some = 1 + dice.below(founders);
+        let layout = Layout {
+            founders,
+            restored: dice.pick(&[0, 0, 0, 0, 0, 0, some, founders]),
+            separate_logs: dice.one_in(2),
+        };
+        let mut world = Self::at_peace(dice.number(), layout);
+        world.nemesis = Nemesis::new(&mut dice);
+        tracing::info!(?layout, nemesis = ?world.nemesis);
+        let first_fault = dice.time(50 * MS..=3 * SECOND);
+        world.schedule(first_fault, Event::Nemesis(Move::Random));
+        world
+    }
+
+    /// A cluster under load, with no faults.
+    pub fn at_peace(seed: u64, layout: Layout) -> Self {
         let mut dice = Dice::new(seed);
         let message = dice.size(100..=20_000) as usize;
         let limits = Limits {
@@ -83,24 +126,24 @@ impl World {
             settings: Settings {
                 heartbeat: dice.pick(&[50, 100, 100, 100]) * MS,
                 limits,
+                layout,
             },
             events: BTreeMap::new(),
             scheduled: 0,
             network,
             machines: Vec::new(),
-            nemesis: Nemesis::new(&mut dice),
+            nemesis: Nemesis::default(),
             operator: Operator::default(),
             clients: Clients::default(),
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
             oracle: Oracle::default(),
+            copies: Copies::default(),
             coverage: Coverage::default(),
             dice,
         };
         world.build_cluster();
         world.start_clients();
         (0..WATCHERS).for_each(|watcher| world.schedule(Duration::ZERO, Event::Watch(watcher)));
-        let first_fault = world.dice.time(50 * MS..=3 * SECOND);
-        world.schedule(first_fault, Event::Nemesis(Move::Random));
         world
     }
 
@@ -110,7 +153,31 @@ impl World {
         if self.nemesis.is_harmless() {
             self.check_load_did_no_harm();
         }
+        if self.nemesis.reckless {
+            self.heal();
+            let committed = self.oracle.committed();
+            self.run_until(self.now + AFTERMATH);
+            self.count(match self.oracle.committed() > committed {
+                true => "run: reckless, and the cluster goes on",
+                false => "run: reckless, and the cluster waits",
+            });
+        } else {
+            self.demand_recovery();
+        }
+        self.check_copies();
 
+        (0..self.machines.len()).for_each(|machine| self.stop(machine));
+        self.coverage
+            .add("log: entries committed", self.oracle.committed().0);
+        self.coverage
+            .add("log: leases expired", self.oracle.expiries());
+        Coverage {
+            simulated: self.now,
+            ..self.coverage
+        }
+    }
+
+    fn demand_recovery(&mut self) {
         let healed = self.heal_a_majority();
         tracing::info!(?healed, "healed a majority");
         let healed_at = self.now;
@@ -141,15 +208,8 @@ impl World {
         });
 
         self.check_a_slow_minority_is_bounded();
-
-        (0..self.machines.len()).for_each(|machine| self.stop(machine));
-        self.coverage
-            .add("log: entries committed", self.oracle.committed().0);
-        self.coverage
-            .add("log: leases expired", self.oracle.expiries());
-        Coverage {
-            simulated: self.now,
-            ..self.coverage
+        if self.oracle.membership.voters().count() > 2 && self.dice.one_in(6) {
+            self.abandon_a_history();
         }
     }
 

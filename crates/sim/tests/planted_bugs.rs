@@ -52,3 +52,33 @@ fn dropping_an_event_between_catch_up_and_live_delivery() {
 fn voting_with_a_rolled_back_disk() {
     assert_caught(Bug::RolledBackVote, "P1: ");
 }
+
+#[test]
+fn giving_a_new_log_its_predecessors_incarnation() {
+    assert_caught(Bug::ReusedIncarnation, "P1: ");
+}
+
+#[test]
+fn swapping_a_voter_in_one_entry() {
+    assert_caught(Bug::SwappedVoter, "P1: ");
+}
+
+#[test]
+fn founding_with_a_majority() {
+    assert_caught(Bug::HastyFounding, "P9: a second cluster");
+}
+
+#[test]
+fn ignoring_the_lineage() {
+    assert_caught(Bug::IgnoredLineage, "P2: ");
+}
+
+#[test]
+fn erasing_a_log_that_lacks_its_checkpoint() {
+    assert_caught(Bug::ErasedLog, "P9: a node destroyed the only copy");
+}
+
+#[test]
+fn following_a_leader_without_comparing_histories() {
+    assert_caught(Bug::UncheckedHistory, "P9: a node with another history");
+}

@@ -203,6 +203,11 @@ impl World {
     }
 
     fn put(&mut self, machine: usize) {
+        let is_conditional = self.dice.one_in(3);
+        self.put_a_value(machine, is_conditional);
+    }
+
+    pub fn put_a_value(&mut self, machine: usize, is_conditional: bool) {
         let width = self.dice.size(4..=400) as usize;
         let value = format!("{:width$}", self.clients.requests).into();
         let put = pb::PutRequest {
@@ -210,10 +215,7 @@ impl World {
             value,
             ..Default::default()
         };
-        let expected = self
-            .dice
-            .one_in(3)
-            .then(|| self.last_change(&put.key, self.oracle.seen()));
+        let expected = is_conditional.then(|| self.last_change(&put.key, self.oracle.seen()));
         let op = match expected {
             Some(at) => put_if(
                 put.key.clone(),

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_storage::MemDisk;
-
 use super::{Fault, Move};
 use crate::dice::{MS, SECOND};
-use crate::machine::{Loss, Machine, Task};
-use crate::process::{ELECTION_HEARTBEATS, Input};
+use crate::machine::Task;
+use crate::process::Input;
 use crate::world::{Event, World};
 
 impl World {
@@ -24,6 +22,7 @@ impl World {
         let until = self.now + time;
         tracing::info!(?fault, victim, ?left, ?time, "fault");
         let (network, machine) = (self.network.clone(), &mut self.machines[victim]);
+        let mut struck = true;
         match fault {
             Fault::Kill => self.crash(victim, false, time),
             Fault::PowerLoss => self.crash(victim, true, time),
@@ -86,13 +85,14 @@ impl World {
                 .for_each(|index| self.machines[*index].ailments.disk_slow_until = until),
             Fault::FullDisk => {
                 machine.ailments.disk_full_until = until;
-                machine
-                    .disk
-                    .set_capacity(Some(machine.disk.used_bytes() + self.dice.size(1..=8192)));
+                let room = self.dice.size(1..=8192);
+                (machine.volumes.each())
+                    .for_each(|disk| disk.set_capacity(Some(disk.used_bytes() + room)));
             }
             Fault::FailSync => {
                 machine.sync_sabotaged = true;
-                machine.disk.fail_next_sync();
+                let disks: Vec<_> = machine.volumes.each().collect();
+                self.dice.pick(&disks).fail_next_sync();
             }
             Fault::StallApply => machine.ailments.apply_stalled_until = until,
             Fault::StepClock if self.dice.one_in(2) => machine.clock.step_back(self.now, time),
@@ -117,13 +117,26 @@ impl World {
                 return;
             }
             Fault::ChangeMembership => self.change_membership(),
-            Fault::RollBack if self.machines[victim].old_disk.is_none() => {
+            Fault::RollBack | Fault::CopyBack if self.machines[victim].old_volumes.is_none() => {
                 return self.copy_disk(victim);
             }
-            Fault::Wipe | Fault::RollBack | Fault::Damage => return self.lose_data(victim, fault),
+            Fault::Wipe
+            | Fault::RollBack
+            | Fault::CopyBack
+            | Fault::Damage
+            | Fault::LoseCheckpoints
+            | Fault::RestoreAgain
+            | Fault::LateVolume
+            | Fault::ForeignVolume => struck = self.lose_data(victim, fault, time),
+            Fault::Twin => struck = self.start_twin(victim, time),
+            Fault::AllVolumesLate
+            | Fault::AllCheckpointsLost
+            | Fault::AllLogsRot
+            | Fault::NewDisks => struck = self.bring_disaster(fault, time),
             Fault::RollBackAWitness => self.set_up_betrayal(time),
         }
-        self.count(&format!("fault: {fault:?}"));
+        self.coverage
+            .add(&format!("fault: {fault:?}"), struck.into());
     }
 
     fn spoil_some_links(&mut self, fault: Fault, longest: Duration) {
@@ -139,14 +152,6 @@ impl World {
                     _ => {}
                 }
             }
-        }
-    }
-
-    pub fn copy_disk(&mut self, index: usize) {
-        let machine = &mut self.machines[index];
-        // A disk from when the node was the only voter names no peer that could contradict it.
-        if machine.config.initial_cluster.len() > 2 || machine.is_replica() {
-            machine.old_disk = Some(machine.disk.image());
         }
     }
 
@@ -180,67 +185,5 @@ impl World {
             self.now + time.min(500 * MS),
             Event::Nemesis(Move::Betray { witness, leader }),
         );
-    }
-
-    pub(super) fn lose_data(&mut self, index: usize, fault: Fault) {
-        let machine = &self.machines[index];
-        let files = machine.disk.files();
-        if machine.retired
-            || (!machine.is_replica() && self.spare_members() == 0)
-            || (fault == Fault::RollBack && machine.old_disk.is_none())
-            || (fault != Fault::RollBack && !self.can_find_its_cluster(machine))
-            || files.is_empty()
-        {
-            return;
-        }
-        tracing::info!(?fault, machine = index, "data lost");
-        self.count(&format!("fault: {fault:?}"));
-        let (power_fails, down_for) = (self.dice.one_in(2), self.dice.time(MS..=500 * MS));
-        self.crash(index, power_fails, down_for);
-        let machine = &mut self.machines[index];
-        machine.loss.get_or_insert(Loss::Known);
-        match fault {
-            Fault::Wipe => machine.disk = MemDisk::new(),
-            Fault::Damage => {
-                let (path, size) = self.dice.pick(&files);
-                machine.damaged = true;
-                if machine
-                    .disk
-                    .files()
-                    .iter()
-                    .any(|(survivor, _)| *survivor == path)
-                {
-                    let offset = self.dice.below(size as usize + 1) as u64;
-                    tracing::info!(path, offset, "damaged");
-                    machine
-                        .disk
-                        .damage(&path, offset, self.dice.size(1..=1024) as usize);
-                }
-            }
-            _ => {
-                machine.disk = machine.old_disk.as_ref().expect("it was checked").image();
-                machine.disk.power_loss(self.dice.number());
-                machine.loss = Some(Loss::Hidden);
-                let soon = self.now + self.settings.heartbeat * ELECTION_HEARTBEATS * 3 / 2;
-                self.schedule(soon, Event::Nemesis(Move::Relieve));
-            }
-        }
-    }
-
-    /// Whether its flags name a live peer, which it needs once its identity file is gone.
-    fn can_find_its_cluster(&self, machine: &Machine) -> bool {
-        let config = &machine.config;
-        let named = config
-            .initial_cluster
-            .iter()
-            .flat_map(|(_, urls)| urls)
-            .chain(&config.replica_of);
-        let named: Vec<_> = named
-            .filter(|url| !config.advertise_peer_urls.contains(url))
-            .collect();
-        let peers = self
-            .members()
-            .filter(|(_, peer)| named.contains(&&peer.config.advertise_peer_urls[0]));
-        peers.count() > usize::from(self.operator.is_changing())
     }
 }

@@ -13,6 +13,10 @@ const FOR_EVER: Duration = Duration::from_secs(1_000_000);
 impl World {
     /// Ends every fault.
     pub fn heal(&mut self) {
+        for index in 0..self.machines.len() {
+            self.mount(index);
+            self.end_twins(index);
+        }
         self.network.0.lock().heal();
         for index in 0..self.machines.len() {
             self.machines[index].ailments = Ailments::default();

@@ -1,13 +1,16 @@
 //! Which faults strike, and when.
 //!
 //! Each run draws its own subset of them, since a few kinds at a time reach deeper than all at
-//! once. Crashes, pauses and partitions are unlimited. Loss of data stays within what the promises
-//! assume: never on a majority at once, and a rolled-back node is not left with a bare majority
-//! for long enough to run out of patience.
+//! once. Crashes, pauses and partitions are unlimited. [`limits`] says how much data may be lost.
 
+mod damage;
+mod disasters;
 mod faults;
 mod healing;
+mod limits;
+mod losses;
 mod overload;
+mod twins;
 
 use std::time::Duration;
 
@@ -51,13 +54,48 @@ enum Fault {
     ChangeMembership,
     Wipe,
     RollBack,
+    /// An old copy comes back as new files.
+    CopyBack,
     Damage,
+    LoseCheckpoints,
+    /// The restore that founded the cluster is repeated on one machine.
+    RestoreAgain,
+    /// The node starts on a bare mount point, and gets its volume later.
+    LateVolume,
+    /// It starts on a folder of an earlier cluster with the same flags.
+    ForeignVolume,
+    Twin,
+    AllVolumesLate,
+    AllCheckpointsLost,
+    /// One byte of each log is damaged, each in a different entry.
+    AllLogsRot,
+    /// Current copies take the place of the originals.
+    NewDisks,
     /// A bare majority commits, and one of it is rolled back just as the leader is lost.
     RollBackAWitness,
 }
 
-/// What may strike a machine in the middle of an election or a change of membership.
-const AIMED_FAULTS: [Fault; 7] = {
+/// A reckless run has at least two of these.
+const LOSSES: [Fault; 12] = {
+    use Fault::*;
+    [
+        Wipe,
+        CopyBack,
+        Damage,
+        LoseCheckpoints,
+        RestoreAgain,
+        LateVolume,
+        ForeignVolume,
+        Twin,
+        AllVolumesLate,
+        AllCheckpointsLost,
+        AllLogsRot,
+        NewDisks,
+    ]
+};
+
+/// What may strike a machine in the middle of the founding, an election or a change of membership.
+const AIMED_FAULTS: [Fault; 8] = {
     use Fault::*;
     [
         PowerLoss,
@@ -66,6 +104,7 @@ const AIMED_FAULTS: [Fault; 7] = {
         Partial,
         Mute,
         RollBack,
+        Wipe,
         ChangeMembership,
     ]
 };
@@ -81,9 +120,18 @@ pub enum Move {
     },
     /// Eases the faults before a rolled-back node runs out of patience.
     Relieve,
+    Mount(usize),
+    Reroute(usize),
+    /// This leader has just sent out a change of voters.
+    SplitTwins(usize),
+    EndTwins(usize),
 }
 
+#[derive(Debug, Default)]
 pub struct Nemesis {
+    /// It loses data on any number of members, so only safety can be demanded.
+    pub reckless: bool,
+    twins: usize,
     faults: Vec<Fault>,
     longest_gap: Duration,
     /// Whether it lies in wait for delicate moments.
@@ -103,13 +151,17 @@ impl Nemesis {
         } else {
             dice.size(2..=Fault::VARIANTS.len() as u64) as usize
         });
+        let reckless = !harmless && dice.one_in(4);
+        if reckless {
+            faults.extend([dice.pick(&LOSSES), dice.pick(&LOSSES)]);
+        }
         let longest_gap = dice.time(500 * MS..=4 * SECOND);
         Self {
+            reckless,
             faults,
             longest_gap,
             aims: !harmless && dice.one_in(3),
-            retired: false,
-            relieving: false,
+            ..Self::default()
         }
     }
 
@@ -172,13 +224,17 @@ impl World {
                     .0
                     .lock()
                     .separate(&[leader], &others, self.now + 4 * SECOND);
-                self.lose_data(witness, Fault::RollBack);
+                self.strike(Fault::RollBack, witness);
             }
             Move::Relieve if loss_is_hidden => {
                 self.nemesis.relieving = true;
                 self.heal_all_but_a_few(6 * SECOND);
             }
             Move::Relieve => {}
+            Move::Mount(index) => self.mount(index),
+            Move::Reroute(twin) => self.reroute(twin, false),
+            Move::SplitTwins(leader) => self.split_twins(leader),
+            Move::EndTwins(twin) => self.end_twins(twin),
         }
     }
 
@@ -197,20 +253,5 @@ impl World {
         leaders
             .max_by_key(|(status, _)| status.term)
             .map(|(_, index)| index)
-    }
-
-    /// How many more members may be lost, whichever way a change of membership goes.
-    fn spare_members(&self) -> usize {
-        let voters = self
-            .oracle
-            .membership
-            .voters()
-            .count()
-            .saturating_sub(self.operator.is_changing().into());
-        let lost = self
-            .members()
-            .filter(|(_, machine)| machine.loss.is_some() || machine.damaged)
-            .count();
-        (voters.saturating_sub(1) / 2).saturating_sub(lost)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Committed, Content, Entry, Fate, Message, Occupant, Output, Role};
+use tidewater_consensus::{Committed, Content, Entry, Fate, Membership, Message, Output, Role};
 use tidewater_node::Fatal;
 use tidewater_wire::NodeId;
 
@@ -15,11 +15,12 @@ use crate::world::{Event, World};
 /// How long a removed node stays up, as in the real runtime.
 const REMOVAL_GRACE: Duration = SECOND;
 
-fn changes_membership(entry: &Entry) -> bool {
+fn membership_in(entry: &Entry) -> Option<Membership> {
     let batches = Committed::decode(entry).expect("a core encoded it").batches;
-    batches
-        .iter()
-        .any(|batch| matches!(&batch.content, Content::Membership(new) if new.version > 0))
+    batches.into_iter().find_map(|batch| match batch.content {
+        Content::Membership(new) => Some(new),
+        _ => None,
+    })
 }
 
 impl World {
@@ -33,16 +34,18 @@ impl World {
         for output in outputs {
             self.act(machine, output);
         }
-        if self
-            .process(machine)
-            .removed_at
-            .is_some_and(|at| self.now > at + REMOVAL_GRACE)
-        {
-            let process = self.process(machine);
-            return Err(match process.core.status().role {
-                Role::Replaced => Fatal::Replaced(process.store.member),
-                _ => Fatal::Removed(process.store.member),
-            });
+        let late = self.now.saturating_sub(REMOVAL_GRACE);
+        let process = self.process(machine);
+        let (store, may_go) = (
+            &process.store,
+            process.removed_at.is_some_and(|at| at < late),
+        );
+        match process.core.status().role {
+            Role::Foreign => return Err(Fatal::Foreign),
+            Role::Diverged => return Err(store.mark_diverged()),
+            Role::Replaced if may_go => return Err(Fatal::Replaced(store.member)),
+            _ if may_go => return Err(Fatal::Removed(store.member)),
+            _ => {}
         }
         let deadline = self.process(machine).core.next_deadline();
         self.wake(
@@ -98,6 +101,7 @@ impl World {
     }
 
     fn act(&mut self, machine: usize, output: Output) {
+        let stranger = self.machines[machine].stranger;
         let process = self.process(machine);
         let id = process.store.id;
         match output {
@@ -106,15 +110,24 @@ impl World {
                 let votes = write.state.vote.is_some()
                     && std::mem::replace(&mut process.voted_in, write.state.term)
                         != write.state.term;
-                if votes || write.entries.iter().any(changes_membership) {
+                let leads = process.core.status().role == Role::Leader;
+                let change = write.entries.iter().find_map(membership_in);
+                if votes || change.is_some() {
                     self.tempt_nemesis(machine);
+                }
+                if leads
+                    && change.is_some_and(|new| new.voters().ne(self.oracle.membership.voters()))
+                {
+                    self.tempt_twins(machine);
                 }
                 self.queue_for_log(machine, LogJob::Write(write));
             }
             Output::Apply(entries) => {
                 for entry in entries {
-                    self.oracle.note_committed(&entry, self.now);
-                    self.follow_membership();
+                    if !stranger {
+                        self.oracle.note_committed(&entry, self.now);
+                        self.follow_membership();
+                    }
                     self.process(machine)
                         .apply_jobs
                         .push_back(ApplyJob::Entry(entry));
@@ -149,13 +162,15 @@ impl World {
             Output::Status(status) => {
                 tracing::info!(?status);
                 process.store.note_status(status);
+                assert!(
+                    !stranger || !(status.serving || status.role == Role::Leader),
+                    "P9: a node with another history serves or leads"
+                );
                 match status.role {
                     Role::Leader => {
                         self.oracle.note_leader(status.term, id);
                         self.tempt_nemesis(machine);
                     }
-                    Role::Foreign => panic!("a node took its own cluster for another"),
-                    Role::Diverged => panic!("P2: a node's committed entries are not the leader's"),
                     Role::Removed | Role::Replaced => {
                         let now = self.now;
                         self.process(machine).removed_at.get_or_insert(now);
@@ -166,46 +181,13 @@ impl World {
         }
     }
 
-    /// Tells a node who has taken the place of the incarnation that it is trying to reach.
-    fn find_occupant(&mut self, machine: usize, dialled: NodeId) {
-        let Some(seat) = self
-            .process(machine)
-            .store
-            .membership()
-            .members
-            .remove(&dialled)
-        else {
-            return;
-        };
-        if let Some(peer) = self.describe_all(machine, &seat.peer_urls).pop()
-            && self.network.0.lock().machine_of(peer.incarnation).is_some()
-        {
-            let (id, member, lineage) = (
-                peer.incarnation,
-                peer.identity.id,
-                peer.identity.membership.lineage,
-            );
-            self.give(
-                machine,
-                Input::Occupied(
-                    dialled,
-                    Occupant {
-                        id,
-                        member,
-                        lineage,
-                    },
-                ),
-            );
-        }
-    }
-
     fn send(&mut self, machine: usize, from: NodeId, to: NodeId, message: &Message) {
         let Some(receiver) = self
             .machines
             .iter()
-            .position(|machine| machine.id == Some(to))
+            .position(|machine| machine.id == Some(to) && !machine.departed)
         else {
-            return self.find_occupant(machine, to);
+            return;
         };
         let mut bytes = Vec::with_capacity(message.encoded_len());
         message.encode(&mut bytes);

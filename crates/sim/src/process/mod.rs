@@ -152,6 +152,10 @@ impl World {
         let result = match task {
             Task::Start => unreachable!("a running node is not started"),
             Task::Consensus => self.step_consensus(machine),
+            Task::Dial => {
+                self.step_dial(machine);
+                Ok(())
+            }
             Task::Log => self.step_log(machine),
             Task::Fetch => self.step_fetch(machine),
             Task::Apply => self.step_apply(machine),
@@ -182,7 +186,8 @@ impl World {
             process.log.sync()?;
         }
         if let Some((last, entries)) = process.staged.take() {
-            let id = process.store.id;
+            let (id, base) = (process.store.id, process.log.base().index);
+            self.machines[machine].volumes.log_notes.base = base;
             self.oracle.note_synced(id, entries);
             last.into_iter()
                 .for_each(|last| self.give(machine, Input::Synced(last)));
@@ -240,7 +245,9 @@ impl World {
                 }
                 None => break,
             }
-            self.oracle.check_state(&store);
+            if !self.machines[machine].stranger {
+                self.oracle.check_state(&store);
+            }
         }
         for (seq, result) in outcomes {
             if let Some(request) = self.process(machine).writes.remove(&seq) {
@@ -334,7 +341,10 @@ impl World {
     fn step_chores(&mut self, machine: usize) -> Result<(), Fatal> {
         let host = &self.machines[machine];
         let (peers, now) = (self.dialler(machine), host.clock.read(self.now));
-        let (retention, sources) = (host.config.retention, self.resolve(&host.config.replica_of));
+        let (retention, sources) = (
+            host.config.retention,
+            self.resolve(machine, &host.config.replica_of),
+        );
         let process = self.process(machine);
         let store = process.store.clone();
         process.core.set_sources(sources);
@@ -352,8 +362,11 @@ impl World {
         {
             self.compact(machine, revision);
         }
-        if self.machines[machine].is_whole_at(Revision(0)) {
-            self.machines[machine].loss = None;
+        let host = &mut self.machines[machine];
+        let is_seated = host.is_replica() || self.oracle.membership.member_of(store.id).is_some();
+        if is_seated && host.is_whole_at(Revision(0)) && host.aside.is_none() && host.twin.is_none()
+        {
+            host.loss = None;
         }
         self.wake_within(machine, Task::Chores, SECOND);
         Ok(())

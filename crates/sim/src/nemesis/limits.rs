@@ -1,0 +1,86 @@
+//! How far the loss of data may go.
+//!
+//! | Limit | Ordinary run | Reckless run |
+//! |---|---|---|
+//! | Members that have lost data and not caught up | A minority | Any |
+//! | Of those, old copies that the node can notice | A minority | A minority, since copies that are a majority are trusted |
+//! | Of those, silent rollbacks | A minority, and other faults ease in time | None |
+//! | Founders that look new | All but one | All but one, since nothing else tells it from a first start |
+
+use tidewater_node::machine::Identity;
+
+use crate::machine::{Loss, Machine};
+use crate::volumes::Part;
+use crate::world::World;
+
+impl World {
+    /// How many members may be lost, whichever way a change of membership goes.
+    fn tolerance(&self) -> usize {
+        let roster = self.oracle.membership.roster().into_values();
+        let entitled = roster.filter(|member| member.is_entitled()).count();
+        entitled.saturating_sub(1 + usize::from(self.operator.is_changing())) / 2
+    }
+
+    fn count_lost(&self, at_least: Loss, except: Option<usize>) -> usize {
+        let others = self.members().filter(|(index, _)| Some(*index) != except);
+        others
+            .filter(|(_, m)| m.loss.max(m.damaged.then_some(Loss::Known)) >= Some(at_least))
+            .count()
+    }
+
+    pub(super) fn spare_members(&self) -> usize {
+        (self.tolerance()).saturating_sub(self.count_lost(Loss::Known, None))
+    }
+
+    /// Whether every member holds all that it should, and no change is under way.
+    pub(super) fn is_at_full_strength(&self) -> bool {
+        self.count_lost(Loss::Known, None) == 0 && !self.operator.is_changing()
+    }
+
+    pub(super) fn may_lose(&self, index: usize, loss: Loss) -> bool {
+        let machine = &self.machines[index];
+        let fits = |counted| self.count_lost(counted, Some(index)) < self.tolerance();
+        let within_limits = match (self.nemesis.reckless, loss) {
+            _ if machine.is_replica() => true,
+            (true, Loss::Known) => true,
+            (true, Loss::Stale) => fits(Loss::Stale),
+            (true, Loss::Hidden) => false,
+            (false, _) => fits(Loss::Known) && !believes_it_is_alone(machine),
+        };
+        within_limits && !machine.retired && machine.aside.is_none() && machine.twin.is_none()
+    }
+
+    /// Whether the machine may start without these folders.
+    pub(super) fn may_forget(&self, index: usize, part: Part) -> bool {
+        let remembers = |(founder, machine): (usize, &Machine)| {
+            let aside = machine.aside.iter().map(|(part, _)| *part);
+            let gone: Vec<_> = aside.chain((founder == index).then_some(part)).collect();
+            machine.is_founder()
+                && machine.twin.is_none()
+                && machine.volumes.remembers_without(&gone)
+        };
+        let is_known_to_exist = self.machines.iter().enumerate().any(remembers);
+        (is_known_to_exist || !self.oracle.is_founded())
+            && (self.nemesis.reckless || self.can_find_its_cluster(&self.machines[index]))
+    }
+
+    /// Whether its flags name a live peer, which it needs once its identity file is gone.
+    pub(super) fn can_find_its_cluster(&self, machine: &Machine) -> bool {
+        let members = machine.config.initial_cluster.iter();
+        let named: Vec<_> = (members.flat_map(|(_, urls)| urls))
+            .chain(&machine.config.replica_of)
+            .map(String::as_str)
+            .filter(|url| *url != machine.url())
+            .collect();
+        let peers = self
+            .members()
+            .filter(|(_, peer)| named.contains(&peer.url()));
+        peers.count() > usize::from(self.operator.is_changing())
+    }
+}
+
+/// A voter that was alone saves that it has peers a moment later. Until then it would ask none.
+pub(super) fn believes_it_is_alone(machine: &Machine) -> bool {
+    let disks = machine.volumes.disks().expect("it only names folders");
+    matches!(Identity::load(&disks.data), Ok(Some(identity)) if identity.is_alone())
+}

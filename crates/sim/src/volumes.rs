@@ -1,0 +1,125 @@
+//! A machine's data folder and its log folder, which may be on a disk of its own.
+
+use std::mem::swap;
+
+use tidewater_node::machine::Disks;
+use tidewater_storage::{MemDisk, StorageError};
+use tidewater_wire::{LogIndex, NodeId};
+
+/// Which folders a fault takes. With one disk, it always takes both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Data,
+    Log,
+    Both,
+}
+
+pub struct Volumes {
+    data: MemDisk,
+    log: Option<MemDisk>,
+    /// A node of this cluster has run on the data folder.
+    data_used: bool,
+    pub log_notes: LogNotes,
+}
+
+/// What the simulator knows of a log, from when a node last had it open.
+#[derive(Clone, Copy, Default)]
+pub struct LogNotes {
+    used: bool,
+    pub base: LogIndex,
+    /// The incarnation that it must keep, since no fault has touched it.
+    pub incarnation: Option<NodeId>,
+}
+
+impl Volumes {
+    pub fn new(separate_log: bool) -> Self {
+        Self {
+            data: MemDisk::new(),
+            log: separate_log.then(MemDisk::new),
+            data_used: false,
+            log_notes: LogNotes::default(),
+        }
+    }
+
+    /// As the node takes them.
+    pub fn disks(&self) -> Result<Disks, StorageError> {
+        let data = self.data.disk();
+        match &self.log {
+            Some(log) => Ok(Disks {
+                log: log.disk(),
+                data,
+            }),
+            None => Disks::new(data),
+        }
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = &MemDisk> {
+        std::iter::once(&self.data).chain(&self.log)
+    }
+
+    /// Every file's disk, path and size.
+    pub fn files(&self) -> Vec<(MemDisk, String, u64)> {
+        let listed = self.each().flat_map(|disk| {
+            let files = disk.files().into_iter();
+            files.map(|(path, size)| (disk.clone(), path, size))
+        });
+        listed.collect()
+    }
+
+    pub fn set_used(&mut self, used: bool) {
+        (self.data_used, self.log_notes.used) = (used, used);
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.data_used && self.log_notes.used
+    }
+
+    /// Whether a folder would still show that there is a cluster, without these parts.
+    pub fn remembers_without(&self, parts: &[Part]) -> bool {
+        let keeps = |part| !parts.contains(&part) && !parts.contains(&Part::Both);
+        (self.data_used && keeps(Part::Data)) || (self.log_notes.used && keeps(Part::Log))
+    }
+
+    fn map(&self, make: impl Fn(&MemDisk) -> MemDisk) -> Self {
+        Self {
+            data: make(&self.data),
+            log: self.log.as_ref().map(make),
+            ..*self
+        }
+    }
+
+    /// A copy that the node cannot tell from the original, like a block snapshot.
+    pub fn image(&self) -> Self {
+        self.map(MemDisk::image)
+    }
+
+    /// A copy made file by file.
+    pub fn noticed_copy(&self) -> Self {
+        let mut copy = self.map(MemDisk::noticed_copy);
+        copy.log_notes.incarnation = None;
+        copy
+    }
+
+    /// Exchanges folders with volumes of the same layout.
+    pub fn exchange(&mut self, part: Part, other: &mut Self) {
+        assert!(part == Part::Both || self.log.is_some());
+        if part != Part::Log {
+            swap(&mut self.data, &mut other.data);
+            swap(&mut self.data_used, &mut other.data_used);
+        }
+        if part != Part::Data {
+            swap(&mut self.log, &mut other.log);
+            swap(&mut self.log_notes, &mut other.log_notes);
+        }
+    }
+
+    pub fn crash_after(&self, steps: Option<u64>) {
+        self.each().for_each(|disk| disk.crash_after(steps));
+    }
+
+    pub fn power_loss(&self, seed: u64) {
+        for (disk, number) in self.each().zip(0..) {
+            disk.power_loss(seed ^ number);
+        }
+    }
+}
