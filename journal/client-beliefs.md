@@ -42,3 +42,11 @@ No condition can stop a delayed "create if absent" ([client.md](client.md)), so 
 ## A plain key in a queue
 
 Skipping it would have made this client disagree with the Lock call and etcd's recipes about who holds the lock. A warning would be lost in a cron job. So the waiter fails and names the key, and the fenced write that usually causes it is refused.
+
+## A restored registration
+
+A registration takes its key again only if the key is free, or two processes with one id would fight. That was wrong after a restore: the instance found its own key under a lease that nobody renews, called itself replaced, and dropped out when that lease ended. A new session now also takes a key that holds its own value.
+
+## Does the fault test see anything?
+
+It passed at its first run, which proved nothing, so two bugs were planted by hand. With views that never turn stale, both halves failed on a `discover --watch` that missed an instance for over 4 s. With a holder that trusts its lease for twice the TTL, both failed on an overlap. Unchanged, each run shows one overlapping step, by the library holder that was paused, and that holder's next write is fenced.

@@ -262,6 +262,9 @@ async fn a_session_counts_time_in_which_the_monotonic_clock_stood_still() {
 
 #[tokio::test]
 async fn a_view_is_stale_while_its_node_answers_but_its_watch_lags() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let writer = Arc::new(log.reopen().unwrap());
+    tracing_subscriber::fmt().with_writer(writer).init();
     let at = |revision| {
         Some(pb::ResponseHeader {
             revision,
@@ -287,4 +290,6 @@ async fn a_view_is_stale_while_its_node_answers_but_its_watch_lags() {
     assert!(view.is_stale());
     assert!(tokio::time::timeout(limit, view.updated()).await.is_err());
     assert!(view.age() >= limit * 2);
+    let logged = std::fs::read_to_string(log.path()).unwrap();
+    assert_eq!(logged.matches("the view is stale").count(), 1, "{logged}");
 }
