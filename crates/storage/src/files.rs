@@ -29,12 +29,26 @@ const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
 
 const SMALL_FILE: Format = Format {
     magic: *b"tidewater-sf",
-    version: 1,
+    version: 2,
 };
 
 /// Replaces a small file atomically and durably, adding a version and a checksum.
 pub fn write_small_file(disk: &Arc<dyn Disk>, name: &str, contents: &[u8]) -> Result<()> {
-    let mut file = NewFile::create(disk, name, SMALL_FILE)?;
+    write_small_file_for(1, disk, name, contents)
+}
+
+/// The same, in a file that builds of a format before `version` refuse.
+pub fn write_small_file_for(
+    version: u32,
+    disk: &Arc<dyn Disk>,
+    name: &str,
+    contents: &[u8],
+) -> Result<()> {
+    let format = Format {
+        version,
+        ..SMALL_FILE
+    };
+    let mut file = NewFile::create(disk, name, format)?;
     file.write_block(contents, 0)?;
     file.install()
 }

@@ -18,7 +18,7 @@ pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
 pub use disk::MemDisk;
 pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Overlay, RealDisk};
 pub use error::StorageError;
-pub use files::{Pace, read_small_file, scrub_small_file, write_small_file};
+pub use files::{Pace, read_small_file, scrub_small_file, write_small_file, write_small_file_for};
 pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};
 pub use log::{
     DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,

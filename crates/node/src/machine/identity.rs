@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use tidewater_consensus::{FORMAT, Member, Membership};
-use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
+use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file_for};
 use tidewater_wire::{ClusterId, NodeId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -194,8 +194,12 @@ impl Identity {
         bytes.map(|bytes| Self::decode(&bytes)).transpose()
     }
 
+    /// The file's version closes the folder to builds of format 1 where they would do harm. They
+    /// write the log without its names, erase a diverged state, and let a cut log vote.
     pub fn save(&self, disk: &Arc<dyn Disk>) -> Result<(), StorageError> {
-        write_small_file(disk, FILE, &self.encode())
+        let is_closed = self.membership.is_upgraded() || self.diverged || self.incomplete;
+        let version = if is_closed { FORMAT } else { 1 };
+        write_small_file_for(version.into(), disk, FILE, &self.encode())
     }
 
     pub fn encode(&self) -> Vec<u8> {

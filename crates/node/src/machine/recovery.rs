@@ -80,8 +80,7 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         tolerate(&identity, "the checkpoint that the log follows is missing")?;
     }
     // Nothing in a log of format 1 says whose it is, so only the data folder beside it can.
-    let is_vouched_for =
-        !identity.membership.is_upgraded() && (enrolled.is_saved || base.is_some());
+    let is_vouched_for = enrolled.may_be_format_1() && (enrolled.is_saved || base.is_some());
     let is_foreign = match Names::in_frames(&log) {
         Some(names) => names.is_foreign_to(&identity),
         None => log.last().index > LogIndex(0) && !is_vouched_for,
@@ -90,7 +89,8 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         return Err(Fatal::ForeignLog("cluster").into());
     }
     // Before the new stamp hides the loss.
-    identity.incomplete |= is_blank || log.hard_state().lost_entries;
+    let joins_empty = !enrolled.is_saved && log.last().index == LogIndex(0);
+    identity.incomplete |= is_blank || joins_empty || log.hard_state().lost_entries;
     if !enrolled.is_saved || identity != enrolled.identity {
         identity.save(&disks.data)?;
     }
@@ -150,7 +150,7 @@ fn stamp_log(
     let framed = Names::in_frames(log).map(|names| names.incarnation);
     let intact = match framed {
         Some(framed) => (!stored.lost_entries && framed == stamped).then_some(framed),
-        None if *stored == HardState::default() || identity.membership.is_upgraded() => None,
+        None if *stored == HardState::default() || !enrolled.may_be_format_1() => None,
         // Format 1 goes by member ids, and marks even a lone voter's new log as having lost entries.
         None => (!stored.lost_entries || identity.is_alone()).then_some(identity.id),
     };

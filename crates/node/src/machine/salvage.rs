@@ -3,7 +3,7 @@
 //! It changes nothing in them, so they may be read-only. Damage that costs nothing is passed over,
 //! and any other is never passed over in silence.
 
-use tidewater_consensus::{Committed, Origin};
+use tidewater_consensus::{Committed, Membership, Origin};
 use tidewater_storage::{DamagedLog, Overlay, StorageError};
 
 use super::{
@@ -50,11 +50,16 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let point = loaded.map(|(image, _)| image.point);
     let covered = point.as_ref().map(position).unwrap_or_default();
     let identity = match Identity::load(&disks.data) {
-        // The cluster's id is all that the state needs of it.
+        // The state needs only the cluster's id, and the lineage that lease ids are drawn from.
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
-            let logged = Names::in_state(log.hard_state()).map(|names| names.cluster);
+            let names = Names::in_state(log.hard_state());
+            let logged = names.map(|names| names.cluster);
             Identity {
                 cluster: point.map(|point| point.cluster).or(logged).ok_or(damage)?,
+                membership: Membership {
+                    lineage: names.unwrap_or_default().lineage,
+                    ..Membership::default()
+                },
                 ..Identity::default()
             }
         }

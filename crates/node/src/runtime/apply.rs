@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_consensus::{ApplyTime, Committed, Position};
+use tidewater_consensus::{ApplyTime, Committed, Position, Role};
 use tidewater_wire::{LogIndex, Revision};
 use tokio::sync::oneshot;
 
@@ -116,7 +116,7 @@ impl Announcer<'_> {
             ),
             state.needs_ticks(),
         );
-        if shared.health.borrow().leader == Some(shared.store.id) {
+        if shared.health.borrow().role == Role::Leader {
             self.time.runway = self.runway.after(self.time.advance, &state);
         }
         let quota = shared.config.quota_with(state.key_count());

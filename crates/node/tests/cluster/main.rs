@@ -1,10 +1,12 @@
 //! Whole nodes, from the outside.
 
+mod expiry;
 mod history;
 mod identity;
 mod membership;
 mod recovery;
 mod repair;
+mod salvage;
 mod serving;
 mod space;
 mod support;

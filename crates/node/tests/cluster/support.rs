@@ -274,6 +274,19 @@ pub fn put_op(key: &str) -> Op {
     })
 }
 
+pub fn leased_put_op(key: &str, lease: i64) -> Op {
+    Op::Put(pb::PutRequest {
+        key: key.to_owned().into(),
+        lease,
+        ..Default::default()
+    })
+}
+
+/// With an `id` of zero, the store picks one.
+pub fn grant_op(id: i64, ttl: i64) -> Op {
+    Op::LeaseGrant(pb::LeaseGrantRequest { id, ttl })
+}
+
 pub async fn run(node: &Node, op: Op) -> Result<Revision, Status> {
     let mut applied = node.write(proposal([op])).await?;
     applied.replies.remove(0).map(|reply| reply.revision)

@@ -66,23 +66,34 @@ async fn a_backup_in_format_1_restores() {
 async fn each_kind_of_file_is_refused_in_a_newer_format() {
     for part in ["identity", "log", "checkpoints", "history"] {
         let mut cluster = with_recorded_folder();
-        mark_as_version_2(&cluster.data_dir(0).join(part));
+        mark_as_version_3(&cluster.data_dir(0).join(part));
         cluster.restart(0).unwrap();
         eventually(async || cluster.check_alive().is_err()).await;
         let log = cluster.log_tail(0);
-        assert!(log.contains("format version 2"), "{part}: {log}");
+        assert!(log.contains("format version 3"), "{part}: {log}");
     }
 }
 
+/// A build of format 1 would write the log without its names, and no build could open it again.
+#[tokio::test]
+async fn an_upgraded_folder_is_closed_to_format_1() {
+    let mut cluster = with_recorded_folder();
+    let identity = cluster.data_dir(0).join("identity");
+    let version = || fs::read(&identity).unwrap()[12];
+    assert_eq!(version(), 1);
+    cluster.start_all().await;
+    eventually(async || version() == 2).await;
+}
+
 /// Every file starts with 12 bytes that name its kind, its version, and their checksum.
-fn mark_as_version_2(path: &Path) {
+fn mark_as_version_3(path: &Path) {
     if path.is_dir() {
         let files = fs::read_dir(path)
             .unwrap()
             .map(|entry| entry.unwrap().path());
         files
             .filter(|file| !file.ends_with("synced"))
-            .for_each(|file| mark_as_version_2(&file));
+            .for_each(|file| mark_as_version_3(&file));
         return;
     }
     let file = fs::File::options()
@@ -92,7 +103,7 @@ fn mark_as_version_2(path: &Path) {
         .unwrap();
     let mut preamble = vec![0; 12];
     file.read_exact_at(&mut preamble, 0).unwrap();
-    preamble.extend(2u32.to_le_bytes());
+    preamble.extend(3u32.to_le_bytes());
     preamble.extend(xxhash_rust::xxh3::xxh3_64(&preamble).to_le_bytes());
     file.write_all_at(&preamble, 0).unwrap();
 }

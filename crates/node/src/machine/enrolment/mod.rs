@@ -95,6 +95,12 @@ impl Enrolled {
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
+
+    /// Whether a build of format 1 may have written the log last. Only the identity file keeps
+    /// such a build out, and a checkpoint can learn of the upgrade first.
+    pub(super) fn may_be_format_1(&self) -> bool {
+        !self.identity.membership.is_upgraded()
+    }
 }
 
 impl Enrolment {

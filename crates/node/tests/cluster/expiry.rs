@@ -1,0 +1,51 @@
+//! The lease clock when very many leased keys end at once.
+
+use std::time::Duration;
+
+use tidewater_consensus::{Committed, Entry};
+use tidewater_storage::Log;
+use tidewater_wire::LogIndex;
+
+use crate::support::*;
+
+/// More than the leader lets end in the log at once.
+const KEYS: usize = 33_000;
+
+/// The lease clock after each entry.
+fn clock_readings(member: &Member) -> Vec<Duration> {
+    let folder = member.disk.image().disk().folder("log").unwrap();
+    let log = Log::open(folder, member.tuning.log).unwrap();
+    let entries = (log.reader().read(LogIndex(1), log.last().index, usize::MAX)).unwrap();
+    let mut clock = Duration::ZERO;
+    let readings = entries.into_iter().map(|entry| {
+        let (index, term, data) = (entry.index, entry.term, entry.data);
+        let entry = Committed::decode(&Entry { index, term, data }).unwrap();
+        clock += entry.advance;
+        clock
+    });
+    readings.collect()
+}
+
+/// An apply that stalls may let the clock past, so it has three tries.
+#[tokio::test]
+async fn the_leader_stops_the_clock_where_a_mass_expiry_begins() {
+    let cluster = Cluster::start_members(1, |member| {
+        member.tuning.checkpoint_work = u64::MAX / 4;
+    })
+    .await;
+    let node = cluster.node(0);
+    for lease in 1..=3 {
+        let puts = (0..KEYS).map(|number| leased_put_op(&number.to_string(), lease));
+        let ops = [grant_op(lease, 2)].into_iter().chain(puts);
+        node.write(proposal(ops)).await.unwrap();
+        let end = {
+            let state = node.state();
+            (state.time_until_ended(1, Duration::MAX)).map(|left| state.lease_clock() + left)
+        };
+        eventually("the lease has ended", || node.state().key_count() == 0).await;
+        if end.is_some_and(|end| clock_readings(&cluster.members[0]).contains(&end)) {
+            return;
+        }
+    }
+    panic!("the clock ran past every expiry");
+}
