@@ -44,3 +44,23 @@ An unprotected client port on a cluster of several cannot be refused before the 
 | 5aa7a7b: no `prev_kv` for events at the compaction point, in the simulator and the hub's model | Yes. Kubernetes' `RunTestWatchFromZero` watches from exactly that point and requires an error, which etcd gives it by lacking `prev_kv`. | Yes. Both still compare every byte, and require `prev_kv` to be absent there and present later. The differential test lost an exemption. |
 | 9fc8ed4: the disk-growth test sleeps between compactions and writes twice as much | Yes. Compacted history stays for 15 s by design, so phases shorter than that could not level off. | Yes, in proportion: growth must stay under half a phase, and a node that reclaims nothing grows by a whole one. |
 | 5175b0b: the overload test judges commits by the log | **No.** It had found a real fault: a flood starved other connections' writes, which 24991a3 fixed. | It was not: the flood's own commits satisfied it, and the full-size limit went from 1 s to 3 s. The old check and limit have been restored, and every bystander's write must now succeed too. |
+
+## A second review: identity, repair and restore
+
+These parts were written side by side, so the reviewer read for what one of them assumed of another. Each test failed before its fix, except the first, whose fault was shown with the two real binaries.
+
+| What happened | Cause and fix | Regression test |
+|---|---|---|
+| **Going back to the release and forward again left a node down for good**, and `backup --from-data-dir` refused its folder too. On a lone node that was every copy of the data. | Only peers refused the old binary, and no file did. It wrote frames without the log's names, which in an upgraded cluster marks a foreign log. The identity file now has version 2 once the cluster is upgraded. So it does while the node is diverged or incomplete, since the release would erase the one and let the other vote. Before that, going back works. | `an_upgraded_folder_is_closed_to_format_1` |
+| **No new cluster paced a mass expiry.** Upgraded ones lost it with each replaced disk. | The apply thread asked whether the leader's member id was its own incarnation. Both are a `NodeId`, and the pacing had tests only inside consensus. It now asks for its role. | `the_leader_stops_the_clock_where_a_mass_expiry_begins` |
+| **A backup from a folder could silently lack every leased key.** It took a damaged identity file, and no checkpoint since the founding. | Lease ids are drawn from the lineage, and salvage replayed with lineage zero, so puts named leases that did not exist. It now takes the lineage from the log. | `leases_keep_their_ids_without_an_identity_or_a_checkpoint` |
+| A wiped member that was halfway through catching up gave a backup without a warning. | Only a blank log counted as incomplete, but a node with a founder's flags names its log before it asks anyone. | `a_wiped_member_that_could_have_founded_knows_that_it_is_incomplete` |
+
+Accepting nameless frames whenever the stamp names a member id would also have mended the first. But the release would then go on serving an upgraded folder, with entries that it cannot read.
+
+Found by reading, and left:
+
+- Member ids and incarnations share one type, so the compiler cannot catch the second fault's kind. The other uses of `Store::id` in the node were checked by hand.
+- A gap in a log is filled only by an upgraded peer. If all the others run the release, the node waits until one is upgraded, or is started under the release.
+- `/readyz` waits for a replaced member's vote, but not for its history. Replacing every disk in turn on that signal alone can turn history into "compacted". `tidewater status` waits for both.
+- `half_retention` counts revisions without `revision_before`, so after an import a quiet watch may get its notice early.
