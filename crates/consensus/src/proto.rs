@@ -282,6 +282,9 @@ pub struct Load {
     /// The newest format that the sender and all the replicas behind it know. Absent in format 1.
     #[prost(uint32, tag = "7")]
     pub format: u32,
+    /// The sender's run, whose clock starts at zero. Absent in format 1.
+    #[prost(fixed64, tag = "8")]
+    pub boot: u64,
 }
 
 /// What a node, and the replicas behind it, need of the lease clock.

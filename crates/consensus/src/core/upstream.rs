@@ -168,8 +168,15 @@ impl Core {
     }
 
     fn send_load(&mut self, peer: NodeId, load: Load) {
-        let sent_ms = self.now.as_millis() as u64;
-        self.send(peer, Body::Load(Load { sent_ms, ..load }));
+        let (sent_ms, boot) = (self.now.as_millis() as u64, self.config.boot);
+        self.send(
+            peer,
+            Body::Load(Load {
+                sent_ms,
+                boot,
+                ..load
+            }),
+        );
     }
 
     fn forward(&mut self, peer: NodeId) {

@@ -107,7 +107,10 @@ impl Loads {
     pub fn report(&mut self, now: Duration, from: NodeId, mut load: Load) {
         let last = self.below.get(&from);
         let is_recent = |last: &Report| now < last.at + self.silence;
-        if last.is_some_and(|last| is_recent(last) && load.sent_ms < last.load.sent_ms) {
+        // One from an earlier run could look the newest, and make a live node seem to fall silent.
+        let follows =
+            |last: &Report| load.boot == last.load.boot && load.sent_ms >= last.load.sent_ms;
+        if last.is_some_and(|last| is_recent(last) && !follows(last)) {
             return;
         }
         // Stray reports may be late ones, from a node now counted elsewhere. A node that has once
@@ -277,5 +280,23 @@ mod tests {
             (900, 900, slow)
         ]));
         assert!(!counts(&[(0, 0, slow), (100, 100, quick), (50, 110, slow)]));
+    }
+
+    #[test]
+    fn a_late_report_from_an_earlier_run_does_not_silence_a_node() {
+        let millis = Duration::from_millis;
+        let mut loads = Loads::new(millis(300), millis(1000));
+        let report = |boot, sent_ms| Load {
+            has_clients: true,
+            sent_ms,
+            boot,
+            ..Load::default()
+        };
+        loads.report(millis(0), NodeId(2), report(2, 0));
+        loads.report(millis(10), NodeId(2), report(1, 9000));
+        for at in [100, 200, 300] {
+            loads.report(millis(at), NodeId(2), report(2, at));
+        }
+        assert!(!loads.sum(millis(350)).lagging);
     }
 }
