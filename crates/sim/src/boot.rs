@@ -56,7 +56,7 @@ impl World {
                 self.wake_within(index, Task::Start, 200 * MS)
             }
             Err(StartError::Fatal(fatal)) => return Err(fatal),
-            Err(StartError::Config(_)) if self.machines[index].stranger => {
+            Err(StartError::Config(_)) if self.may_seem_foreign(index) => {
                 return Err(Fatal::Foreign);
             }
             Err(error) => panic!("machine {index} cannot start: {error}"),

@@ -238,6 +238,7 @@ impl World {
     /// A node may stop itself only for a reason that the nemesis has given it.
     fn die(&mut self, index: usize, task: Task, ambushed: bool, fatal: Fatal) {
         tracing::info!(%fatal, ?task, "the node stopped");
+        let may_seem_foreign = self.may_seem_foreign(index);
         let machine = &mut self.machines[index];
         let mut power_fails = false;
         machine.stops += 1;
@@ -260,7 +261,7 @@ impl World {
             Fatal::Replaced(_) if machine.id.is_some_and(|id| self.oracle.has_retired(id)) => {
                 self.count("node: stopped once replaced");
             }
-            Fatal::Foreign | Fatal::ForeignLog(_) if machine.stranger => {
+            Fatal::Foreign | Fatal::ForeignLog(_) if may_seem_foreign => {
                 self.count("node: refused another cluster's folder");
             }
             Fatal::Diverged if machine.stranger => self.count("node: stopped as diverged"),
@@ -276,6 +277,12 @@ impl World {
         }
         let down_for = self.dice.time(20 * MS..=SECOND);
         self.crash(index, power_fails, down_for);
+    }
+
+    /// Repeated damage can take all that says whose a folder is.
+    pub fn may_seem_foreign(&self, index: usize) -> bool {
+        let machine = &self.machines[index];
+        machine.stranger || (machine.damaged && self.nemesis.reckless)
     }
 
     pub fn dialler(&self, machine: usize) -> Dialler {
