@@ -183,10 +183,7 @@ fn a_folder_in_use_is_left_alone_and_an_empty_one_will_do() {
     fs::create_dir_all(folder.join("tidewater-unfinished/history")).unwrap();
     run().unwrap();
     let made = names(folder);
-    assert_eq!(
-        made,
-        ["checkpoints", "history", "identity", "log", "lost+found"]
-    );
+    assert_eq!(made, ["checkpoints", "history", "identity", "lost+found"]);
     assert!(matches!(run(), Err(Error::Folder(StartError::NotEmpty(_)))));
     assert_eq!(names(folder), made);
 }

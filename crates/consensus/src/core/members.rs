@@ -17,6 +17,8 @@ use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Ou
 #[derive(Default)]
 pub struct Members {
     pub current: Membership,
+    /// The membership before. A leader that has removed itself leads for a moment longer.
+    previous: Membership,
     /// This incarnation has lost its place, with its member or to another.
     pub removed: bool,
     /// Once removed: the voters who are known to have heard of it, and when to tell them again.
@@ -41,6 +43,11 @@ impl Members {
                 self.logged.push_back((at, membership));
             }
         }
+    }
+
+    /// What clients call this incarnation.
+    pub fn member_of(&self, incarnation: NodeId) -> Option<NodeId> {
+        (self.current.member_of(incarnation)).or_else(|| self.previous.member_of(incarnation))
     }
 
     pub fn is_outnumbered(&self) -> bool {
@@ -233,6 +240,7 @@ impl Core {
         // Each was seen against the incarnations of its time.
         self.members.occupants.clear();
         let old = std::mem::replace(&mut self.members.current, membership.clone());
+        self.members.previous = old.clone();
         let learners = membership
             .members
             .keys()

@@ -354,7 +354,7 @@ impl Core {
         Status {
             role,
             term: self.term(),
-            leader: self.leader().map(|id| members.member_of(id).unwrap_or(id)),
+            leader: self.leader().and_then(|id| self.members.member_of(id)),
             serving,
             recovering,
         }

@@ -14,7 +14,7 @@ use std::{
 use anyhow::Context;
 use nix::{
     sys::{signal::Signal, wait::WaitStatus},
-    unistd::{Pid, getpgrp, setpgid},
+    unistd::{Pid, getpgrp, setsid},
 };
 use rustix::io::{FdFlags, fcntl_setfd};
 use tidewater_cluster::die_with_parent;
@@ -68,9 +68,10 @@ async fn supervise(
         Ok(first) => first,
         Err(error) => return Ok(Outcome::CannotRun(error.into())),
     };
-    // Ctrl-Z, and a kill of the caller's group, now pass us by.
+    // Ctrl-Z, and a kill of the caller's group, now pass us by. A mere group of our own would make
+    // the caller's an orphan again when the job ends, and the kernel hangs up on those.
     let callers_group = getpgrp();
-    setpgid(Pid::from_raw(0), Pid::from_raw(0)).context("cannot leave the process group")?;
+    setsid().context("cannot leave the caller's session")?;
 
     let mut outcome = Outcome::Exited(1);
     let mut note = |id, status| match status {

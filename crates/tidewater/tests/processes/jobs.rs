@@ -156,6 +156,15 @@ async fn ctrl_c_reaches_the_job_once_and_stops_the_calling_script() {
 }
 
 #[tokio::test]
+async fn the_end_of_a_job_hangs_up_on_nobody() {
+    let cluster = TestCluster::start(1).await;
+    let script = r#"sleep 600 & kill -STOP $!; "$0" lock l -- sleep 0.3; sleep 0.3
+        kill -KILL $!; wait $!; echo $?"#;
+    let mut shell = wrapped(&cluster, &["setsid", "--wait", "sh", "-c", script, BINARY]);
+    assert_eq!(succeed(&mut shell), "137\n");
+}
+
+#[tokio::test]
 async fn a_job_reaches_the_cluster_that_the_flags_name() {
     let cluster = TestCluster::start(1).await;
     let put = r#""$0" put k v --fence "$TIDEWATER_FENCE""#;
