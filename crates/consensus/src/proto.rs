@@ -318,6 +318,9 @@ pub struct Survey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub enum Standing {
+    /// Sent in format 1 by a node that has lost its log. It must stay first: prost takes the first
+    /// variant for the default, which is left out on the wire.
+    Lost = 0,
     /// It has restarted and has not finished its own survey, so it may have been rolled back.
     Unchecked = 1,
     Sound = 2,
@@ -503,5 +506,28 @@ impl From<Change> for crate::MemberChange {
             ChangeKind::Update => Self::Update { id, peer_urls },
             ChangeKind::Promote => Self::Promote { id },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn a_standing_means_what_it_did_in_format_1() {
+        let field = |standing: Standing| {
+            let answer = Answer {
+                standing: standing.into(),
+                ..Answer::default()
+            };
+            let bytes = answer.encode_to_vec();
+            let field = bytes.windows(2).find(|field| field[0] == 5 << 3);
+            field.map(|field| field[1])
+        };
+        assert_eq!(field(Standing::Unchecked), Some(1));
+        assert_eq!(field(Standing::Sound), Some(2));
+        assert_eq!(Answer::decode(&[][..]).unwrap().standing(), Standing::Lost);
     }
 }

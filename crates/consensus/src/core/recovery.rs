@@ -192,7 +192,7 @@ impl Core {
         let is_news = went_backwards && !recovery.rolled_back;
         recovery.rolled_back |= went_backwards;
         // A node of format 1 that has lost its log keeps its id, and is no witness.
-        if Standing::try_from(answer.standing).is_ok() {
+        if answer.standing() != Standing::Lost {
             recovery.gate.record(from, answer, self.now);
         }
         if is_news {
