@@ -5,12 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,46 +21,51 @@ import (
 // connectionsPerWorker stays well below the 20,000 descriptors that a process may have.
 const connectionsPerWorker = 5000
 
-// fleet is the coordinator's view of the workers that play one plan.
+// fleet runs one share of one fleet: its worker processes, and its part of the background load.
 type fleet struct {
-	plan
-	workers []*exec.Cmd
-	readers sync.WaitGroup
+	share
+	client *clientv3.Client
+	// cut kills the workers, and stops the rest.
+	cut      context.CancelFunc
+	running  sync.WaitGroup
+	allReady chan struct{}
 
-	lateness, readiness, puts timing.Samples
-
-	mu    sync.Mutex
-	ready int
-	// registered counts the instances whose keys the cluster held at the end. A session can be
-	// lost before its client hears of it.
-	registered int
-	lost       int
-	ledAt      map[int]time.Time
-	retries    map[string]int
-	faults     map[string]int
+	mu      sync.Mutex
+	record  *record
+	unready int
 }
 
-func launch(ctx context.Context, p plan) (*fleet, error) {
+func launch(ctx context.Context, s share) (*fleet, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	taken := *nodes * *cores
-	command := []string{self, "-worker"}
-	if taken > 0 {
-		command = cluster.Pinned(taken, runtime.NumCPU()-taken, command...)
+	command := []string{self, workerCommand}
+	if s.FirstCore > 0 {
+		command = cluster.Pinned(s.FirstCore, runtime.NumCPU()-s.FirstCore, command...)
 	}
-	p.Workers = (p.Instances*len(p.Endpoints)-1)/connectionsPerWorker + 1
-	f := &fleet{plan: p, ledAt: map[int]time.Time{}, retries: map[string]int{}, faults: map[string]int{}}
-	for p.Worker = range p.Workers {
-		if err := f.startWorker(exec.CommandContext(ctx, command[0], command[1:]...), p); err != nil {
-			return nil, err
+	f := &fleet{share: s, allReady: make(chan struct{}), record: newRecord(s.plan, s.Share)}
+	f.unready = (s.Instances-s.Share)/s.Shares + 1
+	if f.client, err = s.dial(); err != nil {
+		return nil, err
+	}
+	ctx, f.cut = context.WithCancel(ctx)
+	workers := (f.unready*s.EndpointsEach-1)/connectionsPerWorker + 1
+	for worker := range workers {
+		job := job{Store: s.store, Plan: s.plan, First: s.Share - 1 + worker*s.Shares, Step: workers * s.Shares}
+		if err := f.startWorker(exec.CommandContext(ctx, command[0], command[1:]...), job); err != nil {
+			f.cut()
+			return nil, errors.Join(err, f.client.Close())
 		}
+	}
+	f.running.Go(func() { f.background(ctx) })
+	for _, endpoint := range s.Endpoints {
+		f.running.Go(func() { f.probe(ctx, endpoint) })
 	}
 	return f, nil
 }
 
-func (f *fleet) startWorker(cmd *exec.Cmd, p plan) error {
+func (f *fleet) startWorker(cmd *exec.Cmd, job job) error {
 	// An instance on a host of its own would not wait for the collection of a thousand others' garbage.
 	cmd.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS=4")
 	cmd.Stderr = os.Stderr
@@ -74,8 +77,7 @@ func (f *fleet) startWorker(cmd *exec.Cmd, p plan) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	f.workers = append(f.workers, cmd)
-	f.readers.Go(func() {
+	f.running.Go(func() {
 		for reports := json.NewDecoder(out); ; {
 			var r report
 			if reports.Decode(&r) != nil {
@@ -84,99 +86,98 @@ func (f *fleet) startWorker(cmd *exec.Cmd, p plan) error {
 			f.note(r)
 		}
 		_ = cmd.Wait() // A worker that ended early leaves instances unready or unregistered.
+		f.update(func(r *record) { r.CPU += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime() })
 	})
-	return json.NewEncoder(in).Encode(p)
+	return json.NewEncoder(in).Encode(job)
 }
 
-func (f *fleet) note(r report) {
+func (f *fleet) update(change func(*record)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch r.Kind {
-	case began:
-		f.lateness.Add(r.At.Sub(f.due(r.Instance)))
-	case ready:
-		f.ready++
-		f.readiness.Add(r.At.Sub(f.due(r.Instance)))
-	case leads:
-		if _, led := f.ledAt[f.service(r.Instance)]; led {
-			f.faults["a service had two leaders"]++
-		}
-		f.ledAt[f.service(r.Instance)] = r.At
-	case lost:
-		f.lost++
-	case retried:
-		f.retries[r.Error]++
-	case broken:
-		f.faults[r.Error]++
-	}
+	change(f.record)
 }
 
-// live keeps the background load up until the given time, and then counts the fleet's keys.
-func (f *fleet) live(ctx context.Context, client *clientv3.Client, until time.Time) error {
-	load, stop := context.WithDeadline(ctx, until)
-	defer stop()
-	f.background(load, client)
-	ctx, cancel := context.WithTimeout(ctx, putTimeout)
-	defer cancel()
-	count, err := client.Get(ctx, f.statusPrefix(), clientv3.WithPrefix(), clientv3.WithCountOnly())
+func (f *fleet) note(news report) {
+	f.update(func(r *record) {
+		r.note(news)
+		if news.Kind == ready {
+			if f.unready--; f.unready == 0 {
+				close(f.allReady)
+			}
+		}
+	})
+}
+
+// probe notes when a node first answers a linearizable read, from the fleet's start.
+func (f *fleet) probe(ctx context.Context, endpoint string) {
+	time.Sleep(time.Until(f.Start))
+	node := f.store
+	node.Endpoints = []string{endpoint}
+	client, err := node.dial()
 	if err != nil {
-		return fmt.Errorf("count the fleet's keys: %w", err)
+		f.note(report{Kind: broken, Error: err.Error()})
+		return
 	}
-	f.registered = int(count.Count)
-	return nil
+	defer client.Close()
+	if _, err := insist(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
+		return client.Get(ctx, globalKey)
+	}); err == nil {
+		f.update(func(r *record) { r.Serving[endpoint] = time.Since(f.Start) })
+	}
 }
 
-// kill cuts the fleet's power: nothing is revoked or resigned.
-func (f *fleet) kill() {
-	for _, cmd := range f.workers {
-		_ = cmd.Process.Kill() // It fails only if the process has already exited.
+// background writes data until ctx ends. The first share also writes config and the global key.
+func (f *fleet) background(ctx context.Context) {
+	write := func(period time.Duration, put func(due time.Time) (key, value string)) {
+		f.running.Go(func() {
+			timing.Every(ctx, period, func(due time.Time) {
+				key, value := put(due)
+				reply, err := within(ctx, func(ctx context.Context) (*clientv3.PutResponse, error) {
+					return f.client.Put(ctx, key, value)
+				})
+				if ctx.Err() == nil {
+					f.update(func(r *record) { r.notePut(reply, err, time.Since(due)) })
+				}
+			})
+		})
 	}
-	f.readers.Wait()
+	data, configs := newZipf(f.Instances*dataKeysPerInstance), newZipf(configKeys)
+	time.Sleep(time.Until(f.Start))
+	write(dataPutInterval*time.Duration(f.Shares)/time.Duration(f.Instances), func(time.Time) (string, string) {
+		return dataKey(scatter(data.rank(rand.Float64()), len(data))), plainValue
+	})
+	if f.Share == 1 {
+		write(configPutInterval, func(time.Time) (string, string) {
+			return configKey(configs.rank(rand.Float64())), plainValue
+		})
+		write(globalPutInterval, func(due time.Time) (string, string) {
+			return globalKey, due.Format(time.RFC3339Nano)
+		})
+	}
 }
 
-// summary is given the time at which the last of the previous fleet's sessions could expire.
-func (f *fleet) summary(expired time.Time) string {
-	var text strings.Builder
-	row := func(name, format string, values ...any) {
-		fmt.Fprintf(&text, "  %-15s %s\n", name, fmt.Sprintf(format, values...))
-	}
-	row("Ready", "%d of %d; %s", f.ready, f.Instances, &f.readiness)
-	if len(f.ledAt) == f.services() {
-		legal := slices.MaxFunc([]time.Time{expired, f.due(f.services() - 1)}, time.Time.Compare)
-		led := slices.MaxFunc(slices.Collect(maps.Values(f.ledAt)), time.Time.Compare)
-		row("Leadership lag", "%.0f ms", timing.Millis(led.Sub(legal)))
-	}
-	row("Sessions lost", "%d; %d instances registered at the end", f.lost, f.registered)
-	row("Put", "%s", &f.puts)
-	row("Generator lag", "%s", &f.lateness)
-	var used time.Duration
-	for _, cmd := range f.workers {
-		used += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-	}
-	row("Clients' CPU", "%.0f s", used.Seconds())
-	for message, count := range f.retries {
-		row("Failed calls", "%d: %s", count, message)
-	}
-	return text.String()
-}
-
-func (f *fleet) verdict() error {
-	var errs []error
-	for _, tally := range []struct {
-		count int
-		what  string
-	}{
-		{f.Instances - f.ready, "instances never got ready"},
-		{f.lost, "instances lost their session"},
-		{f.Instances - f.registered, "instances had no keys at the end"},
-		{f.services() - len(f.ledAt), "services had no leader"},
-	} {
-		if tally.count != 0 {
-			errs = append(errs, fmt.Errorf("%d %s", tally.count, tally.what))
+// end counts the fleet's keys, and cuts its power at the given time: nothing is revoked or resigned.
+func (f *fleet) end(ctx context.Context, at time.Time) {
+	time.Sleep(time.Until(at.Add(-countTime)))
+	if f.Share == 1 {
+		ctx, cancel := context.WithTimeout(ctx, countTime)
+		defer cancel()
+		count, err := insist(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
+			return f.client.Get(ctx, f.statusPrefix(), clientv3.WithPrefix(), clientv3.WithCountOnly())
+		})
+		if err != nil {
+			f.note(report{Kind: broken, Error: fmt.Sprint("count the fleet's keys: ", err)})
+		} else {
+			f.update(func(r *record) { r.Registered = int(count.Count) })
 		}
 	}
-	for message, count := range f.faults {
-		errs = append(errs, fmt.Errorf("%d times: %s", count, message))
-	}
-	return errors.Join(errs...)
+	time.Sleep(time.Until(at))
+	f.cut()
+}
+
+// result waits for a fleet that has ended to be gone, which can take longer than an outage.
+func (f *fleet) result() *record {
+	f.running.Wait()
+	_ = f.client.Close() // Its calls have been cancelled.
+	return f.record
 }

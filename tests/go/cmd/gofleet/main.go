@@ -1,143 +1,129 @@
 // Command gofleet plays a power blip with etcd's own Go client.
 //
-//	gofleet -server target/release/tidewater -instances 10000
+//	gofleet local -server target/release/tidewater -instances 10000
 //
-// Every instance is a clientv3.Client with all endpoints, a concurrency.Session and an Election.
-// One fleet starts, its processes are killed, and a second starts. The drill imitates such clients
-// in order to reach a larger scale; this shows that the real ones fare as well.
+// Every instance is a clientv3.Client on default settings, with a concurrency.Session and an
+// Election. One fleet starts, its processes are killed, and a second starts. Against a cluster that
+// is already running, the fleet can be shared among machines:
+//
+//	gofleet load -endpoints URLS                                      once
+//	gofleet play -endpoints URLS -start TIME -share 3/16 > 3.json     on each of the fleet's machines
+//	gofleet sample -pid PID -metrics URL > node.jsonl                 on each node's machine
+//	gofleet report *.json
+//
+// docs/go-fleet.md has the workloads, figures and checks.
 package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
-	"runtime"
+	"strings"
 	"time"
-
-	"tidewater/tests/internal/cluster"
 )
 
-const (
-	// launchTime lets the workers start before their first instance is due.
-	launchTime = 500 * time.Millisecond
-	// lingerTime is how long past its TTL the last instance must keep its session.
-	lingerTime = 2 * time.Second
-)
+const workerCommand = "worker"
 
-var (
-	server    = flag.String("server", os.Getenv(cluster.BinaryEnv), "the tidewater or etcd `binary` to start")
-	nodes     = flag.Int("nodes", 5, "number of voters")
-	cores     = flag.Int("cores", 3, "cores for each node, with the rest for the fleet; 0 pins nothing")
-	instances = flag.Int("instances", 10000, "size of the fleet")
-	ttl       = flag.Int("ttl", 8, "each session's TTL in `seconds`")
-	ramp      = flag.Duration("ramp", 30*time.Second, "the time over which a fleet starts")
-	seed      = flag.Uint64("seed", 1, "fixes what each instance watches")
-	isWorker  = flag.Bool("worker", false, "play the part of a fleet that standard input describes (internal)")
-)
+var commands = map[string]func(context.Context, *flag.FlagSet, []string) error{
+	"local":  localCommand,
+	"load":   loadCommand,
+	"play":   playCommand,
+	"report": reportCommand,
+	"sample": sampleCommand,
+	workerCommand: func(context.Context, *flag.FlagSet, []string) error {
+		return work(os.Stdin, os.Stdout)
+	},
+}
 
 func main() {
 	log.SetFlags(0)
-	flag.Parse()
-	if *isWorker {
-		log.Fatal(work(os.Stdin, os.Stdout))
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
+		log.Fatal("usage: gofleet local|load|play|sample|report [-help] [flags]")
 	}
-	if err := run(); err != nil {
+	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
+	if err := commands[os.Args[1]](context.Background(), flags, os.Args[2:]); err != nil {
 		log.Fatalf("FAIL\n%v", err)
 	}
-	log.Print("PASS")
 }
 
-func run() error {
-	if *server == "" || *nodes < 1 || *instances < 1 || *ttl < 1 || *ramp < 0 {
-		return errors.New("give -server, and -nodes, -instances, -ttl and -ramp above zero")
-	}
-	if *cores < 0 || *nodes**cores >= runtime.NumCPU() {
-		return fmt.Errorf("%d cores leave none for the fleet; lower -cores", runtime.NumCPU())
-	}
-	dir, err := os.MkdirTemp("", "gofleet-")
-	if err != nil {
+func loadCommand(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	var s store
+	s.define(flags)
+	keys := flags.Int("data-keys", defaultInstances*dataKeysPerInstance, "keys of 1 KiB to load")
+	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	c, err := cluster.Start(cluster.Config{
-		Command: cluster.Command(*server), Size: *nodes, Dir: dir, Direct: true, Cores: *cores,
+	return load(ctx, s, *keys)
+}
+
+func playCommand(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	var b blip
+	b.store.define(flags)
+	b.define(flags, defaultInstances)
+	flags.Func("start", "the Unix `time` at which the first fleet starts, the same for every share (default now)", unixTime(&b.Start))
+	flags.DurationVar(&b.blipAfter, "blip-after", 0, "kill the first fleet this long after the start (default once it is ready)")
+	flags.DurationVar(&b.outage, "outage", launchTime, "the time from that kill until the second fleet starts")
+	flags.BoolVar(&b.once, "once", false, "start one fleet, with no blip before it")
+	flags.Func("share", "play share `I/N` of the fleet, from 1/N to N/N (default 1/1)", func(text string) error {
+		_, err := fmt.Sscanf(text, "%d/%d", &b.Share, &b.Shares)
+		return err
 	})
-	if err != nil {
+	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	defer c.Close()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	return blip(ctx, c)
+	// What was seen before a failure is worth having.
+	records, err := b.play(ctx)
+	return errors.Join(err, json.NewEncoder(os.Stdout).Encode(records))
 }
 
-func blip(ctx context.Context, c *cluster.Cluster) error {
-	client, err := c.Client()
-	if err != nil {
+func reportCommand(_ context.Context, flags *flag.FlagSet, args []string) error {
+	allowElection := flags.Bool("allow-election", false, "the leader was made to fail during a fleet's life")
+	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	defer client.Close()
-	if err := loadConfig(ctx, client); err != nil {
-		return err
-	}
-	first, err := read(ctx, c)
-	if err != nil {
-		return err
-	}
-	session := time.Duration(*ttl) * time.Second
-	p := plan{Endpoints: c.Endpoints(), Instances: *instances, TTL: *ttl, Ramp: *ramp, Seed: *seed}
-
-	p.Name, p.Start = "old", time.Now().Add(launchTime)
-	old, err := launch(ctx, p)
-	if err != nil {
-		return err
-	}
-	oldErr := old.live(ctx, client, p.Start.Add(*ramp+lingerTime))
-	before, readErr := read(ctx, c)
-	// Some instance renewed in the last millisecond or so, and its service must wait for it.
-	expired := time.Now().Add(session)
-	old.kill()
-	log.Printf("Before the blip\n%s", old.summary(time.Time{}))
-	if err := errors.Join(oldErr, readErr, old.verdict()); err != nil {
-		return err
-	}
-
-	p.Name, p.Start = "new", time.Now().Add(launchTime)
-	fresh, err := launch(ctx, p)
-	if err != nil {
-		return err
-	}
-	freshErr := fresh.live(ctx, client, p.Start.Add(*ramp+session+lingerTime))
-	after, readErr := read(ctx, c)
-	fresh.kill()
-	log.Printf("After the blip\n%s  Nodes' CPU      %.0f s", fresh.summary(expired), (after.cpu - before.cpu).Seconds())
-	err = errors.Join(freshErr, readErr, fresh.verdict())
-	if readErr == nil && after.term != first.term {
-		return errors.Join(err, fmt.Errorf("the cluster held an election: term %d became %d", first.term, after.term))
-	}
-	return err
-}
-
-// reading is what a cluster has been through so far.
-type reading struct {
-	// term is the highest of any node.
-	term uint64
-	cpu  time.Duration
-}
-
-// read fails if a node has crashed.
-func read(ctx context.Context, c *cluster.Cluster) (reading, error) {
-	var r reading
-	for _, node := range c.Nodes() {
-		status, statusErr := node.Status(ctx)
-		cpu, cpuErr := node.CPUTime()
-		if err := errors.Join(statusErr, cpuErr); err != nil {
-			return r, errors.Join(fmt.Errorf("%s: %w", node, err), node.Crashed())
+	var records []*record
+	for _, path := range flags.Args() {
+		var share []*record
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(text, &share)
 		}
-		r = reading{term: max(r.term, status.RaftTerm), cpu: r.cpu + cpu}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		records = append(records, share...)
 	}
-	return r, nil
+	return judge(os.Stdout, records, *allowElection)
+}
+
+func (s *store) define(flags *flag.FlagSet) {
+	flags.Func("endpoints", "the nodes' client `URLs`, separated by commas", func(text string) error {
+		s.Endpoints = strings.Split(text, ",")
+		return nil
+	})
+	flags.StringVar(&s.CACert, "cacert", "", "a `file` of the authorities that sign the nodes' certificates")
+	flags.StringVar(&s.Cert, "cert", "", "the clients' certificate `file`")
+	flags.StringVar(&s.Key, "key", "", "the `file` of its private key")
+}
+
+func (b *blip) define(flags *flag.FlagSet, instances int) {
+	b.Share, b.Shares, b.outage = 1, 1, launchTime
+	flags.IntVar(&b.Instances, "instances", instances, "size of the whole fleet")
+	flags.IntVar(&b.EndpointsEach, "endpoints-each", 0, "give each client this many endpoints at random (default all)")
+	flags.IntVar(&b.TTL, "ttl", 8, "each session's TTL in `seconds`")
+	flags.DurationVar(&b.Ramp, "ramp", 30*time.Second, "the time over which a fleet starts")
+	flags.DurationVar(&b.giveUp, "give-up", time.Minute, "stop waiting for a fleet this long after its last instance was due")
+	flags.Uint64Var(&b.Seed, "seed", 1, "fixes each instance's endpoints and topics")
+}
+
+func unixTime(into *time.Time) func(string) error {
+	return func(seconds string) error {
+		since, err := time.ParseDuration(seconds + "s")
+		*into = time.Unix(0, 0).Add(since)
+		return err
+	}
 }

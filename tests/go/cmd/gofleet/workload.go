@@ -1,21 +1,16 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
 	"time"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"tidewater/tests/internal/timing"
 )
 
 const (
+	defaultInstances    = 40000
 	instancesPerService = 50
 	configKeys          = 10000
 	servicesWatched     = 8
@@ -28,7 +23,10 @@ const (
 	dataPutInterval     = 40 * time.Second / 3
 	configPutInterval   = time.Second / 20
 	globalPutInterval   = 5 * time.Second
-	putTimeout          = 10 * time.Second
+
+	// An instance gives each call callTimeout, and repeats one that fails within maxBackoff.
+	callTimeout = 5 * time.Second
+	maxBackoff  = 200 * time.Millisecond
 )
 
 var (
@@ -36,31 +34,37 @@ var (
 	plainValue  = strings.Repeat("p", 256)
 )
 
-// plan describes a fleet, and the share of it that one worker plays.
+// plan describes one fleet. It is the same on every machine.
 type plan struct {
-	Name      string
-	Endpoints []string
-	Instances int
-	TTL       int
-	Start     time.Time
-	Ramp      time.Duration
-	Seed      uint64
-	// Worker plays every Workers-th instance.
-	Worker, Workers int
+	Instances     int
+	EndpointsEach int
+	TTL           int
+	Start         time.Time
+	Ramp          time.Duration
+	Seed          uint64
+	Shares        int
+	// Blip is when the fleet before this one was killed, if there was one.
+	Blip time.Time
 }
 
-func (p plan) due(instance int) time.Time {
-	return p.Start.Add(p.Ramp * time.Duration(instance) / time.Duration(p.Instances))
+// due is counted from the fleet's start.
+func (p plan) due(instance int) time.Duration {
+	return p.Ramp * time.Duration(instance) / time.Duration(p.Instances)
 }
+
+func (p plan) session() time.Duration { return time.Duration(p.TTL) * time.Second }
 
 func (p plan) services() int { return max(1, p.Instances/instancesPerService) }
 
 func (p plan) service(instance int) int { return instance % p.services() }
 
-func (p plan) statusPrefix() string { return "/status/" + p.Name + "-" }
+// name tells the fleet's keys from those of earlier fleets.
+func (p plan) name() string { return strconv.FormatInt(p.Start.Unix(), 36) + "-" }
+
+func (p plan) statusPrefix() string { return "/status/" + p.name() }
 
 func (p plan) leasedKeys(instance int) []string {
-	id := fmt.Sprintf("%s-%d", p.Name, instance)
+	id := fmt.Sprint(p.name(), instance)
 	hosts := max(1, p.Instances*3/10)
 	return []string{
 		servicePrefix(p.service(instance)) + id,
@@ -72,6 +76,14 @@ func (p plan) leasedKeys(instance int) []string {
 func servicePrefix(service int) string { return fmt.Sprintf("/services/%d/", service) }
 
 func configKey(rank int) string { return fmt.Sprintf("/config/%d", rank) }
+
+func dataKey(number int) string { return fmt.Sprintf("/data/%08d", number) }
+
+// scatter keeps the popular data keys from being neighbours, which would flatter a cold start.
+func scatter(rank, keys int) int {
+	const prime = 2654435761
+	return rank * prime % keys
+}
 
 // zipf holds the cumulative weight of each rank. The standard library's needs a skew above 1.
 type zipf []float64
@@ -89,40 +101,4 @@ func newZipf(ranks int) zipf {
 func (z zipf) rank(uniform float64) int {
 	rank, _ := slices.BinarySearch(z, uniform*z[len(z)-1])
 	return rank
-}
-
-func loadConfig(ctx context.Context, client *clientv3.Client) error {
-	var puts []clientv3.Op
-	for rank := range configKeys {
-		puts = append(puts, clientv3.OpPut(configKey(rank), plainValue))
-	}
-	const maxTxnOps = 128
-	for batch := range slices.Chunk(puts, maxTxnOps) {
-		if _, err := client.Txn(ctx).Then(batch...).Commit(); err != nil {
-			return fmt.Errorf("load the config keys: %w", err)
-		}
-	}
-	return nil
-}
-
-// background writes data, config and the global key until ctx ends.
-func (f *fleet) background(ctx context.Context, client *clientv3.Client) {
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	write := func(period time.Duration, key func() string) {
-		writers.Go(func() {
-			timing.Every(ctx, period, func(due time.Time) {
-				call, cancel := context.WithTimeout(client.Ctx(), putTimeout)
-				defer cancel()
-				if _, err := client.Put(call, key(), plainValue); err != nil {
-					f.note(report{Kind: retried, Error: "background put: " + err.Error()})
-				}
-				f.puts.Add(time.Since(due))
-			})
-		})
-	}
-	data, configs := newZipf(f.Instances*dataKeysPerInstance), newZipf(configKeys)
-	write(dataPutInterval/time.Duration(f.Instances), func() string { return fmt.Sprint("/data/", data.rank(rand.Float64())) })
-	write(configPutInterval, func() string { return configKey(configs.rank(rand.Float64())) })
-	write(globalPutInterval, func() string { return globalKey })
 }

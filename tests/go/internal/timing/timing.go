@@ -15,6 +15,9 @@ type Samples struct {
 	values []time.Duration
 }
 
+// Of starts with the given durations.
+func Of(values ...time.Duration) *Samples { return &Samples{values: slices.Clone(values)} }
+
 // Add records one duration.
 func (s *Samples) Add(value time.Duration) {
 	s.mu.Lock()
@@ -22,15 +25,26 @@ func (s *Samples) Add(value time.Duration) {
 	s.values = append(s.values, value)
 }
 
-// String gives the median, the 99th percentile and the maximum.
-func (s *Samples) String() string {
+// Percentile returns zero if there are no samples.
+func (s *Samples) Percentile(percent int) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.values) == 0 {
-		return "no samples"
+		return 0
 	}
 	slices.Sort(s.values)
-	at := func(percent int) float64 { return Millis(s.values[(len(s.values)-1)*percent/100]) }
+	return s.values[(len(s.values)-1)*percent/100]
+}
+
+// String gives the median, the 99th percentile and the maximum.
+func (s *Samples) String() string {
+	s.mu.Lock()
+	isEmpty := len(s.values) == 0
+	s.mu.Unlock()
+	if isEmpty {
+		return "no samples"
+	}
+	at := func(percent int) float64 { return Millis(s.Percentile(percent)) }
 	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f ms", at(50), at(99), at(100))
 }
 
