@@ -9,6 +9,7 @@ use std::{
 
 use bytes::{Buf, BufMut, BytesMut};
 use parking_lot::Mutex;
+use tidewater_flow::delay::Baseline;
 use tidewater_wire::NodeId;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -20,7 +21,7 @@ use super::{
     frame::{self, Kind},
     handshake::{Lane, Stream},
     mesh::Event,
-    queueing::{Path, Queueing},
+    queueing::Queueing,
 };
 use crate::metrics::PeerMetrics;
 
@@ -124,7 +125,7 @@ impl Link {
         events: &mpsc::Sender<Event>,
         queueing: &Queueing,
     ) -> io::Result<Infallible> {
-        let (mut input, mut path) = (BytesMut::new(), Path::new(self.opened));
+        let (mut input, mut path) = (BytesMut::new(), Baseline::new(self.opened));
         loop {
             while let more @ 1.. = frame::missing(&input, frame::MAX_FRAME_BYTES)? {
                 if input.capacity() - input.len() < more.max(MIN_READ_BYTES) {

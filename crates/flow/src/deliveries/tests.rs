@@ -1,0 +1,67 @@
+use super::*;
+
+const TUNING: Tuning = Tuning::DEFAULT;
+const MS: Duration = Duration::from_millis(1);
+
+fn hold_after(
+    deliveries: &mut Deliveries<usize>,
+    ticks: u32,
+    [link, shard]: [u32; 2],
+    demand: Demand,
+) -> u128 {
+    let delays = Delays {
+        link: link * MS,
+        shard: shard * MS,
+        ..Delays::default()
+    };
+    (0..ticks).for_each(|_| deliveries.tick(TUNING.tick, delays, demand));
+    deliveries.hold().as_millis()
+}
+
+fn released(deliveries: &mut Deliveries<usize>, now: Instant) -> Vec<usize> {
+    std::iter::from_fn(|| deliveries.next(now)).collect()
+}
+
+#[test]
+fn the_hold_follows_the_queue_up_quickly_and_down_slowly() {
+    let deliveries = &mut Deliveries::new(TUNING, Instant::now());
+    assert_eq!(hold_after(deliveries, 100, [3, 3], Demand::None), 0);
+    assert_eq!(hold_after(deliveries, 1, [5000, 0], Demand::None), 20);
+    assert_eq!(hold_after(deliveries, 1, [0, 0], Demand::Starting), 160);
+    let slight = hold_after(deliveries, 10_000, [4, 0], Demand::None);
+    assert!(slight < 200, "a slight queue wound the hold up: {slight}");
+    assert_eq!(hold_after(deliveries, 200, [0, 50], Demand::Starting), 1000);
+    assert_eq!(hold_after(deliveries, 200, [0, 50], Demand::Waiting), 3000);
+    assert_eq!(hold_after(deliveries, 200, [50, 0], Demand::None), 3000);
+    assert_eq!(hold_after(deliveries, 200, [0, 0], Demand::None), 2000);
+    assert_eq!(hold_after(deliveries, 400, [0, 0], Demand::None), 0);
+}
+
+#[test]
+fn a_fleet_waits_for_the_hold_and_a_monitor_beside_it_does_not() {
+    let start = Instant::now();
+    let deliveries = &mut Deliveries::new(TUNING, start);
+    hold_after(deliveries, 1, [0, 0], Demand::Starting);
+    let (now, early) = (start + 1000 * MS, TUNING.early_deliveries as usize);
+    let fleet: Vec<_> = (0..1000).map(|i| deliveries.join(i, 20, now)).collect();
+    assert_eq!(released(deliveries, now), Vec::from_iter(0..early));
+    deliveries.join(5000, 1, now);
+    assert_eq!(released(deliveries, now), [5000]);
+    assert_eq!(deliveries.leave(fleet[999]), Some(999));
+    assert_eq!(deliveries.due(), Some(now + 1250 * MS / 1000));
+    let half = released(deliveries, now + TUNING.usual_hold / 2).len();
+    assert_eq!(half, early / 2);
+    let rest = released(deliveries, now + TUNING.usual_hold);
+    assert_eq!(rest, Vec::from_iter(early + half..999));
+    assert_eq!(deliveries.due(), None);
+}
+
+#[test]
+fn with_no_hold_all_go_at_once() {
+    let now = Instant::now();
+    let deliveries = &mut Deliveries::new(TUNING, now);
+    for i in 0..1000 {
+        deliveries.join(i, 20, now);
+    }
+    assert_eq!(released(deliveries, now).len(), 1000);
+}

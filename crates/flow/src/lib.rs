@@ -1,0 +1,38 @@
+//! What a node does when more is asked of it than it can do: who waits, where, and for how long.
+//!
+//! Nothing here does I/O or reads a clock, so the server and the simulator run the same decisions.
+//! `docs/overload.md` is the short account.
+//!
+//! Renewals, and the calls of clients that have been admitted, never wait here. All else that a
+//! shard does for its clients can be put off, and the [`Scheduler`] deals it out between those:
+//!
+//! | Work | Waits for | Set by |
+//! |---|---|---|
+//! | Events | Others to share their socket write | [`deliveries`]: the hold |
+//! | A new client | A place among those that are starting | [`starts`]: the window |
+//! | A TLS handshake | The end of a pass over the shard's other work | [`handshakes`] |
+//! | A connection that has ended | Its time in a [`Timetable`] | |
+//!
+//! Both loops read one kind of signal, the standing [`delay`] of a queue. As it rises, events give
+//! way first, and new clients only when events have no more to give:
+//!
+//! ```text
+//! standing delay    0 ........ tolerated ............. crowded .............
+//! hold              none       grows in proportion     longest
+//! window            grows      grows                   shrinks
+//! greetings         at once    at once                 late, so that other nodes get the client
+//! ```
+
+pub mod delay;
+pub mod deliveries;
+pub mod handshakes;
+mod line;
+mod scheduler;
+pub mod starts;
+mod timetable;
+mod tuning;
+
+pub use line::Ticket;
+pub use scheduler::{Gauges, Scheduler, Turn};
+pub use timetable::Timetable;
+pub use tuning::Tuning;

@@ -1,0 +1,192 @@
+//! Deals out a shard's work that can wait, a little for each pass over the work that cannot.
+//!
+//! A *pass* is the time until everything that was ready to run has run once. A renewal waits for a
+//! few passes, so the scheduler keeps them short by giving few turns in each. It assumes no cost for
+//! a turn: dear ones lengthen the pass, which is the shard's standing delay, which moves the loops.
+
+use std::time::{Duration, Instant};
+
+use crate::{
+    Timetable, Tuning,
+    delay::{Delays, StandingDelay},
+    deliveries::{Deliveries, Demand},
+    handshakes::Handshakes,
+    starts::Starts,
+};
+
+/// One shard's. `C` stands for a client's connection, and `D` for a write's worth of events.
+///
+/// The driver calls [`Scheduler::tick`] if [`Scheduler::tick_due`] has come, and then
+/// [`Scheduler::pass`]. It does so again when `pass` says, or sooner if someone joins a line.
+#[derive(Debug)]
+pub struct Scheduler<C, D> {
+    pub handshakes: Handshakes<C>,
+    pub starts: Starts<C>,
+    pub deliveries: Deliveries<D>,
+    /// How long a connection that has ended waits to be cleared away.
+    pub teardown: Timetable,
+    retries: Timetable,
+    tuning: Tuning,
+    lateness: StandingDelay,
+    ticked: Instant,
+    /// When the last turns were given, unless the scheduler has rested since.
+    pass_began: Option<Instant>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Turn<C, D> {
+    Deliver(D),
+    /// Greet it if that is still to do, and let all its calls through from now on.
+    Admit(C),
+    /// Greet it, though it is not admitted.
+    Greet(C),
+    Handshake(C),
+}
+
+/// Where the loops stand.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauges {
+    pub shard_delay: Duration,
+    pub hold: Duration,
+    /// How long the first connection in line has been owed an event.
+    pub delivery_lag: Duration,
+    pub window: usize,
+    pub starting: usize,
+    pub waiting: usize,
+    pub greeting_delay: Duration,
+    pub handshakes_waiting: usize,
+}
+
+impl<C: Clone, D> Scheduler<C, D> {
+    pub fn new(tuning: Tuning, now: Instant) -> Self {
+        Self {
+            handshakes: Handshakes::new(tuning),
+            starts: Starts::new(tuning),
+            deliveries: Deliveries::new(tuning, now),
+            teardown: Timetable::new(tuning.teardown_spacing, tuning.patience),
+            retries: Timetable::new(tuning.retry_spacing, tuning.longest_retry - tuning.patience),
+            tuning,
+            lateness: StandingDelay::default(),
+            ticked: now,
+            pass_began: None,
+        }
+    }
+
+    pub fn tick_due(&self) -> Instant {
+        self.ticked + self.tuning.tick
+    }
+
+    /// Moves the loops. `link` is the network's standing delay, and `apply_lag` how long committed
+    /// entries wait. A client `is_busy` if it has been heard since the last tick, or awaits a reply.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        link: Duration,
+        apply_lag: Duration,
+        is_busy: impl Fn(&C) -> bool,
+    ) {
+        self.lateness.observe(now - self.tick_due(), now);
+        let delays = Delays {
+            link,
+            shard: self.lateness.get(now),
+            apply: apply_lag.saturating_sub(self.tuning.tolerated_apply),
+        };
+        self.starts.tick(now, delays, is_busy);
+        let demand = match (self.starts.waiting(), self.starts.starting()) {
+            (0, 0) => Demand::None,
+            (0, _) => Demand::Starting,
+            _ => Demand::Waiting,
+        };
+        let passed = now - std::mem::replace(&mut self.ticked, now);
+        self.deliveries.tick(passed, delays, demand);
+    }
+
+    /// Adds this pass's turns to `turns`, in the order of service. Returns when to call again, or
+    /// `None` for as soon as the shard's other work has had a pass.
+    pub fn pass(&mut self, now: Instant, turns: &mut Vec<Turn<C, D>>) -> Option<Instant> {
+        use std::iter::from_fn;
+        let last_pass = self.pass_began.map_or(Duration::ZERO, |began| now - began);
+        let (before, most) = (turns.len(), self.tuning.most_turns);
+
+        let count = self.deliveries.turns(last_pass);
+        turns.extend(from_fn(|| self.deliveries.next(now).map(Turn::Deliver)).take(count));
+        turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(most));
+        turns.extend(from_fn(|| self.starts.overdue_greeting(now).map(Turn::Greet)).take(most));
+        let count = self.handshakes.turns(last_pass);
+        turns.extend(from_fn(|| self.handshakes.next(now).map(Turn::Handshake)).take(count));
+
+        self.pass_began = (turns.len() > before).then_some(now);
+        let tick = self.tick_due();
+        let rest_until = self.deliveries.due().map_or(tick, |due| due.min(tick));
+        self.pass_began.is_none().then_some(rest_until)
+    }
+
+    /// When a new client that checks health as it waits should come back, if it had better leave.
+    pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
+        let is_worth_leaving = self.starts.is_worth_leaving(now);
+        is_worth_leaving.then(|| self.tuning.patience + self.retries.book(now))
+    }
+
+    pub fn gauges(&self, now: Instant) -> Gauges {
+        let oldest = self.deliveries.oldest();
+        Gauges {
+            shard_delay: self.lateness.get(now),
+            hold: self.deliveries.hold(),
+            delivery_lag: oldest.map_or(Duration::ZERO, |oldest| oldest.age(now)),
+            window: self.starts.window(),
+            starting: self.starts.starting(),
+            waiting: self.starts.waiting(),
+            greeting_delay: self.starts.greeting_delay(),
+            handshakes_waiting: self.handshakes.waiting(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MICROS: Duration = Duration::from_micros(1);
+
+    /// A shard whose 2,000 connections are always owed events, with `requests` to do in each pass.
+    /// Returns the longest wait for a delivery, and the mean pass, over the last 10 s of 20.
+    fn fan_out(requests: Duration, delivery: Duration) -> (Duration, Duration) {
+        let start = Instant::now();
+        let mut scheduler = Scheduler::<(), Instant>::new(Tuning::DEFAULT, start);
+        for _ in 0..2000 {
+            scheduler.deliveries.join(start, 20, start);
+        }
+        let (half, mut now, mut turns) = (Duration::from_secs(10), start, Vec::new());
+        let (mut longest, mut passes) = (Duration::ZERO, 0);
+        while now < start + 2 * half {
+            if now >= scheduler.tick_due() {
+                scheduler.tick(now, Duration::ZERO, Duration::ZERO, |()| false);
+            }
+            scheduler.pass(now, &mut turns);
+            let counts = now >= start + half;
+            passes += u32::from(counts);
+            for turn in turns.drain(..) {
+                let Turn::Deliver(since) = turn else {
+                    unreachable!("no client is new")
+                };
+                longest = longest.max((now - since) * u32::from(counts));
+                now += delivery;
+                scheduler.deliveries.join(now, 20, now);
+            }
+            now += requests;
+        }
+        (longest, half / passes)
+    }
+
+    #[test]
+    fn whatever_they_cost_neither_requests_nor_deliveries_starve_the_other() {
+        for requests in [50, 2_000, 20_000] {
+            for delivery in [5, 25, 250] {
+                let (wait, pass) = fan_out(requests * MICROS, delivery * MICROS);
+                let case = format!("{requests} and {delivery} µs: {wait:?}, {pass:?}");
+                assert!(wait <= 2 * Tuning::DEFAULT.busy_hold, "{case}");
+                assert!(pass <= 2 * requests * MICROS + 10_000 * MICROS, "{case}");
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Every number that the scheduler goes by, and how they must relate.
+
+use std::time::Duration;
+
+/// The server runs [`Tuning::DEFAULT`]. The simulator varies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// How often the signals are read and the loops move.
+    pub tick: Duration,
+    /// A busy network or host delays everything by this much without being full.
+    pub tolerated: Duration,
+    /// Past this standing delay, starting more clients only makes each start slower.
+    pub crowded: Duration,
+    /// Apply works in long steps, as in an expiry, and only a wait beyond this counts as its queue.
+    pub tolerated_apply: Duration,
+
+    /// Clients that a shard may always have starting. A queue that they did not cause must not shut
+    /// them out.
+    pub least_window: usize,
+    /// Where the window rests between storms.
+    pub usual_window: usize,
+    /// A client that has asked for nothing for this long has finished starting.
+    pub quiet: Duration,
+    /// One that never stops asking gives up its place after this long.
+    pub longest_start: Duration,
+    /// A client may be bringing a session from a failed node, and cannot say so until it is greeted.
+    /// And `etcdctl` allows 2 s for connecting.
+    pub longest_greeting: Duration,
+    /// How long a client that does not wait in silence may be expected to stay.
+    pub patience: Duration,
+
+    /// The hold while clients start.
+    pub usual_hold: Duration,
+    /// The most that a shortage of CPU alone makes of it.
+    pub busy_hold: Duration,
+    /// Sessions of the usual length renew within this, and events that leave with the answer cost
+    /// no packet at all.
+    pub longest_hold: Duration,
+    /// Deliveries in each hold that need not wait for it, so that a few watchers never do.
+    pub early_deliveries: u32,
+    /// A connection with no more than this is likely a monitor or a controller, not one of a fleet.
+    pub few_watches: usize,
+
+    /// A starting client waits for a pass on each of its 27 round trips, so a pass is given few
+    /// turns of one kind while the shard keeps up.
+    pub usual_turns: usize,
+    /// And no more than this when it does not.
+    pub most_turns: usize,
+    /// Between the times given to clients that are asked to come back: about a full link's pace.
+    pub retry_spacing: Duration,
+    pub longest_retry: Duration,
+    /// Between ended connections. Clearing one away can mean a write, such as a candidate's
+    /// withdrawal, and a dead fleet's would all stand ahead of the new fleet's.
+    pub teardown_spacing: Duration,
+}
+
+impl Tuning {
+    pub const DEFAULT: Self = Self {
+        tick: Duration::from_millis(20),
+        tolerated: Duration::from_millis(3),
+        crowded: Duration::from_millis(20),
+        tolerated_apply: Duration::from_millis(250),
+        least_window: 8,
+        usual_window: 32,
+        quiet: Duration::from_millis(100),
+        longest_start: Duration::from_secs(2),
+        longest_greeting: Duration::from_millis(1500),
+        patience: Duration::from_secs(1),
+        usual_hold: Duration::from_millis(160),
+        busy_hold: Duration::from_secs(1),
+        longest_hold: Duration::from_secs(3),
+        early_deliveries: 128,
+        few_watches: 4,
+        usual_turns: 3,
+        most_turns: 64,
+        retry_spacing: Duration::from_millis(5),
+        longest_retry: Duration::from_secs(20),
+        teardown_spacing: Duration::from_micros(400),
+    }
+    .checked();
+
+    /// Panics if the values contradict each other, which for a constant is at compile time.
+    pub const fn checked(self) -> Self {
+        const fn less(a: Duration, b: Duration) -> bool {
+            a.as_nanos() < b.as_nanos()
+        }
+        assert!(
+            less(self.tolerated, self.crowded),
+            "events give way before new clients do"
+        );
+        assert!(
+            less(self.crowded, self.quiet) && less(self.tick, self.quiet),
+            "a client that waits for a crowded link must not pass for one that has finished"
+        );
+        assert!(less(self.quiet, self.longest_start));
+        assert!(
+            less(self.quiet, self.longest_greeting) && less(self.patience, self.longest_retry),
+            "a limit must leave room for the wait that it limits"
+        );
+        assert!(less(self.usual_hold, self.busy_hold) && less(self.busy_hold, self.longest_hold));
+        assert!(0 < self.least_window && self.least_window <= self.usual_window);
+        assert!(0 < self.usual_turns && self.usual_turns <= self.most_turns);
+        assert!(0 < self.early_deliveries);
+        self
+    }
+}
