@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Disk, DiskFile,
+    Disk, DiskFile, Io,
     codec::{self, CHECKSUM_BYTES, Decoder, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
 };
@@ -88,14 +88,15 @@ impl Extent {
     }
 }
 
-/// How much of the core and the disk a long write takes from clients.
+/// Whether a long write keeps to the disk's budget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Pace {
-    /// Gives way after every piece, which makes about 100 MB a second.
-    Gentle,
+    /// Waits its turn, by its thread's [`Io`] class.
     #[default]
+    Gentle,
+    /// Never waits.
     Steady,
-    /// Syncs less often, at some cost to the log's syncs. For a file that writes are waiting for.
+    /// Also syncs less often, at some cost to the log's syncs. For a file that writes are waiting for.
     Hurried,
 }
 
@@ -146,9 +147,6 @@ impl NewFile {
                     Pace::Hurried => HURRIED_STEP_BYTES,
                 };
                 self.flush(PIECE_BYTES, step)?;
-                if self.pace == Pace::Gentle {
-                    self.disk.give_way();
-                }
             }
         }
         Ok(())
@@ -182,6 +180,7 @@ impl NewFile {
         if std::mem::replace(&mut self.broken, true) {
             return Err(StorageError::earlier_failure(self.file.path()));
         }
+        let _io = (self.pace != Pace::Gentle).then(|| Io::Awaited.enter());
         self.file.write(self.written, &self.buffer[..len])?;
         self.buffer.drain(..len);
         self.written += len as u64;

@@ -1,7 +1,7 @@
 //! Everything that a node keeps on disk: the Raft [`Log`], [`Checkpoints`] of the live state, and
 //! the [`History`] of changes.
 //!
-//! All of it is synchronous, starts no threads and reads no clock. The node's threads call it on
+//! All of it is synchronous, starts no threads, and reads no clock outside `RealDisk`. The node's threads call it on
 //! a [`RealDisk`], and the simulator calls the same code on a disk in memory. Each part wants a
 //! folder of its own. `docs/storage.md` describes the files and how each kind of fault is handled.
 
@@ -14,9 +14,9 @@ mod history;
 mod log;
 
 pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
+pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Io, IoScope, Overlay, RealDisk};
 #[cfg(feature = "sim")]
-pub use disk::MemDisk;
-pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Overlay, RealDisk};
+pub use disk::{DiskSpeed, MemDisk};
 pub use error::StorageError;
 pub use files::{Pace, read_small_file, scrub_small_file, write_small_file, write_small_file_for};
 pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};

@@ -8,11 +8,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 
-use super::{Birthmark, Disk, DiskFile, FolderLock};
+use super::{Birthmark, Disk, DiskFile, DiskSpeed, FolderLock, budget::Work, slow::SlowDevice};
 use crate::{
     codec::checksum,
     error::{Result, StorageError},
@@ -44,6 +45,7 @@ struct Volume {
     fail_next_sync: bool,
     /// How many noticed copies lie between this and a new disk.
     generation: u64,
+    device: Option<SlowDevice>,
 }
 
 #[derive(Clone, Default)]
@@ -53,6 +55,8 @@ struct Inode {
     dirty_sectors: BTreeSet<usize>,
     unreadable_sectors: BTreeSet<usize>,
     open_handles: usize,
+    /// It was there at a power cut, so reads come from the device.
+    is_cold: bool,
 }
 
 /// A creation, a removal or, with both parts, a rename.
@@ -96,6 +100,12 @@ impl Volume {
             None => {}
         }
         Ok(())
+    }
+
+    fn spend(&mut self, work: Work, bytes: usize) {
+        if let Some(device) = &mut self.device {
+            device.perform(work, bytes as u64);
+        }
     }
 
     fn find(&self, path: &str) -> Result<InodeId> {
@@ -188,6 +198,7 @@ impl MemDisk {
         for inode in volume.inodes.values_mut() {
             inode.write_back(&mut survives);
             inode.visible.clone_from(&inode.durable);
+            inode.is_cold = true;
         }
         volume.steps_until_crash = None;
         volume.free_unreachable_inodes();
@@ -197,6 +208,22 @@ impl MemDisk {
     /// had died there. `None` or a power loss ends that.
     pub fn crash_after(&self, steps: Option<u64>) {
         self.volume.lock().steps_until_crash = steps;
+    }
+
+    /// Makes syncs take time, and reads of files that a power cut has left cold.
+    pub fn set_speed(&self, speed: Option<DiskSpeed>) {
+        self.volume.lock().device = speed.map(SlowDevice::new);
+    }
+
+    /// Does `work` as a thread that starts at `now`. Also returns how long it would have waited
+    /// for the budget and the device. Keep it short: its operations go ahead of any later call's.
+    pub fn timed<T>(&self, now: Duration, work: impl FnOnce() -> T) -> (T, Duration) {
+        if let Some(device) = &mut self.volume.lock().device {
+            device.now = now;
+        }
+        let result = work();
+        let ended = self.volume.lock().device.as_ref().map_or(now, |d| d.now);
+        (result, ended - now)
     }
 
     /// Makes the next sync of a file fail.
@@ -314,6 +341,7 @@ impl Disk for MemDisk {
     fn sync_folder(&self) -> Result<()> {
         let volume = &mut *self.volume.lock();
         volume.step(&self.prefix)?;
+        volume.spend(Work::Sync, 0);
         let is_own = |change: &mut NameChange| change.folder == self.prefix;
         for change in volume.unsynced_names.extract_if(.., is_own) {
             change.apply(&mut volume.durable_names);
@@ -368,6 +396,9 @@ impl DiskFile for MemFile {
 
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         let mut volume = self.volume.lock();
+        if volume.inode(self.id).is_cold {
+            volume.spend(Work::Read(len as u64), len);
+        }
         let (inode, start) = (volume.inode(self.id), offset as usize);
         let sectors = start / SECTOR_BYTES..start.saturating_add(len).div_ceil(SECTOR_BYTES);
         if inode.unreadable_sectors.range(sectors).next().is_some() {
@@ -384,6 +415,7 @@ impl DiskFile for MemFile {
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut volume = self.volume.lock();
         volume.step(&self.path)?;
+        volume.spend(Work::Write(bytes.len() as u64), 0);
         let available = volume.available_bytes();
         let inode = volume.inode(self.id);
         let (start, size) = (offset as usize, inode.visible.len());
@@ -414,6 +446,8 @@ impl DiskFile for MemFile {
     fn sync(&self) -> Result<()> {
         let mut volume = self.volume.lock();
         volume.step(&self.path)?;
+        let dirty = volume.inode(self.id).dirty_sectors.len();
+        volume.spend(Work::Sync, dirty * SECTOR_BYTES);
         let fails = std::mem::take(&mut volume.fail_next_sync);
         volume.inode(self.id).write_back(|| !fails);
         if fails {

@@ -3,17 +3,23 @@
 //! Storage assumes only this of a disk: a synced write or name stays; a rename is atomic; and
 //! after a power cut each 512-byte sector of an unsynced write is either old or new, in any mix.
 
+mod budget;
 #[cfg(feature = "sim")]
 mod memory;
 mod overlay;
 mod real;
+#[cfg(feature = "sim")]
+mod slow;
 
 use std::sync::Arc;
 
+pub use budget::{Io, IoScope};
 #[cfg(feature = "sim")]
 pub use memory::MemDisk;
 pub use overlay::Overlay;
 pub use real::RealDisk;
+#[cfg(feature = "sim")]
+pub use slow::DiskSpeed;
 
 use crate::error::Result;
 
@@ -57,8 +63,6 @@ pub trait Disk: Send + Sync {
     /// The size of the file system.
     fn capacity_bytes(&self) -> Result<u64>;
     fn birthmark(&self) -> Result<Birthmark>;
-    /// Leaves the core and the device to others for a moment.
-    fn give_way(&self) {}
 }
 
 /// An open file. It outlives its name.

@@ -6,22 +6,27 @@ use std::{
     num::NonZero,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    sync::{Arc, Once},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
+use parking_lot::Mutex;
 use rustix::{
     fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags},
     io::Errno,
 };
 
-use super::{Birthmark, Disk, DiskFile, FolderLock};
+use super::{
+    Birthmark, Disk, DiskFile, FolderLock, Io,
+    budget::{Budget, Work},
+};
 use crate::error::{Result, StorageError};
 
 /// The files hold every value and password hash, so only their owner may read them.
 const FOLDER_MODE: u32 = 0o700;
 const FILE_MODE: u32 = 0o600;
-const GIVE_WAY: Duration = Duration::from_millis(1);
+/// A read that takes less than this, and a nanosecond for each two bytes, came from the cache.
+const CACHED_READ: Duration = Duration::from_micros(40);
 /// How a read reports bad media or a failed checksum: most devices and btrfs; the block layer;
 /// ext4 and XFS; ZFS.
 const UNREADABLE: [Errno; 6] = [
@@ -41,6 +46,36 @@ pub struct RealDisk {
     folder: File,
     /// How files are opened: for reading and writing, or only for reading.
     access: OFlags,
+    pacer: Arc<Pacer>,
+}
+
+/// Keeps a folder, and all that is in it, to one [`Budget`].
+struct Pacer {
+    origin: Instant,
+    budget: Mutex<Budget>,
+}
+
+impl Pacer {
+    fn perform<T>(&self, work: Work, operation: impl FnOnce() -> T) -> T {
+        let (io, asked) = (Io::current(), self.origin.elapsed());
+        let mut began = asked;
+        if io != Io::Awaited {
+            let delay = |now| self.budget.lock().delay(io, work, asked, now);
+            while let Some(delay) = Some(delay(began)).filter(|delay| !delay.is_zero()) {
+                std::thread::sleep(delay);
+                began = self.origin.elapsed();
+            }
+        }
+        let result = operation();
+        let now = self.origin.elapsed();
+        // Paced reads always count, or a disk would never be found to be fast.
+        let is_free = matches!(work, Work::Read(len)
+            if io == Io::Awaited && now - began < CACHED_READ + Duration::from_nanos(len / 2));
+        if !is_free {
+            self.budget.lock().charge(io, work, began, now);
+        }
+        result
+    }
 }
 
 impl RealDisk {
@@ -69,7 +104,12 @@ impl RealDisk {
 
     fn open_existing(path: PathBuf, access: OFlags) -> Result<Arc<dyn Disk>> {
         let folder = at(&path, File::open(&path))?;
+        let pacer = Arc::new(Pacer {
+            origin: Instant::now(),
+            budget: Mutex::default(),
+        });
         Ok(Arc::new(Self {
+            pacer,
             path,
             folder,
             access,
@@ -85,7 +125,12 @@ impl RealDisk {
     fn open_file(&self, name: &str, flags: OFlags) -> Result<Arc<dyn DiskFile>> {
         let file = self.open_at(name, flags)?;
         let path = self.path.join(name).display().to_string();
-        Ok(Arc::new(RealFile { path, file }))
+        Ok(Arc::new(RealFile {
+            path,
+            file,
+            pacer: self.pacer.clone(),
+            stop_read_ahead: Once::new(),
+        }))
     }
 }
 
@@ -101,6 +146,7 @@ impl Disk for RealDisk {
         }
         let folder = self.open_at(name, OFlags::DIRECTORY)?;
         Ok(Arc::new(Self {
+            pacer: self.pacer.clone(),
             path,
             folder,
             access,
@@ -149,8 +195,8 @@ impl Disk for RealDisk {
     }
 
     fn sync_folder(&self) -> Result<()> {
-        self.folder
-            .sync_all()
+        self.pacer
+            .perform(Work::Sync, || self.folder.sync_all())
             .map_err(|error| StorageError::SyncFailed(self.path.display().to_string(), error))
     }
 
@@ -178,15 +224,13 @@ impl Disk for RealDisk {
     fn birthmark(&self) -> Result<Birthmark> {
         at(&self.path, birthmark(&self.folder))
     }
-
-    fn give_way(&self) {
-        std::thread::sleep(GIVE_WAY);
-    }
 }
 
 struct RealFile {
     path: String,
     file: File,
+    pacer: Arc<Pacer>,
+    stop_read_ahead: Once,
 }
 
 impl DiskFile for RealFile {
@@ -204,7 +248,13 @@ impl DiskFile for RealFile {
 
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         bytes.resize(len, 0);
-        match self.file.read_exact_at(bytes, offset) {
+        if Io::current() != Io::Awaited {
+            // The kernel would queue megabytes at a time, outside the budget.
+            let advise = || _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
+            self.stop_read_ahead.call_once(advise);
+        }
+        let read = || self.file.read_exact_at(bytes, offset);
+        match self.pacer.perform(Work::Read(len as u64), read) {
             Err(error) if Errno::from_io_error(&error).is_some_and(|e| UNREADABLE.contains(&e)) => {
                 Err(StorageError::unreadable(&self.path, offset, &error))
             }
@@ -213,7 +263,11 @@ impl DiskFile for RealFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        at(&self.path, self.file.write_all_at(bytes, offset))
+        let write = || self.file.write_all_at(bytes, offset);
+        at(
+            &self.path,
+            self.pacer.perform(Work::Write(bytes.len() as u64), write),
+        )
     }
 
     fn truncate(&self, size: u64) -> Result<()> {
@@ -221,8 +275,8 @@ impl DiskFile for RealFile {
     }
 
     fn sync(&self) -> Result<()> {
-        self.file
-            .sync_data()
+        self.pacer
+            .perform(Work::Sync, || self.file.sync_data())
             .map_err(|error| StorageError::SyncFailed(self.path.clone(), error))
     }
 

@@ -25,6 +25,7 @@ use super::{
     segment::{self, Segment, SegmentReader, Segments, Shelf},
 };
 use crate::{
+    Io,
     error::{Result, StorageError},
     files::{self, Pace},
 };
@@ -134,7 +135,7 @@ impl History {
     /// Makes every change up to `through` durable, apart from gaps. A checkpoint at that revision
     /// must not be finished sooner, since replay will not bring those changes back.
     pub fn seal_through(&self, through: Revision) -> Result<()> {
-        let mut upkeep = self.upkeep.lock();
+        let (mut upkeep, _io) = (self.upkeep.lock(), Io::Sealing.enter());
         while self.seal_next(&mut upkeep, through, Pace::Gentle)? {}
         Ok(())
     }
@@ -146,6 +147,8 @@ impl History {
     }
 
     fn maintain_files(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
+        // Merges and scrubs are short, and hold up the next seal, so they share its class.
+        let _io = Io::Sealing.enter();
         if self.unsealed_weight() >= self.options.segment_bytes {
             let pace = match upkeep.filled_at.replace(now) {
                 Some(last) if !has_passed(FLOOD_INTERVAL, last, now) => Pace::Hurried,

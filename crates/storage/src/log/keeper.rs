@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 
 use super::{LogOptions, frame::SegmentId, mark::Mark};
-use crate::{Disk, DiskFile, error::Result, files};
+use crate::{Disk, DiskFile, Io, error::Result, files};
 
 /// Spares made from zeroes. They are also what the log lives on when the disk has filled up.
 const MIN_SPARES: usize = 2;
@@ -86,11 +86,14 @@ impl LogKeeper {
             // On a slow disk the writer can fill a segment before this does. Left without a spare,
             // it would hold up every commit for the syncs that it takes to make its own.
             let is_wanted = || segments.spare_count() == 0;
+            let _io = Io::Sealing.enter();
             if let Err(error) = fill_with_zeroes(&*file, segments.options.segment_bytes, is_wanted)
             {
                 segments.disk.remove(&scratch)?;
                 return Err(error);
             }
+            // The writer may be waiting for this name.
+            let _io = Io::Awaited.enter();
             segments.add_spare(&*file, &scratch)?;
         }
         Ok(())

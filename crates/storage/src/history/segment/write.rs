@@ -31,8 +31,8 @@ pub(in crate::history) fn write_segment(
     pause: &dyn Fn() -> Pace,
 ) -> Result<Segment> {
     let keys = changes.iter().enumerate().map(|(number, change)| {
-        if (number + 1) % INDEX_SLICE == 0 && pause() == Pace::Gentle {
-            disk.give_way();
+        if (number + 1) % INDEX_SLICE == 0 {
+            pause();
         }
         change.record.key()
     });
