@@ -28,7 +28,7 @@ import (
 // judge by order and outcome, not by time.
 
 const (
-	// linkQueue is long enough for the slowest admission, ten clients a second.
+	// linkQueue is long enough for the slowest admission, some thirty clients a second.
 	linkQueue    = 120 * time.Millisecond
 	furthestHint = 20 * time.Second
 	// fullLinkHold is for how long a node with a full link may hold events back.
@@ -205,7 +205,7 @@ func overtaken(put history.Op, others []history.Op) int {
 // The record's checks add that no refused put was applied, and that no watch missed anything.
 func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 	// More watchers than the node will write to in the time for which it may hold their events.
-	const line, movers, probers, watchers = 40, 16, 8, 400
+	const line, movers, probers, watchers = 200, 32, 8, 400
 	for _, role := range []string{"member", "replica"} {
 		t.Run(role, func(t *testing.T) {
 			s := start(t, trial.Config{Voters: 3, Replicas: 1, PlainDisks: true})
@@ -263,14 +263,14 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 			held := check.LongestDelay(ops, watches)
 			t.Logf("%d of %d probers were refused, and the latest event came %v after its write's reply", refusals.Load(), probers, held)
 			require.Greater(t, held, fullLinkHold/2, "no event was held")
-			require.Less(t, held, sized(trial.Patience, fullLinkHold+maxStall()))
+			require.Less(t, held, fullLinkHold+maxStall())
 		})
 	}
 }
 
 // A health check between two calls is not one that was sent while waiting.
 func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
-	const line, clients = 40, 8
+	const line, clients = 200, 8
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
 	_, followers := s.roles()
 	node := followers[0]
@@ -299,7 +299,7 @@ func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
 
 // etcd's Go client logs in before every stream, so a session that moves starts with a login.
 func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
-	const line = 200
+	const line = 300
 	c := cluster.StartT(t, cluster.Config{Size: 3, Dir: keptDir(t), Prepare: (*cluster.Node).Confine})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()

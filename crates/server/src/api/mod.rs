@@ -20,13 +20,14 @@ use tokio::{task::spawn_local, time::sleep_until};
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
-    front::{admission, shard::Service},
+    front::{
+        admission,
+        shard::{BRIEF_CATCH_UP, Service},
+    },
 };
 
 /// How long a call waits for a node that is catching up, before its client is sent elsewhere.
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(400);
-/// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
-const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
 /// Calls wait for a node that is starting until it is this old, since not every client retries.
 const START_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -92,7 +93,7 @@ async fn serve(
 async fn admit(call: &Call) -> Result<(), Status> {
     let shard = call.shard();
     if call.method == Method::HealthCheck {
-        call.connection.note_health_check();
+        call.connection.start.note_health_check();
     }
     if is_local(call.method) {
         return Ok(());
@@ -105,14 +106,13 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if lacks_required_leader(call) {
         return Err(errors::NO_LEADER);
     }
-    let passage = &call.connection.passage;
+    let start = &call.connection.start;
     match call.method {
-        // A client with a session is not new, whatever its connection is.
-        Method::LeaseKeepAlive => passage.go_first(),
+        Method::LeaseKeepAlive => start.note_renewal(),
         // Such a client may have to log in first. Passwords have a queue of their own.
         Method::Authenticate => {}
-        _ if passage.is_passed() => {}
-        _ => Box::pin(call.connection.enter()).await?,
+        _ if start.is_admitted() => {}
+        _ => Box::pin(wait_for_admission(call)).await?,
     }
     if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {
         let settled = shard.service_becomes(|service| service != Service::NotCurrent);
@@ -124,12 +124,22 @@ async fn admit(call: &Call) -> Result<(), Status> {
     }
 }
 
+async fn wait_for_admission(call: &Call) -> Result<(), Status> {
+    let (connection, asks_for_lease) = (&call.connection, call.method == Method::LeaseGrant);
+    let turn = connection.start.turn_for_call(asks_for_lease).await;
+    turn.map_err(|come_back_in| {
+        connection.wind_down();
+        errors::refused(come_back_in)
+    })
+}
+
 /// Go's client takes "no leader" as final, so a node that is merely behind must not say it.
 fn lacks_required_leader(call: &Call) -> bool {
     call.require_leader && call.node().health().borrow().leader.is_none()
 }
 
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
+    let _in_progress = call.connection.start.count_unary_call();
     let request = inbound.only().await?;
     // A client that is not reading its replies gets no more work done.
     outbound.room().await;

@@ -30,13 +30,13 @@ use tokio::{
 
 use super::{
     admission::{CONNECTION_REPLY_BYTES, Intake},
-    gates::Passage,
     greeting, grpc,
     lane::Flow,
     listener::Arrival,
     outbox::Outbox,
     shard::{Service, Shard},
     socket::{Io, Socket},
+    start::Start,
 };
 use crate::{auth::Credentials, call::Backlogs};
 
@@ -57,8 +57,7 @@ pub(crate) struct Connection {
     pub shard: Rc<Shard>,
     pub credentials: Credentials,
     pub is_tls: bool,
-    /// Through the shard's entrance.
-    pub passage: Passage,
+    pub start: Start,
     pub intake: Intake,
     pub(super) read_in_turn: Cell<usize>,
     pub(super) writes: Flow,
@@ -69,7 +68,6 @@ pub(crate) struct Connection {
     /// Bytes of requests that have arrived and are not yet being worked on.
     pub buffered_bytes: Cell<usize>,
     pub watches: Cell<usize>,
-    pub(super) has_watched: Cell<bool>,
     pub(super) outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
@@ -101,13 +99,14 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
         seat,
     } = arrival;
     let is_tls = tls.is_some();
+    let start = Start::new(Rc::clone(&shard.scheduling));
     let opening = async {
         let stream = TcpStream::from_std(stream)?;
         let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
                 stream.readable().await?;
-                shard.gates.handshakes.pass().await;
+                start.turn_for_handshake().await;
                 if stream.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
@@ -118,23 +117,23 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
             }
             None => (Box::new(stream), credentials(&[])),
         };
-        let mut start = BytesMut::with_capacity(512);
-        while start.len() < HTTP2_START.len() {
-            if io.read_buf(&mut start).await? == 0 {
+        let mut received = BytesMut::with_capacity(512);
+        while received.len() < HTTP2_START.len() {
+            if io.read_buf(&mut received).await? == 0 {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
             }
         }
-        Ok((io, credentials, start))
+        Ok((io, credentials, received))
     };
-    let (mut io, credentials, mut start) =
+    let (mut io, credentials, mut received) =
         match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
             Ok(Ok(opened)) => opened,
             Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
             Err(_) => return tracing::debug!("a client's handshake timed out"),
         };
-    let http2 = start.starts_with(HTTP2_START);
+    let http2 = received.starts_with(HTTP2_START);
     if http2
-        && Box::pin(greeting::withhold(&shard, &mut *io, &mut start))
+        && Box::pin(greeting::withhold(&shard, &start, &mut *io, &mut received))
             .await
             .is_err()
     {
@@ -142,6 +141,7 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
     }
     let connection = Rc::new(Connection::new(
         Rc::clone(&shard),
+        start,
         credentials,
         is_tls,
         http2,
@@ -153,7 +153,7 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
         .connections
         .borrow_mut()
         .insert(Rc::clone(&connection));
-    let socket = Socket::new(io, start.freeze(), Rc::clone(&connection));
+    let socket = Socket::new(io, received.freeze(), Rc::clone(&connection));
     if http2 {
         grpc::serve(&connection, socket).await;
     } else {
@@ -164,12 +164,18 @@ pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
 }
 
 impl Connection {
-    fn new(shard: Rc<Shard>, credentials: Credentials, is_tls: bool, pingable: bool) -> Self {
+    fn new(
+        shard: Rc<Shard>,
+        start: Start,
+        credentials: Credentials,
+        is_tls: bool,
+        pingable: bool,
+    ) -> Self {
         Self {
             credentials,
             is_tls,
             intake: Intake::new(Rc::clone(&shard.usage)),
-            passage: Passage::default(),
+            start,
             read_in_turn: Cell::new(0),
             writes: Flow::default(),
             backlogs: Backlogs::default(),
@@ -178,7 +184,6 @@ impl Connection {
             open_calls: Cell::new(0),
             buffered_bytes: Cell::new(0),
             watches: Cell::new(0),
-            has_watched: Cell::new(false),
             outbox: Rc::default(),
             renewals: Cell::new(0),
             silence: Cell::new(0),
@@ -202,7 +207,13 @@ impl Connection {
         self.order.take().map_or(Poll::Pending, Poll::Ready)
     }
 
+    /// Call it before queueing a reply, so that the streams run first and share that write.
+    pub fn release_events(&self) {
+        self.outbox.release_early(&self.shard.scheduling);
+    }
+
     pub(super) fn heard(&self) {
+        self.start.note_heard();
         if self.silence.replace(0) >= PAUSE_AT {
             self.backlogs.streams.set_paused(false);
         }
@@ -211,6 +222,10 @@ impl Connection {
     /// Called every [`CHECK_EVERY`].
     pub(super) fn check(&self) {
         self.check_standing();
+        if self.pingable && self.start.is_admitted() && greeting::should_leave_rotation(&self.shard)
+        {
+            self.wind_down();
+        }
         // A connection that is not being read cannot be blamed for its silence.
         if !self.intake.is_open() {
             return self.heard();

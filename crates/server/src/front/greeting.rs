@@ -1,9 +1,9 @@
-//! Keeps gRPC clients off a node that is recovering, without silencing its health checks.
+//! Keeps gRPC clients off a node that is recovering or has no room, without silencing its health checks.
 //!
 //! gRPC's libraries call only on connections whose server has sent its HTTP/2 settings, and use
-//! their other endpoints meanwhile. So those are withheld until the node can serve. A client that
-//! sends a request without waiting for them, as probes and `tidewater status` do, has chosen this
-//! node already, and is greeted at once.
+//! their other endpoints meanwhile. So those are withheld until the node can serve, and it is the
+//! client's turn. A client that sends a request without waiting for them, as probes and
+//! `tidewater status` do, has chosen this node already, and is greeted at once.
 
 use std::io;
 
@@ -11,8 +11,9 @@ use bytes::BytesMut;
 use tokio::io::AsyncReadExt;
 
 use super::{
-    shard::{Service, Shard},
+    shard::{BRIEF_CATCH_UP, Service, Shard},
     socket::Io,
+    start::Start,
 };
 
 const PREFACE_LEN: usize = 24;
@@ -24,18 +25,30 @@ const MAX_EARLY_BYTES: usize = 4 << 10;
 /// Returns when the client should be greeted. `received` holds all that it has sent.
 pub(super) async fn withhold(
     shard: &Shard,
+    start: &Start,
     io: &mut dyn Io,
     received: &mut BytesMut,
 ) -> io::Result<()> {
-    while is_recovering(shard) && !has_request(received) {
-        tokio::select! {
-            _ = shard.service_becomes(|service| service != Service::NotCurrent) => {}
-            read = io.read_buf(received) => if read? == 0 {
+    let asked = async {
+        while !has_request(received) {
+            if io.read_buf(received).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
-            },
+            }
         }
+        Ok(())
+    };
+    let its_turn = async {
+        if is_recovering(shard) {
+            (shard.service_becomes(|service| service != Service::NotCurrent)).await;
+        }
+        start.turn_for_greeting().await;
+    };
+    tokio::select! {
+        biased;
+        asked = asked => asked,
+        () = its_turn => Ok(()),
+        _ = shard.service_becomes(|service| service == Service::Stopping) => Ok(()),
     }
-    Ok(())
 }
 
 /// A node that has served and then lost its leader still greets, as etcd does, so that any tool
@@ -43,6 +56,14 @@ pub(super) async fn withhold(
 fn is_recovering(shard: &Shard) -> bool {
     shard.service() == Service::NotCurrent
         && (shard.is_starting() || shard.node().health().borrow().leader.is_some())
+}
+
+/// Whether clients that were greeted earlier should dial again, and so be held like new ones. The
+/// leader keeps its own, so that nodes which all fall behind do not all send theirs away.
+pub(super) fn should_leave_rotation(shard: &Shard) -> bool {
+    is_recovering(shard)
+        && shard.service_age() > BRIEF_CATCH_UP
+        && shard.node().health().borrow().leader != Some(shard.node().id())
 }
 
 fn has_request(received: &[u8]) -> bool {

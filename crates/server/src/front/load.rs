@@ -8,6 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
+use tidewater_flow::Gauges;
+
 use crate::{metrics::Calls, server::Server};
 
 /// How often each shard shows that it is keeping up.
@@ -47,10 +50,8 @@ pub(crate) struct ShardLoad {
     pub watches: Figure,
     /// Watches that are owed an event from at least a second ago.
     pub lagging_watches: Figure,
-    pub waiting_connections: Figure,
+    pub flow: Mutex<Gauges>,
     pub calls_in_progress: Figure,
-    /// How long the first stream in line has been owed an event.
-    pub delivery_lag_ms: Figure,
     /// How long the last round of renewals took.
     pub renewal_delay_ms: Figure,
     pub refusals: Figure,

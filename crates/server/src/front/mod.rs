@@ -5,12 +5,9 @@
 //! cost of crossing threads is paid per batch, not per request.
 
 pub(crate) mod admission;
-mod allowance;
 mod bandwidth_probe;
-mod congestion;
 pub(crate) mod connection;
 mod fan_out;
-mod gates;
 mod greeting;
 mod grpc;
 mod lane;
@@ -20,11 +17,11 @@ mod outbox;
 mod pinning;
 mod reminders;
 pub(crate) mod rounds;
+mod scheduling;
 pub(crate) mod shard;
-mod slice;
 pub(crate) mod socket;
+mod start;
 pub(crate) mod subscription;
-mod turnstile;
 mod uptime;
 pub(crate) mod workers;
 

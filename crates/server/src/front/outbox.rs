@@ -1,147 +1,97 @@
-//! The connections whose events are being held back, oldest first.
+//! One connection's streams whose events are being held.
 //!
 //! The unit is the connection, not the stream, because a client may open a stream for each watch
 //! and one write can serve them all.
 
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
     rc::Rc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use tokio::sync::Notify;
+use tidewater_flow::Ticket;
 
-/// A proxy's connection may have thousands of streams, which must not all run in one pass.
-const STREAMS_PER_RELEASE: usize = 32;
-/// A connection with no more than this is likely a monitor or a controller, not one of a fleet.
-const FEW_WATCHES: usize = 4;
+use super::scheduling::{self, Batch, Due, Scheduling};
+
+/// A proxy's connection may have thousands of streams, which must not all run in one pass. Each so
+/// many have a place in line of their own.
+const STREAMS_PER_BATCH: usize = 32;
 
 /// What a hub keeps for each stream.
 pub(super) struct Reader {
-    pub due: Rc<Notify>,
+    pub due: Rc<Due>,
     pub outbox: Rc<Outbox>,
 }
 
-/// One connection's streams that are owed events.
 #[derive(Default)]
 pub(super) struct Outbox {
-    streams: RefCell<VecDeque<Rc<Notify>>>,
-    /// When it joined its [`Line`], unless it is empty.
-    since: Cell<Option<Instant>>,
-    has_few_watches: Cell<bool>,
+    /// The latest batch, which is in line unless it is empty.
+    batch: RefCell<Batch>,
+    ticket: Cell<Option<Ticket>>,
+    pub watches: Cell<usize>,
+}
+
+impl Reader {
+    pub fn wake(&self) {
+        self.due.notify.notify_one();
+    }
+
+    /// Wakes the stream when its connection's turn comes.
+    pub fn hold(&self, scheduling: &Scheduling, now: Instant) {
+        if self.due.is_held.replace(true) {
+            return;
+        }
+        let (outbox, mut batch) = (&self.outbox, self.outbox.batch.borrow_mut());
+        if batch.borrow().len() == STREAMS_PER_BATCH {
+            *batch = Batch::default();
+        }
+        if batch.borrow().is_empty() {
+            let deliveries = &mut scheduling.to_join().deliveries;
+            let ticket = deliveries.join(Rc::clone(&batch), outbox.watches.get(), now);
+            outbox.ticket.set(Some(ticket));
+        }
+        batch.borrow_mut().push(Rc::clone(&self.due));
+    }
 }
 
 impl Outbox {
-    pub fn note_watches(&self, count: usize) {
-        self.has_few_watches.set(count <= FEW_WATCHES);
-    }
-
-    /// Lets events go with a write that is about to be made anyway. Those held for `overdue` stay:
-    /// the shard is then short of time, and the write should not wait for them.
-    pub fn release_early(&self, overdue: Duration) {
-        if self
-            .since
-            .get()
-            .is_some_and(|since| since.elapsed() < overdue)
+    /// Lets events go with a write that is about to be made anyway.
+    pub fn release_early(&self, scheduling: &Scheduling) {
+        if let Some(ticket) = self.ticket.take()
+            && let Some(batch) = scheduling.flow().deliveries.leave(ticket)
         {
-            self.release();
-        }
-    }
-
-    fn release(&self) {
-        let mut streams = self.streams.borrow_mut();
-        let count = streams.len().min(STREAMS_PER_RELEASE);
-        streams.drain(..count).for_each(|due| due.notify_one());
-        if streams.is_empty() {
-            self.since.set(None);
-        }
-    }
-}
-
-/// A shard's connections that are owed events.
-#[derive(Default)]
-pub(super) struct Lines {
-    pub all: Line,
-    /// Those with few watches stand here too, and leave by whichever line is quicker.
-    pub express: Line,
-}
-
-impl Lines {
-    pub fn hold(&self, reader: &Reader, now: Instant) {
-        let outbox = &reader.outbox;
-        outbox
-            .streams
-            .borrow_mut()
-            .push_back(Rc::clone(&reader.due));
-        if outbox.since.get().is_none() {
-            outbox.since.set(Some(now));
-            self.all.push(now, outbox);
-            if outbox.has_few_watches.get() {
-                self.express.push(now, outbox);
-            }
-        }
-    }
-}
-
-/// A connection that was released some other way keeps its old place until that reaches the front.
-#[derive(Default)]
-pub(super) struct Line {
-    places: RefCell<VecDeque<(Instant, Rc<Outbox>)>>,
-    filled: Notify,
-}
-
-impl Line {
-    fn push(&self, since: Instant, outbox: &Rc<Outbox>) {
-        let mut places = self.places.borrow_mut();
-        if places.is_empty() {
-            self.filled.notify_one();
-        }
-        places.push_back((since, Rc::clone(outbox)));
-    }
-
-    /// Waits until [`Line::oldest`] has an answer.
-    pub async fn occupied(&self) -> Instant {
-        loop {
-            match self.oldest() {
-                Some(since) => return since,
-                None => self.filled.notified().await,
-            }
-        }
-    }
-
-    /// Since when the first connection has waited.
-    pub fn oldest(&self) -> Option<Instant> {
-        let mut line = self.places.borrow_mut();
-        while line
-            .pop_front_if(|(since, outbox)| outbox.since.get() != Some(*since))
-            .is_some()
-        {}
-        line.front().map(|&(since, _)| since)
-    }
-
-    /// Wakes the streams of the connection that [`Line::oldest`] spoke of. If it has too many for
-    /// one turn, the rest go to the back, so that it cannot keep the others waiting.
-    pub fn release_oldest(&self) {
-        let mut line = self.places.borrow_mut();
-        let Some((since, outbox)) = line.pop_front() else {
-            return;
-        };
-        outbox.release();
-        if outbox.since.get().is_some() {
-            line.push_back((since, outbox));
+            scheduling::release(&batch);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures_util::FutureExt;
+    use tidewater_flow::{Tuning, Turn, starts::Waiting};
 
     use super::*;
 
+    const HOLD: Duration = Tuning::DEFAULT.usual_hold;
+
+    /// A shard with the usual hold, and the time.
+    fn holding() -> (Scheduling, Instant) {
+        let scheduling = Scheduling::new();
+        let mut flow = scheduling.flow();
+        let now = flow.tick_due();
+        let ticket = flow.starts.ticket(now);
+        flow.starts.join(ticket, Waiting::WithCall, Rc::default());
+        flow.tick(now, Duration::ZERO, Duration::ZERO, |_| true);
+        assert_eq!(flow.gauges(now).hold, HOLD);
+        drop(flow);
+        (scheduling, now)
+    }
+
     fn readers(count: usize) -> Vec<Reader> {
         let outbox = Rc::new(Outbox::default());
+        outbox.watches.set(20 * count);
         let reader = |_| Reader {
             due: Rc::default(),
             outbox: Rc::clone(&outbox),
@@ -149,51 +99,50 @@ mod tests {
         (0..count).map(reader).collect()
     }
 
+    /// Gives all the turns that are due, and returns how many streams they woke.
+    fn serve(scheduling: &Scheduling, now: Instant) -> usize {
+        let (mut turns, mut streams) = (Vec::new(), 0);
+        while scheduling.flow().pass(now, &mut turns).is_none() {}
+        for turn in turns {
+            if let Turn::Deliver(batch) = turn {
+                assert!(batch.borrow().len() <= STREAMS_PER_BATCH);
+                streams += batch.borrow().len();
+                scheduling::release(&batch);
+            }
+        }
+        streams
+    }
+
     fn woken(readers: &[Reader]) -> usize {
-        let was_woken = |reader: &&Reader| reader.due.notified().now_or_never().is_some();
+        let was_woken = |reader: &&Reader| reader.due.notify.notified().now_or_never().is_some();
         readers.iter().filter(was_woken).count()
     }
 
     #[test]
-    fn a_connections_streams_go_together_but_a_great_many_take_turns_with_others() {
-        let (lines, now) = (Lines::default(), Instant::now());
-        let (proxy, client) = (readers(STREAMS_PER_RELEASE + 5), readers(20));
-        proxy
-            .iter()
-            .chain(&client)
-            .for_each(|reader| lines.hold(reader, now));
-        for expected in [(STREAMS_PER_RELEASE, 0), (0, 20), (5, 0)] {
-            assert_eq!(lines.all.oldest(), Some(now));
-            lines.all.release_oldest();
-            assert_eq!((woken(&proxy), woken(&client)), expected);
+    fn a_thousand_streams_wait_one_hold_though_younger_connections_are_in_line() {
+        let ((scheduling, start), proxy) = (holding(), readers(1000));
+        proxy.iter().for_each(|one| one.hold(&scheduling, start));
+        for _ in 0..1000 {
+            readers(1)[0].hold(&scheduling, start + HOLD / 2);
         }
-        assert_eq!(lines.all.oldest(), None);
+        serve(&scheduling, start + HOLD);
+        assert_eq!(woken(&proxy), 1000);
     }
 
     #[test]
-    fn a_connection_with_few_watches_need_not_wait_for_the_fleet() {
-        let (lines, now) = (Lines::default(), Instant::now());
-        let (instance, monitor) = (readers(1), readers(1));
-        for (client, watches) in [(&instance, 20), (&monitor, 1)] {
-            client[0].outbox.note_watches(watches);
-            lines.hold(&client[0], now);
-        }
-        lines.express.release_oldest();
-        assert_eq!((woken(&instance), woken(&monitor)), (0, 1));
-        lines.all.release_oldest();
-        assert_eq!((lines.all.oldest(), lines.express.oldest()), (None, None));
+    fn a_stream_is_held_once_however_many_of_its_watches_fire() {
+        let ((scheduling, start), client) = (holding(), readers(1));
+        (0..1000).for_each(|_| client[0].hold(&scheduling, start));
+        assert_eq!(serve(&scheduling, start + HOLD), 1);
     }
 
     #[test]
-    fn an_early_release_starts_the_wait_again() {
-        let (lines, now, client) = (Lines::default(), Instant::now(), readers(1));
-        lines.hold(&client[0], now);
-        client[0].outbox.release_early(Duration::ZERO);
-        assert_eq!(woken(&client), 0);
-        client[0].outbox.release_early(Duration::MAX);
-        assert_eq!(woken(&client), 1);
-        let later = now + Duration::from_secs(1);
-        lines.hold(&client[0], later);
-        assert_eq!(lines.all.oldest(), Some(later));
+    fn events_that_leave_early_give_up_their_place() {
+        let ((scheduling, start), client) = (holding(), readers(2));
+        client.iter().for_each(|one| one.hold(&scheduling, start));
+        client[0].outbox.release_early(&scheduling);
+        assert_eq!((woken(&client), serve(&scheduling, start + HOLD)), (2, 0));
+        client[0].hold(&scheduling, start + HOLD);
+        assert_eq!(serve(&scheduling, start + 2 * HOLD), 1);
     }
 }

@@ -70,8 +70,6 @@ pub(crate) struct Rounds {
     reads: Lane<(), ()>,
     /// The longest that an acknowledgement has lately taken.
     slowest: Delay,
-    /// Unlike `slowest`, a client that is slow to read cannot raise this.
-    last_renewal_round: Delay,
     /// This node has applied everything that was committed before then.
     current_at: Cell<Option<Uptime>>,
 }
@@ -113,7 +111,6 @@ impl Rounds {
             renewals: Lane::new(RENEWALS),
             reads: Lane::new(READS),
             slowest: Cell::new(None),
-            last_renewal_round: Cell::new(None),
             current_at: Cell::new(None),
         }
     }
@@ -145,12 +142,6 @@ impl Rounds {
             self.slowest.set(Some((age, Instant::now())));
         }
         age <= window.slack
-    }
-
-    /// How much longer than usual renewals have lately taken. A saturated network shows only here:
-    /// the shard itself has time to spare, and would go on filling the link that renewals need.
-    pub(super) fn congestion(&self) -> Duration {
-        recent(&self.last_renewal_round).saturating_sub(LEAST_SLACK / 2)
     }
 
     /// For a renewal that its client is probably waiting for.
@@ -263,10 +254,6 @@ async fn renewal_round(
     };
     let ttls = shard.node().write(proposal).await?.ttls;
     let delay = window.proposed.elapsed();
-    shard
-        .rounds
-        .last_renewal_round
-        .set(Some((delay, Instant::now())));
     shard.load().renewal_delay_ms.set(delay.as_millis() as u64);
     Ok(leases.into_iter().map(move |lease| {
         let value = ttls[distinct.partition_point(|&other| other < lease)];

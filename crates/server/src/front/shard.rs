@@ -21,17 +21,15 @@ use tokio::{
 
 use super::{
     admission::{self, Usage},
-    allowance::Activity,
-    congestion::Congestion,
     connection::{CHECK_EVERY, Connection},
-    fan_out::{self, Schedule},
-    gates::{self, Gates},
+    fan_out,
     listener::Arrival,
     load::{BEAT, ShardLoad},
     outbox::Reader,
     pinning::Pinning,
     reminders,
     rounds::Rounds,
+    scheduling::Scheduling,
 };
 use crate::server::Server;
 
@@ -43,6 +41,8 @@ const LIST_CACHE_BYTES: usize = 96 << 20;
 const SHED_PER_CHECK: usize = 256;
 /// Connections checked between two passes over the shard's other work.
 const CHECK_SLICE: usize = 64;
+/// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
+pub(crate) const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
 const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Shard {
@@ -53,11 +53,7 @@ pub(crate) struct Shard {
     pub lists: RefCell<ListCache>,
     pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Reader>>,
-    pub(super) schedule: Schedule,
-    pub(super) congestion: Congestion,
-    /// Since the fan-out last looked.
-    pub(super) activity: Cell<Activity>,
-    pub(super) gates: Gates,
+    pub(super) scheduling: Rc<Scheduling>,
     pub(super) connections: RefCell<Slab<Rc<Connection>>>,
     pub(super) usage: Rc<Cell<Usage>>,
     service: watch::Sender<Service>,
@@ -89,8 +85,8 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
         runtime.block_on(async {
             let shard = Rc::new(Shard::new(server, index));
             Rounds::start(&shard);
-            fan_out::start(&shard);
-            gates::start(&shard);
+            spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
+            spawn_local(Rc::clone(&shard).schedule());
             spawn_local(admission::open_door(Rc::clone(&shard), door));
             spawn_local(reminders::run(Rc::clone(&shard)));
             spawn_local(Rc::clone(&shard).beat());
@@ -111,10 +107,7 @@ impl Shard {
             lists: RefCell::new(ListCache::new(LIST_CACHE_BYTES / server.load.shards.len())),
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
-            schedule: Schedule::default(),
-            congestion: Congestion::default(),
-            activity: Cell::default(),
-            gates: Gates::default(),
+            scheduling: Rc::new(Scheduling::new()),
             connections: RefCell::default(),
             usage: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
@@ -195,16 +188,18 @@ impl Shard {
         }
     }
 
+    async fn schedule(self: Rc<Self>) {
+        self.scheduling.run(self.node()).await;
+    }
+
     async fn beat(self: Rc<Self>) {
         let mut pinning = Pinning::new(self.index, self.server.load.shards.len());
         loop {
             self.server.load.beat(self.index);
             pinning.iter_mut().for_each(Pinning::beat);
-            self.congestion.observe(self.node().network_queue());
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
-            load.waiting_connections
-                .set(self.gates.entrance.waiting() as u64);
+            *load.flow.lock() = self.scheduling.gauges();
             load.calls_in_progress.set(self.usage.get().calls as u64);
             tokio::time::sleep(BEAT).await;
         }

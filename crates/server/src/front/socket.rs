@@ -10,6 +10,7 @@ use std::{
     pin::Pin,
     rc::Rc,
     task::{Context, Poll, ready},
+    time::Instant,
 };
 
 use bytes::{Buf, Bytes};
@@ -19,7 +20,7 @@ use futures_util::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{allowance::Activity, bandwidth_probe::BandwidthProbe, connection::Connection};
+use super::{bandwidth_probe::BandwidthProbe, connection::Connection};
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
@@ -109,7 +110,10 @@ impl AsyncRead for Socket {
             let streams = Rc::clone(&self.connection.backlogs.streams);
             let leaving = async move {
                 streams.set_paused(true);
-                shard.gates.exit.pass().await;
+                let wait = shard.scheduling.flow().teardown.book(Instant::now());
+                if !wait.is_zero() && !shard.server.seats.are_crowded() {
+                    tokio::time::sleep(wait).await;
+                }
                 streams.set_paused(false);
                 outcome
             };
@@ -121,7 +125,6 @@ impl AsyncRead for Socket {
         self.connection.heard();
         let shard = &self.connection.shard;
         shard.load().bytes_received.add(read as u64);
-        shard.activity.update(Activity::with_read);
         Poll::Ready(Ok(()))
     }
 }

@@ -14,10 +14,9 @@ use tidewater_state::{Auth, Caller};
 use tidewater_storage::{HistoryError, Page};
 use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
 use tidewater_wire::{Code, Revision, Status};
-use tokio::sync::Notify;
 
 use super::{
-    allowance::Activity, connection::Connection, outbox::Reader, shard::Shard, workers::Length,
+    connection::Connection, outbox::Reader, scheduling::Due, shard::Shard, workers::Length,
 };
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
@@ -41,7 +40,7 @@ pub(crate) struct Subscription {
     checked_rules: (bool, u64),
     /// Why a watch has been ended, if its caller may no longer have it.
     withdrawal: Option<Status>,
-    due: Rc<Notify>,
+    due: Rc<Due>,
     more: bool,
     fetching: Option<LocalBoxFuture<'static, Result<Fetched, Status>>>,
     fetched: Option<Fetched>,
@@ -52,11 +51,8 @@ pub(crate) struct Subscription {
 impl Subscription {
     /// A caller who could not be identified gets each watch refused with the reason, as in etcd.
     pub fn open(connection: &Rc<Connection>, caller: Result<Caller, Status>) -> Self {
-        let due = Rc::new(Notify::new());
+        let due = Rc::default();
         let shard = &connection.shard;
-        if !connection.has_watched.replace(true) {
-            shard.activity.update(Activity::with_newcomer);
-        }
         Self {
             connection: Rc::clone(connection),
             id: shard.hub.borrow_mut().open(Reader {
@@ -153,7 +149,7 @@ impl Subscription {
         let due = async {
             match self.more {
                 true => tokio::task::yield_now().await,
-                false => self.due.notified().await,
+                false => self.due.notify.notified().await,
             }
         };
         let Some(fetching) = &mut self.fetching else {
@@ -180,7 +176,6 @@ impl Subscription {
             hub.fetched(self.id, fetched, out);
         }
         self.more = hub.fill(self.id, shard.node().history(), out);
-        shard.schedule.note_written(out.len());
         if let Some(fetch) = hub.next_fetch(self.id) {
             self.fetching = Some(Box::pin(read_history(Rc::clone(shard), fetch)));
         }
@@ -226,7 +221,8 @@ impl Subscription {
             .update(|total| total - before + count);
         self.connection
             .outbox
-            .note_watches(self.connection.watches.get());
+            .watches
+            .set(self.connection.watches.get());
     }
 
     fn shard(&self) -> &Shard {

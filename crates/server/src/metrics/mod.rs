@@ -16,6 +16,7 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
+use tidewater_flow::Gauges;
 use tidewater_node::{Node, Role};
 
 pub(crate) use self::calls::Calls;
@@ -80,6 +81,7 @@ pub(crate) fn render(server: &Server, summary: &Summary) -> String {
     let mut readings = Readings(Registry::default());
     readings.of_node(server, summary);
     readings.of_front_end(server);
+    readings.of_scheduling(server);
     readings.of_process(server.metrics.started);
     let mut text = String::new();
     for registry in [&server.metrics.registry, &readings.0] {
@@ -130,7 +132,6 @@ impl Readings {
         self.counter("etcd_network_client_grpc_sent_bytes", "Bytes sent to clients", sum(|shard| &shard.bytes_sent));
         self.counter("etcd_network_client_grpc_received_bytes", "Bytes received from clients", sum(|shard| &shard.bytes_received));
         self.gauge("tidewater_connections", "Open client connections", server.seats.taken() as u64);
-        self.gauge("tidewater_connections_waiting", "Connections that wait for admission", sum(|shard| &shard.waiting_connections));
         self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor", load.turned_away.get());
         self.gauge("tidewater_calls_in_progress", "Admitted unary calls", sum(|shard| &shard.calls_in_progress));
         self.counter("tidewater_refusals", "Calls refused with a retry hint", sum(|shard| &shard.refusals));
@@ -138,10 +139,23 @@ impl Readings {
         self.gauge("tidewater_watches", "Open watches", sum(|shard| &shard.watches));
         self.counter("tidewater_watch_events", "Events sent to watchers", sum(|shard| &shard.events_sent));
         self.gauge("tidewater_catch_up_backlog", "Long reads that wait for a thread", server.workers.backlog() as u64);
-        self.millis("tidewater_watch_lag_seconds", "How long the first stream in line has been owed an event", load.max(|shard| &shard.delivery_lag_ms));
         self.millis("tidewater_renewal_delay_seconds", "How long the latest round of renewals took", load.max(|shard| &shard.renewal_delay_ms));
         self.0.register("tidewater_network_queue_seconds", "How much longer than usual round trips to peers take", ConstGauge::new(server.node.network_queue().as_secs_f64()));
         self.millis("tidewater_front_end_lag_seconds", "How far behind the slowest client thread is", load.lag().as_millis() as u64);
+    }
+
+    fn of_scheduling(&mut self, server: &Server) {
+        let shards: Vec<Gauges> = server.load.shards.iter().map(|shard| *shard.flow.lock()).collect();
+        let sum = |count: fn(&Gauges) -> usize| shards.iter().map(count).sum::<usize>() as u64;
+        let longest = |time: fn(&Gauges) -> Duration| shards.iter().map(time).max().unwrap_or_default().as_millis() as u64;
+        self.millis("tidewater_shard_queue_seconds", "How long tasks stand in line on the slowest client thread", longest(|shard| shard.shard_delay));
+        self.millis("tidewater_event_hold_seconds", "How long events may wait to share a write", longest(|shard| shard.hold));
+        self.millis("tidewater_watch_lag_seconds", "How long the first stream in line has been owed an event", longest(|shard| shard.delivery_lag));
+        self.gauge("tidewater_start_window", "Clients that may be starting at once", sum(|shard| shard.window));
+        self.gauge("tidewater_connections_starting", "Clients that are starting", sum(|shard| shard.starting));
+        self.gauge("tidewater_connections_waiting", "Connections that wait for admission", sum(|shard| shard.waiting));
+        self.millis("tidewater_greeting_delay_seconds", "How long new clients are left to other nodes, because this one is slow", longest(|shard| shard.greeting_delay));
+        self.gauge("tidewater_handshakes_waiting", "Connections that wait for their TLS handshake", sum(|shard| shard.handshakes_waiting));
     }
 
     fn of_process(&mut self, started: SystemTime) {

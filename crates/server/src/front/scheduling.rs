@@ -1,0 +1,128 @@
+//! Runs a shard's [`Scheduler`], and wakes the tasks whose turn it is. It decides nothing.
+
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    pin::pin,
+    rc::Rc,
+    time::Instant,
+};
+
+use tidewater_flow::{Gauges, Scheduler, Tuning, Turn};
+use tidewater_node::Node;
+use tokio::{
+    sync::Notify,
+    task::yield_now,
+    time::{Duration, sleep},
+};
+
+type Flow = Scheduler<Rc<Progress>, Batch>;
+
+pub(crate) struct Scheduling {
+    flow: RefCell<Flow>,
+    changed: Notify,
+}
+
+/// How far a connection has come, as the scheduler and the connection's tasks share it.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub stage: Cell<Stage>,
+    pub changed: Notify,
+    /// Since the scheduler last looked.
+    pub was_heard: Cell<bool>,
+    pub unary_calls: Cell<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Accepted,
+    Handshaking,
+    /// It has waited for as long as a greeting may, until this time.
+    Greeted(Instant),
+    Admitted,
+    /// It is to come back after this long.
+    SentAway(Duration),
+}
+
+/// Some of one connection's streams, which are owed events and can share a write.
+pub(super) type Batch = Rc<RefCell<Vec<Rc<Due>>>>;
+
+/// Wakes one stream of watches.
+#[derive(Default)]
+pub(super) struct Due {
+    pub notify: Notify,
+    /// It is in a [`Batch`].
+    pub is_held: Cell<bool>,
+}
+
+impl Progress {
+    pub fn reach(&self, stage: Stage) {
+        self.stage.set(stage);
+        self.changed.notify_waiters();
+    }
+
+    fn is_busy(&self) -> bool {
+        self.was_heard.take() || self.unary_calls.get() > 0
+    }
+}
+
+pub(super) fn release(batch: &Batch) {
+    for due in batch.borrow_mut().drain(..) {
+        due.is_held.set(false);
+        due.notify.notify_one();
+    }
+}
+
+impl Scheduling {
+    pub fn new() -> Self {
+        Self {
+            flow: RefCell::new(Flow::new(Tuning::DEFAULT, Instant::now())),
+            changed: Notify::new(),
+        }
+    }
+
+    pub(super) fn flow(&self) -> RefMut<'_, Flow> {
+        self.flow.borrow_mut()
+    }
+
+    /// As [`Scheduling::flow`], for a caller who puts someone in line.
+    pub(super) fn to_join(&self) -> RefMut<'_, Flow> {
+        self.changed.notify_one();
+        self.flow()
+    }
+
+    pub(super) fn gauges(&self) -> Gauges {
+        self.flow().gauges(Instant::now())
+    }
+
+    pub(super) async fn run(&self, node: &Node) {
+        let (mut turns, mut rest) = (Vec::new(), pin!(sleep(Duration::ZERO)));
+        loop {
+            let now = Instant::now();
+            if now >= self.flow().tick_due() {
+                let (link, apply_lag) = (node.network_queue(), node.apply_lag());
+                self.flow()
+                    .tick(now, link, apply_lag, |client| client.is_busy());
+            }
+            let rest_until = self.flow().pass(now, &mut turns);
+            for turn in turns.drain(..) {
+                match turn {
+                    Turn::Deliver(batch) => release(&batch),
+                    Turn::Admit(client) => client.reach(Stage::Admitted),
+                    Turn::Greet(client) => client.reach(Stage::Greeted(now)),
+                    Turn::Handshake(client) => client.reach(Stage::Handshaking),
+                }
+            }
+            let Some(until) = rest_until else {
+                yield_now().await;
+                continue;
+            };
+            rest.as_mut().reset(until.into());
+            tokio::select! {
+                biased;
+                () = self.changed.notified() => {}
+                () = &mut rest => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! One connection's way to being admitted. [`tidewater_flow::starts`] has the rules.
+
+use std::{
+    cell::{Cell, OnceCell},
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use tidewater_flow::{
+    Ticket, Tuning,
+    starts::{self, Waiting},
+};
+
+use super::scheduling::{Progress, Scheduling, Stage};
+use crate::counted::Counted;
+
+pub(crate) struct Start {
+    scheduling: Rc<Scheduling>,
+    progress: Rc<Progress>,
+    ticket: OnceCell<Ticket>,
+    /// The tasks that wait for admission. The connection is in line while there are any.
+    waiters: Cell<usize>,
+    has_begun: Cell<bool>,
+}
+
+/// Runs when a wait ends or is cancelled.
+struct OnDrop<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
+
+impl Start {
+    pub(super) fn new(scheduling: Rc<Scheduling>) -> Self {
+        Self {
+            scheduling,
+            progress: Rc::default(),
+            ticket: OnceCell::new(),
+            waiters: Cell::new(0),
+            has_begun: Cell::new(false),
+        }
+    }
+
+    pub(super) async fn turn_for_handshake(&self) {
+        let client = Rc::clone(&self.progress);
+        let ticket = (self.scheduling.to_join().handshakes).join(client, Instant::now());
+        let _leave = OnDrop(|| self.scheduling.flow().handshakes.leave(ticket));
+        self.progress.changed.notified().await;
+    }
+
+    pub(super) async fn turn_for_greeting(&self) {
+        let _place = self.stand_in_line(Waiting::ForGreeting);
+        self.progress.changed.notified().await;
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.progress.stage.get() == Stage::Admitted
+    }
+
+    /// Waits until the connection is admitted, or is told how long to stay away.
+    pub async fn turn_for_call(&self, asks_for_lease: bool) -> Result<(), Duration> {
+        if let Stage::Greeted(at) = self.progress.stage.get()
+            && starts::shows_a_start_elsewhere(&Tuning::DEFAULT, at.elapsed(), asks_for_lease)
+        {
+            self.has_begun.set(true);
+        }
+        let mut place = None;
+        loop {
+            match self.progress.stage.get() {
+                Stage::Admitted => return Ok(()),
+                Stage::SentAway(wait) => return Err(wait),
+                _ => place.get_or_insert_with(|| self.stand_in_line(self.line_for_calls())),
+            };
+            self.progress.changed.notified().await;
+        }
+    }
+
+    /// A client with a session is not new, whatever its connection is. It resumes its watches and
+    /// its renewals together and either may arrive first, so calls that already wait move up too.
+    pub fn note_renewal(&self) {
+        self.has_begun.set(true);
+        if self.is_in_line() {
+            self.join(Waiting::Begun);
+        }
+    }
+
+    pub fn note_health_check(&self) {
+        if !self.is_in_line() || self.has_begun.get() {
+            return;
+        }
+        let retry_after = self.scheduling.flow().retry_after(Instant::now());
+        if let Some(wait) = retry_after {
+            self.leave();
+            self.progress.reach(Stage::SentAway(wait));
+        }
+    }
+
+    pub(super) fn note_heard(&self) {
+        self.progress.was_heard.set(true);
+    }
+
+    /// A client that waits for a reply has not gone quiet.
+    pub fn count_unary_call(&self) -> Counted<'_> {
+        Counted::among(&self.progress.unary_calls)
+    }
+
+    fn is_in_line(&self) -> bool {
+        let stage = self.progress.stage.get();
+        self.waiters.get() > 0 && !matches!(stage, Stage::Admitted | Stage::SentAway(_))
+    }
+
+    fn line_for_calls(&self) -> Waiting {
+        match self.has_begun.get() {
+            true => Waiting::Begun,
+            false => Waiting::WithCall,
+        }
+    }
+
+    fn stand_in_line(&self, waiting: Waiting) -> impl Drop {
+        self.join(waiting);
+        self.waiters.update(|count| count + 1);
+        OnDrop(|| {
+            self.waiters.update(|count| count - 1);
+            if self.waiters.get() == 0 {
+                self.leave();
+            }
+        })
+    }
+
+    fn join(&self, waiting: Waiting) {
+        let starts = &mut self.scheduling.to_join().starts;
+        let ticket = *self.ticket.get_or_init(|| starts.ticket(Instant::now()));
+        starts.join(ticket, waiting, Rc::clone(&self.progress));
+    }
+
+    fn leave(&self) {
+        if let Some(&ticket) = self.ticket.get() {
+            self.scheduling.flow().starts.leave(ticket);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tidewater_flow::Turn;
+
+    use super::*;
+
+    /// Which of `starts` one pass admits, in order.
+    fn admitted(starts: &[Start]) -> Vec<usize> {
+        let mut turns = Vec::new();
+        starts[0].scheduling.flow().pass(Instant::now(), &mut turns);
+        let position = |turn| match turn {
+            Turn::Admit(client) => starts.iter().position(|s| Rc::ptr_eq(&s.progress, &client)),
+            _ => None,
+        };
+        turns.into_iter().filter_map(position).collect()
+    }
+
+    fn starts<const N: usize>() -> [Start; N] {
+        let scheduling = Rc::new(Scheduling::new());
+        [(); N].map(|()| Start::new(Rc::clone(&scheduling)))
+    }
+
+    fn call(start: &Start) -> impl Future<Output = Result<(), Duration>> + Unpin {
+        let mut call = Box::pin(start.turn_for_call(false));
+        assert_eq!((&mut call).now_or_never(), None);
+        call
+    }
+
+    #[test]
+    fn a_client_that_renews_goes_first_whichever_of_its_calls_came_first() {
+        let starts = starts::<3>();
+        starts[2].note_renewal();
+        let _calls = starts.each_ref().map(call);
+        starts[1].note_renewal();
+        assert_eq!(admitted(&starts), [1, 2, 0]);
+    }
+
+    #[test]
+    fn a_client_is_in_line_until_its_last_call_is_cancelled_and_comes_back_to_its_place() {
+        let starts = starts::<4>();
+        let [repeated, first_of_two, cancelled, _last] = starts.each_ref().map(call);
+        let _second_of_two = call(&starts[1]);
+        drop((repeated, first_of_two, cancelled));
+        let _repeated = call(&starts[0]);
+        assert_eq!(admitted(&starts), [0, 1, 3]);
+    }
+
+    #[test]
+    fn every_call_of_a_client_that_is_sent_away_gets_the_one_time() {
+        let ([start], wait) = (starts(), Duration::from_secs(3));
+        let calls = [call(&start), call(&start)];
+        start.progress.reach(Stage::SentAway(wait));
+        assert_eq!(calls.map(FutureExt::now_or_never), [Some(Err(wait)); 2]);
+    }
+}

@@ -1,0 +1,162 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/load"
+	"tidewater/tests/internal/trial"
+)
+
+// callDeadline is what applications usually give a call.
+const callDeadline = 5 * time.Second
+
+// register makes enough calls to land on every endpoint twice, each with the usual deadline.
+func register(ctx context.Context, client *clientv3.Client, key string, leased bool) error {
+	call := func(send func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, callDeadline)
+		defer cancel()
+		return send(ctx)
+	}
+	var options []clientv3.OpOption
+	var err error
+	if leased {
+		err = call(func(ctx context.Context) error {
+			grant, err := client.Grant(ctx, 60)
+			if err == nil {
+				options = append(options, clientv3.WithLease(grant.ID))
+			}
+			return err
+		})
+	}
+	for i := 0; i < 2*len(client.Endpoints()) && err == nil; i++ {
+		err = call(func(ctx context.Context) error {
+			_, err := client.Put(ctx, key, "", options...)
+			return err
+		})
+	}
+	return err
+}
+
+// etcd's Go client spreads its calls over every node, so one node's line must not hold it up: not
+// as it starts, and not later, when that node has had to greet it.
+func TestLongLineAtOneNodeHoldsUpNoInstance(t *testing.T) {
+	const line, instances = 300, 8
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	_, followers := s.roles()
+	slow := followers[0]
+	s.narrow(slow)
+	fillLink(t, s.Cluster, slow)
+	endLine := s.keepLine(slow, line)
+	s.must(each(instances, instances, func(i int) error {
+		client, err := cluster.Dial(cluster.Endpoints(s.Voters)...)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		leased := i%2 == 0
+		if err := register(s.ctx, client, bulkKey(i), leased); err != nil {
+			return fmt.Errorf("as it started: %w", err)
+		}
+		time.Sleep(3 * time.Second)
+		return register(s.ctx, client, bulkKey(i), false)
+	}))
+	s.Heal()
+	endLine()
+}
+
+// Distance is not load. A node that took it for a full link would need a minute for these.
+func TestSlowCommitsAdmitAFleet(t *testing.T) {
+	const instances = 400
+	c := cluster.StartT(t, cluster.Config{Size: 3, Dir: keptDir(t), Prepare: (*cluster.Node).Confine})
+	ctx, cancel := context.WithTimeout(t.Context(), trial.Patience)
+	defer cancel()
+	c.Delay(65*time.Millisecond, c.Nodes()...)
+	cluster.Kill(c.Nodes()...)
+	require.NoError(t, c.StartAll())
+	require.NoError(t, c.WaitReady(ctx))
+	leader, err := c.Leader(ctx)
+	require.NoError(t, err)
+	node := cluster.Except(c.Nodes(), leader)[0]
+	tenant, err := node.Client()
+	require.NoError(t, err)
+	defer tenant.Close()
+	grant, err := tenant.Grant(ctx, 60)
+	require.NoError(t, err)
+	go func() {
+		for ctx.Err() == nil {
+			_, _ = tenant.KeepAliveOnce(ctx, grant.ID) // Only the time that renewals take matters.
+		}
+	}()
+
+	ramp := time.Now()
+	require.NoError(t, each(instances, instances, func(i int) error {
+		load.Sleep(ctx, time.Until(ramp.Add(time.Duration(i)*10*time.Millisecond)))
+		client, err := node.Client()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return register(ctx, client, bulkKey(i), true)
+	}))
+}
+
+// P8: far more instances start at once than a node has time for. It judges by proportions, so the
+// machine's speed does not matter. A node that let all in together would finish all at the end, and
+// keep a running client waiting for a good part of the storm.
+func TestStormIsServedAFewAtATime(t *testing.T) {
+	const instances, lists, services, perService = 1000, 20, 20, 50
+	s := start(t, trial.Config{Direct: true, Voters: 1, PlainDisks: true})
+	node := s.Voters[0]
+	s.narrow(node)
+	s.fill(s.Voters, services*perService, services*perService, 200)
+	s.session(s.On(node), sessionTTL)
+	running := s.On(node).Etcd
+	relieve := s.crowd(node)
+	defer relieve()
+
+	began, ended := time.Now(), make(chan struct{})
+	var longestCall time.Duration
+	var bystander sync.WaitGroup
+	bystander.Go(func() {
+		for {
+			sent := time.Now()
+			_, _ = running.Get(s.ctx, bulkKey(0)) // The storm's own calls show a failure.
+			longestCall = max(longestCall, time.Since(sent))
+			select {
+			case <-ended:
+				return
+			case <-time.After(pause):
+			}
+		}
+	})
+	ready := make([]time.Duration, instances)
+	err := each(instances, instances, func(i int) error {
+		client, err := node.Client()
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { client.Close() })
+		defer func() { ready[i] = time.Since(began) }()
+		return each(lists, lists, func(service int) error {
+			first := service % services * perService
+			_, err := client.Get(s.ctx, bulkKey(first), clientv3.WithRange(bulkKey(first+perService)))
+			return err
+		})
+	})
+	close(ended)
+	bystander.Wait()
+	s.must(err)
+	slices.Sort(ready)
+	storm := ready[instances-1]
+	t.Logf("a quarter were ready after %v, and all after %v; a running client waited up to %v", ready[instances/4], storm, longestCall)
+	require.Less(t, longestCall, storm/4, "a running client waited behind new ones")
+}
