@@ -25,12 +25,13 @@ impl World {
 
         tracing::info!(holder, "the others go back");
         self.crash_all(SECOND);
+        self.taking_data(|world| world.mark_strangers(|index| index != holder));
         let abandoned = replace(&mut self.oracle, before);
         for (index, image) in images.into_iter().enumerate().filter(|(i, _)| *i != holder) {
             self.machines[index].volumes = image;
         }
-        let machine = &mut self.machines[holder];
-        (machine.stranger, machine.departed) = (true, true);
+        self.mark_strangers(|index| index == holder);
+        self.machines[holder].departed = true;
         self.write_a_history(&others);
 
         self.machines[holder].departed = false;
@@ -41,10 +42,15 @@ impl World {
         });
         self.write_and_settle(&others);
 
+        // The check of the copies, which follows, is then of the holder's.
         self.crash_all(SECOND);
         self.oracle = abandoned;
-        for machine in &mut self.machines {
-            machine.stranger = !machine.stranger;
+        self.mark_strangers(|index| index != holder);
+    }
+
+    fn mark_strangers(&mut self, is_stranger: impl Fn(usize) -> bool) {
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            machine.stranger = is_stranger(index);
         }
     }
 

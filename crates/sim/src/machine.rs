@@ -279,10 +279,12 @@ impl World {
         self.crash(index, power_fails, down_for);
     }
 
-    /// Repeated damage can take all that says whose a folder is.
+    /// Repeated damage can take all that says whose a folder is. And a restored cluster that lost
+    /// folders before its founding may have one voter, whose URL a stranger can take.
     pub fn may_seem_foreign(&self, index: usize) -> bool {
         let machine = &self.machines[index];
-        machine.stranger || (machine.damaged && self.nemesis.reckless)
+        let is_frail = machine.damaged || self.settings.layout.restored > 0;
+        machine.stranger || (is_frail && self.nemesis.reckless)
     }
 
     pub fn dialler(&self, machine: usize) -> Dialler {

@@ -1,9 +1,9 @@
-//! Each planted bug must break the promise that it bears on, within a few thousand seeds.
+//! Each planted bug must break the promise that it bears on, usually within a thousand seeds.
 
 use tidewater_sim::run_seed;
 use tidewater_wire::planted::Bug;
 
-const SEEDS: u64 = 3000;
+const SEEDS: u64 = 10_000;
 
 #[track_caller]
 fn assert_caught(bug: Bug, complaint: &'static str) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_wire::LogIndex;
 
 use super::Fault;
-use super::limits::believes_it_is_alone;
+use super::limits::saved_identity;
 use crate::machine::Loss;
 use crate::volumes::Part;
 use crate::world::World;
@@ -23,11 +23,15 @@ impl World {
         };
         let mut victims: Vec<_> = self.members().map(|(index, _)| index).collect();
         victims.retain(|index| is_plain(self, *index));
-        let has_peers = self.oracle.membership.voters().count() > 1
-            && !self
-                .members()
-                .any(|(_, machine)| believes_it_is_alone(machine));
-        if !(reckless || (has_peers && self.is_at_full_strength())) {
+        let membership = &self.oracle.membership;
+        let is_informed = |(_, machine)| {
+            saved_identity(machine)
+                .is_some_and(|saved| saved.membership.version == membership.version)
+        };
+        let is_ready = membership.voters().count() > 1
+            && self.is_at_full_strength()
+            && self.members().all(is_informed);
+        if !reckless && !is_ready {
             return false;
         }
         self.dice.shuffle(&mut victims);

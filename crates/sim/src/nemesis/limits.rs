@@ -45,7 +45,9 @@ impl World {
             (true, Loss::Known) => true,
             (true, Loss::Stale) => fits(Loss::Stale),
             (true, Loss::Hidden) => false,
-            (false, _) => fits(Loss::Known) && !believes_it_is_alone(machine),
+            (false, _) => {
+                fits(Loss::Known) && !saved_identity(machine).is_some_and(|saved| saved.is_alone())
+            }
         };
         within_limits && !machine.retired && machine.aside.is_none() && machine.twin.is_none()
     }
@@ -79,8 +81,8 @@ impl World {
     }
 }
 
-/// A voter that was alone saves that it has peers a moment later. Until then it would ask none.
-pub(super) fn believes_it_is_alone(machine: &Machine) -> bool {
-    let disks = machine.volumes.disks().expect("it only names folders");
-    matches!(Identity::load(&disks.data), Ok(Some(identity)) if identity.is_alone())
+/// A node saves a change of membership a moment after it commits. If it is stopped before, it
+/// starts by asking the former members, or nobody.
+pub(super) fn saved_identity(machine: &Machine) -> Option<Identity> {
+    Identity::load(&machine.volumes.disks().ok()?.data).ok()?
 }

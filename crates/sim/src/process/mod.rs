@@ -266,6 +266,10 @@ impl World {
             machine,
             Input::Applied(store.applied(), store.state().needs_ticks()),
         );
+        // The real thread looks this often all the time, which would only slow the simulator.
+        if store.history.is_backlogged() {
+            self.wake_within(machine, Task::History, 20 * MS);
+        }
         if !self.process(machine).apply_jobs.is_empty() {
             self.wake_within(
                 machine,
