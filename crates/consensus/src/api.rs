@@ -190,8 +190,6 @@ pub struct ApplyTime {
     pub busy: Duration,
     /// The part of `busy` that went on ending leases.
     pub expiring: Duration,
-    /// How long the last of them had waited for the thread.
-    pub waited: Duration,
     /// How far past them the leader may move the clock, if very many leases are about to end.
     pub runway: Option<Duration>,
 }

@@ -273,9 +273,8 @@ pub struct Load {
     /// The sender itself answers no clients, and so takes no renewals.
     #[prost(bool, tag = "4")]
     pub not_serving: bool,
-    /// Absent from a node of an earlier release.
-    #[prost(message, optional, tag = "5")]
-    pub census: Option<Census>,
+    #[prost(message, required, tag = "5")]
+    pub census: Census,
     /// By the sender's clock, which orders its reports.
     #[prost(uint64, tag = "6")]
     pub sent_ms: u64,
@@ -300,7 +299,7 @@ pub struct Census {
     /// How many with clients have lately fallen silent.
     #[prost(uint32, tag = "3")]
     pub silent: u32,
-    /// How many with clients name no stretch: they are of an earlier release, or have just moved.
+    /// How many with clients name no stretch: they have only just begun to report here.
     #[prost(uint32, tag = "4")]
     pub abstaining: u32,
 }

@@ -25,6 +25,7 @@
 
 pub mod delay;
 pub mod deliveries;
+pub mod freshness;
 pub mod handshakes;
 mod line;
 mod scheduler;

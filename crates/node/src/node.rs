@@ -221,7 +221,7 @@ impl Node {
         *report = Some((worst.max(lag), any_clients || has_clients));
     }
 
-    /// How long committed entries last waited to be applied.
+    /// How long the oldest committed entry that is not yet applied has waited.
     pub fn apply_lag(&self) -> Duration {
         Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))
     }

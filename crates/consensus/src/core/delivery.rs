@@ -1,5 +1,6 @@
 //! Handing committed entries to the state machine, and skipping ahead by snapshot.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
@@ -19,6 +20,8 @@ pub struct Delivery {
     /// The commit index at start. Changes of membership up to it are known only once delivered.
     replay_through: LogIndex,
     unapplied: Window,
+    /// Where each unapplied group of entries, or snapshot, ends, and when it was delivered.
+    delivered_at: VecDeque<(LogIndex, Duration)>,
     next_snapshot_request: Duration,
     snapshot_requests: usize,
 }
@@ -32,6 +35,7 @@ impl Delivery {
             needs_ticks: true,
             replay_through,
             unapplied: Window::default(),
+            delivered_at: VecDeque::new(),
             next_snapshot_request: Duration::ZERO,
             snapshot_requests: 0,
         }
@@ -48,6 +52,13 @@ impl Core {
         self.delivery.applied = through;
         self.delivery.needs_ticks = needs_ticks;
         self.delivery.unapplied.release(through);
+        (self.delivery.delivered_at).retain(|(last, _)| *last > through);
+    }
+
+    /// How long the oldest entry or snapshot that is not yet applied has waited.
+    pub fn apply_lag(&self) -> Duration {
+        let oldest = self.delivery.delivered_at.front();
+        oldest.map_or(Duration::ZERO, |(_, at)| self.now - *at)
     }
 
     /// A pulled checkpoint is durable. If this returns true, install it after everything output so
@@ -77,6 +88,7 @@ impl Core {
         self.reigns.rebase(reigns, position);
         self.raft.raft_log.commit_to(position.index.0);
         self.delivery.delivered = position.index;
+        (self.delivery.delivered_at).push_back((position.index, self.now));
         self.delivery.next_snapshot_request = self.now;
         self.adopt_members(membership);
         while let Some((seq, fate)) = self.upstream.pending.pop_tagged() {
@@ -151,6 +163,7 @@ impl Core {
             }
             let bytes = entries.iter().map(|entry| weight(&entry.data)).sum();
             self.delivery.unapplied.push(self.delivery.delivered, bytes);
+            (self.delivery.delivered_at).push_back((self.delivery.delivered, self.now));
             self.out.push(Output::Apply(group));
         }
     }

@@ -84,8 +84,9 @@ impl Core {
             .is_some_and(|at| self.now < at + self.config.election_timeout * CURRENT_TIMEOUTS)
     }
 
-    /// How long apply has kept this node's clients waiting. Zero once they have been sent elsewhere.
-    pub(super) fn apply_lag(&self) -> Duration {
+    /// How long a confirmed read has waited for its entries to come and be applied. Zero once this
+    /// node's clients have been sent elsewhere.
+    pub(super) fn read_lag(&self) -> Duration {
         let oldest = self.reads.unapplied_probes.front();
         oldest
             .filter(|_| self.is_current())

@@ -13,7 +13,7 @@ use tidewater_wire::{NodeId, Term};
 use super::Core;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer};
-use crate::proto::{Body, Census, Content, Forward, Load, Run};
+use crate::proto::{Body, Content, Forward, Load, Run};
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
 /// Ends a batch's travels if replicas have chosen each other as sources.
@@ -115,11 +115,7 @@ impl Core {
         if let Some(former) = former.filter(|_| moved && self.source.is_some()) {
             self.loads.note_moved(now);
             // Or the former source would take the silence for a death, and hold the lease clock.
-            let farewell = Load {
-                census: Some(Census::default()),
-                ..Load::default()
-            };
-            self.send_load(former, farewell);
+            self.send_load(former, Load::default());
         }
         if moved
             || self
@@ -130,7 +126,8 @@ impl Core {
             self.upstream.pending.send_again();
         }
         // A renewal is acknowledged only once it is applied, and many clients send no other before.
-        let lag = self.upstream.pending.lag(now).max(self.apply_lag());
+        let lag = self.upstream.pending.lag(now).max(self.read_lag());
+        self.loads.note_apply_lag(self.apply_lag());
         self.loads.report_own(now, lag, false);
         self.loads.note_serving(now, self.is_current());
         let Some(peer) = peer else {

@@ -33,7 +33,6 @@ const WORK_MEMORY: Duration = Duration::from_millis(250);
 pub struct ApplyMeter {
     expiring: Average,
     other_work: Average,
-    waited: Duration,
     reported_at: Duration,
 }
 
@@ -48,13 +47,12 @@ impl ApplyMeter {
         self.other_work.add(other_work, passed, WORK_MEMORY);
         self.expiring
             .add(time.expiring, time.advance, EXPIRY_MEMORY);
-        self.waited = time.waited;
     }
 
     /// The seconds that this node needs for each second of the lease clock.
-    pub fn need(&self) -> f64 {
+    pub fn need(&self, lag: Duration) -> f64 {
         let share = LEAST_SHARE.max(FULL_USE - self.other_work.0);
-        let doublings = self.waited.div_duration_f64(CATCH_UP).min(MOST_DOUBLINGS);
+        let doublings = lag.div_duration_f64(CATCH_UP).min(MOST_DOUBLINGS);
         self.expiring.0 / share * doublings.exp2()
     }
 }
@@ -81,11 +79,10 @@ mod tests {
                 advance: Duration::from_millis(50),
                 busy: expiring,
                 expiring,
-                waited: Duration::from_millis(waited_millis),
                 runway: None,
             };
             meter.record(time.advance, time);
-            meter.need()
+            meter.need(Duration::from_millis(waited_millis))
         };
         assert_eq!(need(50_000, 750), 8.0 * need(50_000, 0));
         assert!(need(500, 60_000) < 1.0);

@@ -51,6 +51,7 @@ pub struct Loads {
     /// Until then, the source that this replica has left may still be counting it.
     counted_elsewhere_until: Duration,
     apply: ApplyMeter,
+    apply_lag: Duration,
     below: BTreeMap<NodeId, Report>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
@@ -90,6 +91,10 @@ impl Loads {
         self.apply.record(now, time);
     }
 
+    pub fn note_apply_lag(&mut self, lag: Duration) {
+        self.apply_lag = lag;
+    }
+
     pub fn note_serving(&mut self, now: Duration, serving: bool) {
         self.serving = serving;
         if serving {
@@ -120,7 +125,7 @@ impl Loads {
             .filter(|last| is_recent(last) || is_steady(last.since, last.at))
             .map_or(now, |last| last.since);
         if !is_steady(since, now) {
-            load.census.iter_mut().for_each(Census::abstain);
+            load.census.abstain();
         }
         let at = now;
         self.below.insert(from, Report { load, at, since });
@@ -151,21 +156,21 @@ impl Loads {
             if now < *at + self.silence + self.grace {
                 sum.has_clients |= load.has_clients;
                 sum.lagging |= is_missed || load.lagging && now < *at + self.silence;
-                census.add(load, is_missed);
+                census.add(&load.census, is_missed);
             }
         }
         sum.lagging |= census.silent > 1;
         if now < self.counted_elsewhere_until {
             census.abstain();
         }
-        sum.census = Some(census);
+        sum.census = census;
         sum
     }
 
     /// On the leader: what to do about it all.
     pub fn hold(&mut self, now: Duration) -> Hold {
         let sum = self.sum(now);
-        let census = sum.census.unwrap_or_default();
+        let census = &sum.census;
         let most = census.what_most_need();
         // Clients or none, a leader that falls far enough behind stops logging.
         let slowest = census.slowest().max(self.own_stretch(now));
@@ -183,9 +188,9 @@ impl Loads {
         if !self.serving {
             Stretch::STOPPED
         } else if now < self.far_behind_until {
-            Stretch::of(self.apply.need().max(1.0) * LAGGING_STRETCH)
+            Stretch::of(self.apply.need(self.apply_lag).max(1.0) * LAGGING_STRETCH)
         } else {
-            Stretch::of(self.apply.need())
+            Stretch::of(self.apply.need(self.apply_lag))
         }
     }
 }
@@ -201,14 +206,7 @@ impl Census {
         self.abstaining = counts.fold(self.abstaining, u32::saturating_add);
     }
 
-    fn add(&mut self, load: &Load, is_missed: bool) {
-        // A node of an earlier release cannot say how many lag, so it holds only within the budget.
-        let Some(census) = &load.census else {
-            return match load.has_clients {
-                true => self.abstaining = self.abstaining.saturating_add(1),
-                false => self.idle = self.idle.saturating_add(1),
-            };
-        };
+    fn add(&mut self, census: &Self, is_missed: bool) {
         self.idle = self.idle.saturating_add(census.idle);
         self.abstaining = self.abstaining.saturating_add(census.abstaining);
         self.silent = self.silent.saturating_add(census.silent);
@@ -259,7 +257,7 @@ mod tests {
             let mut census = Census::default();
             census.count(stretch, 1);
             let load = Load {
-                census: Some(census),
+                census,
                 sent_ms,
                 ..Load::default()
             };

@@ -63,11 +63,11 @@ impl Replica {
             self.applied += 1;
             let own = |batch: &tidewater_consensus::Batch| batch.origin == node.core.origin();
             self.renewing &= !entry.batches.iter().any(own);
+            self.queue.pop_front();
             let time = ApplyTime {
                 advance: entry.advance,
                 busy: work,
                 expiring: work,
-                waited: (now - self.queue.pop_front().unwrap()).saturating_sub(work),
                 runway: None,
             };
             node.core.report_apply(time, now);

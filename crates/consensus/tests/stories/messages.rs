@@ -41,23 +41,3 @@ fn no_truncation_or_changed_byte_of_real_traffic_upsets_the_decoder() {
     }
     assert!(refused > 0);
 }
-
-/// As an earlier release encodes it: `has_clients` and `lagging`, and no counts.
-#[test]
-fn load_reports_of_an_earlier_release_hold_the_lease_clock_within_the_budget() {
-    let mut cluster = Cluster::with_two_tiers(0);
-    cluster.within(SECOND, |cluster| !cluster.in_flight.is_empty());
-    let version_and_lineage = &cluster.in_flight[0].2[..9];
-    let report = [version_and_lineage, &[12 << 3 | 2, 4, 1 << 3, 1, 2 << 3, 1]].concat();
-    let pull = [version_and_lineage, &[10 << 3 | 2, 0]].concat();
-    let before = cluster.lease_clock(1);
-    for _ in 0..200 {
-        for id in REPLICA..REPLICA + 8 {
-            let messages = [&pull, &report].map(|bytes| (id, 2, Bytes::from(bytes.clone())));
-            cluster.in_flight.extend(messages);
-        }
-        cluster.run(100 * MS);
-    }
-    let lost = 20 * SECOND - (cluster.lease_clock(1) - before);
-    assert!((6 * SECOND..6500 * MS).contains(&lost), "{lost:?}");
-}

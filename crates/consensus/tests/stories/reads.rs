@@ -46,3 +46,15 @@ fn any_two_followers_may_fall_silent_without_holding_up_a_read() {
         }
     }
 }
+
+#[test]
+fn apply_lag_rises_while_apply_is_stuck_and_is_gone_once_it_has_caught_up() {
+    let mut cluster = Cluster::new(3);
+    cluster.node(2).apply_stalled = true;
+    cluster.write(1, "a");
+    cluster.run(10 * SECOND);
+    assert!(cluster.core(2).apply_lag().abs_diff(10 * SECOND) < 10 * MS);
+    cluster.node(2).apply_stalled = false;
+    cluster.node(2).report_applied();
+    assert!(cluster.core(2).apply_lag().is_zero());
+}

@@ -20,7 +20,7 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 const ANSWER_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum Job {
-    Entries(Vec<Committed>, Instant),
+    Entries(Vec<Committed>),
     /// The sender is dropped when it is done.
     Install(Position, oneshot::Sender<()>),
 }
@@ -47,13 +47,10 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
     };
     for job in jobs {
         match job {
-            Job::Entries(entries, queued) => {
+            Job::Entries(entries) => {
                 let (mut announced, mut used) = (Instant::now(), cpu_time());
                 while shared.store.history.is_backlogged() && shared.pause(BACKLOG_PAUSE) {}
                 let started = Instant::now();
-                shared
-                    .apply_lag_micros
-                    .store((started - queued).as_micros() as u64, Relaxed);
                 let mut entries = entries.into_iter().peekable();
                 while let Some(entry) = entries.next() {
                     let time = &mut announcer.time;
@@ -62,7 +59,7 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
                     let now = Instant::now();
                     if now - announced > ANSWER_INTERVAL || entries.peek().is_none() {
                         let used_before = std::mem::replace(&mut used, cpu_time());
-                        (time.busy, time.waited) = (used - used_before, announced - queued);
+                        time.busy = used - used_before;
                         announcer.announce();
                         announced = now;
                     }

@@ -233,6 +233,8 @@ impl Driver {
         self.shared
             .committed
             .store(self.core.committed().0, Relaxed);
+        let apply_lag = self.core.apply_lag().as_micros() as u64;
+        self.shared.apply_lag_micros.store(apply_lag, Relaxed);
 
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
@@ -266,9 +268,7 @@ impl Driver {
                 });
             }
             Output::Write(write) => hand_over(&queues.log, log::Job::Write(write)),
-            Output::Apply(entries) => {
-                hand_over(&queues.apply, apply::Job::Entries(entries, Instant::now()))
-            }
+            Output::Apply(entries) => hand_over(&queues.apply, apply::Job::Entries(entries)),
             Output::ReadReady { through, index } => {
                 let ready = shared.waiters.lock().confirm(through, index);
                 ready.into_iter().for_each(|answer| reply(answer, Ok(())));

@@ -1,18 +1,11 @@
 //! A shard's three lanes to the node: writes, renewals and read confirmations.
 //!
 //! Renewals have a lane of their own, so that no queue of writes delays them.
-//!
-//! A client counts its lease's TTL from when the acknowledgement arrives, but the store starts
-//! counting when the renewal is logged. Each round therefore asks for some slack on top of the TTL,
-//! and its acknowledgements may be written only until that slack has run out.
 
-use std::{
-    cell::Cell,
-    rc::Rc,
-    time::{Duration, Instant},
-};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use tidewater_state::{Command, Proposal, Reply};
+use tidewater_flow::freshness::{AckDeadline, Currency, Slack};
+use tidewater_state::{Command, Op, Proposal, Reply};
 use tidewater_wire::{LeaseId, Status, errors};
 use tokio::{sync::oneshot, task::spawn_local};
 
@@ -20,7 +13,7 @@ use super::{
     connection::Connection,
     lane::{Flow, Lane, LaneLimits},
     shard::Shard,
-    uptime::Uptime,
+    uptime::uptime,
 };
 
 const WRITES: LaneLimits = LaneLimits {
@@ -53,51 +46,22 @@ const RENEWALS: LaneLimits = LaneLimits {
     ..WRITES
 };
 
-/// Every lease lasts this much longer than its TTL, which is what a dead holder's successor waits.
-const LEAST_SLACK: Duration = Duration::from_millis(150);
-const MOST_SLACK: Duration = Duration::from_secs(5);
-/// How long a slow round is remembered.
-const SLOWNESS_MEMORY: Duration = Duration::from_millis(500);
-/// A slower one is remembered for as long as it took, since the next may take that long to tell.
-const LONGEST_MEMORY: Duration = Duration::from_secs(2);
-
-/// A node counts as current for this long after it proposed a write that it has since applied.
-const CURRENT_FOR: Duration = Duration::from_millis(50);
-
 pub(crate) struct Rounds {
     writes: Lane<(Command, Option<LateReply>), Fresh<Reply>>,
     renewals: Lane<LeaseId, Fresh<i64>>,
     reads: Lane<(), ()>,
-    /// The longest that an acknowledgement has lately taken.
-    slowest: Delay,
-    /// This node has applied everything that was committed before then.
-    current_at: Cell<Option<Uptime>>,
+    slack: RefCell<Slack>,
+    currency: RefCell<Currency>,
 }
 
 /// Gets the reply to a write that timed out, if this node applies it after all.
 pub(crate) type LateReply = oneshot::Sender<Reply>;
 
-/// A delay, and when it was seen.
-type Delay = Cell<Option<(Duration, Instant)>>;
-
-fn recent(delay: &Delay) -> Duration {
-    let recent = delay
-        .get()
-        .filter(|&(delay, at)| at.elapsed() < SLOWNESS_MEMORY.max(delay.min(LONGEST_MEMORY)));
-    recent.map_or(Duration::ZERO, |(delay, _)| delay)
-}
-
 /// An outcome, with the time for which a lease that it granted or renewed may be acknowledged.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Fresh<T> {
     pub value: T,
-    pub window: Window,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Window {
-    proposed: Uptime,
-    slack: Duration,
+    pub window: AckDeadline,
 }
 
 impl Rounds {
@@ -110,15 +74,15 @@ impl Rounds {
             }),
             renewals: Lane::new(RENEWALS),
             reads: Lane::new(READS),
-            slowest: Cell::new(None),
-            current_at: Cell::new(None),
+            slack: RefCell::default(),
+            currency: RefCell::default(),
         }
     }
 
     pub(super) fn start(shard: &Rc<Shard>) {
         let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(shard));
         spawn_local(async move {
-            let round = |commands| write_round(&for_writes, commands);
+            let round = |commands| write_round(Rc::clone(&for_writes), commands);
             for_writes.rounds.writes.run(round).await;
         });
         spawn_local(async move {
@@ -135,13 +99,9 @@ impl Rounds {
     }
 
     /// Whether an acknowledgement from `window` may still be written. If not, the lease must be
-    /// renewed again, and that round will ask for enough slack.
-    pub fn is_fresh(&self, window: Window) -> bool {
-        let age = window.proposed.elapsed();
-        if age > window.slack / 2 && age > recent(&self.slowest) {
-            self.slowest.set(Some((age, Instant::now())));
-        }
-        age <= window.slack
+    /// renewed again.
+    pub fn is_fresh(&self, window: AckDeadline) -> bool {
+        window.is_fresh(uptime())
     }
 
     /// For a renewal that its client is probably waiting for.
@@ -151,17 +111,20 @@ impl Rounds {
 
     /// Whether a write has just shown that this node is not behind.
     pub fn is_current(&self) -> bool {
-        self.current_at
-            .get()
-            .is_some_and(|at| at.elapsed() < CURRENT_FOR)
+        self.currency.borrow().is_current(uptime())
     }
 
-    fn open_window(&self) -> Window {
-        Window {
-            proposed: Uptime::now(),
-            slack: (2 * recent(&self.slowest)).clamp(LEAST_SLACK, MOST_SLACK),
-        }
+    fn begin_round(&self) -> AckDeadline {
+        self.slack.borrow().begin_round(uptime())
     }
+}
+
+/// Times a round of leases, once the handlers that its answers wake have run.
+fn end_round(shard: Rc<Shard>, round: AckDeadline) {
+    spawn_local(async move {
+        tokio::task::yield_now().await;
+        shard.rounds.slack.borrow_mut().end_round(round, uptime());
+    });
 }
 
 impl Connection {
@@ -182,9 +145,7 @@ impl Connection {
             .writes
             .submit(&self.writes, (command, late), bytes)
             .await?;
-        rounds
-            .current_at
-            .update(|at| at.max(Some(reply.window.proposed)));
+        rounds.currency.borrow_mut().note_applied(reply.window);
         Ok(reply)
     }
 }
@@ -206,12 +167,13 @@ impl Shard {
 }
 
 fn write_round(
-    shard: &Shard,
+    shard: Rc<Shard>,
     writes: Vec<(Command, Option<LateReply>)>,
 ) -> impl Future<Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>>
 + use<> {
-    let window = shard.rounds.open_window();
-    let (commands, late): (_, Vec<_>) = writes.into_iter().unzip();
+    let window = shard.rounds.begin_round();
+    let (commands, late): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+    let grants = (commands.iter()).any(|command| matches!(command.op, Op::LeaseGrant(_)));
     let proposal = Proposal {
         slack: window.slack,
         commands,
@@ -234,6 +196,9 @@ fn write_round(
                 return Err(errors::TIMED_OUT);
             }
         };
+        if grants {
+            end_round(shard, window);
+        }
         Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
     }
 }
@@ -246,15 +211,16 @@ async fn renewal_round(
     let mut distinct = leases.clone();
     distinct.sort_unstable();
     distinct.dedup();
-    let window = shard.rounds.open_window();
+    let window = shard.rounds.begin_round();
     let proposal = Proposal {
         renewals: distinct.clone(),
         slack: window.slack,
         ..Proposal::default()
     };
     let ttls = shard.node().write(proposal).await?.ttls;
-    let delay = window.proposed.elapsed();
+    let delay = uptime() - window.proposed;
     shard.load().renewal_delay_ms.set(delay.as_millis() as u64);
+    end_round(shard, window);
     Ok(leases.into_iter().map(move |lease| {
         let value = ttls[distinct.partition_point(|&other| other < lease)];
         Ok(Fresh { value, window })

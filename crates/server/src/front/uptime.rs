@@ -7,17 +7,8 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A moment, as the time since the machine booted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Uptime(Duration);
-
-impl Uptime {
-    pub fn now() -> Self {
-        let since_boot = clock_gettime(ClockId::Boottime).try_into();
-        Self(since_boot.expect("uptime is not negative"))
-    }
-
-    pub fn elapsed(self) -> Duration {
-        Self::now().0.saturating_sub(self.0)
-    }
+/// The time since the machine booted.
+pub(super) fn uptime() -> Duration {
+    let since_boot = clock_gettime(ClockId::Boottime).try_into();
+    since_boot.expect("uptime is not negative")
 }

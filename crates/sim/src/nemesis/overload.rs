@@ -24,7 +24,6 @@ impl World {
             advance: self.dice.time(MS..=50 * MS),
             busy: expiring,
             expiring,
-            waited: self.dice.time(MS..=SECOND),
             runway: None,
         };
         self.give(machine, Input::Expired(time));

@@ -1,0 +1,129 @@
+//! When an answer is too old to be given. These two rules are for safety, not speed.
+//!
+//! A client counts its lease's TTL from when the acknowledgement arrives, but the store counts from
+//! when the renewal is logged. So each renewal asks for some [`Slack`] on top of the TTL, and may be
+//! acknowledged only until that has run out. After that it must be made again.
+//!
+//! ```text
+//! proposed     logged      acknowledged
+//!    |-----------|--------------|--------- the client's TTL ---------|
+//!    |---------- slack ------------|
+//!                |---------- slack ------------|------ the store's TTL ------------|
+//! ```
+//!
+//! A lock is granted from this node's state, which must not be behind: see [`Currency`].
+//!
+//! Times are since any fixed moment, by a clock that goes on while the machine is suspended.
+
+use std::time::Duration;
+
+/// Every lease lasts this much longer than its TTL, which is what a dead holder's successor waits.
+pub const LEAST_SLACK: Duration = Duration::from_millis(150);
+pub const MOST_SLACK: Duration = Duration::from_secs(5);
+/// A slow round is remembered this long. The next may take as long to tell, and a client whose
+/// answer went stale renews again at once.
+const MEMORY: Duration = Duration::from_millis(500);
+const LONGEST_MEMORY: Duration = Duration::from_secs(2);
+/// A node counts as current for this long after it proposed a write that it has since applied.
+const CURRENT_FOR: Duration = Duration::from_millis(50);
+
+/// The slack for one shard's leases: twice what its rounds have lately taken. No client has a say
+/// in it, or one that was slow to read would lengthen its neighbours' leases.
+#[derive(Debug, Default)]
+pub struct Slack {
+    slowest: Duration,
+    forgotten_at: Duration,
+}
+
+/// For how long the leases that one round grants or renews may be acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct AckDeadline {
+    pub proposed: Duration,
+    /// What the round must ask for.
+    pub slack: Duration,
+}
+
+impl Slack {
+    /// Call it before the round is proposed.
+    pub fn begin_round(&self, now: Duration) -> AckDeadline {
+        AckDeadline {
+            proposed: now,
+            slack: (2 * self.slowest(now)).clamp(LEAST_SLACK, MOST_SLACK),
+        }
+    }
+
+    /// Call it once the round's answers have had their turn to be written.
+    pub fn end_round(&mut self, round: AckDeadline, now: Duration) {
+        let took = now.saturating_sub(round.proposed);
+        if took >= self.slowest(now) {
+            self.slowest = took;
+            self.forgotten_at = now + took.clamp(MEMORY, LONGEST_MEMORY);
+        }
+    }
+
+    fn slowest(&self, now: Duration) -> Duration {
+        self.slowest * u32::from(now < self.forgotten_at)
+    }
+}
+
+impl AckDeadline {
+    pub fn is_fresh(self, now: Duration) -> bool {
+        now <= self.proposed + self.slack
+    }
+}
+
+/// Whether a write has just shown that this node is not behind, which saves asking the leader.
+#[derive(Debug, Default)]
+pub struct Currency {
+    until: Duration,
+}
+
+impl Currency {
+    /// The node has applied `round`, and so everything that was committed before it was proposed.
+    pub fn note_applied(&mut self, round: AckDeadline) {
+        self.until = self.until.max(round.proposed + CURRENT_FOR);
+    }
+
+    pub fn is_current(&self, now: Duration) -> bool {
+        now < self.until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn an_acknowledgement_is_fresh_only_within_the_slack_that_its_own_round_asked_for() {
+        let mut slack = Slack::default();
+        let round = slack.begin_round(1000 * MS);
+        assert!(round.is_fresh(1150 * MS));
+        slack.end_round(round, 1151 * MS);
+        assert!(!round.is_fresh(1151 * MS));
+    }
+
+    #[test]
+    fn the_round_after_a_slow_one_asks_for_enough_and_then_it_is_forgotten() {
+        for took in [100 * MS, 900 * MS, 4000 * MS] {
+            let mut slack = Slack::default();
+            slack.end_round(slack.begin_round(Duration::ZERO), took);
+            slack.end_round(slack.begin_round(took), took + MS);
+            let again = slack.begin_round(took + MS);
+            assert!(again.is_fresh(2 * took + MS));
+            assert_eq!(again.slack, MOST_SLACK.min(2 * took));
+            assert_eq!(slack.begin_round(took + LONGEST_MEMORY).slack, LEAST_SLACK);
+        }
+    }
+
+    #[test]
+    fn a_node_is_current_from_when_it_proposed_not_from_when_it_applied() {
+        let (slack, mut currency) = (Slack::default(), Currency::default());
+        assert!(!currency.is_current(Duration::ZERO));
+        currency.note_applied(slack.begin_round(1000 * MS));
+        currency.note_applied(slack.begin_round(900 * MS));
+        assert!(currency.is_current(1049 * MS));
+        assert!(!currency.is_current(1050 * MS));
+    }
+}
