@@ -258,6 +258,7 @@ pub enum Event {
     Elected,
     MajorityLost,
     DiskStalled,
+    BadLink,
     HandoverStarted,
     EntriesReplaced,
     /// Because this node's disk was too far behind.

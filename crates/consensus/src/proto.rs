@@ -146,7 +146,7 @@ pub struct Change {
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Envelope {
-    #[prost(oneof = "Body", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    #[prost(oneof = "Body", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
     pub body: Option<Body>,
 }
 
@@ -178,6 +178,24 @@ pub enum Body {
     Feed(Feed),
     #[prost(message, tag = "12")]
     Load(Load),
+    /// These two are not in format 1.
+    #[prost(message, tag = "13")]
+    Probe(Probe),
+    #[prost(message, tag = "14")]
+    Echo(Probe),
+}
+
+/// Times the link between two voters. The receiver sends it back.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Probe {
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    /// The sender could stand, and a majority has been answering it promptly.
+    #[prost(bool, tag = "2")]
+    pub is_well_linked: bool,
+    /// The sender has lately stopped leading because of its links.
+    #[prost(bool, tag = "3")]
+    pub has_given_way: bool,
 }
 
 /// An entry whose index follows from its place in a message.

@@ -8,6 +8,7 @@ mod delivery;
 mod durability;
 mod election;
 mod leader;
+mod links;
 mod members;
 mod reads;
 mod recovery;
@@ -29,6 +30,7 @@ use self::delivery::Delivery;
 use self::durability::Durability;
 use self::election::Election;
 use self::leader::Leading;
+use self::links::Links;
 use self::members::Members;
 use self::reads::Reads;
 use self::recovery::Recovery;
@@ -70,6 +72,7 @@ pub struct Core {
     upstream: Upstream,
     reads: Reads,
     loads: Loads,
+    links: Links,
     source: Option<Source>,
     feeds: BTreeMap<NodeId, Feed>,
     status: Status,
@@ -134,6 +137,7 @@ impl Core {
                 config.heartbeat * SILENT_HEARTBEATS,
                 config.election_timeout,
             ),
+            links: Links::default(),
             source: config.replica.then(Source::default),
             feeds: BTreeMap::new(),
             status: Status::default(),
@@ -170,6 +174,7 @@ impl Core {
         self.poll_delivery();
         self.poll_upstream();
         self.poll_leader();
+        self.poll_links();
         self.poll_farewell();
         self.poll_reads();
         self.poll_feeds();
@@ -210,6 +215,8 @@ impl Core {
             Body::Trimmed(trimmed) => self.handle_trimmed(from, trimmed),
             Body::Pull(pull) => self.handle_pull(from, pull),
             Body::Feed(feed) => self.handle_feed(from, feed),
+            Body::Probe(probe) => self.handle_probe(from, probe),
+            Body::Echo(echo) => self.handle_echo(from, echo),
             Body::Load(load) => {
                 let format = load.format.try_into().unwrap_or(u8::MAX);
                 if format < FORMAT {

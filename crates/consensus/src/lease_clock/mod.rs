@@ -78,7 +78,9 @@ impl Hold {
 }
 
 impl Stamper {
-    pub fn new(now: Duration, election_timeout: Duration) -> Self {
+    /// A leader that has not served since it started takes over after an outage rather than a
+    /// failover. The clock has stood for all of that, so clients get no further grace.
+    pub fn new(now: Duration, election_timeout: Duration, has_served: bool) -> Self {
         let max_budget = election_timeout * BUDGET_TIMEOUTS;
         let carry = if Bug::EarlyExpiry.is_planted() {
             max_budget * 2
@@ -87,7 +89,7 @@ impl Stamper {
         };
         Self {
             stamped_at: now,
-            grace_ends: now + election_timeout,
+            grace_ends: now + election_timeout * u32::from(has_served),
             budget: max_budget,
             max_budget,
             reserve: election_timeout * RESERVE_TIMEOUTS,

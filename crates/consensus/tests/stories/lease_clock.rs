@@ -35,6 +35,17 @@ fn a_failover_costs_the_election_and_a_second_of_grace() {
 }
 
 #[test]
+fn after_a_blackout_it_runs_from_when_serving_begins() {
+    let mut cluster = settled();
+    (1..=5).for_each(|id| cluster.stop(id));
+    cluster.run(2 * SECOND);
+    (1..=5).for_each(|id| cluster.start(id));
+    cluster.within(SECOND, Cluster::all_serve);
+    let lost = lost_in(&mut cluster, 5 * SECOND, |_| {});
+    assert!(lost < 100 * MS, "{lost:?}");
+}
+
+#[test]
 fn a_lagging_node_holds_it_only_within_the_budget() {
     let mut cluster = settled();
     let lag = |cluster: &mut Cluster| cluster.core(2).report_front_end(SECOND, true);

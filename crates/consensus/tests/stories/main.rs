@@ -6,6 +6,7 @@ mod divergence;
 mod elections;
 mod incarnations;
 mod lease_clock;
+mod links;
 mod mass_expiry;
 mod members;
 mod messages;

@@ -128,7 +128,11 @@ impl Core {
                 elected_at: self.now,
                 inherited: self.other_members(),
                 intake: Intake::default(),
-                stamper: Stamper::new(self.now, self.config.election_timeout),
+                stamper: Stamper::new(
+                    self.now,
+                    self.config.election_timeout,
+                    self.reads.current_at.is_some(),
+                ),
                 pacer: Pacer::default(),
                 followers: BTreeMap::new(),
                 uncommitted: Window::default(),

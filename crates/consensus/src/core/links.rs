@@ -1,0 +1,157 @@
+//! Whether another voter is much better connected than the leader.
+//!
+//! Raft replaces a leader that is cut off, but not one whose messages get through late, as they do
+//! over a link that loses a third of them. Then every node is slow, though only one is at fault.
+//!
+//! So each voter probes every other once a heartbeat, and remembers at which of its last 32 beats
+//! an answer was overdue. What counts is the worst link that it would need for a majority.
+//!
+//! ```text
+//!                beats overdue, to each peer    for a majority
+//! leader         14  19  25  32                 19    gives way
+//! a follower      0   0   1  22                  0    is well linked
+//! ```
+//!
+//! The leader stays if nobody is well linked. It also stays if any voter has lately given way, since
+//! the trouble may come with the job, as when the entries themselves fill the leader's link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_wire::NodeId;
+
+use super::Core;
+use crate::Event;
+use crate::proto::{Body, Probe};
+
+/// An answer is overdue once this many probes wait. TCP takes as long to send a packet again.
+const OVERDUE_PROBES: u64 = 2;
+/// More than one gap can account for, unless it is long enough to cause an election anyway.
+const BAD_BEATS: u32 = 12;
+const GOOD_BEATS: u32 = BAD_BEATS / 4;
+/// Leadership moves for this reason at most once in so many election timeouts.
+const REST_TIMEOUTS: u32 = 30;
+/// For how many election timeouts a leader that has given way does not stand.
+const ABSTAIN_TIMEOUTS: u32 = 3;
+
+#[derive(Default)]
+pub struct Links {
+    peers: BTreeMap<NodeId, Link>,
+    /// The number of the last probe.
+    sent: u64,
+    next_beat: Duration,
+    /// By the caller's clock, which goes on while this node is paused.
+    last_beat: Duration,
+    /// A bit for each recent beat at which this node itself was late.
+    late: u32,
+    beats_in_office: u32,
+    /// These are for when this node last gave way, and when any did.
+    own_rest_ends: Duration,
+    rest_ends: Duration,
+}
+
+#[derive(Default)]
+struct Link {
+    answered: u64,
+    /// A bit for each recent beat at which an answer was overdue. The newest is the lowest.
+    overdue: u32,
+    well_linked_until: Duration,
+}
+
+impl Core {
+    pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
+        self.send(from, Body::Echo(probe));
+        let lapses_at = self.now + self.config.election_timeout;
+        if let Some(link) = self.links.peers.get_mut(&from) {
+            link.well_linked_until = lapses_at * u32::from(probe.is_well_linked);
+            if probe.has_given_way {
+                self.links.rest_ends = self.links.rest_ends.max(lapses_at);
+            }
+        }
+    }
+
+    pub(super) fn handle_echo(&mut self, from: NodeId, echo: Probe) {
+        if let Some(link) = self.links.peers.get_mut(&from)
+            && echo.number <= self.links.sent
+        {
+            link.answered = link.answered.max(echo.number);
+        }
+    }
+
+    pub(super) fn poll_links(&mut self) {
+        let members = &self.members.current;
+        // Format 1 knows no probes.
+        let is_probing = members.is_upgraded() && members.is_voter(self.config.id);
+        if !(is_probing && self.may_take_part() && self.is_due(self.links.next_beat)) {
+            return;
+        }
+        let voters = self.other_voters();
+        self.note_beat(&voters);
+        let probe = Probe {
+            number: self.links.sent,
+            is_well_linked: self.recovery.is_none()
+                && self.beats_without_majority(u32::MAX, self.links.late) <= GOOD_BEATS,
+            has_given_way: self.now < self.links.own_rest_ends,
+        };
+        for voter in voters {
+            self.send(voter, Body::Probe(probe));
+        }
+        let in_office = !u32::MAX.unbounded_shl(self.links.beats_in_office);
+        if self.beats_without_majority(in_office, 0) >= BAD_BEATS
+            && self.now >= self.links.rest_ends
+            && let Some(successor) = self.well_linked_follower()
+        {
+            self.give_way_to(successor);
+        }
+    }
+
+    fn note_beat(&mut self, voters: &[NodeId]) {
+        let (links, heartbeat) = (&mut self.links, self.config.heartbeat);
+        let gap = self.callers_now - std::mem::replace(&mut links.last_beat, self.callers_now);
+        // A starved node finds its answers waiting, and would think itself well linked.
+        let missed = (gap.div_duration_f64(heartbeat) as u32).saturating_sub(1);
+        let missed = missed * u32::from(links.sent > 0);
+        links.late = !(!links.late).unbounded_shl(missed) << 1;
+        links.peers.retain(|peer, _| voters.contains(peer));
+        for &voter in voters {
+            let link = links.peers.entry(voter).or_default();
+            let is_overdue = links.sent - link.answered >= OVERDUE_PROBES;
+            link.overdue = link.overdue << 1 | u32::from(is_overdue);
+        }
+        links.beats_in_office = match self.leading {
+            Some(_) => links.beats_in_office.saturating_add(1),
+            None => 0,
+        };
+        links.sent += 1;
+        links.next_beat = self.now + heartbeat;
+    }
+
+    /// At how many of `beats` the worst link that a majority needs was overdue, or `also` is set.
+    fn beats_without_majority(&self, beats: u32, also: u32) -> u32 {
+        let links = self.links.peers.values();
+        let counts = links.map(|link| ((link.overdue | also) & beats).count_ones());
+        let mut counts: Vec<_> = counts.chain([0]).collect();
+        counts.sort_unstable();
+        counts[self.members.current.majority() - 1]
+    }
+
+    fn well_linked_follower(&self) -> Option<NodeId> {
+        let peers = self.links.peers.iter();
+        let well_linked = peers.filter(|(_, link)| self.now < link.well_linked_until);
+        (well_linked.map(|(id, _)| *id)).max_by_key(|id| self.acknowledged_by(*id))
+    }
+
+    /// A handover would first wait for the successor to get the whole log, over this same link. If
+    /// it lacks entries that others have, they elect one of those after the usual timeout.
+    fn give_way_to(&mut self, successor: NodeId) {
+        tracing::warn!(%successor, "giving way: this node's links are much worse than another's");
+        self.count(Event::BadLink);
+        let timeout = self.config.election_timeout;
+        self.links.own_rest_ends = self.now + timeout * REST_TIMEOUTS;
+        self.links.rest_ends = self.links.own_rest_ends;
+        self.raft.send_timeout_now(successor.0);
+        self.send_raft_messages();
+        self.become_follower(self.term());
+        self.take_turn_after(self.now + timeout * ABSTAIN_TIMEOUTS, self.config.id);
+    }
+}

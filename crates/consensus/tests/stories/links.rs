@@ -1,0 +1,169 @@
+//! Links that deliver everything, but late.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use tidewater_consensus::{Event, Lane, Message};
+
+use crate::cluster::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Delay(Duration),
+    /// As under TCP: a lost packet holds up its connection for 200 ms, and twice as long each time.
+    Loss(f64),
+}
+
+const FAULTS: [Fault; 2] = [Fault::Delay(Duration::from_millis(850)), Fault::Loss(0.35)];
+
+struct Network {
+    fault: Fault,
+    rng: Xoshiro256PlusPlus,
+    /// When each connection's last message arrives.
+    busy_until: BTreeMap<(u64, u64, Lane), Duration>,
+    on_the_way: BTreeMap<Duration, Vec<(u64, u64, Bytes)>>,
+}
+
+impl Network {
+    fn new(fault: Fault, seed: u64) -> Self {
+        Self {
+            fault,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            busy_until: BTreeMap::new(),
+            on_the_way: BTreeMap::new(),
+        }
+    }
+
+    /// Runs under a trickle of writes. The fault is in what the senders that `is_bad` picks send.
+    fn run(
+        &mut self,
+        cluster: &mut Cluster,
+        time: Duration,
+        is_bad: impl Fn(&Cluster, u64) -> bool,
+    ) {
+        for _ in 0..time.as_millis() {
+            if cluster.now.as_millis().is_multiple_of(20) {
+                cluster.propose(3, "");
+            }
+            cluster.run(MS);
+            let now = cluster.now;
+            for (from, to, bytes) in std::mem::take(&mut cluster.in_flight) {
+                let lane = Message::decode(bytes.clone()).unwrap().lane();
+                let busy_until = self.busy_until.entry((from, to, lane)).or_default();
+                let mut arrives = now;
+                match self.fault {
+                    _ if !is_bad(cluster, from) => {}
+                    Fault::Delay(delay) => arrives += delay,
+                    // It shares the packet that is being sent again.
+                    Fault::Loss(_) if now < *busy_until => {}
+                    Fault::Loss(share) => {
+                        while self.rng.random_bool(share) && arrives < now + 3 * SECOND {
+                            arrives += arrives - now + 200 * MS;
+                        }
+                    }
+                }
+                *busy_until = arrives.max(*busy_until);
+                let together = self.on_the_way.entry(*busy_until).or_default();
+                together.push((from, to, bytes));
+            }
+            cluster.in_flight = self.on_the_way.remove(&now).unwrap_or_default();
+        }
+    }
+}
+
+fn settled(voters: u64) -> Cluster {
+    let mut cluster = Cluster::new(voters);
+    cluster.run(4 * SECOND);
+    cluster
+}
+
+fn times_given_way(cluster: &Cluster) -> u64 {
+    let nodes = cluster.nodes.values();
+    (nodes.filter_map(|node| node.core.events().get(&Event::BadLink))).sum()
+}
+
+#[test]
+fn a_leader_whose_link_alone_is_bad_gives_way_for_good() {
+    for (fault, voters, seed) in FAULTS
+        .into_iter()
+        .flat_map(|fault| (0..6).map(move |seed| (fault, 3 + seed % 2 * 2, seed)))
+    {
+        let (mut cluster, mut network) = (settled(voters), Network::new(fault, seed));
+        network.run(&mut cluster, 5 * SECOND, |_, from| from == 1);
+        let (leader, term) = (cluster.leader(), cluster.status(3).term);
+        assert!(leader > Some(1), "{fault:?}, seed {seed}");
+        network.run(&mut cluster, 10 * SECOND, |_, from| from == 1);
+        assert_eq!((cluster.leader(), cluster.status(3).term), (leader, term));
+        assert!((2..=voters).all(|id| cluster.status(id).serving));
+    }
+}
+
+#[test]
+fn nobody_gives_way_when_every_link_is_bad() {
+    for fault in [Fault::Delay(300 * MS), FAULTS[0], FAULTS[1]] {
+        let mut cluster = settled(5);
+        Network::new(fault, 0).run(&mut cluster, 40 * SECOND, |_, _| true);
+        assert_eq!(times_given_way(&cluster), 0, "{fault:?}");
+    }
+}
+
+#[test]
+fn trouble_that_comes_with_the_job_moves_it_only_once_in_half_a_minute() {
+    let mut cluster = settled(5);
+    let leads = |cluster: &Cluster, from| cluster.leader() == Some(from);
+    Network::new(Fault::Delay(400 * MS), 0).run(&mut cluster, 30 * SECOND, leads);
+    assert_eq!(times_given_way(&cluster), 1);
+}
+
+#[test]
+fn bad_links_of_a_minority_of_followers_cause_no_election() {
+    for fault in FAULTS {
+        let mut cluster = settled(5);
+        Network::new(fault, 0).run(&mut cluster, 10 * SECOND, |_, from| from >= 4);
+        assert_eq!(cluster.status(2).term.0, 1, "{fault:?}");
+    }
+}
+
+#[test]
+fn one_gap_shorter_than_an_election_timeout_causes_no_election() {
+    let mut cluster = settled(5);
+    cluster.delayed.extend((2..=5).map(|id| (1, id)));
+    cluster.run(850 * MS);
+    cluster.delayed.clear();
+    cluster.run(5 * SECOND);
+    assert_eq!(cluster.status(2).term.0, 1);
+}
+
+/// The followers run together, for a moment in each half second, and so answer each other at once.
+#[test]
+fn a_leader_does_not_give_way_to_starved_followers() {
+    let mut cluster = settled(3);
+    for _ in 0..40 {
+        let starved = [2, 3].map(|id| (id, cluster.nodes.remove(&id).unwrap()));
+        cluster.delayed.extend([(1, 2), (1, 3), (2, 3), (3, 2)]);
+        cluster.run(500 * MS);
+        cluster.nodes.extend(starved);
+        cluster.delayed.clear();
+        cluster.run(20 * MS);
+    }
+    assert_eq!(cluster.status(2).term.0, 1);
+}
+
+/// As `docs/guarantees.md` states it, for a clock that is to advance by 10 s.
+#[test]
+fn slow_links_hold_the_lease_clock_only_within_the_budget() {
+    for delay in [75 * MS, 150 * MS, 270 * MS] {
+        let (mut cluster, mut network) = (settled(5), Network::new(Fault::Delay(delay), 0));
+        let (before, started) = (cluster.lease_clock(1), cluster.now);
+        while cluster.lease_clock(3) < before + 10 * SECOND {
+            (1..=5).for_each(|id| cluster.core(id).report_front_end(Duration::ZERO, true));
+            network.run(&mut cluster, 50 * MS, |_, _| true);
+        }
+        let (took, commit) = (cluster.now - started, 3 * delay);
+        let bound = 10 * SECOND + 3 * SECOND + 10 * SECOND / 4 + 50 * MS + commit;
+        assert!(took <= bound, "{took:?} at {delay:?}");
+    }
+}

@@ -1,0 +1,79 @@
+package faults
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tidewater/tests/internal/check"
+	"tidewater/tests/internal/cluster"
+	"tidewater/tests/internal/history"
+	"tidewater/tests/internal/load"
+	"tidewater/tests/internal/trial"
+)
+
+// lose does to one direction what the loss of 35% of its packets does to TCP: it stalls for 200 ms,
+// and twice as long each time that the packet is lost again. The stalls stay under an election timeout.
+func (s scene) lose(ctx context.Context, from, to *cluster.Node) {
+	defer s.SetLink(from, to, cluster.Link{})
+	for load.Sleep(ctx, 30*time.Millisecond) {
+		stall := 200 * time.Millisecond
+		if rand.Float64() < 0.35 {
+			stall *= 3
+		}
+		s.SetLink(from, to, cluster.Link{Cut: true})
+		load.Sleep(ctx, stall+stall/4)
+		s.SetLink(from, to, cluster.Link{})
+	}
+}
+
+// P8: a leader whose messages all arrive, but late, must not keep a healthy majority waiting.
+func TestLeaderWithABadLinkGivesWay(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"delay", "loss"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+			leader, followers := s.roles()
+			s.Load.Registers(pause)
+			for _, node := range followers {
+				s.session(s.On(node), sessionTTL)
+			}
+			ctx, heal := context.WithCancel(s.ctx)
+			defer heal()
+			from := s.Load.Now()
+			for _, node := range followers {
+				if fault == "delay" {
+					s.SetLink(leader, node, cluster.Link{Delay: 850 * time.Millisecond})
+				} else {
+					go s.lose(ctx, leader, node)
+				}
+			}
+			aFollowerLeads := func() bool {
+				first, _ := followers[0].Metric("etcd_server_is_leader")
+				second, _ := followers[1].Metric("etcd_server_is_leader")
+				return first+second > 0
+			}
+			s.await(4*time.Second+maxStall(), "the leader to give way", aFollowerLeads)
+			t.Logf("it gave way within %v", s.Load.Now()-from)
+			time.Sleep(sized(4*time.Second, time.Minute))
+			require.True(t, aFollowerLeads(), "leadership came back")
+			s.must(s.AwaitCommit(followers...))
+			require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
+		})
+	}
+}
+
+// Where no voter is better placed, an election would only add a pause.
+func TestLeaderStaysWhenEveryLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	s.populate()
+	term := s.Term()
+	s.Delay(150*time.Millisecond, s.Voters...)
+	time.Sleep(sized(6*time.Second, time.Minute))
+	require.Equal(t, term, s.Term(), "slow links caused an election")
+}
