@@ -38,7 +38,7 @@ pub enum Turn<C, D> {
     Deliver(D),
     /// Greet it if that is still to do, and let all its calls through from now on.
     Admit(C),
-    /// Greet it, though it is not admitted.
+    /// Greet it if that is still to do. It is not admitted, or is so no more.
     Greet(C),
     Handshake(C),
 }
@@ -77,7 +77,8 @@ impl<C: Clone, D> Scheduler<C, D> {
     }
 
     /// Moves the loops. `link` is the network's standing delay, and `apply_lag` how long committed
-    /// entries wait. A client `is_busy` if it has been heard since the last tick, or awaits a reply.
+    /// entries wait. A client `is_busy` once it has made a call, if it has been heard since the last
+    /// tick or awaits a reply.
     pub fn tick(
         &mut self,
         now: Instant,
@@ -91,13 +92,13 @@ impl<C: Clone, D> Scheduler<C, D> {
             shard: self.lateness.get(now),
             apply: apply_lag.saturating_sub(self.tuning.tolerated_apply),
         };
-        self.starts.tick(now, delays, is_busy);
+        let passed = now - std::mem::replace(&mut self.ticked, now);
+        self.starts.tick(now, passed, delays, is_busy);
         let demand = match (self.starts.waiting(), self.starts.starting()) {
             (0, 0) => Demand::None,
             (0, _) => Demand::Starting,
             _ => Demand::Waiting,
         };
-        let passed = now - std::mem::replace(&mut self.ticked, now);
         self.deliveries.tick(passed, delays, demand);
     }
 
@@ -108,6 +109,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         let last_pass = self.pass_began.map_or(Duration::ZERO, |began| now - began);
         let (before, most) = (turns.len(), self.tuning.most_turns);
 
+        turns.extend(self.starts.lapsed().map(Turn::Greet));
         let count = self.deliveries.turns(last_pass);
         turns.extend(from_fn(|| self.deliveries.next(now).map(Turn::Deliver)).take(count));
         turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(most));

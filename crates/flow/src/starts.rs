@@ -7,13 +7,14 @@
 //!
 //! **A client is held before its greeting,** the server's HTTP/2 settings. gRPC's libraries dial
 //! every endpoint, and send each call to the next one that has greeted them. So the first node with
-//! room starts the instance, none of its calls ever waits at a node that has greeted it, and a node
-//! with a long line holds up nobody. A slow node also greets late, by what a start would lose
+//! room starts the instance, and a node with a long line holds up nobody.
+//! A slow node also greets late, by what a start would lose
 //! there. That takes it out of the rotation if others are quicker, and only delays if none is.
 //!
-//! Two kinds of client are greeted before they are admitted: one that calls without waiting, and
-//! one that has waited for so long that a session could be at stake. Their renewals pass, and their
-//! other calls wait at the connection's place in line, however often they are repeated.
+//! Three kinds of client have been greeted and are not admitted: one that calls without waiting, one
+//! that has waited for so long that a session could be at stake, and one that made no use of its
+//! admission. Their renewals pass. Their other calls wait at the connection's place in line, however
+//! often they are repeated, or ahead of all new clients if the instance has begun.
 
 use std::time::{Duration, Instant};
 
@@ -38,7 +39,7 @@ pub enum Waiting {
     Begun,
 }
 
-/// Whether a call on a connection that waited in vain, and was greeted so long ago, is from an
+/// Whether a call on a connection that waited for its greeting, and has had it for so long, is from an
 /// instance that has [`Waiting::Begun`]. One that had no other node would have called at once.
 pub fn shows_a_start_elsewhere(
     tuning: &Tuning,
@@ -55,6 +56,7 @@ pub struct Starts<T> {
     /// One for each kind of [`Waiting`].
     lines: [Line<T>; 3],
     starting: Vec<Start<T>>,
+    lapsed: Vec<T>,
     window: usize,
     delays: Delays,
     /// Steadier than the worst of `delays`, so that one good tick does not put a slow node back.
@@ -65,7 +67,9 @@ pub struct Starts<T> {
 struct Start<T> {
     client: T,
     admitted: Instant,
-    last_busy: Instant,
+    has_called: bool,
+    /// Counts ticks, not time: a shard that is late has not read what its clients sent.
+    quiet: Duration,
 }
 
 impl<T: Clone> Starts<T> {
@@ -75,6 +79,7 @@ impl<T: Clone> Starts<T> {
             tickets: Tickets::default(),
             lines: Default::default(),
             starting: Vec::new(),
+            lapsed: Vec::new(),
             window: tuning.usual_window,
             delays: Delays::default(),
             mean_delay: Duration::ZERO,
@@ -123,23 +128,47 @@ impl<T: Clone> Starts<T> {
         self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS
     }
 
-    pub(crate) fn tick(&mut self, now: Instant, delays: Delays, is_busy: impl Fn(&T) -> bool) {
+    pub(crate) fn tick(
+        &mut self,
+        now: Instant,
+        passed: Duration,
+        delays: Delays,
+        is_busy: impl Fn(&T) -> bool,
+    ) {
         let tuning = &self.tuning;
         self.starting.retain_mut(|start| {
+            start.quiet += tuning.tick;
             if is_busy(&start.client) {
-                start.last_busy = now;
+                (start.has_called, start.quiet) = (true, Duration::ZERO);
             }
-            now - start.last_busy < tuning.quiet && now - start.admitted < tuning.longest_start
+            let goes_on = start.quiet < tuning.quiet && now - start.admitted < tuning.longest_start;
+            if !goes_on && !start.has_called {
+                self.lapsed.push(start.client.clone());
+            }
+            goes_on
         });
         let step = self.window.div_ceil(STEPS as usize);
-        self.window = match delays.worst() > tuning.crowded {
-            true => (self.window - step).max(tuning.least_window),
+        self.window = if delays.worst() > tuning.crowded {
+            let steps = passed.div_duration_f64(tuning.tick) as usize;
+            (self.window.saturating_sub(step * steps)).max(tuning.least_window)
+        } else {
             // A window that is not used proves nothing, and would let the next storm in at once.
-            false => (self.window + step).min(tuning.usual_window.max(2 * self.starting.len())),
+            let used = self
+                .starting
+                .iter()
+                .filter(|start| start.has_called)
+                .count();
+            (self.window + step).min(tuning.usual_window.max(2 * used))
         };
         let telling = tuning.crowded + tuning.longest_greeting / ROUND_TRIPS;
         self.mean_delay = (self.mean_delay * (STEPS - 1) + delays.worst().min(telling)) / STEPS;
         self.delays = delays;
+    }
+
+    /// Those that were admitted and made no call. If they kept their admission, a fleet that dials
+    /// and then pauses would start all at once.
+    pub(crate) fn lapsed(&mut self) -> impl Iterator<Item = T> {
+        self.lapsed.drain(..)
     }
 
     /// The next client that may start, if there is room.
@@ -160,7 +189,8 @@ impl<T: Clone> Starts<T> {
         self.starting.push(Start {
             client: client.clone(),
             admitted: now,
-            last_busy: now,
+            has_called: false,
+            quiet: Duration::ZERO,
         });
         Some(client)
     }

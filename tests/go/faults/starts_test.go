@@ -113,11 +113,11 @@ func TestSlowCommitsAdmitAFleet(t *testing.T) {
 // machine's speed does not matter. A node that let all in together would finish all at the end, and
 // keep a running client waiting for a good part of the storm.
 func TestStormIsServedAFewAtATime(t *testing.T) {
-	const instances, lists, services, perService = 1000, 20, 20, 50
+	const instances, calls, together, keys = 400, 100, 20, 1000
 	s := start(t, trial.Config{Direct: true, Voters: 1, PlainDisks: true})
 	node := s.Voters[0]
 	s.narrow(node)
-	s.fill(s.Voters, services*perService, services*perService, 200)
+	s.fill(s.Voters, keys, keys, 8)
 	s.session(s.On(node), sessionTTL)
 	running := s.On(node).Etcd
 	relieve := s.crowd(node)
@@ -146,9 +146,9 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 		}
 		t.Cleanup(func() { client.Close() })
 		defer func() { ready[i] = time.Since(began) }()
-		return each(lists, lists, func(service int) error {
-			first := service % services * perService
-			_, err := client.Get(s.ctx, bulkKey(first), clientv3.WithRange(bulkKey(first+perService)))
+		// Each call is dear for the node and cheap for this process, which must not set the pace.
+		return each(calls, together, func(int) error {
+			_, err := client.Txn(s.ctx).If(clientv3.Compare(clientv3.Value(bulk), "!=", "").WithPrefix()).Commit()
 			return err
 		})
 	})
@@ -158,5 +158,6 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 	slices.Sort(ready)
 	storm := ready[instances-1]
 	t.Logf("a quarter were ready after %v, and all after %v; a running client waited up to %v", ready[instances/4], storm, longestCall)
+	require.Less(t, ready[instances/4], storm*2/3, "instances were not finished before others were begun")
 	require.Less(t, longestCall, storm/4, "a running client waited behind new ones")
 }

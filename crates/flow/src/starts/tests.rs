@@ -31,7 +31,8 @@ impl Shard {
         let (end, mut admitted) = (self.now + time, 0);
         while self.now < end {
             self.now += TUNING.tick;
-            self.starts.tick(self.now, delays, |_| are_busy);
+            self.starts
+                .tick(self.now, TUNING.tick, delays, |_| are_busy);
             admitted += self.admit().len();
         }
         admitted
@@ -86,6 +87,33 @@ fn a_standing_queue_narrows_the_window_but_shuts_nobody_out() {
     assert_eq!(never_quiet, 5 * TUNING.least_window);
     let quick = shard.run(5 * TUNING.quiet, link(500), false);
     assert_eq!(quick, 5 * TUNING.least_window);
+}
+
+#[test]
+fn a_client_that_makes_no_call_loses_its_admission_and_widens_nothing() {
+    let mut shard = Shard::with_line(500);
+    let admitted = shard.admit();
+    shard.run(TUNING.quiet, link(0), false);
+    assert_eq!(Vec::from_iter(shard.starts.lapsed()), admitted);
+    assert_eq!(shard.starts.window(), TUNING.usual_window);
+
+    let mut shard = Shard::with_line(1);
+    shard.admit();
+    shard.run(TUNING.tick, link(0), true);
+    shard.run(TUNING.quiet, link(0), false);
+    assert_eq!(shard.starts.starting(), 0);
+    assert_eq!(shard.starts.lapsed().count(), 0);
+}
+
+#[test]
+fn a_shard_that_is_late_takes_nobody_for_quiet() {
+    let mut shard = Shard::with_line(1);
+    shard.admit();
+    let late = 5 * TUNING.quiet;
+    shard
+        .starts
+        .tick(shard.now + late, late, link(0), |_| false);
+    assert_eq!(shard.starts.starting(), 1);
 }
 
 #[test]

@@ -111,7 +111,7 @@ async fn admit(call: &Call) -> Result<(), Status> {
         Method::LeaseKeepAlive => start.note_renewal(),
         // Such a client may have to log in first. Passwords have a queue of their own.
         Method::Authenticate => {}
-        _ if start.is_admitted() => {}
+        _ if start.admits_call() => {}
         _ => Box::pin(wait_for_admission(call)).await?,
     }
     if shard.service() == Service::NotCurrent && shard.service_age() < BRIEF_CATCH_UP {

@@ -222,7 +222,7 @@ impl Connection {
     /// Called every [`CHECK_EVERY`].
     pub(super) fn check(&self) {
         self.check_standing();
-        if self.pingable && self.start.is_admitted() && greeting::should_leave_rotation(&self.shard)
+        if self.pingable && self.start.has_queued() && greeting::should_leave_rotation(&self.shard)
         {
             self.wind_down();
         }

@@ -29,6 +29,7 @@ pub(super) struct Progress {
     pub changed: Notify,
     /// Since the scheduler last looked.
     pub was_heard: Cell<bool>,
+    pub has_called: Cell<bool>,
     pub unary_calls: Cell<usize>,
 }
 
@@ -37,7 +38,7 @@ pub(super) enum Stage {
     #[default]
     Accepted,
     Handshaking,
-    /// It has waited for as long as a greeting may, until this time.
+    /// And not admitted, since this time.
     Greeted(Instant),
     Admitted,
     /// It is to come back after this long.
@@ -62,7 +63,7 @@ impl Progress {
     }
 
     fn is_busy(&self) -> bool {
-        self.was_heard.take() || self.unary_calls.get() > 0
+        self.has_called.get() && (self.was_heard.take() || self.unary_calls.get() > 0)
     }
 }
 

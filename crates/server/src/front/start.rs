@@ -55,7 +55,14 @@ impl Start {
         self.progress.changed.notified().await;
     }
 
-    pub fn is_admitted(&self) -> bool {
+    /// Probes never have, on a node that cannot serve.
+    pub(super) fn has_queued(&self) -> bool {
+        self.ticket.get().is_some()
+    }
+
+    /// Notes a call that needs admission. If it lacks that, it must wait for [`Start::turn_for_call`].
+    pub fn admits_call(&self) -> bool {
+        self.progress.has_called.set(true);
         self.progress.stage.get() == Stage::Admitted
     }
 
