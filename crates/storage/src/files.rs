@@ -23,7 +23,7 @@ const SYNC_STEP_BYTES: u64 = 1 << 20;
 const HURRIED_STEP_BYTES: u64 = 8 << 20;
 const SHRINK_STEP_BYTES: u64 = 16 << 20;
 /// The kernel reads, and fails to read, this much at a time.
-const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 4096;
 /// A footer's length, as a block.
 const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
 

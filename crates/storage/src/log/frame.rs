@@ -7,6 +7,7 @@
 //!
 //! A frame's checksums are seeded with the salt, the segment's number and the frame's offset.
 //! So a leftover frame of a recycled file is invalid, and so is a value crafted to look like one.
+//! A spare has a *blank* where its first frame will go, which proves that it holds none.
 
 use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId, Term};
@@ -22,6 +23,7 @@ pub(super) const FORMAT: Format = Format {
     version: 1,
 };
 const MAGIC: [u8; 8] = *b"\xf7frame\xf7\n";
+const BLANK: [u8; 8] = *b"\xf7blank\xf7\n";
 const HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
 const SUFFIX: &str = ".log";
 pub(super) const ALIGNMENT: usize = 8;
@@ -51,6 +53,13 @@ impl SegmentId {
         let mut out = FORMAT.preamble();
         out.extend_from_slice(&self.salt.to_le_bytes());
         codec::close_block(&mut out, PREAMBLE_BYTES, self.number);
+        out
+    }
+
+    /// What follows that in a spare. It shares the first sector, so a synced frame has replaced it.
+    pub fn blank(self) -> Vec<u8> {
+        let mut out = BLANK.to_vec();
+        codec::close_block(&mut out, 0, self.seed(FIRST_FRAME_OFFSET as u64));
         out
     }
 
@@ -103,6 +112,10 @@ fn countable(number: u64) -> Option<u64> {
 }
 
 impl Header {
+    pub fn frame_len(&self) -> u64 {
+        self.body_len.saturating_add(HEADER_BYTES) as u64
+    }
+
     /// Reads the header that `bytes`, found at `offset` in the segment, start with.
     pub fn decode(bytes: &[u8], segment: SegmentId, offset: u64) -> Option<Self> {
         let block = bytes.get(..HEADER_BYTES)?;

@@ -7,6 +7,7 @@ use tidewater_wire::{LogIndex, Term};
 use super::{
     Position,
     frame::{Frame, SegmentId, Summary},
+    tail::Older,
 };
 use crate::files::Extent;
 
@@ -16,7 +17,7 @@ pub(super) struct Span {
     pub first: LogIndex,
     pub segment: SegmentId,
     pub extent: Extent,
-    /// The size of every frame applied before this one.
+    /// The size of every frame before this one. It wraps, since older frames can be added later.
     bytes_before: u64,
 }
 
@@ -29,6 +30,8 @@ pub(super) struct Index {
     pub damaged_through: LogIndex,
     /// The segment in which it ends.
     pub damaged_segment: u64,
+    /// Segments with live entries that have no spans yet.
+    pub older: Option<Older>,
     spans: VecDeque<Span>,
     /// The first entry of each term.
     terms: Vec<Position>,
@@ -76,6 +79,61 @@ impl Index {
         self.spans.drain(..self.span_number(first));
         let older_terms = self.terms.partition_point(|start| start.index <= first);
         self.terms.drain(..older_terms.saturating_sub(1));
+        if self.is_whole() {
+            self.older = None;
+        }
+    }
+
+    /// Takes the terms of the entries before the indexed ones from `starts`, if they reach back.
+    pub fn learn_older_terms(&mut self, starts: &[Position]) -> bool {
+        let (first, indexed) = (self.base.index.next(), self.terms[0]);
+        if self.base.term == indexed.term {
+            self.terms[0].index = first;
+            return true;
+        }
+        let up_to = |index| starts.partition_point(|start| start.index <= index);
+        let (from, to) = (up_to(first), up_to(indexed.index));
+        let reaches = from > 0 && starts[to - 1].term == indexed.term;
+        if reaches {
+            self.terms.splice(..1, starts[from - 1..to].iter().copied());
+        }
+        reaches
+    }
+
+    /// Whether the frames just before the indexed ones have the terms that were learned for them.
+    pub fn agrees_with(&self, older: &Self) -> bool {
+        let (live, first) = (self.base.index.next(), self.first_indexed());
+        let Some(held) = older.held() else {
+            return true;
+        };
+        let starts = older
+            .terms
+            .iter()
+            .chain(&self.terms)
+            .map(|start| start.index);
+        let mut telling = starts.chain([*held.start(), LogIndex(first.0 - 1)]);
+        telling.all(|at| {
+            at < live.max(*held.start()) || at >= first || older.term(at) == self.term(at)
+        })
+    }
+
+    /// Adds the frames just before the indexed ones.
+    pub fn prepend(&mut self, older: &Self) {
+        for &span in older.spans.iter().rev() {
+            let next = self.spans[0];
+            if span.first < next.first && !self.is_whole() {
+                let bytes_before = next.bytes_before.wrapping_sub(span.extent.len);
+                self.spans.push_front(Span {
+                    bytes_before,
+                    ..span
+                });
+            }
+        }
+    }
+
+    /// The first entry that can be read without indexing more, or else the one after the last.
+    pub fn first_indexed(&self) -> LogIndex {
+        (self.held()).map_or(self.last.index.next(), |held| *held.start())
     }
 
     /// The span that holds `index`, or else the first one.
@@ -105,14 +163,21 @@ impl Index {
     }
 
     pub fn bytes_after(&self, index: LogIndex) -> u64 {
+        let unread = self.older.as_ref().map_or(0, |older| {
+            let first = index.max(self.base.index).next();
+            self.first_indexed().0.saturating_sub(first.0) * older.bytes_per_entry
+        });
         match self.spans.get(self.span_number(index.next())) {
-            Some(span) if index < self.last.index => self.bytes - span.bytes_before,
+            Some(span) if index < self.last.index => {
+                unread + self.bytes.wrapping_sub(span.bytes_before)
+            }
             _ => 0,
         }
     }
 
     pub fn oldest_segment(&self) -> Option<u64> {
-        self.spans.front().map(|span| span.segment.number)
+        let unread = (self.older.as_ref()).and_then(|older| older.segments.front().copied());
+        unread.or(self.spans.front().map(|span| span.segment.number))
     }
 
     /// The entries whose frames have been applied.
@@ -123,9 +188,6 @@ impl Index {
 
     /// Whether that is all of them.
     pub fn is_whole(&self) -> bool {
-        let first = self
-            .held()
-            .map_or(self.last.index.next(), |held| *held.start());
-        first == self.base.index.next()
+        self.first_indexed() == self.base.index.next()
     }
 }

@@ -7,12 +7,12 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{LogOptions, frame::SegmentId, mark::Mark};
+use super::{LogOptions, LogReader, frame::SegmentId, mark::Mark};
 use crate::{Disk, DiskFile, Io, error::Result, files};
 
 /// Spares made from zeroes. They are also what the log lives on when the disk has filled up.
 const MIN_SPARES: usize = 2;
-/// Spares kept from trimmed segments. Start-up reads them all.
+/// Spares kept from trimmed segments.
 const MAX_SPARES: usize = 6;
 /// Zeroes go in a page at a time. A larger write makes the kernel cache the file in larger
 /// units, and each later sync of a few bytes would then pay for a whole unit.
@@ -21,7 +21,7 @@ const ZEROES_PER_SYNC_BYTES: u64 = 1 << 20;
 
 /// The log's background work. Call [`maintain`](Self::maintain) a few times a second.
 #[derive(Clone)]
-pub struct LogKeeper(pub(super) Arc<Segments>);
+pub struct LogKeeper(pub(super) Arc<Segments>, pub(super) LogReader);
 
 pub(super) struct OpenSegment {
     pub id: SegmentId,
@@ -59,6 +59,7 @@ impl LogKeeper {
         let segments = &*self.0;
         let _alone = segments.maintaining.lock();
         segments.mark.sync_if_due()?;
+        self.1.forget_trimmed();
         let scratch = files::temporary("spare");
         // Oldest first, and each one durably: a hole among the segments would be damage.
         while let Some(number) = segments.oldest_unneeded() {
@@ -189,7 +190,7 @@ impl Segments {
             number: *next_number,
             salt: self.options.salt,
         };
-        file.write(0, &id.encode())?;
+        file.write(0, &[id.encode(), id.blank()].concat())?;
         file.sync()?;
         let name = SegmentId::name(id.number);
         self.disk.rename(scratch, &name)?;

@@ -63,9 +63,10 @@ impl Mark {
     pub fn open(disk: &dyn Disk) -> Result<Self> {
         let file = match Marked::read(disk)? {
             Some(_) => disk.open(NAME)?,
-            None => disk.create(NAME)?,
+            None => disk
+                .create(NAME)
+                .and_then(|file| disk.sync_folder().map(|()| file))?,
         };
-        disk.sync_folder()?;
         let rounds = AtomicU32::new(0);
         Ok(Self { file, rounds })
     }

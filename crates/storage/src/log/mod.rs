@@ -11,6 +11,7 @@
 //! ```
 //!
 //! [`recovery`] has the table of what can be found at start-up, and [`damaged`] repairs it.
+//! A node with a checkpoint reads only the [`tail`].
 
 mod damaged;
 mod frame;
@@ -19,6 +20,7 @@ mod keeper;
 mod mark;
 mod reader;
 mod recovery;
+mod tail;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -150,6 +152,7 @@ impl Log {
         // A crash came between a rewrite and its tidying.
         for &number in &survey.obsolete {
             files::set_aside(&*disk, &SegmentId::name(number))?;
+            disk.sync_folder()?;
         }
         let Run { index, summary, .. } = survey.runs.pop().expect("never empty");
         let mark = Arc::new(Mark::open(&*disk)?);
@@ -167,6 +170,7 @@ impl Log {
 
         let newest_used = survey.last_frame.map(|frame| frame.segment.number);
         let mut lists = Lists::default();
+        lists.used.extend(&survey.unread);
         for &id in &survey.segments {
             if Some(id.number) <= newest_used {
                 lists.used.push_back(id.number);
@@ -181,6 +185,7 @@ impl Log {
             survey.next_segment,
             mark.clone(),
         );
+        let reader = LogReader::new(disk, index);
         Ok(Self {
             pending: Frame {
                 number: survey.frame_count() + 1,
@@ -191,8 +196,8 @@ impl Log {
             has_failed: false,
             active,
             mark,
-            reader: LogReader::new(disk, index),
-            keeper: LogKeeper(Arc::new(segments)),
+            keeper: LogKeeper(Arc::new(segments), reader.clone()),
+            reader,
         })
     }
 

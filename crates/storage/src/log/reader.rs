@@ -61,6 +61,7 @@ impl LogReader {
     /// of them, and at least one. Empty only if `from` is trimmed, not yet synced, or past
     /// `through`.
     pub fn read(&self, from: LogIndex, through: LogIndex, max_bytes: usize) -> Result<Vec<Entry>> {
+        self.index_back_to(from)?;
         let spans = self.plan(from, through, max_bytes);
         match self.read_spans(&spans, from, through, max_bytes) {
             // The segment was recycled under us, which is not damage.
@@ -90,6 +91,9 @@ impl LogReader {
     /// The top of another log's gap: consecutive entries that end at `gap.through`, and about
     /// `max_bytes` of them. Empty unless they are here, intact, and certainly the right ones.
     pub fn supply(&self, gap: LogGap, max_bytes: usize) -> Vec<Entry> {
+        if self.index_back_to(gap.through).is_err() {
+            return Vec::new();
+        }
         let spans = {
             // One view for the match and the plan: the writer may replace entries at any time.
             let index = self.index.read();
@@ -127,6 +131,17 @@ impl LogReader {
     /// last that it looked at and the verdict, or `None` at the log's end.
     pub fn scrub(&self, after: LogIndex, max_bytes: usize) -> Option<(LogIndex, Result<()>)> {
         let from = after.max(self.base().index).next();
+        // Older segments come first, one a call.
+        match self.index_one_more(from) {
+            Ok(false) => {}
+            Ok(true) => return Some((after, Ok(()))),
+            Err(error) => {
+                return Some((
+                    LogIndex(self.index.read().first_indexed().0 - 1),
+                    Err(error),
+                ));
+            }
+        }
         let mut spans = self.plan(from, LogIndex(u64::MAX), max_bytes);
         let (first, _) = *spans.first()?;
         spans.retain(|(span, _)| span.segment.number == first.segment.number);

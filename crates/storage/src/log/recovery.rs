@@ -29,6 +29,7 @@ use super::{
     frame::{ALIGNMENT, FIRST_FRAME_OFFSET, Frame, Header, SegmentId, Summary},
     index::Index,
     mark::Marked,
+    tail,
 };
 use crate::{
     Disk,
@@ -42,7 +43,7 @@ pub(super) const SALVAGING: &str = "salvaging";
 /// counting. Such a frame makes all earlier segments obsolete.
 const GENERATION_FRAMES: u64 = 1 << 40;
 
-/// What reading the whole folder found. Reading changes no segment.
+/// What reading the folder found. Reading changes no segment.
 #[derive(Default)]
 pub(super) struct Survey {
     /// Oldest first. Frames are lost between each two.
@@ -51,6 +52,8 @@ pub(super) struct Survey {
     pub segments: Vec<SegmentId>,
     /// Segments that a rewritten log has replaced.
     pub obsolete: Vec<u64>,
+    /// Those before `segments`, if only the tail was read.
+    pub unread: Vec<u64>,
     pub next_segment: u64,
     /// The first sign that the files are not as they were written.
     pub damage: Option<StorageError>,
@@ -67,6 +70,7 @@ pub(super) struct Run {
     pub summary: Summary,
     /// The lowest entry that these frames name, even if they do not hold it.
     pub lowest: Position,
+    frames: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +86,7 @@ impl Run {
         Self {
             index: Index::without_entries(&summary),
             lowest: summary.last,
+            frames: 0,
             summary,
         }
     }
@@ -94,18 +99,37 @@ impl Run {
         }
         self.index.apply(&frame, segment, extent);
         self.summary = frame.summary;
+        self.frames += 1;
     }
 }
 
 impl Survey {
     pub fn take(disk: &Arc<dyn Disk>) -> Result<Self> {
-        let mut survey = Self::default();
         let names = files::tidy_and_list(&**disk)?;
+        let all: Vec<_> = (names.iter().filter_map(|n| SegmentId::number_in(n))).collect();
+        let mut survey = Self::of_tail(disk, &names, &all, 0)?;
+        if survey.runs.last().is_some_and(|run| !run.index.is_whole()) {
+            survey.report(about_log("its oldest frames are lost".into()));
+        }
+        Ok(survey)
+    }
+
+    /// Reads the segments in `tail`, which begin with `first_frame` or a later one.
+    pub fn of_tail(
+        disk: &Arc<dyn Disk>,
+        names: &[String],
+        tail: &[u64],
+        first_frame: u64,
+    ) -> Result<Self> {
+        let mut survey = Self {
+            highest_frame: first_frame.saturating_sub(1),
+            ..Self::default()
+        };
         let numbers = || names.iter().filter_map(|name| SegmentId::number_in(name));
         let mut newest_damaged = None;
         // One buffer for all: faulting in a fresh one costs more than reading into it.
         let mut buffer = Vec::new();
-        for number in numbers() {
+        for &number in tail {
             let file = disk.open(&SegmentId::name(number))?;
             let (offset, len) = (0, file.size()?);
             let mut damage = files::read_what_is_left(&*file, Extent { offset, len }, &mut buffer)?;
@@ -146,10 +170,20 @@ impl Survey {
         if survey.runs.is_empty() {
             survey.runs.push(Run::default());
         }
-        if survey.runs.last().is_some_and(|run| !run.index.is_whole()) {
-            survey.report(about_log("its oldest frames are lost".into()));
-        }
         Ok(survey)
+    }
+
+    /// The good frames that end a segment, and the first one's number, if `next_frame` follows them.
+    pub fn of_older(disk: &dyn Disk, number: u64, next_frame: u64) -> Result<Option<(Index, u64)>> {
+        let (path, bytes) = tail::read_in_pieces(disk, number)?;
+        let mut survey = Self {
+            highest_frame: next_frame,
+            ..Self::default()
+        };
+        survey.read_segment(&path, SegmentId::decode(&path, number, &bytes)?, &bytes);
+        let adjoins = survey.frame_count() + 1 == next_frame;
+        let run = survey.runs.pop().filter(|_| adjoins);
+        Ok(run.map(|run| (run.index, next_frame - run.frames)))
     }
 
     pub fn frame_count(&self) -> u64 {
