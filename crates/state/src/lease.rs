@@ -3,12 +3,14 @@
 //! The clock moves only when the log says so. Every node therefore expires the same leases at the
 //! same entry, and time in which the cluster could not take renewals does not count.
 
+mod wheel;
+
 use std::time::Duration;
 
-use imbl::OrdSet;
 use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::wheel::{Item, Wheel};
 use crate::{Record, lease_map::LeaseMap, tree::Tree};
 
 /// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
@@ -24,7 +26,7 @@ pub(crate) struct Leases {
     by_id: LeaseMap<Lease>,
     /// Of the same leases. They are apart so that a renewal after a snapshot copies only numbers.
     keys: LeaseMap<Tree>,
-    by_deadline: OrdSet<(u64, LeaseId)>,
+    by_deadline: Wheel,
     /// The sum of every lease's digest.
     digest: u64,
     pub clock_ms: u64,
@@ -43,7 +45,7 @@ impl Default for Leases {
         Self {
             by_id: LeaseMap::default(),
             keys: LeaseMap::default(),
-            by_deadline: OrdSet::new(),
+            by_deadline: Wheel::default(),
             digest: 0,
             clock_ms: 0,
             last_picked: LeaseId(FIRST_PICKED_ID),
@@ -123,21 +125,23 @@ impl Leases {
     /// acknowledged too.
     pub fn renew(&mut self, id: LeaseId, slack: Duration) -> Option<i64> {
         let lease = self.by_id.get_mut(id)?;
-        let deadline_ms = deadline_ms(self.clock_ms, lease.ttl, slack);
-        if deadline_ms > lease.deadline_ms {
+        let (ttl, before) = (lease.ttl, lease.deadline_ms);
+        let deadline_ms = deadline_ms(self.clock_ms, ttl, slack);
+        if deadline_ms > before {
             self.digest = self.digest.wrapping_sub(lease.digest(id));
-            self.by_deadline.remove(&(lease.deadline_ms, id));
             lease.deadline_ms = deadline_ms;
-            self.by_deadline.insert((deadline_ms, id));
             self.digest = self.digest.wrapping_add(lease.digest(id));
+            self.by_deadline.remove((before, id), is_live(&self.by_id));
+            self.by_deadline.insert((deadline_ms, id));
         }
-        Some(lease.ttl)
+        Some(ttl)
     }
 
     /// Returns its keys.
     pub fn remove(&mut self, id: LeaseId) -> Option<Tree> {
         let lease = self.by_id.remove(id)?;
-        self.by_deadline.remove(&(lease.deadline_ms, id));
+        self.by_deadline
+            .remove((lease.deadline_ms, id), is_live(&self.by_id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
         self.keys.remove(id)
     }
@@ -146,36 +150,28 @@ impl Leases {
         self.by_id.warm(ids, |lease| lease.deadline_ms);
     }
 
-    /// The leases that are overdue, longest first. The clock must have passed the deadline,
-    /// because it counts in whole milliseconds.
-    fn due(&self) -> impl Iterator<Item = LeaseId> {
-        let is_due = |(deadline_ms, _): &&(u64, _)| *deadline_ms < self.clock_ms;
-        self.by_deadline
-            .iter()
-            .take_while(is_due)
-            .map(|(_, id)| *id)
-    }
-
     pub fn time_until_ended(&self, items: usize, within: Duration) -> Option<Duration> {
         let time_until = |deadline_ms: u64| {
             Duration::from_millis(deadline_ms.saturating_sub(self.clock_ms).saturating_add(1))
         };
         let mut ended = 0;
+        let end_ms = self.clock_ms.saturating_add(millis_up(within));
         let (deadline_ms, _) = self
             .by_deadline
-            .iter()
+            .before(end_ms, is_live(&self.by_id))
             .take_while(|(deadline_ms, _)| time_until(*deadline_ms) <= within)
             .find(|(_, id)| {
                 ended += 1 + self.keys(*id).map_or(0, Tree::len);
                 ended >= items
             })?;
-        Some(time_until(*deadline_ms))
+        Some(time_until(deadline_ms))
     }
 
-    /// Removes up to `max` overdue leases, and returns the keys of each. It stops early once they
-    /// have `enough_keys`.
+    /// Removes up to `max` overdue leases, longest first, and returns the keys of each. It stops
+    /// early once they have `enough_keys`.
     pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {
-        let due: Vec<_> = self.due().take(max).collect();
+        // The clock must have passed the deadline, because it counts in whole milliseconds.
+        let due = (self.by_deadline).first_before(self.clock_ms, max, is_live(&self.by_id));
         self.warm(due.iter().copied());
         self.keys.warm(due.iter().copied(), Tree::len);
         let (mut ended, mut keys) = (Vec::with_capacity(due.len()), 0);
@@ -220,6 +216,10 @@ impl Lease {
         let numbers = [id.0 as u64, self.ttl as u64, self.deadline_ms];
         xxh3_64(numbers.map(u64::to_le_bytes).as_flattened())
     }
+}
+
+fn is_live(by_id: &LeaseMap<Lease>) -> impl Fn(Item) -> bool {
+    |(deadline_ms, id)| (by_id.get(id)).is_some_and(|lease| lease.deadline_ms == deadline_ms)
 }
 
 fn deadline_ms(clock_ms: u64, ttl: i64, slack: Duration) -> u64 {

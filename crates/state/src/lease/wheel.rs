@@ -1,0 +1,164 @@
+//! Leases in the order of their deadlines, and of their ids where those are equal.
+//!
+//! Nearly every deadline is replaced long before it comes, so only the nearest are kept in order.
+//! The others are appended to a *slot* of 32 ms. A renewal leaves its old item behind, stale, and
+//! only counts it. A slot goes when none of its items is live, and is sorted only if it comes due:
+//!
+//! ```text
+//!   near, in order   horizon   slot         slot         slot
+//!   (7, a) (9, b)       |      a' c d'      e' f'        a e f          ' is stale
+//! ```
+//!
+//! An item is live if its lease has that deadline, which the caller tells with `is_live`.
+
+use imbl::{OrdMap, OrdSet};
+use tidewater_wire::LeaseId;
+use triomphe::Arc;
+
+const SLOT_MS: u64 = 32;
+/// With more stale items than this for each live one, a slot that is half stale is tidied. Clients
+/// renew three times in a TTL, so only unusual ones get there.
+const STALE_PER_LIVE: usize = 4;
+
+/// A deadline in milliseconds, and whose it is.
+pub(super) type Item = (u64, LeaseId);
+
+#[derive(Clone, Default)]
+pub(super) struct Wheel {
+    /// Those of the slots before `horizon`. All are live.
+    near: OrdSet<Item>,
+    horizon: u64,
+    slots: OrdMap<u64, Slot>,
+    /// Items in the slots.
+    live: usize,
+    filed: usize,
+}
+
+#[derive(Clone, Default)]
+struct Slot {
+    live: usize,
+    items: Arc<Vec<Item>>,
+}
+
+impl Slot {
+    fn in_order(&self, is_live: impl Fn(Item) -> bool) -> Vec<Item> {
+        let mut items = self.items.to_vec();
+        if items.len() > self.live {
+            items.retain(|item| is_live(*item));
+        }
+        items.sort_unstable();
+        // A lease can be revoked and granted again with the same deadline.
+        items.dedup();
+        items
+    }
+}
+
+impl Wheel {
+    pub fn insert(&mut self, item: Item) {
+        let number = item.0 / SLOT_MS;
+        if number < self.horizon {
+            self.near.insert(item);
+            return;
+        }
+        let slot = match self.slots.get_mut(&number) {
+            Some(slot) => slot,
+            None => self.slots.entry(number).or_default(),
+        };
+        Arc::make_mut(&mut slot.items).push(item);
+        slot.live += 1;
+        (self.live, self.filed) = (self.live + 1, self.filed + 1);
+    }
+
+    /// Call once `item` has stopped being live.
+    pub fn remove(&mut self, item: Item, is_live: impl Fn(Item) -> bool) {
+        let number = item.0 / SLOT_MS;
+        if number < self.horizon {
+            self.near.remove(&item);
+            return;
+        }
+        let slot = self.slots.get_mut(&number).expect("it was filed");
+        (slot.live, self.live) = (slot.live - 1, self.live - 1);
+        let stale = slot.items.len() - slot.live;
+        if slot.live == 0 {
+            self.filed -= stale;
+            self.slots.remove(&number);
+        } else if stale > slot.live && self.filed - self.live > self.live * STALE_PER_LIVE {
+            self.filed -= stale;
+            slot.items = Arc::new(slot.in_order(is_live));
+        }
+    }
+
+    /// The first `max` with a deadline before `end_ms`, which must never be far ahead of the clock.
+    pub fn first_before(
+        &mut self,
+        end_ms: u64,
+        max: usize,
+        is_live: impl Fn(Item) -> bool,
+    ) -> Vec<LeaseId> {
+        while self.near.len() < max
+            && let Some(&(number, _)) = self.slots.get_min()
+            && number * SLOT_MS < end_ms
+        {
+            let slot = self.slots.remove(&number).expect("it is the first");
+            self.near.extend(slot.in_order(&is_live));
+            (self.live, self.filed) = (self.live - slot.live, self.filed - slot.items.len());
+            self.horizon = number + 1;
+        }
+        let due = self.near.iter().take_while(|item| item.0 < end_ms);
+        due.take(max).map(|(_, id)| *id).collect()
+    }
+
+    /// All with a deadline before `end_ms`.
+    pub fn before(
+        &self,
+        end_ms: u64,
+        is_live: impl Fn(Item) -> bool,
+    ) -> impl Iterator<Item = Item> {
+        let slots = self.slots.range(..end_ms.div_ceil(SLOT_MS));
+        let later = slots.flat_map(move |(_, slot)| slot.in_order(&is_live));
+        let all = self.near.iter().copied().chain(later);
+        all.take_while(move |item| item.0 < end_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_orders_like_a_sorted_set_and_stays_small(
+            steps in prop::collection::vec((0..4u8, 0..30i64, prop_oneof![0..90u64, 9000..9040u64]), 0..1500),
+        ) {
+            let (mut wheel, mut deadlines, mut clock) = (Wheel::default(), BTreeMap::new(), 0);
+            for (kind, id, ahead) in steps {
+                let mut leaving = vec![LeaseId(id)];
+                if kind == 0 {
+                    clock += ahead % 7;
+                    let is_live = |(at, id)| deadlines.get(&id) == Some(&at);
+                    let sorted: BTreeSet<_> = deadlines.iter().map(|(id, at)| (*at, *id)).collect();
+                    let before = |end| sorted.iter().copied().filter(move |item| item.0 < end);
+                    prop_assert!(wheel.before(clock + ahead, is_live).eq(before(clock + ahead)));
+                    leaving = wheel.first_before(clock, 2, is_live);
+                    prop_assert!(leaving.iter().copied().eq(before(clock).take(2).map(|item| item.1)));
+                }
+                for id in leaving {
+                    if let Some(at) = deadlines.remove(&id) {
+                        wheel.remove((at, id), |(at, id)| deadlines.get(&id) == Some(&at));
+                    }
+                }
+                if kind > 1 {
+                    deadlines.insert(LeaseId(id), clock + ahead);
+                    wheel.insert((clock + ahead, LeaseId(id)));
+                }
+                let filed = wheel.slots.values().map(|slot| slot.items.len());
+                prop_assert_eq!(filed.sum::<usize>(), wheel.filed);
+                prop_assert!(wheel.filed <= 30 * (STALE_PER_LIVE + 2));
+            }
+        }
+    }
+}
