@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use tidewater_state::{
-    AuthOp, Caller, Change, Chunk, Credentials, Delta, Op, Past, Proposal, Record, State,
+    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Op, Past, Proposal, Record, State,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
@@ -55,7 +55,7 @@ pub const PROPOSAL: Target = Target {
     },
 };
 
-/// The chunks of a base and of a delta.
+/// The chunks of an index, or of a base and a delta of format 1.
 #[derive(Message)]
 struct Saved {
     #[prost(bytes = "vec", repeated, tag = "1")]
@@ -67,41 +67,38 @@ struct Saved {
 pub const CHUNKS: Target = Target {
     name: "chunks",
     samples: || {
-        let (mut state, mut changes) = sample_state();
-        let (base, revision): (Vec<_>, _) =
-            (state.clone().into_chunks().collect(), state.revision());
-        changes.clear();
-        state.advance_clock(Duration::from_secs(60));
-        state.expire_next(&mut changes);
-        let deleted = changes.into_iter().map(|change| change.record).collect();
+        let (state, _) = sample_state();
+        let mut encoder = IndexEncoder::default();
+        let keys: Vec<_> = state
+            .records_from(0)
+            .filter_map(|it| encoder.push(it))
+            .collect();
+        let index = state.preface_chunks().chain(keys).chain(encoder.finish());
+        let whole: Vec<_> = state.clone().into_chunks().collect();
+        // A chunk of changes is one of records, but for its first byte.
+        let mut delta = whole.clone();
+        delta.last_mut().expect("there are records")[0] = 4;
         [
-            Vec::new(),
-            state.into_delta_chunks(revision, deleted).collect(),
+            (index.collect(), Vec::new()),
+            (whole.clone(), Vec::new()),
+            (whole, delta),
         ]
-        .map(|delta| {
-            Saved {
-                base: base.clone(),
-                delta,
-            }
-            .encode_to_vec()
-        })
+        .map(|(base, delta)| Saved { base, delta }.encode_to_vec())
         .into()
     },
     run: |input| Saved::decode(input).is_ok_and(|saved| load(&saved.base, &saved.delta).is_some()),
 };
 
 fn load(base: &[Vec<u8>], delta: &[Vec<u8>]) -> Option<State> {
-    let decode = |chunks: &[Vec<u8>], delta: &Delta| {
-        let decoded = chunks
-            .iter()
-            .map(|chunk| Chunk::decode_base(chunk, delta).ok());
+    let decode = |chunks: &[Vec<u8>]| {
+        let decoded = chunks.iter().map(|chunk| Chunk::decode(chunk).ok());
         decoded.collect::<Option<Vec<_>>>()
     };
-    let delta = match delta {
-        [] => Delta::default(),
-        chunks => Delta::from_chunks(decode(chunks, &Delta::default())?).ok()?,
-    };
-    State::from_base(decode(base, &delta)?, delta).ok()
+    let state = State::from_index(decode(base)?).ok()?;
+    match delta {
+        [] => Some(state),
+        delta => state.with_delta(decode(delta)?).ok(),
+    }
 }
 
 struct Forgotten;

@@ -22,7 +22,7 @@ use tidewater_wire::{ClusterId, LogIndex, Revision, Term};
 
 use crate::{
     NodeConfig, StartError,
-    machine::{CHECKPOINT_FOLDER, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning},
+    machine::{CHECKPOINT_FOLDER, Draft, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning},
 };
 
 const SIDE_FOLDER: &str = "tidewater-unfinished";
@@ -91,23 +91,18 @@ impl Founding {
         state: State,
         mut wrote: impl FnMut(usize) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut checkpoint = self
-            .checkpoints
-            .create(FIRST_ENTRY.index)
-            .map_err(StartError::from)?;
-        for chunk in state.into_chunks() {
-            checkpoint.push(&chunk).map_err(StartError::from)?;
-            wrote(chunk.len())?;
-        }
         let point = Point {
             cluster: self.identity.cluster,
             position: FIRST_ENTRY,
             membership: self.identity.membership.clone(),
             ..Point::default()
         };
-        checkpoint
-            .finish(&point.encode())
-            .map_err(StartError::from)?;
+        let (mut draft, mut walk) =
+            Draft::of(&self.checkpoints, &point, state).map_err(StartError::from)?;
+        while let Some(bytes) = draft.step(&mut walk).map_err(StartError::from)? {
+            wrote(bytes)?;
+        }
+        draft.finish(&point).map_err(StartError::from)?;
         Ok(self.commit()?)
     }
 

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::MemberChange;
-use tidewater_state::{Auth, Proposal, State};
+use tidewater_state::{Auth, Proposal, Record, State};
 use tidewater_storage::History;
 use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
 use tokio::sync::{oneshot, watch};
@@ -22,6 +22,8 @@ use crate::{
 
 /// How many election timeouts a handover of leadership may take.
 const HANDOVER_TIMEOUTS: u32 = 2;
+
+const LOADING_POLL: Duration = Duration::from_millis(100);
 
 /// A thread with nothing else to do should sleep, and leave its core to apply.
 const YIELDS_BEFORE_BLOCKING: usize = 3;
@@ -99,8 +101,33 @@ impl Node {
     }
 
     /// The state as it is now. It keeps what later writes replace in memory until it is dropped.
-    pub fn backup(&self) -> Backup {
-        Backup::new(self.shared.store.capture(), SystemTime::now())
+    /// It waits until every value is loaded.
+    pub async fn backup(&self) -> Result<Backup, Status> {
+        while !self.shared.is_stopping() {
+            if let Some(image) = self.shared.store.capture_whole() {
+                return Ok(Backup::new(image, SystemTime::now()));
+            }
+            tokio::time::sleep(LOADING_POLL).await;
+        }
+        Err(errors::STOPPED)
+    }
+
+    /// Whether the state may hold records whose values are still on disk.
+    pub fn is_loading(&self) -> bool {
+        self.history().values().is_loading()
+    }
+
+    /// Resolves when these records have their values, having read no others' blocks.
+    pub async fn load(&self, records: Vec<Record>) -> Result<(), Status> {
+        self.shared.fetches.load(records).await
+    }
+
+    /// Loads the stubs that `find` names, if there can be any.
+    pub async fn prefetch(&self, find: impl FnOnce(&State) -> Vec<Record>) -> Result<(), Status> {
+        match self.is_loading() {
+            true => self.load(self.read(find).await).await,
+            false => Ok(()),
+        }
     }
 
     #[expect(clippy::misnamed_getters, reason = "clients never see an incarnation")]

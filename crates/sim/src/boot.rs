@@ -178,6 +178,7 @@ impl World {
             Task::Consensus,
             Task::Dial,
             Task::Checkpoint,
+            Task::Load,
             Task::History,
             Task::Chores,
         ] {

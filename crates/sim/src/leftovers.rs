@@ -1,7 +1,7 @@
 //! Folders that were made outside the run: by a restore, or by an earlier cluster with its flags.
 
 use tidewater_node::StartError;
-use tidewater_node::machine::{Identity, Point};
+use tidewater_node::machine::{Draft, Identity, Point};
 use tidewater_state::State;
 use tidewater_storage::Checkpoints;
 
@@ -23,17 +23,15 @@ impl World {
         let restore = || -> Result<(), StartError> {
             let data = volumes.disks()?.data;
             let shelf = Checkpoints::open(data.folder("checkpoints")?)?;
-            let mut checkpoint = shelf.create(RESTORED_ENTRY.index)?;
-            for chunk in State::new(identity.cluster.0).into_chunks() {
-                checkpoint.push(&chunk)?;
-            }
             let point = Point {
                 cluster: identity.cluster,
                 position: RESTORED_ENTRY,
                 membership: identity.membership.clone(),
                 ..Point::default()
             };
-            checkpoint.finish(&point.encode())?;
+            let (mut draft, mut walk) = Draft::of(&shelf, &point, State::new(identity.cluster.0))?;
+            while draft.step(&mut walk)?.is_some() {}
+            draft.finish(&point)?;
             Ok(identity.save(&data)?)
         };
         restore().expect("the disk is new");

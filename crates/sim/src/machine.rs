@@ -30,6 +30,7 @@ pub enum Task {
     Fetch,
     Apply,
     Checkpoint,
+    Load,
     History,
     Chores,
 }
@@ -166,7 +167,7 @@ impl Machine {
             .is_some_and(|process| process.core.status().serving)
     }
 
-    /// Whether it serves, may vote freely, and has all the retained history through `revision`.
+    /// Whether it serves, may vote freely, and has its values and all the retained history through `revision`.
     pub fn is_whole_at(&self, revision: Revision) -> bool {
         self.process.as_ref().is_some_and(|process| {
             let (status, history) = (process.core.status(), &process.store.history);
@@ -174,6 +175,7 @@ impl Machine {
                 && !status.recovering
                 && history.head() >= revision
                 && history.gaps().is_empty()
+                && !history.values().is_loading()
         })
     }
 }
@@ -269,6 +271,7 @@ impl World {
             Fatal::NoPeerToRepair(_) if self.nemesis.reckless && machine.loss.is_some() => {
                 self.count("node: stopped with no peer to repair it");
             }
+            Fatal::ValueIsGone if machine.damaged => self.count("node: stopped for a snapshot"),
             Fatal::Removed(_) if machine.retired => {
                 machine.departed = true;
                 self.count("node: stopped once removed");
@@ -301,6 +304,13 @@ impl World {
         machine.lobby = None;
         self.network.0.lock().hang_up(index);
         if let Some(process) = machine.process.take() {
+            let is_loading = process.store.history.values().is_loading();
+            self.coverage
+                .add("node: crashed while loading", is_loading.into());
+            self.coverage.add(
+                "node: crashed while merging",
+                process.checkpointer.is_merging().into(),
+            );
             for (event, times) in process.core.events() {
                 self.coverage.add(&format!("consensus: {event:?}"), *times);
             }

@@ -3,7 +3,7 @@
 use tidewater_sim::{run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 42] = [
+const RARE_PATHS: [&str; 48] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
@@ -26,7 +26,13 @@ const RARE_PATHS: [&str; 42] = [
     "fault: AllVolumesLate",
     "fault: CopyBack",
     "fault: Damage",
+    "fault: LoseValues",
+    "fault: Migrate",
     "fault: NewDisks",
+    "node: apply waited for a damaged value",
+    "node: crashed while loading",
+    "node: crashed while merging",
+    "node: damaged values repaired by a peer",
     "fault: RestoreAgain",
     "node: disk full in Log",
     "node: history fetched from a peer",
@@ -51,7 +57,7 @@ const RARE_PATHS: [&str; 42] = [
 #[test]
 fn every_promise_holds_and_the_rare_paths_run() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    let report = run_seeds(0..300, threads);
+    let report = run_seeds(0..600, threads);
     assert!(report.failures.is_empty(), "{report}");
     for path in RARE_PATHS {
         assert!(

@@ -183,15 +183,15 @@ impl State {
                 |put: &&pb::PutRequest| put.lease != 0 && self.get(&put.key).is_none();
             require(!puts.iter().any(creates_leased), held)?;
         }
-        let cost = |put: &&pb::PutRequest| crate::keys::cost(&put.key, &put.value);
+        let cost = |put: &&pb::PutRequest| crate::keys::cost(&put.key, put.value.len());
         let added = puts.iter().map(cost).sum();
         if self.has_room_for(added, terms) {
             return Ok(());
         }
         let freed = puts.iter().filter_map(|put| {
             let old = self.get(&put.key)?;
-            let value = if put.ignore_value { &[] } else { old.value() };
-            Some(crate::keys::cost(old.key(), value))
+            let value_len = if put.ignore_value { 0 } else { old.value_len() };
+            Some(crate::keys::cost(old.key(), value_len))
         });
         let growth = added.saturating_sub(freed.sum());
         require(

@@ -18,6 +18,8 @@ pub struct Body {
     /// The bytes that follow the pieces. For most replies this is everything.
     tail: Vec<u8>,
     len: usize,
+    /// Whether a piece held a stub when it was added.
+    has_stubs: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +52,18 @@ impl Body {
             Piece::Records(_, records) => size_of_val(records.as_slice()),
         });
         self.tail.len() + pieces.sum::<usize>()
+    }
+
+    /// The stubs that must be filled before any byte is taken.
+    pub fn cold(&self) -> Vec<Record> {
+        if !self.has_stubs {
+            return Vec::new();
+        }
+        let records = self.pieces.iter().flat_map(|piece| match piece {
+            Piece::Records(field, records) if !field.keys_only => records.as_slice(),
+            _ => &[],
+        });
+        records.filter(|record| record.is_cold()).cloned().collect()
     }
 
     /// Moves the next `max` bytes to `out`, or all that remain if they are fewer.
@@ -146,7 +160,7 @@ impl Body {
         Self {
             len: bytes.len(),
             pieces: [Piece::Bytes(bytes)].into(),
-            tail: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -165,9 +179,14 @@ impl Body {
     ) {
         /// Room for the numbers that follow a list, so that adding them moves nothing.
         const TRAILER_BYTES: usize = 16;
-        let len: usize = records.clone().map(|record| field.len(record)).sum();
+        let (mut len, mut has_stubs) = (0, false);
+        for record in records.clone() {
+            len += field.len(record);
+            has_stubs |= record.is_cold() && !field.keys_only;
+        }
         self.len += len;
-        if len <= *copy_budget {
+        self.has_stubs |= has_stubs;
+        if len <= *copy_budget && !has_stubs {
             *copy_budget -= len;
             self.tail.reserve(len + TRAILER_BYTES);
             records.for_each(|record| field.encode(record, &mut self.tail));
@@ -192,6 +211,7 @@ impl Body {
         self.pieces.extend(other.pieces);
         self.tail.extend_from_slice(&other.tail);
         self.len += other.len;
+        self.has_stubs |= other.has_stubs;
     }
 
     fn seal_tail(&mut self) {
@@ -211,8 +231,11 @@ impl RecordField {
     }
 
     pub fn len(self, record: &Record) -> usize {
-        let [front, back] = self.parts(record);
-        field_len(self.number, front.len() + back.len())
+        let len = match self.keys_only {
+            true => record.wire_around_value().map(<[u8]>::len).iter().sum(),
+            false => record.wire_len(),
+        };
+        field_len(self.number, len)
     }
 
     pub fn encode(self, record: &Record, out: &mut impl BufMut) {

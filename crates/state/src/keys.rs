@@ -41,7 +41,7 @@ impl Keys {
 impl Totals {
     pub fn add(&mut self, record: &Record) {
         self.merge(Self {
-            bytes: cost(record.key(), record.value()),
+            bytes: cost(record.key(), record.value_len()),
             digest: record.digest(),
         });
     }
@@ -52,12 +52,12 @@ impl Totals {
     }
 
     pub fn subtract(&mut self, record: &Record) {
-        self.bytes -= cost(record.key(), record.value());
+        self.bytes -= cost(record.key(), record.value_len());
         self.digest = self.digest.wrapping_sub(record.digest());
     }
 }
 
 /// What a key and its value count against the quota.
-pub(crate) fn cost(key: &[u8], value: &[u8]) -> u64 {
-    (key.len() + value.len()) as u64 + RECORD_OVERHEAD_BYTES
+pub(crate) fn cost(key: &[u8], value_len: usize) -> u64 {
+    (key.len() + value_len) as u64 + RECORD_OVERHEAD_BYTES
 }

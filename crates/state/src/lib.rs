@@ -42,6 +42,7 @@ mod range;
 mod record;
 mod reply;
 mod state;
+mod stubs;
 mod sweep;
 mod touch;
 mod tree;
@@ -52,7 +53,7 @@ mod write;
 pub use auth::Auth;
 pub use body::Body;
 pub use builder::Builder;
-pub use checkpoint::{CheckpointError, Chunk, Delta};
+pub use checkpoint::{CheckpointError, Chunk, IndexEncoder};
 pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
 };

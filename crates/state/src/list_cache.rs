@@ -50,7 +50,8 @@ impl ListCache {
         }
     }
 
-    /// Every record of `range`, which is at `span` in `keys`. `None` if too few or too many.
+    /// Every record of `range`, which is at `span` in `keys`. `None` if too few or too many, or
+    /// if a value is not loaded yet.
     pub(crate) fn list(&mut self, keys: &Tree, range: &KeyRange, span: Span) -> Option<Body> {
         let (count, live) = (span.len(), keys.records(span));
         if !(MIN_KEYS..=MAX_KEYS).contains(&count) {
@@ -108,6 +109,7 @@ impl List {
                     offset += len;
                     (old, len)
                 }
+                None if record.is_cold() => return None,
                 None => {
                     sources.push(Source::New(record));
                     (record.clone(), FIELD.len(record))

@@ -1,7 +1,7 @@
 //! How a read at an old revision reaches history, which lives outside the state machine.
 
 use bytes::Bytes;
-use tidewater_wire::{KeyRange, Revision, Status};
+use tidewater_wire::{KeyRange, Revision, Status, errors};
 
 use crate::{Listings, Record};
 
@@ -15,6 +15,12 @@ pub trait Past {
         after: Revision,
         through: Revision,
     ) -> Result<Vec<(Bytes, Option<Record>)>, Status>;
+
+    /// Fills these stubs, blocking on the disk. A failure must not look like a refusal, since the
+    /// request may have written already.
+    fn load(&self, stubs: &[Record]) -> Result<(), Status> {
+        crate::validate::require(!stubs.iter().any(Record::is_cold), errors::TIMED_OUT)
+    }
 
     /// Where old ranges may be kept from one page to the next.
     fn listings(&self) -> Option<&Listings> {

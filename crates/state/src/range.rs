@@ -137,7 +137,11 @@ impl DeferredRange {
             ..Budget::default()
         };
         if self.wanted == self.current {
-            return Ok(query.read_live(keys, budget).expect("no limit on keys"));
+            if let Some(body) = query.read_live(keys, budget) {
+                return Ok(body);
+            }
+            let span = keys.span(&query.range);
+            return query.load_and_select(keys.records(span.clone()), span.len(), budget, past);
         }
         let listings = past.listings();
         if let Some(listings) = listings
@@ -148,7 +152,7 @@ impl DeferredRange {
                 // The last page.
                 listings.forget(&listing);
             }
-            return Ok(query.select(records.iter(), records.len(), budget));
+            return query.load_and_select(records.iter(), records.len(), budget, past);
         }
         let undone = past.undo(&query.range, self.wanted, self.current)?;
         let span = keys.span(&query.range);
@@ -160,10 +164,10 @@ impl DeferredRange {
             count / 2 > query.limit && all.wants(&query.range, count, undone.len())
         };
         let Some(listings) = listings.filter(wanted) else {
-            return Ok(query.select(records, count, budget));
+            return query.load_and_select(records, count, budget, past);
         };
         let old = undone.iter().filter_map(|(_, old)| old.as_ref());
-        let old_bytes: usize = old.map(|old| old.wire().len()).sum();
+        let old_bytes: usize = old.map(|old| old.wire_len()).sum();
         let listing = Arc::new(Listing {
             range: query.range.clone(),
             revision: self.wanted,
@@ -171,7 +175,7 @@ impl DeferredRange {
             bytes: count * size_of::<Record>() + old_bytes,
         });
         listings.keep(Arc::clone(&listing));
-        Ok(query.select(listing.records.iter(), count, budget))
+        query.load_and_select(listing.records.iter(), count, budget, past)
     }
 }
 
@@ -196,7 +200,7 @@ fn overlay<'a>(
 }
 
 impl Query {
-    /// `None` if that would take more keys than the budget has.
+    /// `None` if that would take more keys than the budget has, or sort values that are not loaded.
     fn read_live(&self, keys: &Tree, budget: &mut Budget) -> Option<Body> {
         if let KeyRange::Key(key) = &self.range {
             let found = keys.get(key);
@@ -219,7 +223,28 @@ impl Query {
         }
         let span = self.narrow(span);
         budget.keys = budget.keys.checked_sub(span.len())?;
-        Some(self.select(keys.records(span), count, budget))
+        let records = keys.records(span);
+        if self.target == SortTarget::Value && records.clone().any(Record::is_cold) {
+            return None;
+        }
+        Some(self.select(records, count, budget))
+    }
+
+    /// As [`Query::select`], with the values loaded first if it sorts by them.
+    fn load_and_select<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+        count: usize,
+        budget: &mut Budget,
+        past: &dyn Past,
+    ) -> Result<Body, Status> {
+        if self.target != SortTarget::Value || self.count_only {
+            return Ok(self.select(records, count, budget));
+        }
+        let records: Vec<_> = records.collect();
+        let cold = records.iter().copied().filter(|record| record.is_cold());
+        past.load(&Vec::from_iter(cold.cloned()))?;
+        Ok(self.select(records.into_iter(), count, budget))
     }
 
     /// The part of `span` that can affect the answer: a plain page needs one key past its limit.

@@ -4,8 +4,11 @@
 //! `mvccpb.KeyValue`, so replies, watch events, history and checkpoints all copy bytes and
 //! encode nothing. It never borrows from the request that made it, so a small key cannot keep a
 //! large network buffer alive.
+//!
+//! A node that has just started holds *stubs*: records that lack only their value. A stub is *cold*
+//! until it is filled, which happens once and for all its clones.
 
-use std::fmt;
+use std::{fmt, sync::OnceLock};
 
 use prost::encoding::{decode_varint, encoded_len_varint};
 use smallvec::SmallVec;
@@ -52,6 +55,19 @@ struct Fields {
     digest: u64,
     value_len: u32,
     key_len: u32,
+    /// Only a stub has this. Its own encoding leaves the value out.
+    whole: Option<Box<OnceLock<Record>>>,
+}
+
+/// All of a record but its value.
+pub(crate) struct Outline<'a> {
+    pub key: &'a [u8],
+    pub created: Revision,
+    pub modified: Revision,
+    pub version: i64,
+    pub lease: LeaseId,
+    pub value_len: u32,
+    pub digest: u64,
 }
 
 // The tag byte of each field of `mvccpb.KeyValue`.
@@ -77,13 +93,12 @@ impl Record {
         lease: LeaseId,
     ) -> Self {
         let mut wire = Scratch::new();
-        wire.reserve(key.len() + value.len() + 6 * number_len(-1));
-        put_bytes(&mut wire, KEY, key);
-        put_number(&mut wire, CREATED, created.0);
-        put_number(&mut wire, MODIFIED, modified.0);
-        put_number(&mut wire, VERSION, version);
-        put_bytes(&mut wire, VALUE, value);
-        put_number(&mut wire, LEASE, lease.0);
+        encode(
+            &mut wire,
+            key,
+            value,
+            [created.0, modified.0, version, lease.0],
+        );
         let fields = Fields {
             created,
             modified,
@@ -92,8 +107,76 @@ impl Record {
             digest: xxh3_64(&wire),
             value_len: value.len().try_into().expect("a value under 4 GiB"),
             key_len: key.len().try_into().expect("a key under 4 GiB"),
+            whole: None,
         };
         Self(ThinArc::from_header_and_slice(fields, &wire))
+    }
+
+    /// A cold record, or a whole one if its value is empty.
+    pub(crate) fn stub(outline: &Outline) -> Self {
+        let &Outline {
+            key,
+            created,
+            modified,
+            version,
+            lease,
+            value_len,
+            digest,
+        } = outline;
+        if value_len == 0 {
+            return Self::new(key, &[], created, modified, version, lease);
+        }
+        let mut wire = Scratch::new();
+        encode(
+            &mut wire,
+            key,
+            &[],
+            [created.0, modified.0, version, lease.0],
+        );
+        let fields = Fields {
+            created,
+            modified,
+            version,
+            lease,
+            digest,
+            value_len,
+            key_len: key.len().try_into().expect("a key under 4 GiB"),
+            whole: Some(Box::default()),
+        };
+        Self(ThinArc::from_header_and_slice(fields, &wire))
+    }
+
+    /// Fills each of `stubs` whose record is among `wires`. Both are in key order. Only the very
+    /// record that a stub stands for fills it, so the bytes need not be trusted.
+    pub fn fill_all<'a>(mut stubs: &[Self], wires: impl IntoIterator<Item = &'a [u8]>) {
+        for wire in wires {
+            let rest = &mut &wire[..];
+            let key = take_number(rest, KEY).map(|len| rest.get(..len as usize));
+            let Ok(Some(key)) = key else { continue };
+            let passed = stubs.iter().take_while(|stub| stub.key() < key).count();
+            if let [stub, later @ ..] = &stubs[passed..]
+                && stub.key() == key
+            {
+                if let Some(cell) = stub.fields().whole.as_ref().filter(|_| stub.is_cold())
+                    && let Ok(whole) = Self::from_wire(wire)
+                    && whole == *stub
+                {
+                    cell.get_or_init(|| whole);
+                }
+                stubs = later;
+            }
+        }
+    }
+
+    /// Whether it is a stub whose value has not been loaded.
+    #[inline]
+    pub fn is_cold(&self) -> bool {
+        (self.fields().whole.as_ref()).is_some_and(|whole| whole.get().is_none())
+    }
+
+    /// The whole record, if this is a stub that has been filled.
+    pub(crate) fn filling(&self) -> Option<&Self> {
+        self.fields().whole.as_ref()?.get()
     }
 
     /// The mark that `key` was deleted at `revision`.
@@ -121,18 +204,42 @@ impl Record {
             digest: xxh3_64(wire),
             value_len,
             key_len,
+            whole: None,
         };
         Ok(Self(ThinArc::from_header_and_slice(fields, wire)))
     }
 
     /// The encoded `mvccpb.KeyValue`. A tombstone has only the key and `mod_revision`.
+    ///
+    /// # Panics
+    /// If it is [cold](Self::is_cold). Only records from the live state and previous values can be.
     #[inline]
     pub fn wire(&self) -> &[u8] {
-        &self.0.slice
+        match &self.fields().whole {
+            None => &self.0.slice,
+            Some(whole) => &whole.get().expect("the value is loaded first").0.slice,
+        }
+    }
+
+    /// The length of [`Record::wire`], which a stub knows too.
+    #[inline]
+    pub fn wire_len(&self) -> usize {
+        match self.fields().whole {
+            None => self.0.slice.len(),
+            Some(_) => self.0.slice.len() + number_len(self.value_len() as i64) + self.value_len(),
+        }
+    }
+
+    #[inline]
+    pub fn value_len(&self) -> usize {
+        self.fields().value_len as usize
     }
 
     /// The encoding before the value and after it, which is what a `keys_only` range returns.
     pub(crate) fn wire_around_value(&self) -> [&[u8]; 2] {
+        if self.fields().whole.is_some() {
+            return [&self.0.slice, &[]];
+        }
         let value_len = self.fields().value_len as usize;
         let end = self.wire().len() - number_len(self.lease().0);
         let start = end - value_len - number_len(value_len as i64);
@@ -143,9 +250,11 @@ impl Record {
     pub fn key(&self) -> &[u8] {
         let len = self.fields().key_len as usize;
         let start = number_len(len as i64);
-        &self.wire()[start..start + len]
+        &self.0.slice[start..start + len]
     }
 
+    /// # Panics
+    /// If it is [cold](Self::is_cold).
     #[inline]
     pub fn value(&self) -> &[u8] {
         let end = self.wire().len() - number_len(self.lease().0);
@@ -180,7 +289,7 @@ impl Record {
     /// Asks for the numbers and the start of the key to be brought into the cache.
     #[inline]
     pub(crate) fn touch(&self) {
-        touch(self.wire().first().copied());
+        touch(self.0.slice.first().copied());
     }
 
     /// Whether the two are clones. It reads neither.
@@ -203,6 +312,10 @@ impl Record {
 
 impl PartialEq for Record {
     fn eq(&self, other: &Self) -> bool {
+        if self.is_cold() || other.is_cold() {
+            let outline = |it: &Self| (it.digest(), it.wire_len(), it.mod_revision());
+            return outline(self) == outline(other) && self.key() == other.key();
+        }
         self.wire() == other.wire()
     }
 }
@@ -214,7 +327,7 @@ impl fmt::Debug for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Record")
             .field("key", &format_args!("{}", self.key().escape_ascii()))
-            .field("value_len", &self.value().len())
+            .field("value_len", &self.value_len())
             .field("created", &self.create_revision().0)
             .field("modified", &self.mod_revision().0)
             .field("version", &self.version())
@@ -230,6 +343,18 @@ fn number_len(number: i64) -> usize {
         0 => 0,
         _ => 1 + encoded_len_varint(number as u64),
     }
+}
+
+#[inline]
+fn encode(out: &mut Scratch, key: &[u8], value: &[u8], numbers: [i64; 4]) {
+    let [created, modified, version, lease] = numbers;
+    out.reserve(key.len() + value.len() + 6 * number_len(-1));
+    put_bytes(out, KEY, key);
+    put_number(out, CREATED, created);
+    put_number(out, MODIFIED, modified);
+    put_number(out, VERSION, version);
+    put_bytes(out, VALUE, value);
+    put_number(out, LEASE, lease);
 }
 
 fn put_number(out: &mut Scratch, tag: u8, number: i64) {

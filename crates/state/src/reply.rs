@@ -46,7 +46,7 @@ impl Reply {
         Self::ready(revision, Body::of(message))
     }
 
-    /// Whether [`Reply::finish`] takes microseconds and leaves history alone. If not, the reply
+    /// Whether [`Reply::into_body`] takes microseconds and leaves history alone. If not, the reply
     /// holds a snapshot and belongs on a thread that may block.
     pub fn is_cheap(&self) -> bool {
         match &self.content {
@@ -67,7 +67,15 @@ impl Reply {
         )
     }
 
+    /// The body with every value loaded, which may block on the disk even if the reply is cheap.
     pub fn finish(self, past: &dyn Past) -> Result<Body, Status> {
+        let body = self.into_body(past)?;
+        past.load(&body.cold())?;
+        Ok(body)
+    }
+
+    /// The caller must load [`Body::cold`] before it takes any byte.
+    pub fn into_body(self, past: &dyn Past) -> Result<Body, Status> {
         match self.content {
             Content::Ready(body) => Ok(body),
             Content::Range(range) => range.finish(past),
@@ -104,7 +112,7 @@ impl Reply {
                 ..Default::default()
             }),
         };
-        let body = self.finish(past)?;
+        let body = self.into_body(past)?;
         let len = only_header.encoded_len() + body.len();
         outer.open_field(RESPONSES, field_len(kind as u32, len));
         outer.open_field(kind as u32, len);

@@ -177,6 +177,11 @@ impl State {
         self.keys.tree.records(self.keys.tree.span(range))
     }
 
+    /// The live records in key order, but for the first `skipped`.
+    pub fn records_from(&self, skipped: usize) -> impl Iterator<Item = &Record> {
+        self.keys.tree.records(skipped..self.key_count())
+    }
+
     /// How many live keys `range` holds, without a look at each.
     pub fn count(&self, range: &KeyRange) -> usize {
         self.keys.tree.span(range).len()

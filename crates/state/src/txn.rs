@@ -78,8 +78,11 @@ impl State {
         2 * self.key_count() + SPARE_REACH
     }
 
-    /// Answers a transaction for which [`crate::is_read_only`] holds.
+    /// Answers a transaction for which [`crate::is_read_only`] holds. Load
+    /// [`State::cold_for_txn`] first.
     pub fn read_txn(&self, caller: &Caller, txn: &pb::TxnRequest) -> Result<Reply, Status> {
+        // A snapshot may have been installed since they were loaded.
+        require(self.cold_for_txn(txn).is_empty(), errors::TIMED_OUT)?;
         self.read_plan(&self.plan(caller, txn)?, &mut Budget::default())
     }
 

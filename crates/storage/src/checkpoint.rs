@@ -1,11 +1,10 @@
-//! Checkpoints: the whole live state at one log index, as opaque chunks.
+//! Checkpoints: the live state at one log index, as opaque chunks, with [runs](Run) of values beside.
 //!
 //! ```text
 //! preamble | chunk | chunk | ... | footer: the caller's metadata, each chunk's length
 //! ```
 //!
-//! Each chunk has its own checksum, so that many threads can read and decode one checkpoint. A
-//! transfer to a peer is the metadata and the chunks, pushed into the peer's own writer.
+//! Each chunk has its own checksum, so that many threads can read and decode one checkpoint.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,17 +12,20 @@ use parking_lot::Mutex;
 use tidewater_wire::LogIndex;
 
 use crate::{
-    Disk, DiskFile,
+    Disk, DiskFile, Run, RunName, RunWriter,
     codec::{Encode, Format, PREAMBLE_BYTES},
     error::Result,
     files::{self, Extent, NewFile, Pace},
+    values::run,
 };
 
 const FORMAT: Format = Format {
     magic: *b"tidewater-cp",
-    version: 1,
+    version: 2,
 };
 const SUFFIX: &str = ".checkpoint";
+/// At this size a read on demand brings bytes in as fast as a scan does.
+const BLOCK_BYTES: usize = 64 << 10;
 
 /// The checkpoints in one folder.
 pub struct Checkpoints {
@@ -71,10 +73,53 @@ impl Checkpoints {
         })
     }
 
-    /// Hides every checkpoint under another name. One that cannot be loaded may still be the only
+    /// Writes a checkpoint as format 1 did, for tests of the migration.
+    #[cfg(feature = "sim")]
+    pub fn write_in_format_1(
+        &self,
+        index: LogIndex,
+        mut chunks: impl Iterator<Item = Vec<u8>>,
+        meta: &[u8],
+    ) -> Result<()> {
+        let format = Format {
+            version: 1,
+            ..FORMAT
+        };
+        let mut writer = CheckpointWriter {
+            file: NewFile::create(&self.disk, &name(index), format)?,
+            index,
+            lengths: Vec::new(),
+        };
+        chunks.try_for_each(|chunk| writer.push(&chunk))?;
+        writer.finish(meta).map(drop)
+    }
+
+    /// A missing run is damage.
+    pub fn open_run(&self, name: RunName) -> Result<Run> {
+        Run::open(&*self.disk, name)
+    }
+
+    /// Starts a run, which replaces any of the same name once it is finished.
+    pub fn create_run(&self, name: RunName) -> Result<RunWriter> {
+        RunWriter::create(&self.disk, name, BLOCK_BYTES)
+    }
+
+    /// Nobody may be reading the others.
+    pub fn remove_runs_but(&self, kept: &[RunName]) -> Result<()> {
+        let kept: Vec<_> = kept.iter().map(|run| run.file()).collect();
+        let mut others = self.run_files()?.filter(|name| !kept.contains(name));
+        others.try_for_each(|name| files::remove_gently(&*self.disk, &name))
+    }
+
+    fn run_files(&self) -> Result<impl Iterator<Item = String>> {
+        let names = self.disk.list()?.into_iter();
+        Ok(names.filter(|name| name.ends_with(run::SUFFIX)))
+    }
+
+    /// Hides every checkpoint and run under another name. One that cannot be loaded may still be the only
     /// copy, if the cause is a bug that every node has.
     pub fn set_aside(&self) -> Result<()> {
-        for name in self.indexes()?.into_iter().map(name) {
+        for name in (self.indexes()?.into_iter().map(name)).chain(self.run_files()?) {
             files::set_aside(&*self.disk, &name)?;
         }
         self.disk.sync_folder()
@@ -107,6 +152,7 @@ pub struct Checkpoint {
     meta: Vec<u8>,
     chunks: Vec<Extent>,
     size: u64,
+    is_format_1: bool,
     _pin: Arc<()>,
 }
 
@@ -125,6 +171,7 @@ impl Checkpoint {
         })?;
         Ok(Self {
             size: file.size()?,
+            is_format_1: Format::version_in(&file.read(0, PREAMBLE_BYTES)?) == Some(1),
             file,
             index,
             meta,
@@ -140,6 +187,11 @@ impl Checkpoint {
     /// What was given to [`CheckpointWriter::finish`].
     pub fn meta(&self) -> &[u8] {
         &self.meta
+    }
+
+    /// Whether it holds its values itself, and names no runs.
+    pub fn is_format_1(&self) -> bool {
+        self.is_format_1
     }
 
     /// Bytes on disk.

@@ -46,6 +46,11 @@ impl Format {
         out
     }
 
+    /// The version in a preamble that has been checked.
+    pub fn version_in(preamble: &[u8]) -> Option<u32> {
+        Some(u32::from_le_bytes(*preamble.get(12..)?.first_chunk()?))
+    }
+
     /// Checks the preamble that `bytes` starts with, and returns the rest.
     pub fn check<'a>(self, file: &str, bytes: &'a [u8]) -> Result<&'a [u8]> {
         let parse = || {

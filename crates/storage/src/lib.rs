@@ -12,6 +12,7 @@ mod error;
 mod files;
 mod history;
 mod log;
+mod values;
 
 pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
 pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Io, IoScope, Overlay, RealDisk};
@@ -22,4 +23,8 @@ pub use files::{Pace, read_small_file, scrub_small_file, write_small_file, write
 pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};
 pub use log::{
     DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,
+};
+pub use values::{
+    Fill, Loading, Values,
+    run::{Run, RunName, RunWriter},
 };

@@ -79,7 +79,7 @@ impl Groups {
     }
 
     pub fn keep(&mut self, id: GroupId, change: &Change) {
-        let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire().len());
+        let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire_len());
         let bytes = KEPT_OVERHEAD_BYTES + change.record.wire().len() + prev_len;
         let revision = change.record.mod_revision();
         self.groups[id].latest.push_back((revision, change.clone()));

@@ -295,7 +295,7 @@ fn encode_record(field: u32, record: &Record, out: &mut BytesMut) {
     out.extend_from_slice(record.wire());
 }
 
-fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
+pub(crate) fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
     let wanted = options.prev_kv && change.record.mod_revision() > options.compacted;
     change.prev.as_ref().filter(|_| wanted)
 }
@@ -303,7 +303,7 @@ fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {
 /// The encoded size of one `Event`.
 pub(crate) fn event_len(change: &Change, options: Options) -> usize {
     let kind = if change.record.is_tombstone() { 2 } else { 0 };
-    let prev = wanted_prev(change, options).map_or(0, |prev| field_len(PREV_KV, prev.wire().len()));
+    let prev = wanted_prev(change, options).map_or(0, |prev| field_len(PREV_KV, prev.wire_len()));
     kind + field_len(KV, change.record.wire().len()) + prev
 }
 

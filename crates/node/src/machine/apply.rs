@@ -9,10 +9,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
 use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
-use tidewater_storage::StorageError;
+use tidewater_storage::{Fill, StorageError};
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
-use super::Store;
+use super::{Store, shelf::Loaded};
 use crate::Fatal;
 
 /// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
@@ -20,6 +20,8 @@ const ENTRY_WORK: u64 = 2_000;
 const COMMAND_WORK: u64 = 1_000;
 const CHANGE_WORK: u64 = 2_000;
 const RENEWAL_WORK: u64 = 300;
+/// A cold disk of 125 MiB/s.
+pub(super) const BYTE_WORK: u64 = 8;
 /// Readers get the lock after this much work.
 const SLICE_WORK: u64 = 300_000;
 /// Hashes kept for peers to compare: over ten seconds' worth at the busiest.
@@ -49,6 +51,35 @@ impl Applier {
         Self { store, origin }
     }
 
+    /// Loads the few values that these entries may compare or keep. They must not be applied until
+    /// it returns true. False means that one is damaged, and a peer is being asked for it.
+    pub fn prefetch<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a Committed>,
+    ) -> Result<bool, Fatal> {
+        let (store, values) = (&*self.store, self.store.history.values());
+        if !values.is_loading() {
+            return Ok(true);
+        }
+        let batches = entries.into_iter().flat_map(|entry| &entry.batches);
+        // Applying reports a proposal that cannot be read.
+        let proposals = batches.filter_map(|batch| match &batch.content {
+            Content::Payload(payload) => Proposal::decode(payload.clone()).ok(),
+            _ => None,
+        });
+        let commands: Vec<_> = proposals.flat_map(|proposal| proposal.commands).collect();
+        let cold = (store.state()).cold_for(commands.iter().map(|command| &command.op));
+        let mut awaited = None;
+        for stub in cold {
+            if values.fill(&stub)? != Fill::Done {
+                awaited.get_or_insert(stub);
+            }
+        }
+        let is_ready = awaited.is_none();
+        store.notes().apply_awaits = awaited;
+        Ok(is_ready)
+    }
+
     /// Applies the next entry, and appends the answers to this node's batches in it. Returns how
     /// long ending leases took by `clock`.
     pub fn apply(
@@ -68,7 +99,7 @@ impl Applier {
         let mut proposals = VecDeque::new();
         for batch in &entry.batches {
             if let Content::Payload(payload) = &batch.content {
-                point.work += payload.len() as u64;
+                point.work += BYTE_WORK * payload.len() as u64;
                 let proposal = Proposal::decode(payload.clone())
                     .map_err(|error| Fatal::unreadable(format!("log entry {index}"), error))?;
                 proposals.push_back(proposal);
@@ -143,39 +174,31 @@ impl Applier {
 
     /// Replaces the state with the checkpoint at `position`, which came from a peer.
     ///
-    /// The old state goes first, so that memory does not double. Readers wait meanwhile: they
-    /// must not see the empty one, and a node this far behind has nothing to tell them.
+    /// Only its keys are loaded, and readers do not wait for that. The old state goes before the
+    /// values come, so memory does not double.
     pub fn install(&self, position: Position) -> Result<(), Fatal> {
         let store = &*self.store;
+        let is_newest = store
+            .shelf
+            .point()?
+            .is_some_and(|point| point.position == position);
+        let loaded = store.shelf.load(store.tuning.load_threads)?;
+        let missing = || StorageError::NotFound(format!("the snapshot at {}", position.index));
+        let Loaded { image, loading, .. } = loaded.filter(|_| is_newest).ok_or_else(missing)?;
         let mut point = store.point.lock();
         let mut state = store.state.write();
-        *state = State::default();
-        let loaded = store
-            .shelf
-            .load(store.tuning.load_threads)
-            .and_then(|loaded| {
-                let missing = StorageError::NotFound(format!("the snapshot at {}", position.index));
-                Ok(loaded
-                    .filter(|(image, _)| image.point.position == position)
-                    .ok_or(missing)?)
-            });
-        let (image, base) = match loaded {
-            Ok(loaded) => loaded,
-            Err(error) => {
-                // The node stops, and until it has, nobody may read the empty state.
-                std::mem::forget(state);
-                return Err(error);
-            }
-        };
+        store.history.values().begin(loading);
         store.auth.store(Arc::new(image.state.auth().clone()));
         store.history.compact(image.state.compact_revision());
         store.history.jump(image.state.revision());
-        (*state, *point) = (image.state, image.point);
-        *store.loaded_base.lock() = Some(base);
+        let old = std::mem::replace(&mut *state, image.state);
+        *point = image.point;
         store.learn(&point.membership);
         let mut notes = store.notes();
         (notes.applied, notes.work) = (position.index, point.work);
         notes.hashes = [state.hash()].into();
+        drop((notes, state, point));
+        drop(old);
         Ok(())
     }
 }
@@ -235,9 +258,7 @@ impl Writer<'_> {
             return self.changes.extend(sweep.changes());
         }
         self.publish();
-        let sweep = Arc::new(sweep);
-        self.store.deletions.lock().add_sweep(Arc::clone(&sweep));
-        self.store.history.append_sweep(sweep);
+        self.store.history.append_sweep(Arc::new(sweep));
     }
 
     fn expire(&mut self) {
@@ -268,7 +289,6 @@ impl Writer<'_> {
 
     fn publish(&mut self) {
         if !self.changes.is_empty() {
-            self.store.deletions.lock().add(&self.changes);
             self.store.history.append(std::mem::take(&mut self.changes));
         }
     }

@@ -12,7 +12,7 @@ use bytes::{Buf, Bytes};
 use tidewater_storage::Gap;
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
-use super::{Description, Holdings, Store, image::Chunks, mend::Wanted};
+use super::{Description, Holdings, Store, image::Chunks, loader::WantedValues, mend::Wanted};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 const HISTORY_IS_LENT: &str = "it is sending its history to another node";
@@ -31,7 +31,7 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17")]
     pub(super) question: Option<Question>,
 }
 
@@ -57,6 +57,9 @@ pub(super) enum Question {
     /// Answered with log entries for a [`Mender`](super::Mender).
     #[prost(message, tag = "16")]
     Entries(Wanted),
+    /// Answered with values for a [`Loader`](super::Loader).
+    #[prost(message, tag = "17")]
+    Values(WantedValues),
 }
 
 #[derive(Clone, prost::Message)]
@@ -151,7 +154,9 @@ impl Session {
             Question::Describe(()) => Ok(store.description().encode().into()),
             // From memory rather than from the checkpoint: it is newer, and cannot have rotted.
             Question::Snapshot(at_least) => {
-                let image = store.capture();
+                let image = store
+                    .capture_whole()
+                    .ok_or("it is still loading its values")?;
                 let index = image.point.position.index;
                 if index < LogIndex(at_least) {
                     return Err(format!("it has applied only as far as {index}"));
@@ -191,6 +196,7 @@ impl Session {
             }
             Question::Holdings(_) => Ok(Holdings::of(&store.history).encode().into()),
             Question::Entries(wanted) => store.offer_entries(&wanted),
+            Question::Values(wanted) => store.offer_values(wanted),
             Question::Hash(index) => {
                 let hash = store
                     .hash_at(LogIndex(index))

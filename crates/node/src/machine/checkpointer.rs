@@ -1,17 +1,8 @@
 //! Writes checkpoints: of our own state when one is due, of a peer's when consensus asks for one.
 //!
-//! # When one is due
-//!
-//! Every node counts the same replay work for the same log. Each checkpoints whenever that count
-//! crosses its own marks, and the members' marks are evenly interleaved, so two do not load their
-//! disks at once however long they run:
-//!
-//! ```text
-//! work      0         1         2         3   (in periods)
-//! first     |         |         |         |
-//! second       |         |         |
-//! third            |         |         |
-//! ```
+//! [`Cadence`] says when one is due. Most write the index and a run of what has changed, and a
+//! [`Merger`] works between them. One that must replace damaged runs, or free a full disk, writes
+//! every value instead.
 //!
 //! On a disk that is filling, one is also due when it would free room: by letting the log be
 //! trimmed, or by replacing a checkpoint of keys that have since been deleted. One is due at
@@ -19,33 +10,30 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_storage::{CheckpointWriter, Pace, StorageError};
+use tidewater_state::Chunk;
+use tidewater_storage::{Io, Pace, RunName, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
     Call, Peers, Point, Store,
-    apply::PUT_WORK,
+    cadence::Cadence,
     calls::{Question, ask},
-    image::Chunks,
+    manifest::{NamedRun, Runs},
+    merger::Merger,
     scrub::Scrubber,
-    shelf::Base,
+    shelf::Contents,
+    writing::{Draft, Walk, Written},
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A checkpoint that did not fit waits this long, unless there is more room or less data sooner.
 const CRAMPED_DELAY: Duration = Duration::from_secs(15);
-/// Writes that make a checkpoint's worth of work in this long are a flood.
-const FLOOD_PERIOD: Duration = Duration::from_secs(4);
-/// The rate of writes is taken over this long.
-const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a checkpoint waits in a flood for history's own thread to seal what it needs. This
 /// thread gets little of a busy core, and the cluster's writes would slow to its pace.
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
-/// A checkpoint is written gently until the last one is this many periods' work behind.
-const PRESSING_PERIODS: u64 = 2;
 /// The log that no checkpoint covers may reach this part of the free space.
 const LOG_ROOM_DIVISOR: u64 = 2;
-/// On a full disk, a base is written once this part of the data has been deleted.
+/// On a full disk, every value is written anew once this part of the data has been deleted.
 const SHRUNK_DIVISOR: u64 = 4;
 
 pub struct Checkpointer {
@@ -53,25 +41,23 @@ pub struct Checkpointer {
     job: Option<Job>,
     /// A snapshot that consensus wants: from whom, and what it must include.
     wanted: Option<(NodeId, LogIndex)>,
-    /// The work that the newest checkpoint covers.
-    work: u64,
-    /// When the rate of writes was last taken, and the work by then.
-    sampled: (Duration, u64),
-    flooded: bool,
+    cadence: Cadence,
     /// In a flood, each checkpoint is followed by a rest as long as itself: replay gets longer
     /// rather than checkpoints taking a whole core and the disk. The rest ends with the flood.
     rest_until: Duration,
     retry_at: Duration,
-    /// The newest base, if a delta may be written on it.
-    base: Option<Base>,
-    /// The live bytes in the last base written, if there has been one since the start.
-    base_live_bytes: Option<u64>,
+    merger: Option<Merger>,
+    /// A merged run that the next index is to name.
+    merged: Option<NamedRun>,
+    /// Whether the folder may hold runs that nothing needs. Never while it is in doubt which index
+    /// is the newest.
+    is_untidy: bool,
+    /// The live bytes in the last checkpoint, if that wrote every value.
+    whole_live_bytes: Option<u64>,
     has_ballast: bool,
     /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
     cramped: Option<Cramped>,
     scrubber: Scrubber,
-    /// Until a new base replaces a checkpoint that the scrubber found damaged.
-    is_damaged: bool,
 }
 
 /// How things stood when a checkpoint did not fit.
@@ -84,9 +70,10 @@ struct Cramped {
 
 struct Job {
     point: Point,
-    meta: Vec<u8>,
     source: Source,
-    writer: CheckpointWriter,
+    draft: Draft,
+    stamp: (u64, u64),
+    names_merged: bool,
     started: Duration,
     /// History must be sealed this far first, since replay cannot make earlier history again.
     needs_history: Revision,
@@ -95,9 +82,13 @@ struct Job {
 }
 
 enum Source {
-    /// With the state's revision and live bytes.
-    Base(Revision, u64, Chunks),
-    Delta(Chunks),
+    Own {
+        walk: Box<Walk>,
+        /// Whether it writes every value.
+        is_whole: bool,
+        /// Whether every value was loaded when it began.
+        is_warm: bool,
+    },
     Peer(Box<dyn Call>),
 }
 
@@ -130,17 +121,16 @@ impl Checkpointer {
             store,
             job: None,
             wanted: None,
-            work,
-            sampled: (Duration::ZERO, work),
-            flooded: false,
+            cadence: Cadence::new(work),
             rest_until: Duration::ZERO,
             retry_at: Duration::ZERO,
-            base: None,
-            base_live_bytes: None,
+            merger: None,
+            merged: None,
+            is_untidy: true,
+            whole_live_bytes: None,
             has_ballast: false,
             cramped: None,
             scrubber: Scrubber::default(),
-            is_damaged: false,
         }
     }
 
@@ -158,7 +148,12 @@ impl Checkpointer {
         }
     }
 
-    /// Writes one chunk, at most.
+    /// Whether runs are being merged, or the result waits for an index to name it.
+    pub fn is_merging(&self) -> bool {
+        self.merger.is_some() || self.merged.is_some()
+    }
+
+    /// Writes a few megabytes, at most.
     pub fn step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, StorageError> {
         match self.try_step(peers, now) {
             Ok(progress) => Ok(progress),
@@ -174,6 +169,7 @@ impl Checkpointer {
                 } else {
                     tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
                 }
+                self.merger = None;
                 let spent = self.job.take().map(|job| now - job.started);
                 self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
                 if spent.is_some() && matches!(error, Failure::Disk(_)) {
@@ -185,38 +181,22 @@ impl Checkpointer {
     }
 
     fn try_step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, Failure> {
+        let _io = Io::Checkpoint.enter();
         if let Some((from, at_least)) = self.wanted.take() {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
-        self.take_rate(now);
-        let is_pressing = self.is_pressing() || self.store.is_short_of_space();
+        let is_due = self.cadence.observe(&self.store, now);
+        let is_pressing = self.cadence.is_pressing(&self.store) || self.store.is_short_of_space();
+        let has_merged = self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge()?;
         let Some(job) = &mut self.job else {
-            if now < self.retry_at || self.is_still_cramped(now)? {
-                return Ok(Progress::Idle);
-            }
-            let is_resting = self.flooded && now < self.rest_until;
-            if (is_resting || !self.is_due()) && !self.would_repair() && !self.would_free_room()? {
-                self.is_damaged |= self.scrubber.step(&self.store, now)?;
-                self.has_ballast = self.has_ballast || self.store.keep_ballast()?;
-                return Ok(Progress::Idle);
-            }
-            self.job = Some(self.begin_own(now)?);
-            return Ok(Progress::Busy);
+            return Ok(match self.between_checkpoints(is_due, now)? || has_merged {
+                true => Progress::Busy,
+                false => Progress::Idle,
+            });
         };
         if job.written.is_none() {
-            let chunk = match &mut job.source {
-                Source::Base(_, _, chunks) | Source::Delta(chunks) => {
-                    chunks.next().unwrap_or_default().into()
-                }
-                Source::Peer(call) => ask(&mut **call, Question::NextChunk(()))?,
-            };
-            if !chunk.is_empty() {
-                job.writer.set_pace(match job.source {
-                    Source::Base(..) | Source::Delta(_) if !is_pressing => Pace::Gentle,
-                    _ => Pace::Steady,
-                });
-                job.writer.push(&chunk)?;
+            if job.write_some(is_pressing)? {
                 return Ok(Progress::Busy);
             }
             job.written = Some(now);
@@ -230,54 +210,90 @@ impl Checkpointer {
         Ok(self.finish(job, now)?)
     }
 
-    fn take_rate(&mut self, now: Duration) {
-        let (then, work_then) = self.sampled;
-        if now >= then + RATE_INTERVAL {
-            let work = self.store.notes().work;
-            let periods =
-                work.saturating_sub(work_then) as f64 / self.store.tuning.checkpoint_work as f64;
-            self.flooded = (now - then).div_duration_f64(FLOOD_PERIOD) < periods;
-            self.sampled = (now, work);
+    /// Begins a checkpoint, or does some lesser work. Returns whether there is more to do at once.
+    fn between_checkpoints(&mut self, is_due: bool, now: Duration) -> Result<bool, StorageError> {
+        let is_loading = self.store.history.values().is_loading();
+        if self.is_untidy && !is_loading && self.store.notes().checkpointed > LogIndex(0) {
+            let needed = self.needed_runs();
+            self.store.shelf.checkpoints.remove_runs_but(&needed)?;
+            self.is_untidy = false;
+        }
+        if now < self.retry_at || self.is_still_cramped(now)? {
+            return Ok(false);
+        }
+        let is_resting = self.cadence.flooded && now < self.rest_until;
+        let (applied, checkpointed) = {
+            let notes = self.store.notes();
+            (notes.applied, notes.checkpointed)
+        };
+        let has_news = (is_due && applied > checkpointed) || self.merged.is_some();
+        let is_wanted =
+            (has_news && !is_resting) || self.would_repair()? || self.would_free_room()?;
+        if is_wanted && applied >= checkpointed {
+            self.job = self.begin_own(now)?;
+            return Ok(self.job.is_some());
+        }
+        if self.merger.is_some() {
+            return Ok(!is_resting && self.merge()?);
+        }
+        if !is_loading && self.scrubber.step(&self.store, now)? {
+            self.store.notes().checkpoint_is_damaged = true;
+        }
+        self.has_ballast = self.has_ballast || self.store.keep_ballast()?;
+        Ok(false)
+    }
+
+    /// Returns whether there was a merge to go on with.
+    fn merge(&mut self) -> Result<bool, StorageError> {
+        // It must not take the log's last room.
+        let has_room = !self.store.is_short_of_space();
+        let Some(mut merger) = self.merger.take().filter(|_| has_room) else {
+            return Ok(false);
+        };
+        let stepped = match merger.step() {
+            Ok(true) => {
+                self.merger = Some(merger);
+                Ok(())
+            }
+            Ok(false) => merger.finish().map(|merged| self.merged = merged),
+            Err(error) => Err(error),
+        };
+        match stepped {
+            // A checkpoint that is under way may still fit.
+            Err(StorageError::Full(_)) => Ok(false),
+            stepped => stepped.map(|()| true),
         }
     }
 
+    /// Those that the index names, that the next one will, and that the loader reads.
+    fn needed_runs(&self) -> Vec<RunName> {
+        let mut runs: Vec<_> = self.store.notes().contents.runs.names().collect();
+        runs.extend(self.merged.map(|run| run.name()));
+        let loading = self.store.history.values().loading();
+        runs.extend(loading.iter().flat_map(|loading| loading.runs()));
+        runs
+    }
+
     fn awaits_history(&self, job: &Job, now: Duration) -> bool {
-        self.flooded
+        self.cadence.flooded
             && !matches!(job.source, Source::Peer(_))
             && job.written.is_some_and(|at| now < at + SEAL_PATIENCE)
             && !self.store.history.is_sealed_through(job.needs_history)
     }
 
-    /// Whether a start would now replay so much that clients' latency matters less.
-    fn is_pressing(&self) -> bool {
-        let uncovered = self.store.notes().work.saturating_sub(self.work);
-        uncovered / PRESSING_PERIODS >= self.store.tuning.checkpoint_work
-    }
-
-    fn is_due(&self) -> bool {
-        let (store, tuning) = (&self.store, &self.store.tuning);
-        let by_count = tuning
-            .checkpoint_writes
-            .map(|writes| writes.saturating_mul(PUT_WORK));
-        let period = tuning
-            .checkpoint_work
-            .min(by_count.unwrap_or(u64::MAX))
-            .max(1);
-        let notes = store.notes();
-        let members = &notes.membership.members;
-        let phase = match members.keys().position(|id| *id == store.id) {
-            Some(rank) => period / members.len() as u64 * rank as u64,
-            None => store.id.0 % period,
-        };
-        let marks_passed = |work: u64| (work + phase) / period;
-        notes.applied > notes.checkpointed && marks_passed(notes.work) > marks_passed(self.work)
-    }
-
-    fn would_repair(&self) -> bool {
+    fn would_repair(&self) -> Result<bool, StorageError> {
         let damaged_log = self.store.log.damaged_through();
         let notes = self.store.notes();
         let covers_log = notes.checkpointed < damaged_log && damaged_log <= notes.applied;
-        covers_log || (self.is_damaged && notes.applied >= notes.checkpointed)
+        let is_damaged = notes.checkpoint_is_damaged;
+        drop(notes);
+        Ok(covers_log || (is_damaged && self.can_be_whole()?))
+    }
+
+    /// Whether every value is at hand, and would fit on the disk once more.
+    fn can_be_whole(&self) -> Result<bool, StorageError> {
+        let live_bytes = self.store.state().live_bytes();
+        Ok(!self.store.history.values().is_loading() && live_bytes < self.store.utmost_room()?)
     }
 
     fn measure(&self, at: Duration) -> Result<Cramped, StorageError> {
@@ -307,20 +323,23 @@ impl Checkpointer {
         if !is_log_crowding && !store.is_short_of_space() {
             return Ok(false);
         }
-        let live_bytes = store.state().live_bytes();
-        let fits = live_bytes < store.utmost_room()?;
-        let can_be_delta = self.base.is_some() || store.loaded_base.lock().is_some();
-        Ok((is_log_crowding && (fits || can_be_delta)) || (fits && self.has_shrunk(live_bytes)))
+        let (fits, has_runs) = (
+            self.can_be_whole()?,
+            !store.notes().contents.runs.all.is_empty(),
+        );
+        Ok((is_log_crowding && (fits || has_runs)) || (fits && self.has_shrunk()))
     }
 
-    /// Whether the disk is full, and a new base would be much smaller than what it replaces.
-    fn has_shrunk(&self, live_bytes: u64) -> bool {
-        let on_disk = self.store.notes().checkpoint_bytes;
-        let before = on_disk.min(self.base_live_bytes.unwrap_or(u64::MAX));
+    /// Whether the disk is full, and the live values would take much less than the runs do.
+    fn has_shrunk(&self) -> bool {
+        let live_bytes = self.store.state().live_bytes();
+        let notes = self.store.notes();
+        // Right after a whole checkpoint, only the two ways of counting differ.
+        let before = (notes.checkpoint_bytes).min(self.whole_live_bytes.unwrap_or(u64::MAX));
         self.store.is_short_of_space() && live_bytes < before - before / SHRUNK_DIVISOR
     }
 
-    /// Lets go of the ballast if a base of this size may fit only without it.
+    /// Lets go of the ballast if a checkpoint of this size may fit only without it.
     fn make_room(&mut self, bytes: u64) -> Result<(), StorageError> {
         let (free, ballast) = (
             self.store.disks.data.available_bytes()?,
@@ -349,69 +368,63 @@ impl Checkpointer {
             return Err(io::Error::other("the peer has another cluster's data").into());
         }
         tracing::info!(peer = %from, index = %point.position.index, "fetching a snapshot");
+        let head = ask(&mut *call, Question::NextChunk(()))?;
+        let chunk = decode_whole(&head)?;
+        let revision = (chunk.revision()).ok_or(io::Error::other("the snapshot has no head"))?;
+        (self.merger, self.merged) = (None, None);
         self.make_room(0)?;
+        let folder = &self.store.shelf.checkpoints;
+        let mut draft = Draft::new(folder, &point, revision, Runs::default())?;
+        draft.push_chunk(&head, &chunk)?;
         Ok(Job {
-            writer: self.store.shelf.create_base(point.position.index)?,
-            meta: point.encode(),
+            stamp: (point.work, point.work),
+            names_merged: false,
             point,
             source: Source::Peer(call),
+            draft,
             started: now,
             needs_history: Revision::MAX,
             written: None,
         })
     }
 
-    fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
+    /// `None` while history cannot be sealed, for lack of values that are still to be loaded.
+    fn begin_own(&mut self, started: Duration) -> Result<Option<Job>, StorageError> {
         let store = &self.store.clone();
-        // Deletions must be split at the same entry as the state, or the next base would miss some.
-        let (image, deletions) =
-            store.capture_with(|| std::mem::take(&mut *store.deletions.lock()));
-        if let Some(loaded) = store.loaded_base.lock().take() {
-            self.base = Some(loaded);
-        }
-        self.base.take_if(|_| self.is_damaged);
-        if let Some(base) = &mut self.base {
-            base.note_deletions(deletions);
-        }
+        let is_warm = !store.history.values().is_loading();
+        let image = store.capture();
         let needs_history = image.state.revision();
-        let (point, index) = (image.point.clone(), image.point.position.index);
-        // Without room for a new base, deltas still let the log be trimmed.
-        let (free, live_bytes) = (
-            store.disks.data.available_bytes()?,
-            image.state.live_bytes(),
-        );
-        let room = free.saturating_sub(store.tuning.reserve_bytes);
-        let frees_room = self.has_shrunk(live_bytes) && live_bytes < store.utmost_room()?;
-        let usable =
-            |base: &&Base| !frees_room && (!base.is_worn_out(live_bytes) || room < live_bytes);
-        let (source, meta, writer) = match self.base.as_ref().filter(usable) {
-            Some(base) => {
-                let (chunks, meta) = base.delta(image);
-                (
-                    Source::Delta(chunks),
-                    meta,
-                    store.shelf.create_delta(index)?,
-                )
-            }
-            None => {
-                self.make_room(live_bytes)?;
-                let source = Source::Base(
-                    image.state.revision(),
-                    live_bytes,
-                    Box::new(image.state.into_chunks()),
-                );
-                (source, point.encode(), store.shelf.create_base(index)?)
-            }
+        if !store.history.can_seal_through(needs_history) {
+            return Ok(None);
+        }
+        let (mut runs, is_damaged) = {
+            let notes = store.notes();
+            (notes.contents.runs.clone(), notes.checkpoint_is_damaged)
         };
-        Ok(Job {
-            point,
-            meta,
-            source,
-            writer,
+        let is_renewed = is_warm && (is_damaged || self.has_shrunk()) && self.can_be_whole()?;
+        let is_whole = is_renewed || runs.through == 0;
+        if is_whole {
+            (runs, self.merger, self.merged) = (Runs::default(), None, None);
+            self.make_room(image.state.live_bytes())?;
+        }
+        self.merged
+            .into_iter()
+            .for_each(|run| runs.replace_parts(run));
+        let (draft, walk) = Draft::on(&store.shelf.checkpoints, &image.point, image.state, runs)?;
+        Ok(Some(Job {
+            stamp: self.cadence.stamp(image.point.work),
+            names_merged: self.merged.is_some(),
+            point: image.point,
+            source: Source::Own {
+                walk: Box::new(walk),
+                is_whole,
+                is_warm,
+            },
+            draft,
             started,
             needs_history,
             written: None,
-        })
+        }))
     }
 
     fn finish(&mut self, job: Job, now: Duration) -> Result<Progress, StorageError> {
@@ -423,39 +436,80 @@ impl Checkpointer {
                 if matches!(job.source, Source::Peer(_)) || self.would_free_room()? => {}
             sealed => sealed?,
         }
-        // From here on a new base may be in place, even after an error.
-        let old_base = self
-            .base
-            .take()
-            .filter(|_| matches!(job.source, Source::Delta(_)));
-        store.loaded_base.lock().take();
-        let bytes = job.writer.finish(&job.meta)?;
-        self.is_damaged = false;
-        self.base = match job.source {
-            Source::Base(revision, live_bytes, _) => {
-                self.base_live_bytes = Some(live_bytes);
-                Some(Base::new(index, revision, bytes, live_bytes))
+        // From here on the new index may be in place, even after an error.
+        self.is_untidy = false;
+        let Written { runs, index_bytes } = job.draft.finish(&job.point)?;
+        let is_whole = !matches!(
+            job.source,
+            Source::Own {
+                is_whole: false,
+                ..
             }
-            Source::Delta(_) => old_base.map(|base| base.with_delta(bytes)),
-            Source::Peer(_) => {
-                self.base_live_bytes = None;
-                None
-            }
+        );
+        // A merge may have ended while this was being written, and waits for the next.
+        self.merged.take_if(|_| job.names_merged);
+        let contents = Contents {
+            runs: runs.clone(),
+            index_bytes,
+            is_format_1: false,
         };
         let mut notes = store.notes();
-        notes.checkpointed = index;
-        notes.checkpoint_bytes = self.base.as_ref().map_or(bytes, Base::total_bytes);
+        (notes.checkpointed, notes.checkpoint_bytes) = (index, contents.bytes());
+        notes.contents = contents;
+        notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
-        self.work = job.point.work;
+        self.cadence.cover(job.stamp);
         self.rest_until = now + took;
+        self.is_untidy = store.history.values().is_loading();
+        store.shelf.keep_only(index, &self.needed_runs())?;
 
-        match job.source {
-            Source::Delta(_) => store.shelf.keep_delta(index)?,
-            Source::Base(..) | Source::Peer(_) => store.shelf.keep_base(index)?,
+        let Source::Own { walk, is_warm, .. } = job.source else {
+            self.whole_live_bytes = None;
+            return Ok(Progress::Fetched(job.point));
+        };
+        self.whole_live_bytes = is_whole.then(|| walk.state.live_bytes());
+        let is_pressing = runs.is_overgrown();
+        if let Some(merger) = &mut self.merger {
+            merger.is_pressing |= is_pressing;
+        } else if let Some(parts) = runs.due_for_merge()
+            && is_warm
+            && self.merged.is_none()
+            && (is_pressing || !self.cadence.flooded)
+        {
+            self.merger = Merger::begin(store, walk.state, parts, is_pressing)?;
         }
-        Ok(match job.source {
-            Source::Peer(_) => Progress::Fetched(job.point),
-            Source::Base(..) | Source::Delta(_) => Progress::Written(took),
-        })
+        Ok(Progress::Written(took))
+    }
+}
+
+impl Job {
+    /// False if nothing was left to write.
+    fn write_some(&mut self, is_pressing: bool) -> Result<bool, Failure> {
+        match &mut self.source {
+            Source::Own { walk, .. } => {
+                (self.draft).set_pace(if is_pressing {
+                    Pace::Steady
+                } else {
+                    Pace::Gentle
+                });
+                Ok(self.draft.step(walk)?.is_some())
+            }
+            Source::Peer(call) => {
+                self.draft.set_pace(Pace::Steady);
+                let chunk = ask(&mut **call, Question::NextChunk(()))?;
+                if !chunk.is_empty() {
+                    self.draft.push_chunk(&chunk, &decode_whole(&chunk)?)?;
+                }
+                Ok(!chunk.is_empty())
+            }
+        }
+    }
+}
+
+fn decode_whole(chunk: &[u8]) -> io::Result<Chunk> {
+    let chunk = Chunk::decode(chunk).map_err(io::Error::other)?;
+    match chunk.has_stubs() {
+        true => Err(io::Error::other("the snapshot lacks its values")),
+        false => Ok(chunk),
     }
 }

@@ -95,7 +95,7 @@ impl Mender {
         }
         let checkpoint = match Shelf::open(&disks.data)?.load(tuning.load_threads) {
             Err(Fatal::Storage(StorageError::Damaged { .. })) => None,
-            loaded => loaded?.map(|(image, _)| image.point),
+            loaded => loaded?.map(|loaded| loaded.image.point),
         };
         let checkpoint = checkpoint.filter(|point| is_ours(&identity, point));
         let checkpoint = checkpoint.as_ref().map(position).unwrap_or_default();

@@ -10,7 +10,8 @@
 //! | [`stage`] | adds what consensus wants written to the log | log |
 //! | [`Applier`] | applies committed entries, and installs snapshots | apply |
 //! | [`Trimmer`] | decides how much log to keep | consensus |
-//! | [`Checkpointer`] | writes checkpoints, fetches snapshots, and scrubs | checkpoint |
+//! | [`Checkpointer`] | writes checkpoints, merges runs, fetches snapshots, and scrubs | checkpoint |
+//! | [`Loader`] | loads values after a start, and repairs damaged ones | loader |
 //! | [`Backfiller`] | fetches history that a snapshot skipped or a disk lost | backfill |
 //! | [`Auditor`] | compares state hashes with the peers | audit |
 //! | [`compaction_due`] | decides how much history to keep | chores |
@@ -20,6 +21,7 @@ mod apply;
 mod audit;
 mod backfill;
 mod ballast;
+mod cadence;
 mod calls;
 mod checkpointer;
 mod compaction;
@@ -28,8 +30,11 @@ mod enrolment;
 mod holdings;
 mod identity;
 mod image;
+mod loader;
 mod log;
+mod manifest;
 mod mend;
+mod merger;
 mod planted;
 mod recovery;
 mod salvage;
@@ -37,6 +42,7 @@ mod scrub;
 mod shelf;
 mod stamp;
 mod store;
+mod writing;
 
 pub use apply::{Applied, Applier, Outcome};
 pub use audit::Auditor;
@@ -50,6 +56,7 @@ pub use holdings::Holdings;
 pub(crate) use identity::FILE as IDENTITY_FILE;
 pub use identity::Identity;
 pub use image::{Image, Point};
+pub use loader::Loader;
 pub use log::{Trimmer, stage};
 pub use mend::{Mender, Mending};
 pub use planted::planted_renewal;
@@ -57,3 +64,4 @@ pub(crate) use recovery::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
 pub use recovery::{Disks, Recovery, recover};
 pub use salvage::{Salvaged, salvage, salvage_what_is_intact};
 pub use store::{Store, Tuning};
+pub use writing::Draft;

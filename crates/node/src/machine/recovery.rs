@@ -26,7 +26,7 @@ use super::{
     Enrolled, Identity, Image, Point, Store, Tuning,
     enrolment::Tenure,
     log,
-    shelf::{Base, Shelf},
+    shelf::{Contents, Loaded, Shelf},
     stamp::{Names, Stamp},
     store::Notes,
 };
@@ -68,7 +68,11 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         Err(damage @ StorageError::Damaged { .. }) => return Err(Fatal::DamagedLog(damage).into()),
         opened => opened?,
     };
-    let (Image { point, state }, base) = load_state(&shelf, &log, &mut identity, &tuning)?;
+    let Loaded {
+        image: Image { point, state },
+        contents,
+        loading,
+    } = load_state(&shelf, &log, &mut identity, &tuning)?;
     let applied = point.position;
     // A log is named before its cluster is founded, so a blank one is not the member's first.
     let is_examined = enrolled.tenure != Tenure::Unexamined;
@@ -80,7 +84,8 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         tolerate(&identity, "the checkpoint that the log follows is missing")?;
     }
     // Nothing in a log of format 1 says whose it is, so only the data folder beside it can.
-    let is_vouched_for = enrolled.may_be_format_1() && (enrolled.is_saved || base.is_some());
+    let is_vouched_for =
+        enrolled.may_be_format_1() && (enrolled.is_saved || contents.index_bytes > 0);
     let is_foreign = match Names::in_frames(&log) {
         Some(names) => names.is_foreign_to(&identity),
         None => log.last().index > LogIndex(0) && !is_vouched_for,
@@ -102,6 +107,7 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         state.revision(),
         state.compact_revision(),
     )?;
+    history.values().begin(loading);
 
     let recovered = for_consensus(&log, &identity, &point, stamp_once_sound.is_some())?;
     let notes = Notes {
@@ -110,7 +116,8 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         membership: identity.membership.clone(),
         hashes: [state.hash()].into(),
         checkpointed: applied.index,
-        checkpoint_bytes: base.as_ref().map_or(0, Base::total_bytes),
+        checkpoint_bytes: contents.bytes(),
+        contents,
         stamp_once_sound,
         ..Notes::default()
     };
@@ -127,8 +134,6 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         history: Arc::new(history),
         log: log.reader(),
         shelf,
-        deletions: Mutex::default(),
-        loaded_base: Mutex::new(base),
         disks,
         short_of_space: false.into(),
     });
@@ -199,9 +204,16 @@ fn load_state(
     log: &Log,
     identity: &mut Identity,
     tuning: &Tuning,
-) -> Result<(Image, Option<Base>), StartError> {
-    match shelf.load_for_replay(log.base().index..=log.last().index, tuning.load_threads) {
-        Ok(Some((mut image, base))) => {
+) -> Result<Loaded, StartError> {
+    // Replay can stand in for a damaged value only if that is found now, and the data is small then.
+    let whole = identity.is_alone() && log.base().index == LogIndex(0);
+    match shelf.load_for_replay(
+        log.base().index..=log.last().index,
+        tuning.load_threads,
+        whole,
+    ) {
+        Ok(Some(mut loaded)) => {
+            let image = &mut loaded.image;
             let known = &mut image.point.membership;
             if image.point.cluster != identity.cluster
                 || identity.membership.is_foreign(known.lineage)
@@ -218,7 +230,7 @@ fn load_state(
                 // A restore or an import wrote it before the founding.
                 *known = identity.membership.clone();
             }
-            return Ok((image, Some(base)));
+            return Ok(loaded);
         }
         Ok(None) => {}
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
@@ -232,13 +244,12 @@ fn load_state(
         membership: identity.membership.clone(),
         ..Point::default()
     };
-    Ok((
-        Image {
-            point,
-            state: State::new(identity.cluster.0),
-        },
-        None,
-    ))
+    let state = State::new(identity.cluster.0);
+    Ok(Loaded {
+        image: Image { point, state },
+        contents: Contents::default(),
+        loading: None,
+    })
 }
 
 fn for_consensus(

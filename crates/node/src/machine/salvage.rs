@@ -46,8 +46,9 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let tuning = Tuning::default();
     // Recovery counts on peers for what is damaged. Here there are none, so look first.
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
-    let loaded = Shelf::open(&disks.data)?.load_for_replay(log.indexes(), tuning.load_threads)?;
-    let point = loaded.map(|(image, _)| image.point);
+    let loaded =
+        Shelf::open(&disks.data)?.load_for_replay(log.indexes(), tuning.load_threads, true)?;
+    let point = loaded.map(|loaded| loaded.image.point);
     let covered = point.as_ref().map(position).unwrap_or_default();
     let identity = match Identity::load(&disks.data) {
         // The state needs only the cluster's id, and the lineage that lease ids are drawn from.
@@ -84,6 +85,7 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let loss = loss.or(is_empty.then(|| "its log is missing".into()));
 
     let Recovery { store, log, .. } = recover(disks, tuning, Enrolled::as_found(identity))?;
+    store.load_all()?;
     let applier = Applier::new(store.clone(), Origin::default());
     let last = log.last().index;
     while store.applied() < last {

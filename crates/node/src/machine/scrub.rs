@@ -7,18 +7,17 @@
 //! |---|---|
 //! | The identity, or the log's stamp | It is saved again |
 //! | Log entries | A checkpoint that covers them, after which the log is trimmed past them |
-//! | A checkpoint | A new base |
+//! | A checkpoint | A new index, with every value in a new run |
 //!
 //! It also removes a log that was set aside, once the node has caught up.
 
 use std::time::Duration;
 
-use tidewater_storage::{StorageError, scrub_small_file};
-use tidewater_wire::LogIndex;
+use tidewater_storage::{Io, StorageError, scrub_small_file};
+use tidewater_wire::{LogIndex, Revision};
 
 use super::{
     IDENTITY_FILE, Store,
-    shelf::Kind,
     stamp::{self, Names, Stamp},
 };
 
@@ -27,6 +26,7 @@ const STEPS_PER_INTERVAL: u32 = 60;
 /// The rest between two passes, in those intervals.
 const REST_INTERVALS: u32 = 10;
 const LOG_BYTES_PER_STEP: usize = 1 << 20;
+const NEW_CHECKPOINT: &str = "writing a new checkpoint";
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -43,7 +43,9 @@ enum Part {
         after: LogIndex,
         until: LogIndex,
     },
-    Checkpoint(Kind, usize),
+    Index(usize),
+    /// A block of the run that ends at this revision. If that has gone, the next run from its start.
+    Run(Revision, usize),
 }
 
 impl Scrubber {
@@ -54,6 +56,7 @@ impl Scrubber {
         if now < *self.due.get_or_insert(now + interval) {
             return Ok(false);
         }
+        let _io = Io::Scrubbing.enter();
         let checked = self.check(store);
         self.due = Some(match self.next {
             Part::Identity => now + interval * REST_INTERVALS,
@@ -80,7 +83,7 @@ impl Scrubber {
                 }
             }
             Part::Log { after, until } => {
-                self.next = Part::Checkpoint(Kind::Base, 0);
+                self.next = Part::Index(0);
                 if let Some((after, verdict)) = store.log.scrub(after, LOG_BYTES_PER_STEP) {
                     if after < until {
                         self.next = Part::Log { after, until };
@@ -88,16 +91,27 @@ impl Scrubber {
                     is_lost(verdict.map(Some), "trimming the log past the damage")?;
                 }
             }
-            Part::Checkpoint(kind, number) => {
-                let has_more = store.shelf.scrub(kind, number);
-                self.next = match (&has_more, kind) {
-                    (Ok(Some(true)), _) => Part::Checkpoint(kind, number + 1),
-                    (Ok(_), Kind::Base) => Part::Checkpoint(Kind::Delta, 0),
-                    _ => Part::Identity,
+            Part::Index(number) => {
+                let has_more = store.shelf.scrub_index(number);
+                self.next = match has_more {
+                    Ok(Some(true)) => Part::Index(number + 1),
+                    _ => Part::Run(Revision(0), 0),
                 };
-                let is_expected = kind == Kind::Base && store.notes().checkpointed > LogIndex(0);
+                let is_expected = store.notes().checkpointed > LogIndex(0);
                 let found = has_more.map(|found| found.or((!is_expected).then_some(false)));
-                return is_lost(found, "writing a new checkpoint");
+                return is_lost(found, NEW_CHECKPOINT);
+            }
+            Part::Run(through, block) => {
+                let run = (store.notes().contents.runs.names()).find(|run| run.through >= through);
+                if let Some(run) = run {
+                    let first = if run.through == through { block } else { 0 };
+                    let next = store.shelf.scrub_run(run, first);
+                    self.next = match next {
+                        Ok(Some(next)) => Part::Run(run.through, next),
+                        _ => Part::Run(run.through.next(), 0),
+                    };
+                    return is_lost(next.map(Some), NEW_CHECKPOINT);
+                }
             }
         }
         Ok(false)

@@ -1,11 +1,12 @@
-//! The checkpoints on disk: a *base* with the whole state, and at most one *delta* on top of it.
+//! The checkpoint on disk: one *index* of every live key, and *runs* that hold their values.
 //!
-//! Writing 2 GB takes three core-seconds, and a minute's writes touch a fiftieth of it. So most
-//! checkpoints are deltas: every key put or deleted since the base. Deltas grow, and once they
-//! have cost as much in all as a new base would, a new base is written.
+//! Loading reads only the index. It gives a state of stubs, and a [`Loading`] that fills them.
+//!
+//! A folder of format 1 has a *base* with whole records instead, and perhaps a *delta* of later
+//! changes. Both are loaded at once. The first index that is written replaces them: before its
+//! rename the folder is whole in format 1, and after it in format 2.
 
 use std::{
-    collections::BTreeMap,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -14,192 +15,108 @@ use std::{
 };
 
 use bytes::Buf;
-use tidewater_state::{Change, CheckpointError, Chunk, Delta, Record, State, Sweep};
-use tidewater_storage::{Checkpoint, CheckpointWriter, Checkpoints, Disk, StorageError};
-use tidewater_wire::{LogIndex, Revision};
+use tidewater_state::{CheckpointError, Chunk, Record, State};
+use tidewater_storage::{Checkpoint, Checkpoints, Disk, Loading, RunName, StorageError};
+use tidewater_wire::LogIndex;
 
-use super::{CHECKPOINT_FOLDER, Image, Point, image::Chunks};
+use super::{
+    CHECKPOINT_FOLDER, Image, Point,
+    manifest::{self, Runs},
+};
 use crate::Fatal;
 
 const DELTA_FOLDER: &str = "deltas";
 const EVERY_INDEX: LogIndex = LogIndex(u64::MAX);
-/// A delta that has reached this fraction of its base is the last: start-up reads both.
-const MAX_DELTA_DIVISOR: u64 = 4;
+const SCRUB_BYTES: u64 = 1 << 20;
 
 pub(super) struct Shelf {
-    bases: Checkpoints,
+    pub checkpoints: Checkpoints,
     deltas: Checkpoints,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Kind {
-    Base,
-    Delta,
+/// What the newest checkpoint consists of.
+#[derive(Clone, Default)]
+pub(super) struct Contents {
+    pub runs: Runs,
+    /// Of the index, or of all files in format 1.
+    pub index_bytes: u64,
+    pub is_format_1: bool,
 }
 
-/// What it takes to write the next delta.
-pub(super) struct Base {
-    index: LogIndex,
-    revision: Revision,
-    bytes: u64,
-    /// The state's size as the quota counts it, when this was written or loaded.
-    live_bytes: u64,
-    /// A tombstone for each of its keys that has been deleted.
-    deleted: BTreeMap<Vec<u8>, Record>,
-    delta_bytes: u64,
-    /// Of all the deltas written on it.
-    spent_bytes: u64,
+pub(super) struct Loaded {
+    pub image: Image,
+    pub contents: Contents,
+    pub loading: Option<Loading>,
 }
 
-/// Keys that were deleted, which the next delta may have to name.
-#[derive(Default)]
-pub(super) struct Deletions {
-    /// Each key's tombstone, and the revision that had created the key.
-    keys: Vec<(Record, Revision)>,
-    sweeps: Vec<Arc<Sweep>>,
-}
+/// A decoded chunk, and its stubs for each run.
+type Piece = (Chunk, Vec<Vec<Record>>);
 
-impl Deletions {
-    pub fn add(&mut self, changes: &[Change]) {
-        let deleted = changes.iter().filter(|change| change.record.is_tombstone());
-        self.keys
-            .extend(deleted.filter_map(|Change { record, prev }| {
-                Some((record.clone(), prev.as_ref()?.create_revision()))
-            }));
-    }
-
-    pub fn add_sweep(&mut self, sweep: Arc<Sweep>) {
-        self.sweeps.push(sweep);
-    }
-}
-
-impl Base {
-    pub fn new(index: LogIndex, revision: Revision, bytes: u64, live_bytes: u64) -> Self {
-        Self {
-            index,
-            revision,
-            bytes,
-            live_bytes,
-            deleted: BTreeMap::new(),
-            delta_bytes: 0,
-            spent_bytes: 0,
-        }
-    }
-
-    /// With its delta.
-    pub fn total_bytes(&self) -> u64 {
-        self.bytes + self.delta_bytes
-    }
-
-    pub fn note_deletions(&mut self, Deletions { keys, sweeps }: Deletions) {
-        let base = self.revision;
-        let held = keys.into_iter().filter(|(_, created)| *created <= base);
-        self.note_tombstones(held.map(|(tombstone, _)| tombstone));
-        for sweep in sweeps {
-            let held = (sweep.removed.iter()).filter(|gone| gone.create_revision() <= base);
-            self.note_tombstones(held.map(|gone| Record::tombstone(gone.key(), sweep.revision)));
-        }
-    }
-
-    fn note_tombstones(&mut self, tombstones: impl Iterator<Item = Record>) {
-        let keyed = tombstones.map(|tombstone| (tombstone.key().to_vec(), tombstone));
-        self.deleted.extend(keyed);
-    }
-
-    pub fn with_delta(mut self, bytes: u64) -> Self {
-        self.delta_bytes = bytes;
-        self.spent_bytes += bytes;
-        self
-    }
-
-    /// Whether a new base, of about `live_bytes`, would be better than another delta.
-    pub fn is_worn_out(&self, live_bytes: u64) -> bool {
-        // Tombstones are small, so deltas alone would keep a base of deleted keys for a long time.
-        let is_mostly_deleted = live_bytes < self.live_bytes / 2;
-        // After a bulk load, a delta would be nearly as large, and a base would follow it anyway.
-        let is_outgrown = live_bytes > self.live_bytes + self.live_bytes / MAX_DELTA_DIVISOR;
-        is_mostly_deleted
-            || is_outgrown
-            || self.spent_bytes >= self.bytes
-            || self.delta_bytes > self.bytes / MAX_DELTA_DIVISOR
-    }
-
-    /// The chunks and the metadata of a delta.
-    pub fn delta(&self, image: Image) -> (Chunks, Vec<u8>) {
-        let deleted = self.deleted.values().cloned().collect();
-        let meta = [&self.index.0.to_le_bytes()[..], &image.point.encode()].concat();
-        (
-            Box::new(image.state.into_delta_chunks(self.revision, deleted)),
-            meta,
-        )
+impl Contents {
+    pub fn bytes(&self) -> u64 {
+        self.index_bytes + self.runs.file_bytes()
     }
 }
 
 impl Shelf {
     pub fn open(data: &Arc<dyn Disk>) -> Result<Self, StorageError> {
         Ok(Self {
-            bases: Checkpoints::open(data.folder(CHECKPOINT_FOLDER)?)?,
+            checkpoints: Checkpoints::open(data.folder(CHECKPOINT_FOLDER)?)?,
             deltas: Checkpoints::open(data.folder(DELTA_FOLDER)?)?,
         })
     }
 
-    pub fn create_base(&self, index: LogIndex) -> Result<CheckpointWriter, StorageError> {
-        self.bases.create(index)
-    }
-
-    pub fn create_delta(&self, index: LogIndex) -> Result<CheckpointWriter, StorageError> {
-        self.deltas.create(index)
-    }
-
-    /// Removes what a base at `index` has made needless.
-    pub fn keep_base(&self, index: LogIndex) -> Result<(), StorageError> {
+    /// Removes all but the index at `index` and these runs.
+    pub fn keep_only(&self, index: LogIndex, runs: &[RunName]) -> Result<(), StorageError> {
         self.deltas.remove_before(EVERY_INDEX)?;
-        self.bases.remove_before(index)?;
+        self.checkpoints.remove_before(index)?;
+        self.checkpoints.remove_runs_but(runs)?;
         self.deltas.remove_set_aside()?;
-        self.bases.remove_set_aside()
+        self.checkpoints.remove_set_aside()
     }
 
-    pub fn keep_delta(&self, index: LogIndex) -> Result<(), StorageError> {
-        self.deltas.remove_before(index)
-    }
-
-    /// Empties the shelf, and keeps the files until a new base is in place.
+    /// Empties the shelf, and keeps the files until a new checkpoint is in place.
     pub fn set_aside(&self) -> Result<(), StorageError> {
         self.deltas.set_aside()?;
-        self.bases.set_aside()
+        self.checkpoints.set_aside()
     }
 
-    /// Checks one part of the newest file of a kind. Returns whether it has more parts, or `None`
-    /// if there is no such file.
-    pub fn scrub(&self, kind: Kind, part: usize) -> Result<Option<bool>, StorageError> {
-        let newest = match kind {
-            Kind::Base => self.bases.newest()?,
-            Kind::Delta => self.newest_delta()?,
-        };
+    /// Checks one part of the index. Returns whether it has more, or `None` if there is no index.
+    pub fn scrub_index(&self, part: usize) -> Result<Option<bool>, StorageError> {
         let scrub = |file: Checkpoint| file.scrub(part).map(|()| part < file.chunk_count());
-        newest.map(scrub).transpose()
+        self.checkpoints.newest()?.map(scrub).transpose()
     }
 
-    /// A crash can leave the last base's delta beside the next base. Nothing needs that one.
+    /// Checks some blocks of a run from `first` on, and returns the next one, if any.
+    pub fn scrub_run(&self, run: RunName, first: usize) -> Result<Option<usize>, StorageError> {
+        self.checkpoints.open_run(run)?.scrub(first, SCRUB_BYTES)
+    }
+
+    /// A crash can leave the last base's delta beside its successor. Nothing needs that one.
     fn newest_delta(&self) -> Result<Option<Checkpoint>, StorageError> {
-        if self.deltas.indexes()?.pop() <= self.bases.indexes()?.pop() {
+        if self.deltas.indexes()?.pop() <= self.checkpoints.indexes()?.pop() {
             return Ok(None);
         }
         self.deltas.newest()
     }
 
     /// Like [`load`](Self::load), but sets a damaged file aside if replay can stand in for it.
-    /// `log` runs from the log's base to its last entry.
+    /// `log` runs from the log's base to its last entry. With `whole`, the values are loaded too.
     pub fn load_for_replay(
         &self,
         log: RangeInclusive<LogIndex>,
         threads: usize,
-    ) -> Result<Option<(Image, Base)>, Fatal> {
-        let damage = match self.load(threads) {
+        whole: bool,
+    ) -> Result<Option<Loaded>, Fatal> {
+        let finish = |loaded: Loaded| if whole { loaded.whole() } else { Ok(loaded) };
+        let damage = match self.load(threads).and_then(|it| it.map(finish).transpose()) {
             Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => damage,
             loaded => return loaded,
         };
-        let (base, delta) = (self.bases.indexes()?.pop(), self.deltas.indexes()?.pop());
+        let (base, delta) = (
+            self.checkpoints.indexes()?.pop(),
+            self.deltas.indexes()?.pop(),
+        );
         let is_in_log = |index: Option<LogIndex>| index.is_some_and(|index| log.contains(&index));
         let loaded = if delta > base
             && is_in_log(delta)
@@ -218,8 +135,23 @@ impl Shelf {
         Ok(loaded)
     }
 
+    /// Where the newest checkpoint stands, by its footer alone.
+    pub fn point(&self) -> Result<Option<Point>, Fatal> {
+        if let Some(delta) = self.newest_delta()? {
+            return Point::decode(delta.meta().get(size_of::<u64>()..).unwrap_or_default())
+                .map(Some);
+        }
+        let footer = self
+            .checkpoints
+            .newest()?
+            .as_ref()
+            .map(read_footer)
+            .transpose()?;
+        Ok(footer.map(|(point, _)| point))
+    }
+
     /// The newest state on the shelf, decoded on this thread and `threads - 1` others.
-    pub fn load(&self, threads: usize) -> Result<Option<(Image, Base)>, Fatal> {
+    pub fn load(&self, threads: usize) -> Result<Option<Loaded>, Fatal> {
         self.load_with(self.newest_delta()?, threads)
     }
 
@@ -227,69 +159,87 @@ impl Shelf {
         &self,
         delta: Option<Checkpoint>,
         threads: usize,
-    ) -> Result<Option<(Image, Base)>, Fatal> {
-        let Some(file) = self.bases.newest()? else {
+    ) -> Result<Option<Loaded>, Fatal> {
+        let Some(file) = self.checkpoints.newest()? else {
             return delta.map_or(Ok(None), |delta| {
                 Err(damaged(&delta, "its base is missing"))
             });
         };
-        let head = (file.chunk_count() > 0)
-            .then(|| file.read_chunk(0))
-            .transpose()?;
-        let head =
-            Chunk::decode(&head.unwrap_or_default()).map_err(|error| explain(&file, error))?;
-        let revision = head
-            .revision()
-            .ok_or_else(|| damaged(&file, "it has no head"))?;
-        let mut base = Base::new(file.index(), revision, file.size(), 0);
-
-        let (mut meta, mut changes) = (file.meta(), Delta::default());
+        let (mut point, runs) = read_footer(&file)?;
+        let (mut chunks, mut stubs) = (Vec::new(), vec![Vec::new(); runs.all.len()]);
+        for (chunk, more) in decode(&file, &runs, threads)? {
+            chunks.push(chunk);
+            (stubs.iter_mut().zip(more)).for_each(|(stubs, more)| stubs.extend(more));
+        }
+        let mut state = State::from_index(chunks).map_err(|error| explain(&file, error))?;
         if let Some(delta) = &delta {
-            meta = delta.meta();
-            if meta.try_get_u64_le() != Ok(file.index().0) {
+            let mut meta = delta.meta();
+            if meta.try_get_u64_le() != Ok(file.index().0) || !file.is_format_1() {
                 return Err(damaged(delta, "its base is missing"));
             }
-            let chunks = decode(delta, &changes, threads)?;
-            changes = Delta::from_chunks(chunks).map_err(|error| explain(delta, error))?;
-            base.note_tombstones(changes.tombstones(revision));
-            base = base.with_delta(delta.size());
+            point = Point::decode(meta)?;
+            let chunks = decode(delta, &runs, threads)?.into_iter();
+            state = (state.with_delta(chunks.map(|(chunk, _)| chunk)))
+                .map_err(|error| explain(delta, error))?;
         }
-        let chunks = decode(&file, &changes, threads)?;
-        let state = State::from_base(chunks, changes).map_err(|error| explain(&file, error))?;
-        base.live_bytes = state.live_bytes();
-        Ok(Some((
-            Image {
-                point: Point::decode(meta)?,
-                state,
+        Ok(Some(Loaded {
+            loading: Loading::open(&self.checkpoints, state.revision(), runs.names().zip(stubs))?,
+            image: Image { point, state },
+            contents: Contents {
+                runs,
+                index_bytes: file.size() + delta.map_or(0, |delta| delta.size()),
+                is_format_1: file.is_format_1(),
             },
-            base,
-        )))
+        }))
     }
 }
 
-fn decode(file: &Checkpoint, delta: &Delta, threads: usize) -> Result<Vec<Chunk>, Fatal> {
+impl Loaded {
+    /// Loads every value, for a node that has no peer to repair one later.
+    fn whole(mut self) -> Result<Self, Fatal> {
+        if let Some(loading) = self.loading.take() {
+            loading.load_all(|stubs| self.image.state.settle(stubs))?;
+        }
+        Ok(self)
+    }
+}
+
+fn read_footer(file: &Checkpoint) -> Result<(Point, Runs), Fatal> {
+    match file.is_format_1() {
+        true => Ok((Point::decode(file.meta())?, Runs::default())),
+        false => manifest::decode(file.meta()),
+    }
+}
+
+fn decode(file: &Checkpoint, runs: &Runs, threads: usize) -> Result<Vec<Piece>, Fatal> {
+    let decode_one = |number: usize| -> Result<Piece, Fatal> {
+        let chunk = Chunk::decode(&file.read_chunk(number)?).map_err(|it| explain(file, it))?;
+        let mut stubs = vec![Vec::new(); runs.all.len()];
+        for stub in chunk.records().filter(|record| record.is_cold()) {
+            let run = runs.names().position(|run| run.holds(stub));
+            stubs[run.ok_or_else(|| damaged(file, "a value is in no run"))?].push(stub.clone());
+        }
+        Ok((chunk, stubs))
+    };
     let next = AtomicUsize::new(0);
-    let decode_some = || -> Result<Vec<(usize, Chunk)>, Fatal> {
+    let decode_some = || -> Result<Vec<(usize, Piece)>, Fatal> {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         numbers
             .take_while(|&number| number < file.chunk_count())
-            .map(|number| {
-                let chunk = Chunk::decode_base(&file.read_chunk(number)?, delta);
-                Ok((number, chunk.map_err(|error| explain(file, error))?))
-            })
+            .map(|number| Ok((number, decode_one(number)?)))
             .collect()
     };
-    let mut chunks = std::thread::scope(|scope| {
+    let mut pieces = std::thread::scope(|scope| {
         let helpers = 1..threads.min(file.chunk_count());
         let helpers: Vec<_> = helpers.map(|_| scope.spawn(decode_some)).collect();
-        let mut chunks = decode_some()?;
+        let mut pieces = decode_some()?;
         for helper in helpers {
-            chunks.extend(helper.join().expect("decoding does not panic")?);
+            pieces.extend(helper.join().expect("decoding does not panic")?);
         }
-        Ok::<_, Fatal>(chunks)
+        Ok::<_, Fatal>(pieces)
     })?;
-    chunks.sort_unstable_by_key(|(number, _)| *number);
-    Ok(chunks.into_iter().map(|(_, chunk)| chunk).collect())
+    pieces.sort_unstable_by_key(|(number, _)| *number);
+    Ok(pieces.into_iter().map(|(_, piece)| piece).collect())
 }
 
 fn name(file: &Checkpoint) -> String {

@@ -12,13 +12,13 @@ use std::{
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tidewater_consensus::{Entry, Membership};
-use tidewater_state::{Auth, State};
+use tidewater_state::{Auth, Record, State};
 use tidewater_storage::{History, HistoryOptions, LogOptions, LogReader, StorageError};
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
 use super::{
     Disks, Identity, Image, Point, log,
-    shelf::{Base, Deletions, Shelf},
+    shelf::{Contents, Shelf},
 };
 
 /// Locks are taken in the order of the fields.
@@ -35,10 +35,6 @@ pub struct Store {
     /// A copy of the state's access rules, replaced before anything that follows a change to them
     /// can be seen.
     pub auth: ArcSwap<Auth>,
-    /// The keys deleted since the checkpointer last took them.
-    pub(super) deletions: Mutex<Deletions>,
-    /// The base that was last loaded, until the checkpointer takes it.
-    pub(super) loaded_base: Mutex<Option<Base>>,
     /// As it is on disk. Held while it is being replaced there.
     pub(super) saved_identity: Mutex<Identity>,
     pub(super) notes: Mutex<Notes>,
@@ -60,6 +56,11 @@ pub(crate) struct Notes {
     pub hashes: VecDeque<u64>,
     pub checkpointed: LogIndex,
     pub checkpoint_bytes: u64,
+    pub(super) contents: Contents,
+    /// Until every value has been written anew.
+    pub checkpoint_is_damaged: bool,
+    /// A damaged value that apply cannot go on without.
+    pub apply_awaits: Option<Record>,
     /// The oldest snapshot of which a chunk was sent since the trimmer last looked.
     pub snapshot_served: Option<LogIndex>,
     /// Whether a caller is fetching history.
@@ -72,7 +73,8 @@ pub(crate) struct Notes {
 /// Sizes that no operator needs to change. Tests shrink them to reach them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The replay work between checkpoints, in the nanoseconds that apply is reckoned to take.
+    /// The replay work between checkpoints, in the nanoseconds that reading the log from an
+    /// ordinary disk and applying it are reckoned to take.
     pub checkpoint_work: u64,
     /// Counts each write as this share of `checkpoint_work`, at least.
     pub checkpoint_writes: Option<u64>,
@@ -90,7 +92,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            checkpoint_work: 600_000_000,
+            checkpoint_work: 400_000_000,
             checkpoint_writes: None,
             log_bytes: 64 << 20,
             reserve_bytes: 32 << 20,
@@ -114,17 +116,20 @@ impl Store {
 
     /// The state as of the last whole entry. It shares its memory with the live one.
     pub fn capture(&self) -> Image {
-        self.capture_with(|| ()).0
+        self.capture_at(&self.point.lock())
     }
 
-    /// Also calls `between_entries` before the next entry is applied.
-    pub(super) fn capture_with<T>(&self, between_entries: impl FnOnce() -> T) -> (Image, T) {
+    /// The same, unless it may hold values that are not loaded yet.
+    pub fn capture_whole(&self) -> Option<Image> {
         let point = self.point.lock();
-        let image = Image {
+        (!self.history.values().is_loading()).then(|| self.capture_at(&point))
+    }
+
+    fn capture_at(&self, point: &Point) -> Image {
+        Image {
             state: self.state().clone(),
             point: point.clone(),
-        };
-        (image, between_entries())
+        }
     }
 
     pub(crate) fn notes(&self) -> MutexGuard<'_, Notes> {

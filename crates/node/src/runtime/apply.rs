@@ -15,6 +15,7 @@ use crate::{
     machine::{Applier, Outcome},
 };
 
+const REPAIR_PAUSE: Duration = Duration::from_millis(20);
 const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 /// In a long group of entries, those who wait for the first are answered after this long.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(2);
@@ -50,6 +51,11 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
             Job::Entries(entries) => {
                 let (mut announced, mut used) = (Instant::now(), cpu_time());
                 while shared.store.history.is_backlogged() && shared.pause(BACKLOG_PAUSE) {}
+                while !applier.prefetch(&entries)? {
+                    if !shared.pause(REPAIR_PAUSE) {
+                        return Ok(());
+                    }
+                }
                 let started = Instant::now();
                 let mut entries = entries.into_iter().peekable();
                 while let Some(entry) = entries.next() {

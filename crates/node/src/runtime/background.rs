@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use super::{Input, Shared};
 use crate::{
     Fatal, Role,
-    machine::{Auditor, Backfiller, Checkpointer, Peers, Progress, compaction_due},
+    machine::{Auditor, Backfiller, Checkpointer, Loader, Peers, Progress, compaction_due},
 };
 
 const HISTORY_INTERVAL: Duration = Duration::from_millis(20);
@@ -62,6 +62,16 @@ pub fn checkpoint(
                 shared.send(Input::Snapshot(point, done));
                 let _ = dropped.blocking_recv();
             }
+        }
+    }
+    Ok(())
+}
+
+pub fn load(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
+    let mut loader = Loader::default();
+    while !shared.is_stopping() {
+        if !loader.step(&shared.store, peers, shared.now())? {
+            shared.pause(IDLE_INTERVAL);
         }
     }
     Ok(())

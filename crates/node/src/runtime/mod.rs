@@ -26,6 +26,7 @@ mod background;
 mod consensus;
 mod custody;
 mod discovery;
+mod fetching;
 mod full_disks;
 mod log;
 mod mend;
@@ -73,6 +74,7 @@ pub enum Input {
 
 /// What the threads and the [`Node`](crate::Node) handles share.
 pub struct Shared {
+    pub fetches: fetching::Fetches,
     pub config: NodeConfig,
     pub store: Arc<Store>,
     pub metrics: Arc<Metrics>,
@@ -229,7 +231,7 @@ impl Shared {
         self.send(Input::Wake);
     }
 
-    fn is_stopping(&self) -> bool {
+    pub fn is_stopping(&self) -> bool {
         *self.stopping.lock()
     }
 

@@ -16,7 +16,7 @@ use super::{
     MAX_QUEUED_WEIGHT, Shared, apply, background,
     consensus::{Driver, Queues},
     discovery::{discover, listen, parse_urls},
-    log, mend,
+    fetching, log, mend,
     waiters::Waiters,
 };
 use crate::{
@@ -133,6 +133,7 @@ pub fn start(
             awaited: false,
             time: None,
         }),
+        fetches: Default::default(),
         wanted_snapshot: Mutex::default(),
         started: Instant::now(),
         stopping: Mutex::new(false),
@@ -194,7 +195,7 @@ pub fn start(
 
 fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) -> io::Result<()> {
     let checkpointer = Checkpointer::new(shared.store.clone());
-    let [snapshots, history, hashes] = [(); 3].map(|()| caller.clone());
+    let [snapshots, history, hashes, values] = [(); 4].map(|()| caller.clone());
     let runtime = new_runtime()?;
     spawn(
         shared,
@@ -205,6 +206,13 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     spawn(shared, "log-keeper", Priority::Upkeep, |shared| {
         background::keep_log(shared, keeper)
     })?;
+    // It takes the state's lock, so it must not wait long for a core.
+    spawn(shared, "loader", Priority::Upkeep, move |shared| {
+        background::load(shared, &values)
+    })?;
+    for _ in 0..fetching::FETCH_THREADS {
+        spawn(shared, "fetch", Priority::Commit, fetching::run)?;
+    }
     spawn(shared, "checkpoint", Priority::Background, move |shared| {
         background::checkpoint(shared, checkpointer, &snapshots)
     })?;

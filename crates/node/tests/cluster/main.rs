@@ -3,6 +3,7 @@
 mod expiry;
 mod history;
 mod identity;
+mod loading;
 mod membership;
 mod recovery;
 mod repair;

@@ -49,11 +49,11 @@ async fn every_node_restarts_from_its_disk() {
 }
 
 #[tokio::test]
-async fn deletions_stay_deleted_through_deltas_and_restarts() {
+async fn deletions_stay_deleted_through_checkpoints_and_restarts() {
     let mut cluster = Cluster::start(1).await;
     let bulk = (0..5000).map(|n| put_op(&format!("key{n}")));
     cluster.node(0).write(proposal(bulk)).await.unwrap();
-    let mut deltas_loaded = 0;
+    let mut runs_loaded = 0;
     for round in 0..6 {
         let key = format!("key{}", round * 700);
         let delete = pb::DeleteRangeRequest {
@@ -67,17 +67,17 @@ async fn deletions_stay_deleted_through_deltas_and_restarts() {
 
         let member = &mut cluster.members[0];
         member.stop().await;
-        deltas_loaded += member
+        runs_loaded += member
             .disk
             .files()
             .iter()
-            .filter(|(path, _)| path.starts_with("deltas/"))
+            .filter(|(path, _)| path.ends_with(".run"))
             .count();
         member.start();
         cluster.converge().await;
         assert_eq!(cluster.node(0).state().hash(), hash);
     }
-    assert!(deltas_loaded >= 3);
+    assert!(runs_loaded >= 9);
 }
 
 #[tokio::test]
@@ -87,7 +87,6 @@ async fn a_vast_deletion_reaches_history_and_checkpoints_and_frees_the_disk() {
     cluster.node(0).write(proposal(bulk)).await.unwrap();
     cluster.fill("other", 5).await;
     let full_bytes = cluster.node(0).status().checkpoint_bytes;
-    // The first leaves enough for a delta, and the second does not.
     for (prefix, count) in [("key1", 1111), ("key", 3889)] {
         let range = KeyRange::prefix(prefix.into());
         let (key, range_end) = range.clone().into_wire();
@@ -227,11 +226,9 @@ async fn a_diverged_member_stops_and_stays_stopped() {
         .apply(stray, Terms::default(), false, &mut Vec::new())
         .unwrap();
     let checkpoints = Checkpoints::open(member.disk.disk().folder("checkpoints").unwrap()).unwrap();
-    let mut writer = checkpoints.create(point.position.index).unwrap();
-    state
-        .into_chunks()
-        .for_each(|chunk| writer.push(&chunk).unwrap());
-    writer.finish(&point.encode()).unwrap();
+    let (mut draft, mut walk) = machine::Draft::of(&checkpoints, &point, state).unwrap();
+    while draft.step(&mut walk).unwrap().is_some() {}
+    draft.finish(&point).unwrap();
     drop(store);
 
     member.start();

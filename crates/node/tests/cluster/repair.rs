@@ -24,19 +24,6 @@ fn never_scrub(member: &mut Member) {
     member.tuning.history.scrub_interval = Duration::from_secs(3600);
 }
 
-/// The file under `folder` that holds `text`, and where.
-fn find(disk: &MemDisk, folder: &str, text: &str) -> Option<(String, u64)> {
-    let disk = disk.image();
-    let files = disk.files().into_iter();
-    let mut files = files.filter(|(path, _)| path.starts_with(folder));
-    files.find_map(|(path, size)| {
-        let bytes = disk.open(&path).unwrap().read(0, size as usize).ok()?;
-        let mut windows = bytes.windows(text.len());
-        let at = windows.position(|window| window == text.as_bytes())?;
-        Some((path, at as u64))
-    })
-}
-
 fn damage_write(member: &Member, number: usize) {
     let (path, at) = find(&member.disk, "log/", &key(number)).unwrap();
     member.disk.damage(&path, at, 1);

@@ -11,7 +11,7 @@ use tidewater_node::{
     machine::{Disks, Tuning},
 };
 use tidewater_state::{Caller, Op, Proposal};
-use tidewater_storage::{HistoryOptions, LogOptions, MemDisk, Query, StorageError};
+use tidewater_storage::{Disk, HistoryOptions, LogOptions, MemDisk, Query, StorageError};
 use tidewater_wire::{KeyRange, Revision, Status, pb};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -260,6 +260,19 @@ pub fn history(node: &Node) -> Option<Vec<Vec<u8>>> {
         query.after = page.through;
     }
     Some(records)
+}
+
+/// The file under `folder` that holds `text`, and where.
+pub fn find(disk: &MemDisk, folder: &str, text: &str) -> Option<(String, u64)> {
+    let disk = disk.image();
+    let files = disk.files().into_iter();
+    let mut files = files.filter(|(path, _)| path.starts_with(folder));
+    files.find_map(|(path, size)| {
+        let bytes = disk.open(&path).unwrap().read(0, size as usize).ok()?;
+        let mut windows = bytes.windows(text.len());
+        let at = windows.position(|window| window == text.as_bytes())?;
+        Some((path, at as u64))
+    })
 }
 
 pub fn proposal(ops: impl IntoIterator<Item = Op>) -> Proposal {

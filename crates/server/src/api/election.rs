@@ -87,7 +87,12 @@ pub(super) async fn leader(
         .read(false, |state, caller| holder(state, caller, &prefix))
         .await?;
     let holder = holder.ok_or(errors::ELECTION_NO_LEADER)?;
-    Ok(announcement(call, revision, KeyValue::decode(holder.wire())?).into())
+    Ok(announcement(call, revision, loaded(call, holder).await?).into())
+}
+
+async fn loaded(call: &Call, record: Record) -> Result<KeyValue, Status> {
+    call.node().load(vec![record.clone()]).await?;
+    Ok(KeyValue::decode(record.wire())?)
 }
 
 /// Sends the leader's key, then each value that it proclaims, then the same for its successors.
@@ -110,7 +115,7 @@ pub(super) async fn observe(
             puts.next().await?;
             continue;
         };
-        let mut next = Some((revision, KeyValue::decode(holder.wire())?));
+        let mut next = Some((revision, loaded(call, holder).await?));
         while let Some((revision, kv)) = next {
             if std::mem::replace(&mut announced, Revision(kv.mod_revision)).0 != kv.mod_revision {
                 outbound.send(announcement(call, revision, kv)).await?;

@@ -91,6 +91,9 @@ pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, 
         return call.commit(Op::Txn(request)).await;
     }
     validate_txn(&request, &call.server().config.limits.requests)?;
+    if call.node().is_loading() {
+        Box::pin(call.node().prefetch(|state| state.cold_for_txn(&request))).await?;
+    }
     let serializable = is_serializable(&request);
     let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
     let read = move |state: &State, caller: &Caller| state.read_txn(caller, &request);

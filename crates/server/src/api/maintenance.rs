@@ -140,7 +140,7 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
     call.require_root(false).await?;
     let _turn = BACKUPS.acquire().await;
-    let (backup, workers) = (call.node().backup(), &call.server().workers);
+    let (backup, workers) = (call.node().backup().await?, &call.server().workers);
     let measured = workers.run(Length::Long, move || (backup.size(), backup));
     let (mut remaining_bytes, mut backup) = measured.await?;
     loop {

@@ -211,6 +211,10 @@ impl Call {
             Box::pin(self.shard().confirm()).await?;
             self.authorize(&caller, &op)?;
         }
+        if self.node().is_loading() {
+            // Here a value that is still on disk delays this call. In apply it delays all.
+            Box::pin(self.node().prefetch(|state| state.cold_for([&op]))).await?;
+        }
         let compared = match &op {
             Op::Txn(txn) => self.keys_compared(txn),
             _ => 0,
@@ -230,11 +234,17 @@ impl Call {
     /// Does what work a reply has left, on a worker if that may take long.
     pub async fn body(&self, reply: Reply) -> Result<Body, Status> {
         let history = self.node().history();
-        if reply.is_cheap() {
-            return reply.finish(&**history);
+        let body = if reply.is_cheap() {
+            reply.into_body(&**history)?
+        } else {
+            let history = Arc::clone(history);
+            Box::pin(self.on_worker(move || reply.into_body(&*history))).await?
+        };
+        let cold = body.cold();
+        if !cold.is_empty() {
+            Box::pin(self.node().load(cold)).await?;
         }
-        let history = Arc::clone(history);
-        Box::pin(self.on_worker(move || reply.finish(&*history))).await
+        Ok(body)
     }
 
     /// The reply under this node's header.

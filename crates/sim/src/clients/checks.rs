@@ -186,7 +186,7 @@ impl World {
         );
     }
 
-    fn record_at(&self, key: &Bytes, revision: Revision) -> Option<Record> {
+    pub(super) fn record_at(&self, key: &Bytes, revision: Revision) -> Option<Record> {
         self.oracle
             .records_at(&KeyRange::new(key.clone(), Bytes::new()), revision)
             .next()

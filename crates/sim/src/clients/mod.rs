@@ -133,7 +133,7 @@ impl World {
         let seen = self.oracle.seen();
         let old = Revision((seen.0 - self.dice.size(1..=200) as i64).max(1));
         match self.dice.below(100) {
-            // Data that stays as it is makes checkpoints deltas rather than whole ones.
+            // Data that stays as it is keeps an old run alive beside the new ones.
             _ if std::mem::take(&mut self.clients.ballast_due) => {
                 let value = vec![0; self.dice.size(4000..=40_000) as usize].into();
                 let put = pb::PutRequest {
@@ -154,7 +154,22 @@ impl World {
                 });
                 self.write(machine, proposal([delete]), Intent::Other);
             }
-            6..55 => self.put(machine),
+            // A node that has yet to load these values must decide as the others do.
+            6..12 => {
+                let keep = pb::PutRequest {
+                    key: key(self.dice.below(KEYS)),
+                    ignore_value: true,
+                    ..Default::default()
+                };
+                let compared = key(self.dice.below(KEYS));
+                let seen = self
+                    .record_at(&compared, seen)
+                    .map(|it| it.value().to_vec());
+                let operand = TargetUnion::Value(seen.unwrap_or_default().into());
+                let op = put_if(compared, CompareTarget::Value, operand, keep);
+                self.write(machine, proposal([op]), Intent::Other);
+            }
+            12..55 => self.put(machine),
             55..65 => self.give(
                 machine,
                 Input::Read(Read {

@@ -3,11 +3,15 @@
 //! Damage to a log's last frame can pass for a torn write, which makes it a silent rollback. So
 //! where those are out of bounds, the damage is first tried on an image.
 
+use std::time::Duration;
+
 use memchr::memmem;
-use tidewater_storage::{DamagedLog, Disk, LogGap};
+use tidewater_node::machine::Image;
+use tidewater_storage::{Checkpoints, DamagedLog, Disk, LogGap};
 use tidewater_wire::LogIndex;
 
 use crate::copies::content;
+use crate::machine::Task;
 use crate::volumes::Volumes;
 use crate::world::World;
 
@@ -90,6 +94,46 @@ impl World {
         damage(&after);
         let (before, after) = (open(before)?, open(after)?);
         (after.tail_is_lost() || after.indexes().end() >= before.indexes().end()).then_some(after)
+    }
+
+    pub(super) fn lose_values(&mut self, index: usize) {
+        self.machines[index].damaged = true;
+        let files = self.machines[index].volumes.files().into_iter();
+        for (disk, path, size) in files.filter(|(_, path, _)| path.ends_with(".run")) {
+            match self.dice.below(4) {
+                0 => (disk.remove(&path).and_then(|()| disk.sync_folder())).expect("it was listed"),
+                1 => {}
+                _ => disk.damage(&path, self.dice.below(size as usize + 1) as u64, 1),
+            }
+        }
+    }
+
+    /// Gives a running node a checkpoint of format 1, and cuts its power. Half the time the power
+    /// fails again in the checkpoint that migrates it. Returns whether it could.
+    pub(super) fn go_back_to_format_1(&mut self, index: usize, down_for: Duration) -> bool {
+        let machine = &self.machines[index];
+        let write = || {
+            let store = &machine.process.as_ref()?.store;
+            let Image { point, state } = store.capture_whole()?;
+            let (data, at) = (machine.volumes.disks().ok()?.data, point.position.index);
+            store.history.seal_through(state.revision()).ok()?;
+            let folder = Checkpoints::open(data.folder("checkpoints").ok()?).ok()?;
+            let is_newest = folder
+                .indexes()
+                .ok()?
+                .pop()
+                .is_some_and(|newest| newest <= at);
+            is_newest
+                .then(|| folder.write_in_format_1(at, state.into_chunks(), &point.encode()))?
+                .ok()
+        };
+        let is_written = !machine.sync_sabotaged && write().is_some();
+        self.crash(index, true, down_for);
+        if self.dice.one_in(2) {
+            let steps = self.dice.size(1..=16) - 1;
+            self.machines[index].ailments.ambush = Some((Task::Checkpoint, steps));
+        }
+        is_written
     }
 
     pub(super) fn lose_checkpoints(&mut self, index: usize) {

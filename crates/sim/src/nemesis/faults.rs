@@ -45,6 +45,7 @@ impl World {
                     self.crash(victim, true, time);
                 }
             }
+            Fault::Migrate => struck = self.go_back_to_format_1(victim, time),
             Fault::Pause => network.0.lock().paused_until[victim] = until,
             Fault::Depose => {
                 let Some(leader) = self.leader() else { return };
@@ -125,6 +126,7 @@ impl World {
             | Fault::CopyBack
             | Fault::Damage
             | Fault::LoseCheckpoints
+            | Fault::LoseValues
             | Fault::RestoreAgain
             | Fault::LateVolume
             | Fault::ForeignVolume => struck = self.lose_data(victim, fault, time),

@@ -24,7 +24,7 @@ impl World {
                 machine.old_volumes.is_some() && (part == Part::Both || machine.volumes.is_used())
             }
             Fault::Damage => self.nemesis.reckless || self.can_find_its_cluster(machine),
-            Fault::LoseCheckpoints => true,
+            Fault::LoseCheckpoints | Fault::LoseValues => true,
             Fault::Wipe => self.may_forget(index, part),
             Fault::RestoreAgain => {
                 index < self.settings.layout.restored
@@ -51,6 +51,7 @@ impl World {
             match fault {
                 Fault::Damage => world.damage_a_file(index),
                 Fault::LoseCheckpoints => world.lose_checkpoints(index),
+                Fault::LoseValues => world.lose_values(index),
                 Fault::Wipe => _ = world.put_in(index, part, world.blank_volumes()),
                 Fault::RestoreAgain => {
                     let restored = world.restored_volumes(index);

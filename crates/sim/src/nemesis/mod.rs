@@ -58,6 +58,10 @@ enum Fault {
     CopyBack,
     Damage,
     LoseCheckpoints,
+    /// A run of values is damaged or removed, which the node finds only once it is serving.
+    LoseValues,
+    /// The node starts from a checkpoint of format 1.
+    Migrate,
     /// The restore that founded the cluster is repeated on one machine.
     RestoreAgain,
     /// The node starts on a bare mount point, and gets its volume later.

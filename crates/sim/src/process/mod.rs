@@ -13,7 +13,7 @@ use tidewater_consensus::{
 };
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
-    Applier, Auditor, Backfiller, Checkpointer, Point, Progress, Recovery, Store, Trimmer,
+    Applier, Auditor, Backfiller, Checkpointer, Loader, Point, Progress, Recovery, Store, Trimmer,
     compaction_due, stage,
 };
 use tidewater_storage::{Log, StorageError};
@@ -71,9 +71,10 @@ pub struct Process {
     fetches: VecDeque<(LogIndex, LogIndex, usize)>,
     applier: Applier,
     apply_jobs: VecDeque<ApplyJob>,
-    checkpointer: Checkpointer,
+    pub checkpointer: Checkpointer,
     /// A fetched snapshot is neither installed nor declined yet.
     offering: bool,
+    loader: Loader,
     trimmer: Trimmer,
     backfiller: Backfiller,
     auditor: Auditor,
@@ -120,6 +121,7 @@ impl Process {
             apply_jobs: VecDeque::new(),
             checkpointer: Checkpointer::new(store.clone()),
             offering: false,
+            loader: Loader::default(),
             trimmer: Trimmer::default(),
             backfiller: Backfiller::default(),
             auditor: Auditor::default(),
@@ -160,6 +162,7 @@ impl World {
             Task::Fetch => self.step_fetch(machine),
             Task::Apply => self.step_apply(machine),
             Task::Checkpoint => self.step_checkpoint(machine),
+            Task::Load => self.step_load(machine),
             Task::History => self.step_history(machine),
             Task::Chores => self.step_chores(machine),
         };
@@ -230,6 +233,12 @@ impl World {
         let mut outcomes = Vec::new();
         for _ in 0..self.dice.size(2..=64) {
             let process = self.process(machine);
+            if let Some(ApplyJob::Entry(entry)) = process.apply_jobs.front()
+                && !process.applier.prefetch([entry])?
+            {
+                self.count("node: apply waited for a damaged value");
+                break;
+            }
             match process
                 .apply_jobs
                 .pop_front_if(|_| !store.history.is_backlogged())
@@ -320,6 +329,23 @@ impl World {
             Task::Checkpoint,
             if idle { 400 * MS } else { 100 * MS },
         );
+        Ok(())
+    }
+
+    /// Loading takes seconds here, so that most faults find some node cold.
+    fn step_load(&mut self, machine: usize) -> Result<(), Fatal> {
+        let (peers, now) = (
+            self.dialler(machine),
+            self.machines[machine].clock.read(self.now),
+        );
+        let process = self.process(machine);
+        let loading = process.store.history.values().loading();
+        process.loader.step(&process.store, &peers, now)?;
+        let has_ended = !process.store.history.values().is_loading();
+        if has_ended && loading.is_some_and(|loading| loading.damage().is_some()) {
+            self.count("node: damaged values repaired by a peer");
+        }
+        self.wake_within(machine, Task::Load, 600 * MS);
         Ok(())
     }
 

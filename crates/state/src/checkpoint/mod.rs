@@ -5,15 +5,16 @@
 //! | 1 | head, first and once | protobuf: revisions, clock, members, access rules, the state's hash |
 //! | 2 | leases | protobuf: id, TTL and deadline of each |
 //! | 3 | records, in key order | each one's length as a varint, then its encoding |
-//! | 4 | changes, only in a [`Delta`] | the same, with tombstones |
+//! | 4 | changes, only in a delta of format 1 | the same, with tombstones |
+//! | 5 | keys, in order, only in an index | see [`index`] |
 //!
 //! Decoding a chunk does all the work per record, down to packing the tree's leaves, so loading
 //! scales with cores. Checksums are the file's business. The hash in the head catches what they
 //! cannot: a chunk left out or repeated, or memory that went bad before it was written.
 
-mod delta;
+mod index;
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use prost::{
     Message,
@@ -21,7 +22,7 @@ use prost::{
 };
 use tidewater_wire::{LeaseId, Revision, authpb, pb};
 
-pub use self::delta::Delta;
+pub use self::index::IndexEncoder;
 use crate::{
     MAX_TTL, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
@@ -38,6 +39,7 @@ const HEAD: u8 = 1;
 const LEASES: u8 = 2;
 const RECORDS: u8 = 3;
 const CHANGES: u8 = 4;
+const KEYS: u8 = 5;
 
 /// One decoded chunk, for [`State::from_chunks`].
 pub struct Chunk(Decoded);
@@ -110,44 +112,47 @@ struct SavedLease {
     deadline_ms: u64,
 }
 
-/// A chunk of records, with a delta's changes to them.
+/// Adjacent records.
 struct Stretch {
-    run: Run,
-    /// As they were in the chunk.
     first: Record,
     last: Record,
-    /// The delta's records from `first` to `last`.
-    covered: Range<usize>,
-}
-
-/// Adjacent records.
-struct Run {
     leaves: Vec<Child>,
     totals: Totals,
     leased: Vec<Record>,
+    has_stubs: bool,
 }
 
-impl Run {
-    fn new(records: Vec<Record>) -> Self {
-        let mut totals = Totals::default();
-        records.iter().for_each(|record| totals.add(record));
-        let leased = records.iter().filter(|record| record.lease().0 != 0);
-        Self {
-            leased: leased.cloned().collect(),
-            totals,
-            leaves: Tree::pack(records),
+impl Stretch {
+    /// `None` unless there are some, and all are live.
+    fn new(records: Vec<Record>) -> Option<Self> {
+        let (mut totals, mut leased, mut has_stubs) = (Totals::default(), Vec::new(), false);
+        for record in &records {
+            if record.is_tombstone() {
+                return None;
+            }
+            totals.add(record);
+            leased.extend((record.lease().0 != 0).then(|| record.clone()));
+            has_stubs |= record.is_cold();
         }
+        Some(Self {
+            first: records.first()?.clone(),
+            last: records.last()?.clone(),
+            leaves: Tree::pack(records),
+            totals,
+            leased,
+            has_stubs,
+        })
     }
 }
 
 impl State {
-    /// Encodes this snapshot lazily, about 1 MiB at a time.
+    /// Encodes this snapshot lazily, about 1 MiB at a time. Every value must be loaded.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
         let (preface, tree) = (self.preface_chunks(), self.keys.tree);
         let mut position = 0;
         preface.chain(std::iter::from_fn(move || {
             let rest = tree.records(position..tree.len());
-            encode_records(RECORDS, rest.inspect(|_| position += 1))
+            encode_records(rest.inspect(|_| position += 1))
         }))
     }
 
@@ -158,8 +163,8 @@ impl State {
         preface.chain(std::iter::from_fn(move || fill_chunk(&mut records, |_| ())))
     }
 
-    /// The head and the leases.
-    fn preface_chunks(&self) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+    /// The head and the leases, which come before the records or the keys.
+    pub fn preface_chunks(&self) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         let (head, leases) = (tagged(HEAD, &self.head()), self.leases.clone());
         let mut next_lease = Some(LeaseId(i64::MIN));
         let lease_chunks = std::iter::from_fn(move || {
@@ -183,26 +188,45 @@ impl State {
 
     /// Puts a state back together from its chunks, in the order in which they were made.
     pub fn from_chunks(chunks: impl IntoIterator<Item = Chunk>) -> Result<Self, CheckpointError> {
-        Self::from_base(chunks, Delta::default())
+        let chunks: Vec<_> = chunks.into_iter().collect();
+        if chunks.iter().any(Chunk::has_stubs) {
+            return Err(Malformed("it lacks its values"));
+        }
+        Self::from_index(chunks)
     }
 
-    /// The same for a base, whose chunks were decoded with this delta.
-    pub fn from_base(
+    /// Applies a delta of format 1 to its base. Its head and leases replace the base's.
+    pub fn with_delta(
+        self,
         chunks: impl IntoIterator<Item = Chunk>,
-        mut delta: Delta,
     ) -> Result<Self, CheckpointError> {
-        let preface = std::mem::take(&mut delta.preface);
-        let keeps_preface = preface.is_empty();
-        let base = chunks
-            .into_iter()
-            .filter(|chunk| keeps_preface || matches!(chunk.0, Decoded::Records(_)));
-        let mut chunks = preface.into_iter().chain(base);
+        let (mut keys, mut preface) = (self.keys, Vec::new());
+        for chunk in chunks {
+            let Decoded::Changes(records) = chunk.0 else {
+                preface.push(chunk);
+                continue;
+            };
+            for record in records {
+                match record.is_tombstone() {
+                    true => drop(keys.remove(record.key())),
+                    false => drop(keys.put(record.key(), |_| record.clone())),
+                }
+            }
+        }
+        let records = Stretch::new(keys.tree.iter().cloned().collect());
+        preface.extend(records.map(|records| Chunk(Decoded::Records(records))));
+        Self::from_chunks(preface)
+    }
+
+    /// As [`State::from_chunks`], but chunks of keys are taken too, and give stubs.
+    pub fn from_index(chunks: impl IntoIterator<Item = Chunk>) -> Result<Self, CheckpointError> {
+        let mut chunks = chunks.into_iter();
         let Some(Chunk(Decoded::Head(head))) = chunks.next() else {
             return Err(Malformed("it does not start with a head"));
         };
         let hash = head.hash;
         let mut state = Self::from_head(*head);
-        let (mut runs, mut merged) = (Vec::new(), 0);
+        let mut leaves = Vec::new();
         let mut last: Option<Record> = None;
         for Chunk(chunk) in chunks {
             match chunk {
@@ -225,23 +249,15 @@ impl State {
                     if last.is_some_and(|last| last.key() >= stretch.first.key()) {
                         return Err(Malformed("chunks are out of order"));
                     }
-                    let between = delta.merge(merged..stretch.covered.start, Vec::new());
-                    runs.extend([Run::new(between), stretch.run]);
-                    (last, merged) = (Some(stretch.last), stretch.covered.end);
+                    if !(stretch.leased.iter()).all(|record| state.leases.attach(record)) {
+                        return Err(Malformed("a key names a lease that is missing"));
+                    }
+                    state.keys.totals.merge(stretch.totals);
+                    leaves.extend(stretch.leaves);
+                    last = Some(stretch.last);
                 }
                 Decoded::Changes(_) => return Err(Malformed("it is only a delta")),
             }
-        }
-        runs.push(Run::new(
-            delta.merge(merged..delta.records.len(), Vec::new()),
-        ));
-        let mut leaves = Vec::new();
-        for run in runs {
-            if !run.leased.iter().all(|record| state.leases.attach(record)) {
-                return Err(Malformed("a key names a lease that is missing"));
-            }
-            state.keys.totals.merge(run.totals);
-            leaves.extend(run.leaves);
         }
         state.keys.tree = Tree::from_leaves(leaves);
         if state.hash() != hash {
@@ -293,10 +309,6 @@ impl State {
 }
 
 impl Chunk {
-    pub fn decode(chunk: &[u8]) -> Result<Self, CheckpointError> {
-        Self::decode_base(chunk, &Delta::default())
-    }
-
     /// The state's revision, if this is the head.
     pub fn revision(&self) -> Option<Revision> {
         match &self.0 {
@@ -305,8 +317,20 @@ impl Chunk {
         }
     }
 
-    /// Decodes a chunk of a base, for [`State::from_base`].
-    pub fn decode_base(chunk: &[u8], delta: &Delta) -> Result<Self, CheckpointError> {
+    /// Its live records, in key order.
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        let leaves = match &self.0 {
+            Decoded::Records(stretch) => &stretch.leaves[..],
+            _ => &[],
+        };
+        leaves.iter().flat_map(Child::records)
+    }
+
+    pub fn has_stubs(&self) -> bool {
+        matches!(&self.0, Decoded::Records(stretch) if stretch.has_stubs)
+    }
+
+    pub fn decode(chunk: &[u8]) -> Result<Self, CheckpointError> {
         let decoded = match chunk {
             [HEAD, rest @ ..] => {
                 let head = Head::decode(rest).map_err(|_| Malformed("unreadable head"))?;
@@ -319,7 +343,11 @@ impl Chunk {
                 LeaseList::decode(rest).map_err(|_| Malformed("unreadable leases"))?,
             ),
             [RECORDS, rest @ ..] => Decoded::Records(
-                decode_stretch(rest, delta).ok_or(Malformed("unreadable records"))?,
+                (decode_records(rest).and_then(Stretch::new))
+                    .ok_or(Malformed("unreadable records"))?,
+            ),
+            [KEYS, rest @ ..] => Decoded::Records(
+                (index::decode(rest).and_then(Stretch::new)).ok_or(Malformed("unreadable keys"))?,
             ),
             [CHANGES, rest @ ..] => {
                 Decoded::Changes(decode_records(rest).ok_or(Malformed("unreadable changes"))?)
@@ -337,11 +365,11 @@ fn tagged(kind: u8, message: &impl Message) -> Vec<u8> {
 }
 
 /// Takes records until the chunk is full. `None` if there are none.
-fn encode_records<'a>(kind: u8, records: impl Iterator<Item = &'a Record>) -> Option<Vec<u8>> {
+fn encode_records<'a>(records: impl Iterator<Item = &'a Record>) -> Option<Vec<u8>> {
     let mut records = records.peekable();
     records.peek()?;
     let mut chunk = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 8);
-    chunk.push(kind);
+    chunk.push(RECORDS);
     fill_chunk(records, |wire| {
         encode_varint(wire.len() as u64, &mut chunk);
         chunk.extend_from_slice(wire);
@@ -375,18 +403,4 @@ fn decode_records(mut rest: &[u8]) -> Option<Vec<Record>> {
     records
         .is_sorted_by(|a, b| a.key() < b.key())
         .then_some(records)
-}
-
-fn decode_stretch(encoded: &[u8], delta: &Delta) -> Option<Stretch> {
-    let records =
-        decode_records(encoded).filter(|records| !records.iter().any(Record::is_tombstone))?;
-    let (first, last) = (records.first()?.clone(), records.last()?.clone());
-    let covered = delta.covering(first.key(), last.key());
-    let run = Run::new(delta.merge(covered.clone(), records));
-    Some(Stretch {
-        run,
-        first,
-        last,
-        covered,
-    })
 }

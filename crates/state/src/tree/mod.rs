@@ -148,6 +148,20 @@ impl Tree {
         self.upsert(record.key(), |_| record.clone())
     }
 
+    /// Puts `new` where `old` is, if that is here. They must have the same key and numbers.
+    pub fn replace(&mut self, old: &Record, new: &Record) -> bool {
+        match Arc::make_mut(&mut self.root) {
+            Node::Leaf(entries) => {
+                let found = entries.iter_mut().find(|entry| entry.record.is_same(old));
+                found.map(|entry| entry.record = new.clone()).is_some()
+            }
+            Node::Branch(children, heads) => {
+                let at = route(children, heads, old.key());
+                children[at].tree.replace(old, new)
+            }
+        }
+    }
+
     pub fn remove(&mut self, key: &[u8]) -> Option<Record> {
         self.remove_chosen(&mut |node| match node {
             Node::Leaf(entries) => find(entries, key),
@@ -514,6 +528,10 @@ impl From<Node> for Child {
 }
 
 impl Child {
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.tree.iter()
+    }
+
     fn is_sparse(&self) -> bool {
         self.tree.root.width() < SPARSE
     }

@@ -1,7 +1,6 @@
 //! The state machine through its public interface.
 
 mod access;
-mod deltas;
 mod encodings;
 mod leases;
 mod limits;
@@ -10,3 +9,4 @@ mod model;
 mod paging;
 mod rebuilding;
 mod store;
+mod stubs;

@@ -31,7 +31,7 @@ mod upkeep;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -41,19 +41,19 @@ use parking_lot::Mutex;
 use tidewater_state::{Change, Listings, Sweep};
 use tidewater_wire::Revision;
 
-use self::{
-    page::revision,
-    retention::Timeline,
-    segment::{Segments, Shelf},
-    tail::{Chunk, Tail},
-    upkeep::{Condemned, Upkeep},
-};
 pub use self::{
     page::{Page, Query},
     read::HistoryError,
     transfer::Backfill,
 };
-use crate::{Disk, error::Result};
+use self::{
+    page::{cold_prev, revision},
+    retention::Timeline,
+    segment::{Segments, Shelf},
+    tail::{Chunk, Tail},
+    upkeep::{Condemned, Upkeep},
+};
+use crate::{Disk, Values, error::Result};
 
 /// The revision of an empty store. No change has it.
 const EMPTY_STORE: Revision = Revision(1);
@@ -83,6 +83,9 @@ pub struct History {
     condemned: Mutex<Vec<Condemned>>,
     timeline: Mutex<Timeline>,
     listings: Listings,
+    values: Values,
+    /// Whether the last seal that was due had to wait for previous values.
+    awaits_values: AtomicBool,
     shelf: Shelf,
     options: HistoryOptions,
 }
@@ -116,6 +119,10 @@ impl Backlog {
     /// Whether half of the next one has come too.
     pub fn is_behind(self) -> bool {
         self.unsealed > self.segment + self.segment / 2
+    }
+
+    fn is_half_full(self) -> bool {
+        self.room() <= self.unsealed
     }
 
     /// What may still be appended before [`History::is_backlogged`].
@@ -193,9 +200,16 @@ impl History {
             condemned: Mutex::new(condemned),
             timeline,
             listings: Listings::default(),
+            values: Values::default(),
+            awaits_values: false.into(),
             shelf,
             options,
         })
+    }
+
+    /// Fills the stubs among previous values, which the live state shares.
+    pub fn values(&self) -> &Values {
+        &self.values
     }
 
     /// The newest revision.
@@ -234,6 +248,8 @@ impl History {
                 weight += added;
                 if change.record.is_tombstone() {
                     inherited += added;
+                } else if let Some(prev) = cold_prev(&change) {
+                    inherited += prev.wire_len() as u64;
                 }
                 chunk.push(change);
             }
@@ -302,7 +318,18 @@ impl History {
     }
 
     /// How far sealing is behind. Deletions are looked for only when they could matter.
+    ///
+    /// A seal that waits for the loader is no sign of a slow disk, and slower writes would not hasten
+    /// it. So it is not due until its values are [overdue](Self::overdue_previous_values).
     pub fn backlog(&self) -> Backlog {
+        let mut backlog = self.whole_backlog();
+        if self.awaits_values.load(Ordering::Relaxed) && !backlog.is_half_full() {
+            backlog.unsealed = backlog.unsealed.min(backlog.segment.saturating_sub(1));
+        }
+        backlog
+    }
+
+    fn whole_backlog(&self) -> Backlog {
         let mut backlog = Backlog {
             unsealed: self.unsealed_weight(),
             segment: self.options.segment_bytes,

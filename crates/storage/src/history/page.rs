@@ -1,6 +1,6 @@
 //! A question to history, and the bounded answer that memory and disk fill in turn.
 
-use tidewater_state::Change;
+use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
 /// Effort is counted in changes looked at in memory, about 10 ns each. This much ends a page, so
@@ -120,7 +120,12 @@ impl<'a> Pager<'a> {
 }
 
 pub(super) fn wire_bytes(change: &Change) -> usize {
-    change.record.wire().len() + change.prev.as_ref().map_or(0, |prev| prev.wire().len())
+    change.record.wire_len() + change.prev.as_ref().map_or(0, Record::wire_len)
+}
+
+/// The previous value, if it is not loaded yet.
+pub(super) fn cold_prev(change: &Change) -> Option<&Record> {
+    change.prev.as_ref().filter(|prev| prev.is_cold())
 }
 
 pub(super) fn revision(change: &Change) -> Revision {

@@ -8,7 +8,7 @@ use tidewater_wire::{Code, KeyRange, Revision, Status, errors};
 
 use super::{
     EMPTY_STORE, Gap, History, Page, Query, View, floor,
-    page::{Pager, revision},
+    page::{Pager, cold_prev, revision},
     segment::{self, Segment, SegmentReader},
     tail::Tail,
 };
@@ -99,12 +99,35 @@ impl History {
                 return None;
             }
         }
-        Some(pager.finish())
+        Some(pager.finish()).filter(|page| !page.changes.iter().any(|it| cold_prev(it).is_some()))
     }
 
     /// Reads one page, blocking on the disk for a bounded amount of work. Compacted revisions are
     /// served for as long as they are still here.
     pub fn read(&self, query: &Query) -> Result<Page, HistoryError> {
+        let mut page = self.read_with_stubs(query)?;
+        let stubs = page.changes.iter().filter_map(cold_prev);
+        self.values.fill_all(stubs).map_err(HistoryError::Io)?;
+        // What comes before a damaged value need not wait for its repair.
+        if let Some(cold) = page.changes.iter().find(|it| cold_prev(it).is_some()) {
+            page.through = revision(cold).previous();
+            (page.changes).retain(|change| revision(change) <= page.through);
+            if page.through <= query.after {
+                return Err(self.explain_absence(query.after));
+            }
+        }
+        Ok(page)
+    }
+
+    fn explain_absence(&self, after: Revision) -> HistoryError {
+        let oldest = self.oldest();
+        match after < floor(oldest) {
+            true => HistoryError::Compacted { oldest },
+            false => HistoryError::Missing,
+        }
+    }
+
+    fn read_with_stubs(&self, query: &Query) -> Result<Page, HistoryError> {
         self.with_view(|view, head| {
             let mut pager = Pager::new(query, head);
             let mut reached = query.after.max(EMPTY_STORE);
@@ -139,13 +162,7 @@ impl History {
             let head = self.head();
             match read(&self.view.load_full(), head) {
                 Ok(answer) => return Ok(answer),
-                Err(Failure::Absent(after)) => {
-                    let oldest = self.oldest();
-                    return Err(match after < floor(oldest) {
-                        true => HistoryError::Compacted { oldest },
-                        false => HistoryError::Missing,
-                    });
-                }
+                Err(Failure::Absent(after)) => return Err(self.explain_absence(after)),
                 Err(Failure::Segment(segment, error)) => {
                     if self.view.load().segments.contains(&segment) {
                         return Err(self.handle_failure(segment, error));
@@ -217,6 +234,13 @@ impl Past for History {
             Ok(found)
         })?;
         Ok(found.into_iter().collect())
+    }
+
+    fn load(&self, stubs: &[Record]) -> Result<(), Status> {
+        match self.values.fill_all(stubs) {
+            Ok(true) => Ok(()),
+            Ok(false) | Err(_) => Err(errors::TIMED_OUT),
+        }
     }
 
     fn listings(&self) -> Option<&Listings> {

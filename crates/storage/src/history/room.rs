@@ -36,7 +36,7 @@ impl History {
             && (span.through <= self.oldest() || self.backlog().is_behind())
         {
             let (first, last) = (span.after.next(), span.through);
-            tracing::warn!(%first, %last, "the disk has no room for the history of these revisions");
+            tracing::warn!(%first, %last, "the history of these revisions cannot be written, so it becomes a gap");
             self.skip_through(last);
         }
     }

@@ -53,7 +53,7 @@ pub(super) struct Chunk {
     slots: LazyLock<Slots, Box<dyn FnOnce() -> Slots + Send>>,
     capacity: usize,
     len: AtomicUsize,
-    /// The part of its weight that deletions took over from the live keys.
+    /// The part of its weight that deletions and stubs took over from the live keys.
     inherited: AtomicU64,
     /// Set before the revision is published, if the chunk is one vast revision.
     vast: OnceLock<Vast>,

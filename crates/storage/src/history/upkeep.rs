@@ -13,15 +13,19 @@
 //! | A replaced file with revisions that no segment has | The same | `a_crash_during_salvage_loses_nothing_intact` |
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use tidewater_state::Change;
+use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
     Gap, History, Query, View, floor,
-    page::{Pager, revision},
+    page::{Pager, cold_prev, revision},
     segment::{self, Segment, SegmentReader, Segments, Shelf},
 };
 use crate::{
@@ -134,10 +138,28 @@ impl History {
 
     /// Makes every change up to `through` durable, apart from gaps. A checkpoint at that revision
     /// must not be finished sooner, since replay will not bring those changes back.
+    /// It stops short unless [`can_seal_through`](Self::can_seal_through).
     pub fn seal_through(&self, through: Revision) -> Result<()> {
         let (mut upkeep, _io) = (self.upkeep.lock(), Io::Sealing.enter());
         while self.seal_next(&mut upkeep, through, Pace::Gentle)? {}
         Ok(())
+    }
+
+    /// Whether every previous value that sealing needs is loaded.
+    pub fn can_seal_through(&self, through: Revision) -> bool {
+        let (head, view) = (self.head(), self.view.load());
+        let (after, through) = (view.tail.after().max(view.skipped), through.min(head));
+        let spans = segment::uncovered(&view.segments, Gap { after, through });
+        !(spans.into_iter()).any(|span| changes_in(&view, span).any(|it| cold_prev(it).is_some()))
+    }
+
+    /// The stubs that the next seal waits for, once half of the room for unsealed changes is gone.
+    pub fn overdue_previous_values(&self) -> Vec<Record> {
+        let (head, view) = (self.head(), self.view.load());
+        let is_overdue = self.awaits_values.load(Relaxed) && self.whole_backlog().is_half_full();
+        let span = is_overdue.then(|| self.next_to_seal(&view, head)).flatten();
+        let changes = span.into_iter().flat_map(|span| changes_in(&view, span));
+        changes.filter_map(cold_prev).cloned().collect()
     }
 
     /// Whether [`seal_through`](Self::seal_through) has nothing to write.
@@ -156,6 +178,7 @@ impl History {
             };
             self.seal_next(upkeep, Revision::MAX, pace)?;
         } else {
+            self.awaits_values.store(false, Relaxed);
             self.scrub(upkeep, now);
         }
         self.salvage(upkeep)?;
@@ -209,16 +232,19 @@ impl History {
         unsealed(&view, head).map_or(0, |span| view.tail.inherited_after(span.after))
     }
 
-    /// Writes the oldest unsealed changes up to `through`. False if there are none.
+    /// Writes the oldest unsealed changes up to `through`. False if there are none, or if a previous
+    /// value is not loaded yet.
     fn seal_next(&self, upkeep: &mut Upkeep, through: Revision, pace: Pace) -> Result<bool> {
         let (head, view) = (self.head(), self.view.load_full());
         let Some(span) = self.next_to_seal(&view, through.min(head)) else {
             return Ok(false);
         };
-        let changes = view.tail.changes_after(span.after);
-        let changes: Vec<_> = changes
-            .take_while(|c| revision(c) <= span.through)
-            .collect();
+        let loaded = changes_in(&view, span).map(|it| cold_prev(it).is_none().then_some(it));
+        let changes: Option<Vec<_>> = loaded.collect();
+        self.awaits_values.store(changes.is_none(), Relaxed);
+        let Some(changes) = changes else {
+            return Ok(false);
+        };
         self.add_segment(upkeep, span, None, &changes, &[], pace)?;
         Ok(true)
     }
@@ -418,6 +444,11 @@ impl History {
             self.handle_failure(*segment, error);
         }
     }
+}
+
+fn changes_in(view: &View, span: Gap) -> impl Iterator<Item = &Change> {
+    let changes = view.tail.changes_after(span.after);
+    changes.take_while(move |change| revision(change) <= span.through)
 }
 
 /// The oldest revisions up to `through` that are in memory, and are yet to go to disk.

@@ -12,7 +12,7 @@ use crate::support::*;
 
 const KEYS: usize = 100;
 
-fn value(number: usize) -> String {
+pub fn value(number: usize) -> String {
     format!("<value {number:0100}>")
 }
 
@@ -46,7 +46,7 @@ async fn assert_serves_every_key(cluster: &mut TestCluster) {
 }
 
 /// A file that a running node removes meanwhile is left out.
-fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
     for entry in fs::read_dir(folder).unwrap() {
         let path = entry.unwrap().path();
@@ -60,7 +60,7 @@ fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// The file and the offset at which a value is.
-fn find(folder: &Path, number: usize) -> Option<(PathBuf, usize)> {
+pub fn find(folder: &Path, number: usize) -> Option<(PathBuf, usize)> {
     let value = value(number);
     files(folder).into_iter().find_map(|(path, bytes)| {
         let mut windows = bytes.windows(value.len());
@@ -75,7 +75,7 @@ fn edit(path: &Path, change: impl FnOnce(&mut [u8])) {
     fs::write(path, bytes).unwrap();
 }
 
-fn flip_value(folder: &Path, number: usize) {
+pub fn flip_value(folder: &Path, number: usize) {
     let (path, at) = find(folder, number).unwrap();
     edit(&path, |bytes| bytes[at] ^= 1);
 }

@@ -1,4 +1,4 @@
-//! Files written in format 1 stay readable. `tests/data/make.sh` says what they hold.
+//! Files written in each format stay readable. The scripts in `tests/data` say what they hold.
 
 use std::{fs, os::unix::fs::FileExt, path::Path};
 
@@ -7,11 +7,16 @@ use tidewater_client::{Error, KeyRange, Revision};
 use crate::{shortcuts::*, support::*};
 
 const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
-const BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
+const FOLDERS: [&[u8]; 2] = [FOLDER, include_bytes!("../data/format-2.tar.gz")];
+const WITH_DELTA: &[u8] = include_bytes!("../data/format-1-delta.tar.gz");
+const BACKUPS: [&str; 2] = [
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-2.backup"),
+];
 
-fn with_recorded_folder() -> TestCluster {
+fn with_recorded_folder(folder: &[u8]) -> TestCluster {
     let cluster = TestCluster::stopped(spec(1));
-    let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(FOLDER));
+    let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(folder));
     archive.unpack(cluster.data_dir(0)).unwrap();
     cluster
 }
@@ -36,8 +41,13 @@ async fn holds_the_recorded_keys(cluster: &TestCluster, leased_at: i64) {
 }
 
 #[tokio::test]
-async fn a_data_folder_in_format_1_opens_with_its_history() {
-    let mut cluster = with_recorded_folder();
+async fn a_data_folder_in_each_format_opens_with_its_history() {
+    for folder in FOLDERS {
+        opens_with_its_history(with_recorded_folder(folder)).await;
+    }
+}
+
+async fn opens_with_its_history(mut cluster: TestCluster) {
     cluster.start_all().await;
     holds_the_recorded_keys(&cluster, 6).await;
     let root = logged_in(&cluster, "root", "secret");
@@ -55,17 +65,46 @@ async fn a_data_folder_in_format_1_opens_with_its_history() {
 }
 
 #[tokio::test]
-async fn a_backup_in_format_1_restores() {
-    let mut cluster = TestCluster::stopped(spec(1));
-    let report = found(&cluster, &["restore", BACKUP]);
-    cluster.start_all().await;
-    holds_the_recorded_keys(&cluster, report["revision"].as_i64().unwrap() - 1).await;
+async fn a_base_and_its_delta_become_an_index_and_a_run() {
+    let mut cluster = with_recorded_folder(WITH_DELTA);
+    cluster.extra_flags_mut().push("--snapshot-count=1".into());
+    let deltas = cluster.data_dir(0).join("deltas");
+    for _ in 0..2 {
+        cluster.start_all().await;
+        let entries = cluster.client().list(prefix("")).await.unwrap().entries;
+        let seen = Vec::from_iter(entries.iter().map(|kv| (&kv.key[..], &kv.value[..])));
+        let large = [b'0'; 100_000];
+        assert!(
+            seen == [
+                (&b"changed"[..], &b"after"[..]),
+                (b"large", &large),
+                (b"new", b"value")
+            ]
+        );
+        eventually(async || fs::read_dir(&deltas).unwrap().count() == 0).await;
+        assert!(
+            !fs::read_to_string(cluster.log_path(0))
+                .unwrap()
+                .contains("in place of a checkpoint")
+        );
+        cluster.kill(0).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_backup_in_each_format_restores() {
+    for backup in BACKUPS {
+        let mut cluster = TestCluster::stopped(spec(1));
+        let report = found(&cluster, &["restore", backup]);
+        cluster.start_all().await;
+        holds_the_recorded_keys(&cluster, report["revision"].as_i64().unwrap() - 1).await;
+    }
 }
 
 #[tokio::test]
 async fn each_kind_of_file_is_refused_in_a_newer_format() {
     for part in ["identity", "log", "checkpoints", "history"] {
-        let mut cluster = with_recorded_folder();
+        let mut cluster = with_recorded_folder(FOLDER);
         mark_as_version_3(&cluster.data_dir(0).join(part));
         cluster.restart(0).unwrap();
         eventually(async || cluster.check_alive().is_err()).await;
@@ -77,7 +116,7 @@ async fn each_kind_of_file_is_refused_in_a_newer_format() {
 /// A build of format 1 would write the log without its names, and no build could open it again.
 #[tokio::test]
 async fn an_upgraded_folder_is_closed_to_format_1() {
-    let mut cluster = with_recorded_folder();
+    let mut cluster = with_recorded_folder(FOLDER);
     let identity = cluster.data_dir(0).join("identity");
     let version = || fs::read(&identity).unwrap()[12];
     assert_eq!(version(), 1);

@@ -5,6 +5,7 @@
 mod access;
 mod calls;
 mod certificates;
+mod cold_start;
 mod commands;
 mod damage;
 mod drill;

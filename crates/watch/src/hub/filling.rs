@@ -1,12 +1,13 @@
 //! Writes what a stream is owed, a budget at a time, and moves its cursors.
 
+use tidewater_state::Record;
 use tidewater_storage::{History, Page, Query};
 use tidewater_wire::{Revision, planted::Bug};
 
 use super::{Hub, Position, StreamId};
 use crate::{
     Output,
-    output::{NO_WATCH, event_len},
+    output::{NO_WATCH, event_len, wanted_prev},
 };
 
 /// A fill stops once it has written this much. It never splits a revision, so it may write more.
@@ -111,13 +112,11 @@ impl<T> Hub<T> {
     fn advance(&mut self, slot: usize, history: &History, out: &mut Output) {
         let watch = &self.watches[slot];
         let stream = watch.stream;
-        if watch.sent >= self.groups[watch.group].floor {
-            self.write_latest(slot, out);
-        } else if let Some(page) = history.read_recent(&self.query(slot, FILL_BYTES)) {
+        if watch.sent < self.groups[watch.group].floor || !self.write_latest(slot, out) {
+            let Some(page) = history.read_recent(&self.query(slot, FILL_BYTES)) else {
+                return self.streams[stream.0].behind.push_back(slot);
+            };
             self.write_page(slot, &page, out);
-        } else {
-            self.streams[stream.0].behind.push_back(slot);
-            return;
         }
         let watch = &mut self.watches[slot];
         if watch.sent < self.head {
@@ -132,7 +131,8 @@ impl<T> Hub<T> {
         }
     }
 
-    fn write_latest(&mut self, slot: usize, out: &mut Output) {
+    /// False, with nothing written, if a previous value that the watch wants is not loaded yet.
+    fn write_latest(&mut self, slot: usize, out: &mut Output) -> bool {
         let watch = &mut self.watches[slot];
         let latest = &self.groups[watch.group].latest;
         let revision_at = |index: usize| latest[index].0;
@@ -153,6 +153,9 @@ impl<T> Hub<T> {
         let (mut end, mut bytes) = (start, 0);
         while end < latest.len() && (bytes < FILL_BYTES || revision_at(end) == revision_at(end - 1))
         {
+            if wanted_prev(&latest[end].1, watch.options).is_some_and(Record::is_cold) {
+                return false;
+            }
             bytes += event_len(&latest[end].1, watch.options);
             end += 1;
         }
@@ -163,6 +166,7 @@ impl<T> Hub<T> {
         } else {
             watch.sent.max(self.head)
         };
+        true
     }
 
     fn write_page(&mut self, slot: usize, page: &Page, out: &mut Output) {

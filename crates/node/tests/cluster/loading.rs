@@ -1,0 +1,387 @@
+//! Serving before the values are in, merging runs, and migrating: the tables in `machine/loader.rs`.
+//!
+//! Most of these step a node's jobs by hand, so that it is cold for exactly as long as they want.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
+use tidewater_node::{
+    Fatal,
+    machine::{
+        self, Applier, Call, Checkpointer, Disks, Enrolled, Identity, Loader, Peers, Progress,
+        Request, Response, Session, Store, Tuning,
+    },
+};
+use tidewater_state::{Op, Past, Record};
+use tidewater_storage::{Checkpoints, MemDisk, Query};
+use tidewater_wire::{KeyRange, NodeId, Revision, pb};
+
+use crate::support::*;
+
+const KEYS: usize = 400;
+
+fn key(number: usize) -> String {
+    format!("key{number:04}")
+}
+
+/// A block holds 60 of these.
+fn value(number: usize, round: usize) -> String {
+    format!("<{number:04}.{round:04}>").repeat(100)
+}
+
+fn put_value(number: usize, round: usize) -> Op {
+    Op::Put(pb::PutRequest {
+        key: key(number).into(),
+        value: value(number, round).into(),
+        ..Default::default()
+    })
+}
+
+fn keep_value(number: usize) -> Op {
+    Op::Put(pb::PutRequest {
+        key: key(number).into(),
+        ignore_value: true,
+        ..Default::default()
+    })
+}
+
+/// A node whose entries come from the test, and not from a log.
+struct Manual {
+    disk: MemDisk,
+    store: Arc<Store>,
+    applier: Applier,
+    checkpointer: Checkpointer,
+    loader: Loader,
+    now: Duration,
+}
+
+/// Every call reaches this node, if there is one.
+struct Peer(Option<Arc<Store>>);
+
+struct Direct(Session);
+
+impl Peers for Peer {
+    fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
+        let store = self.0.clone().ok_or(io::ErrorKind::ConnectionRefused)?;
+        Ok(Box::new(Direct(Session::new(store))))
+    }
+}
+
+impl Call for Direct {
+    fn ask(&mut self, request: Request) -> io::Result<Response> {
+        Ok(self.0.answer(request))
+    }
+}
+
+impl Manual {
+    /// A member of a cluster of `size`, with every key in its checkpoint.
+    async fn filled(size: usize) -> Self {
+        let mut cluster = Cluster::start(size).await;
+        cluster.fill("early", 1).await;
+        cluster.members[0].stop().await;
+        let mut node = Self::open(
+            cluster.members[0].disk.clone(),
+            cluster.members[0].tuning.clone(),
+        );
+        node.store.load_all().unwrap();
+        node.apply((0..KEYS).map(|number| put_value(number, 0)));
+        node.checkpoint().unwrap();
+        node
+    }
+
+    fn open(disk: MemDisk, tuning: Tuning) -> Self {
+        let disks = Disks::new(disk.disk()).unwrap();
+        let identity = Identity::load(&disks.data).unwrap().unwrap();
+        let store = (machine::recover(disks, tuning, Enrolled::as_found(identity)).unwrap()).store;
+        Self {
+            applier: Applier::new(store.clone(), Origin::default()),
+            checkpointer: Checkpointer::new(store.clone()),
+            loader: Loader::default(),
+            now: Duration::ZERO,
+            disk,
+            store,
+        }
+    }
+
+    /// Another node, which starts from this one's disk after a power cut.
+    fn restarted(&self, seed: u64) -> Self {
+        let disk = self.disk.image();
+        disk.power_loss(seed);
+        Self::open(disk, self.store.tuning.clone())
+    }
+
+    fn entry(&self, ops: impl IntoIterator<Item = Op>) -> Committed {
+        let Position { term, index } = self.store.capture().point.position;
+        Committed {
+            position: Position {
+                term,
+                index: index.next(),
+            },
+            batches: vec![Batch {
+                origin: Origin::default(),
+                seq: Seq::default(),
+                content: Content::Payload(proposal(ops).encode()),
+            }],
+            advance: Duration::ZERO,
+            nonce: 0,
+            seed: None,
+        }
+    }
+
+    fn apply(&mut self, ops: impl IntoIterator<Item = Op>) {
+        let entry = self.entry(ops);
+        assert!(self.applier.prefetch([&entry]).unwrap());
+        self.applier
+            .apply(entry, &mut Vec::new(), Duration::default)
+            .unwrap();
+    }
+
+    /// Goes on until no checkpoint or merge is left to write. Returns how many checkpoints it wrote.
+    fn checkpoint(&mut self) -> Result<usize, Fatal> {
+        let (mut written, mut idle) = (0, 0);
+        while idle < 3 {
+            self.now += Duration::from_secs(10);
+            match self.checkpointer.step(&Peer(None), self.now)? {
+                Progress::Idle => idle += 1,
+                Progress::Written(_) => (written, idle) = (written + 1, 0),
+                _ => idle = 0,
+            }
+        }
+        Ok(written)
+    }
+
+    /// Returns whether every value is then in.
+    fn load(&mut self, peer: &Peer) -> Result<bool, Fatal> {
+        for _ in 0..100 {
+            self.now += Duration::from_secs(1);
+            self.loader.step(&self.store, peer, self.now)?;
+        }
+        Ok(!self.store.history.values().is_loading())
+    }
+
+    fn record(&self, number: usize) -> Record {
+        self.store
+            .state()
+            .get(key(number).as_bytes())
+            .unwrap()
+            .clone()
+    }
+
+    fn cold_count(&self) -> usize {
+        (0..KEYS)
+            .filter(|number| self.record(*number).is_cold())
+            .count()
+    }
+
+    fn runs(&self) -> Vec<(String, u64)> {
+        let files = self.disk.files().into_iter();
+        files.filter(|(path, _)| path.ends_with(".run")).collect()
+    }
+
+    fn damage(&self, number: usize) {
+        let (path, at) = find(&self.disk, "checkpoints/", &value(number, 0)).unwrap();
+        self.disk.damage(&path, at, 1);
+    }
+
+    fn assert_holds(&mut self, round_of: impl Fn(usize) -> usize) {
+        assert!(self.load(&Peer(None)).unwrap());
+        for number in 0..KEYS {
+            assert!(self.record(number).value() == value(number, round_of(number)).as_bytes());
+        }
+    }
+
+    fn peer(&self) -> Peer {
+        Peer(Some(self.store.clone()))
+    }
+
+    fn compact(&mut self) {
+        let revision = self.store.state().revision().0;
+        self.apply([Op::Compact(pb::CompactionRequest {
+            revision,
+            physical: false,
+        })]);
+    }
+}
+
+#[tokio::test]
+async fn a_start_reads_no_value_and_each_need_reads_one_block() {
+    let mut node = Manual::filled(1).await.restarted(0);
+    assert_eq!(node.cold_count(), KEYS);
+    let (before, old) = (node.store.state().revision(), node.record(200));
+    node.apply([put_value(200, 1)]);
+    assert!(old.is_cold());
+
+    node.store.history.load(&[node.record(0)]).unwrap();
+    node.apply([keep_value(399)]);
+    assert!(node.record(399).value() == value(399, 0).as_bytes());
+    let query = Query {
+        range: KeyRange::Key(key(200).into()),
+        after: before,
+        through: Revision::MAX,
+        max_bytes: 1 << 20,
+        want_prev: true,
+    };
+    assert_eq!(node.store.history.read_recent(&query), None);
+    let changes = node.store.history.read(&query).unwrap().changes;
+    assert!(changes[0].prev.as_ref().unwrap().value() == value(200, 0).as_bytes());
+    assert!((KEYS - 3 * 60..KEYS - 3).contains(&node.cold_count()));
+    assert!(node.store.capture_whole().is_none());
+    node.assert_holds(|number| usize::from(number == 200));
+}
+
+#[tokio::test]
+async fn a_seal_that_waits_for_values_is_no_backlog_and_gets_them_first_when_room_runs_out() {
+    let mut node = Manual::filled(1).await.restarted(0);
+    let history = node.store.history.clone();
+    let write = |node: &mut Manual, numbers: std::ops::Range<usize>| {
+        numbers.for_each(|number| node.apply([put_value(number, 1)]));
+        history.maintain(Duration::ZERO).unwrap();
+    };
+    let old = node.record(340);
+    write(&mut node, 340..380);
+    assert!(!history.backlog().is_due());
+    assert_eq!(
+        node.checkpoint().unwrap(),
+        0,
+        "history would lose its previous values"
+    );
+
+    write(&mut node, 380..400);
+    assert!(history.backlog().is_behind());
+    node.loader
+        .step(&node.store, &Peer(None), Duration::ZERO)
+        .unwrap();
+    assert!(!old.is_cold() && node.record(0).is_cold());
+}
+
+#[tokio::test]
+async fn a_checkpoint_of_a_cold_state_keeps_the_values_that_were_never_loaded() {
+    let mut node = Manual::filled(1).await.restarted(0);
+    node.apply((KEYS..2 * KEYS).map(|number| put_value(number, 0)));
+    assert_eq!((node.checkpoint().unwrap(), node.cold_count()), (1, KEYS));
+    node.restarted(1).assert_holds(|_| 0);
+}
+
+#[tokio::test]
+async fn a_power_cut_at_any_step_of_a_checkpoint_or_merge_leaves_a_whole_state() {
+    let start = Manual::filled(1).await;
+    for steps in 0.. {
+        let mut node = start.restarted(0);
+        node.assert_holds(|_| 0);
+        node.apply((0..KEYS / 2).map(|number| put_value(number, 1)));
+        node.disk.crash_after(Some(steps));
+        let outcome = node.checkpoint();
+        node.disk.crash_after(None);
+
+        let mut next = node.restarted(steps);
+        let is_new = next.store.state().hash() == node.store.state().hash();
+        next.assert_holds(|number| usize::from(is_new && number < KEYS / 2));
+        if let Ok(checkpoints) = outcome
+            && is_new
+            && next.runs().len() == 1
+        {
+            assert_eq!(checkpoints, 2, "the second names the merged run");
+            assert!(next.runs()[0].1 < 1200 * KEYS as u64);
+            return assert!(steps > 20);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_power_cut_at_any_step_of_a_migration_leaves_one_format_or_the_other() {
+    let start = Manual::filled(1).await;
+    let (image, disk) = (start.store.capture(), start.disk.disk());
+    let folder = Checkpoints::open(disk.folder("checkpoints").unwrap()).unwrap();
+    let (index, meta) = (image.point.position.index, image.point.encode());
+    folder
+        .write_in_format_1(index, image.state.into_chunks(), &meta)
+        .unwrap();
+    folder.remove_runs_but(&[]).unwrap();
+    for steps in 0.. {
+        let mut node = start.restarted(0);
+        assert_eq!(node.cold_count(), 0);
+        node.apply((0..50).map(|number| put_value(number, 1)));
+        node.disk.crash_after(Some(steps));
+        let outcome = node.checkpoint();
+        node.disk.crash_after(None);
+
+        let mut next = node.restarted(steps);
+        let is_migrated = next.cold_count() == KEYS;
+        next.assert_holds(|number| usize::from(is_migrated && number < 50));
+        if outcome.is_ok() && is_migrated {
+            return assert!(steps > 5);
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_damaged_nodes_repair_each_other_and_then_their_disks() {
+    let start = Manual::filled(3).await;
+    let [mut a, mut b] = [10, 300].map(|number| {
+        let node = start.restarted(0);
+        node.damage(number);
+        node
+    });
+    assert!(!a.load(&Peer(None)).unwrap());
+    assert_eq!(a.cold_count(), 1);
+    assert!(a.store.history.load(&[a.record(10)]).is_err());
+    assert!(!a.applier.prefetch([&a.entry([keep_value(10)])]).unwrap());
+
+    // What `a` lacks is then only in history.
+    b.apply([put_value(10, 1)]);
+    assert!(a.load(&b.peer()).unwrap() && b.load(&a.peer()).unwrap());
+    a.apply([keep_value(10)]);
+    assert!(a.checkpoint().unwrap() > 0);
+    a.restarted(0).assert_holds(|_| 0);
+}
+
+#[tokio::test]
+async fn a_missing_run_is_fetched_from_a_peer() {
+    let start = Manual::filled(3).await;
+    let disk = start.disk.image();
+    let folder = Checkpoints::open(disk.disk().folder("checkpoints").unwrap()).unwrap();
+    folder.remove_runs_but(&[]).unwrap();
+    let mut node = Manual::open(disk, start.store.tuning.clone());
+    assert!(node.load(&start.peer()).unwrap());
+    node.checkpoint().unwrap();
+    node.restarted(0).assert_holds(|_| 0);
+}
+
+#[tokio::test]
+async fn a_value_that_peers_have_compacted_is_forgotten_unless_an_entry_needs_it() {
+    let mut peer = Manual::filled(3).await;
+    let [mut overwrites, mut needs] = [(); 2].map(|()| peer.restarted(0));
+    peer.apply([put_value(10, 1), put_value(11, 1)]);
+    peer.compact();
+    overwrites.damage(10);
+    needs.damage(10);
+
+    assert!(!overwrites.load(&peer.peer()).unwrap());
+    overwrites.apply([put_value(10, 1), put_value(11, 1)]);
+    assert!(overwrites.load(&peer.peer()).unwrap());
+
+    assert!(
+        !needs
+            .applier
+            .prefetch([&needs.entry([keep_value(10)])])
+            .unwrap()
+    );
+    assert!(matches!(needs.load(&peer.peer()), Err(Fatal::ValueIsGone)));
+    assert_eq!(
+        needs.restarted(0).store.applied().0,
+        0,
+        "it asks for a snapshot"
+    );
+}
+
+#[tokio::test]
+async fn a_lone_node_stops_at_a_damaged_value_and_keeps_its_files() {
+    let mut node = Manual::filled(1).await.restarted(0);
+    node.damage(10);
+    let before = node.disk.files();
+    assert!(matches!(
+        node.load(&Peer(None)),
+        Err(Fatal::NoPeerToRepair(_))
+    ));
+    assert_eq!(node.disk.files(), before);
+}
