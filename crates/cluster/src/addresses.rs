@@ -91,7 +91,7 @@ fn numbered(first_port: u16, node: usize) -> Result<NodeAddresses, Error> {
     })
 }
 
-fn private() -> io::Result<NodeAddresses> {
+pub(crate) fn private() -> io::Result<NodeAddresses> {
     let octet = || rand::random_range(1..255);
     let any_port = SocketAddr::from((Ipv4Addr::new(127, octet(), octet(), octet()), 0));
     let (client, peer) = (reserve(any_port)?, reserve(any_port)?);

@@ -44,6 +44,8 @@ pub struct Cluster {
     // Declared before `_scratch`, so that nodes are dead before their folders are removed.
     processes: Vec<Option<Process>>,
     addresses: Vec<NodeAddresses>,
+    /// Where each node listens for peers, which is its peer URL unless a relay has that.
+    peer_listeners: Vec<SocketAddr>,
     spec: Spec,
     dir: PathBuf,
     _scratch: Option<TempDir>,
@@ -159,6 +161,7 @@ impl Cluster {
         let processes = addresses.iter().map(|_| None).collect();
         Ok(Self {
             processes,
+            peer_listeners: addresses.iter().map(|node| node.peer).collect(),
             addresses,
             spec,
             dir,
@@ -211,6 +214,14 @@ impl Cluster {
 
     pub fn peer_url(&self, node: usize) -> String {
         format!("http://{}", self.addresses[node].peer)
+    }
+
+    /// From its next start, the node leaves the address of its peer URL to a relay. Returns that
+    /// address, and the one that the node will listen on.
+    pub fn hide_peer_port(&mut self, node: usize) -> Result<(SocketAddr, SocketAddr), Error> {
+        let hidden = addresses::private().map_err(cannot("find a free loopback port"))?;
+        self.peer_listeners[node] = hidden.peer;
+        Ok((self.addresses[node].peer, hidden.peer))
     }
 
     pub fn data_dir(&self, node: usize) -> PathBuf {
@@ -375,7 +386,7 @@ impl Cluster {
         ]);
         command.args([
             "--listen-peer-urls",
-            &peer_url,
+            &format!("http://{}", self.peer_listeners[node]),
             "--initial-advertise-peer-urls",
             &peer_url,
         ]);

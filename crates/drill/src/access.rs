@@ -125,6 +125,34 @@ impl Dialer {
         endpoint: usize,
         inspect: impl FnOnce(&TcpStream) -> io::Result<()>,
     ) -> Result<Link, Status> {
+        let connected = timeout(CONNECT_LIMIT, self.dial(endpoint, inspect)).await;
+        connected.map_err(|_| CONNECT_TIMED_OUT)?
+    }
+
+    /// Sends no call until the node has sent its settings, as gRPC's own clients do.
+    pub async fn connect_until_greeted(
+        &self,
+        endpoint: usize,
+        limit: Duration,
+    ) -> Result<Link, Status> {
+        let greeted = async {
+            let link = self.dial(endpoint, |_| Ok(())).await?;
+            link.connection
+                .greeted()
+                .await
+                .then_some(link)
+                .ok_or(errors::REFUSED)
+        };
+        timeout(limit, greeted)
+            .await
+            .map_err(|_| CONNECT_TIMED_OUT)?
+    }
+
+    async fn dial(
+        &self,
+        endpoint: usize,
+        inspect: impl FnOnce(&TcpStream) -> io::Result<()>,
+    ) -> Result<Link, Status> {
         let endpoint = &self.endpoints[endpoint % self.endpoints.len()];
         let connect = async {
             let socket = transport::dial(endpoint, self.options.bind).await?;
@@ -133,10 +161,8 @@ impl Dialer {
             inspect(&socket)?;
             Connection::over(socket, endpoint, &self.options).await
         };
-        let connection = timeout(CONNECT_LIMIT, connect)
+        let connection = connect
             .await
-            .map_err(|_| CONNECT_TIMED_OUT)?;
-        let connection = connection
             .map_err(|error| Status::new(Code::Unavailable, format!("cannot connect: {error}")))?;
         Ok(Link {
             connection,
@@ -179,12 +205,17 @@ impl Link {
     /// Like [`Self::attempt`], but logs in again if the token has lapsed.
     pub async fn attempt_logged_in(&self, method: Method, framed: Bytes) -> Result<Bytes, Status> {
         match self.attempt(method, framed.clone()).await {
-            Err(status) if status.is(&errors::INVALID_AUTH_TOKEN) => {
+            Err(status) if self.needs_login(&status) => {
                 Box::pin(self.log_in()).await?;
                 self.attempt(method, framed).await
             }
             outcome => outcome,
         }
+    }
+
+    fn needs_login(&self, failure: &Status) -> bool {
+        failure.is(&errors::INVALID_AUTH_TOKEN)
+            || self.login.is_some() && failure.is(&errors::USER_EMPTY)
     }
 
     /// Sends a request, and repeats it if the node says that it had no effect and may be repeated.
@@ -252,6 +283,10 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         self.connection.is_closed()
+    }
+
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        self.connection.closed()
     }
 }
 

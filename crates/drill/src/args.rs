@@ -100,6 +100,9 @@ pub(crate) struct FleetArgs {
     /// Open a stream for each watch, as jetcd does
     #[arg(long)]
     stream_per_watch: bool,
+    /// Behave as etcd's Go client does, with up to N endpoints each
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    pub go_client: Option<u8>,
     /// Start in this many waves of a second each, not evenly
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     waves: Option<u32>,
@@ -126,9 +129,9 @@ pub(crate) struct TimingArgs {
     /// When the leader fails [default: 3/4 of a TTL after the blip, amid the expiries]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub fault_at: Option<Duration>,
-    /// blackout: how long the power stays off
-    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = seconds)]
-    outage: Duration,
+    /// How long the nodes stay off [default: blackout: 1; power-cut: 2; late-store: 30]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    outage: Option<Duration>,
     /// A client leaves a node that takes longer to answer a health check
     #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = nonzero_seconds)]
     pub patience: Duration,
@@ -161,6 +164,12 @@ pub(crate) struct OwnClusterArgs {
     /// Drop the nodes' files from the page cache first, as a power cut does
     #[arg(long)]
     pub cold_cache: bool,
+    /// power-cut: each node's disk reads this many MiB a second, and writes as many
+    #[arg(long, value_name = "MIB", default_value_t = 125, value_parser = value_parser!(u32).range(1..))]
+    pub disk_speed: u32,
+    /// power-cut: and does this many reads a second, and as many writes
+    #[arg(long, value_name = "N", default_value_t = 3000, value_parser = value_parser!(u32).range(1..))]
+    pub disk_operations: u32,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -310,6 +319,10 @@ impl DrillArgs {
             services <= instances,
             "{services} services need at least as many instances, not {instances}"
         );
+        ensure!(
+            fleet.go_client.is_none() || workload != Workload::BlipSilent,
+            "blip-silent cannot be played with --go-client"
+        );
         let usual_ramp = if workload == Workload::Burst {
             Duration::from_secs(1)
         } else {
@@ -334,16 +347,15 @@ impl DrillArgs {
             key_padding: fleet.key_padding,
             campaign: fleet.campaign,
             stream_per_watch: fleet.stream_per_watch,
+            go_endpoints: fleet.go_client,
             waves: fleet.waves,
             ttl: Duration::from_secs(fleet.ttl.into()),
             warm_up: timing.warm_up,
             ramp: timing.ramp.unwrap_or(usual_ramp),
             duration: timing.duration.unwrap_or(workload.default_duration()),
-            outage: if workload == Workload::Blackout {
-                timing.outage
-            } else {
-                Duration::ZERO
-            },
+            outage: workload
+                .default_outage()
+                .map_or(Duration::ZERO, |usual| timing.outage.unwrap_or(usual)),
             patience: timing.patience,
         })
     }

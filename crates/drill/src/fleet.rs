@@ -35,6 +35,8 @@ pub struct Shape {
     pub key_padding: u32,
     pub campaign: Campaign,
     pub stream_per_watch: bool,
+    /// If instances behave as etcd's Go client does, the most endpoints that each is given.
+    pub go_endpoints: Option<u8>,
     pub waves: Option<u32>,
     #[serde(with = "seconds")]
     pub ttl: Duration,
@@ -44,11 +46,21 @@ pub struct Shape {
     pub ramp: Duration,
     #[serde(with = "seconds")]
     pub duration: Duration,
-    /// From the blip until the new fleet begins to start.
+    /// From the blip until the nodes start again.
     #[serde(with = "seconds")]
     pub outage: Duration,
     #[serde(with = "seconds")]
     pub patience: Duration,
+}
+
+impl Shape {
+    /// From the blip until the new fleet begins to start.
+    pub fn fleet_delay(&self) -> Duration {
+        match self.workload {
+            Workload::LateStore => Duration::ZERO,
+            _ => self.outage,
+        }
+    }
 }
 
 mod seconds {

@@ -27,6 +27,16 @@ pub enum Workload {
     TwoDown,
     /// A blip in which the nodes go down with the fleet
     Blackout,
+    /// A blackout with mutual TLS, cold caches and ordinary disks
+    PowerCut,
+    /// A blackout after which the whole fleet is waiting before the nodes start
+    LateStore,
+    /// A blip in which one follower has a tenth of its CPU
+    SlowNode,
+    /// A blip at whose peak everything that the leader sends its peers becomes 850 ms late
+    BadLink,
+    /// A blip in which a commit takes 130 ms
+    SlowCommits,
     /// A blip in which a tenth of the fleet and 50 watchers of all data stop reading for a minute
     SlowWatchers,
     /// A blip of 400,000 instances
@@ -54,6 +64,7 @@ pub enum Workload {
 pub enum Fault {
     KillLeader,
     PauseLeader,
+    DelayLeader,
     KillAll,
 }
 
@@ -84,17 +95,33 @@ impl Workload {
         match self {
             Self::Failover | Self::RenewalStorm => Some(Fault::KillLeader),
             Self::FailoverPause => Some(Fault::PauseLeader),
-            Self::Blackout => Some(Fault::KillAll),
+            Self::BadLink => Some(Fault::DelayLeader),
+            Self::Blackout | Self::PowerCut | Self::LateStore => Some(Fault::KillAll),
             _ => None,
         }
     }
 
     pub fn security(self) -> Security {
         match self {
-            Self::BlipSecure => Security::MutualTls,
+            Self::BlipSecure | Self::PowerCut | Self::LateStore => Security::MutualTls,
             Self::BlipPassword => Security::Password,
             _ => Security::Plain,
         }
+    }
+
+    /// Whether the nodes reach each other through a relay.
+    pub fn delays_peers(self) -> bool {
+        matches!(self, Self::BadLink | Self::SlowCommits)
+    }
+
+    /// How long the nodes stay off, if they lose power.
+    pub fn default_outage(self) -> Option<Duration> {
+        Some(Duration::from_secs(match self {
+            Self::Blackout => 1,
+            Self::PowerCut => 2,
+            Self::LateStore => 30,
+            _ => return None,
+        }))
     }
 
     /// How long the workload's defining condition lasts.

@@ -15,6 +15,7 @@ use tokio::{
     sync::Notify,
     time::{sleep, timeout},
 };
+use tokio_util::io::InspectReader;
 
 /// A host that loses power sends no reset, so a waiting client has to ask.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +40,8 @@ impl Default for Keepalive {
 pub(super) struct Liveness {
     open_calls: AtomicUsize,
     heard: AtomicBool,
+    greeted: AtomicBool,
+    greeting: Notify,
     closed: AtomicBool,
     closing: Notify,
     aborted: Notify,
@@ -49,15 +52,39 @@ pub(super) struct Liveness {
 pub(super) struct OpenCall(Arc<Liveness>);
 
 impl Liveness {
-    pub fn spawn<Io>(
+    pub fn listen_to<Io>(
+        self: &Arc<Self>,
+        io: Io,
+    ) -> impl AsyncRead + AsyncWrite + Unpin + Send + use<Io>
+    where
+        Io: AsyncRead + AsyncWrite + Unpin + Send,
+    {
+        let mut waiting = Some(self.clone());
+        InspectReader::new(io, move |bytes: &[u8]| {
+            if let Some(liveness) = waiting.take_if(|_| !bytes.is_empty()) {
+                liveness.greeted.store(true, Relaxed);
+                liveness.greeting.notify_waiters();
+            }
+        })
+    }
+
+    pub async fn greeted(self: &Arc<Self>) -> bool {
+        let greeting = self.greeting.notified();
+        self.greeted.load(Relaxed)
+            || tokio::select! {
+                () = greeting => true,
+                () = self.clone().closed() => false,
+            }
+    }
+
+    pub fn drive<Io>(
+        self: &Arc<Self>,
         mut connection: h2::client::Connection<Io>,
         keepalive: Option<Keepalive>,
-    ) -> Arc<Self>
-    where
+    ) where
         Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let liveness = Arc::new(Self::default());
-        let shared = liveness.clone();
+        let shared = self.clone();
         let pings = keepalive.zip(connection.ping_pong());
         tokio::spawn(async move {
             // However this ends, dropping the connection reports it to each open call.
@@ -69,7 +96,6 @@ impl Liveness {
             }
             shared.mark_closed();
         });
-        liveness
     }
 
     async fn peer_is_dead(&self, pings: Option<(Keepalive, PingPong)>) {

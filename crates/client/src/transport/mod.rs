@@ -116,6 +116,7 @@ impl Connection {
     where
         Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
+        let liveness = Arc::new(Liveness::default());
         let (requests, connection) = h2::client::Builder::new()
             .enable_push(false)
             // Late replies to calls that have timed out count as errors, and h2 would close the
@@ -126,13 +127,14 @@ impl Connection {
             // A slow reader of small events must not lose its connection. The stream window
             // bounds what it buffers.
             .data_frame_budget(usize::MAX / 2)
-            .handshake(io)
+            .handshake(liveness.listen_to(io))
             .await
             .map_err(io::Error::other)?;
+        liveness.drive(connection, options.keepalive);
         Ok(Self {
             requests,
             endpoint: endpoint.clone(),
-            liveness: Liveness::spawn(connection, options.keepalive),
+            liveness,
         })
     }
 
@@ -149,6 +151,11 @@ impl Connection {
     /// Waits until [`Self::is_closed`]. The wait does not keep the connection open.
     pub fn closed(&self) -> impl Future<Output = ()> + use<> {
         self.liveness.clone().closed()
+    }
+
+    /// Waits for the server's first bytes, which are its settings. False if it closes instead.
+    pub async fn greeted(&self) -> bool {
+        self.liveness.greeted().await
     }
 
     /// Drops the socket at once, failing every call in progress.

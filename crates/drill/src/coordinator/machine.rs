@@ -91,8 +91,8 @@ impl Machine {
             .instances
             .div_ceil(INSTANCES_PER_GENERATOR)
             .min(self.drill_cores.len() as u32);
-        let for_files =
-            (u64::from(shape.instances) * FILES_PER_INSTANCE).div_ceil(self.open_files) as u32;
+        let files = FILES_PER_INSTANCE.max(2 * u64::from(shape.go_endpoints.unwrap_or(1)));
+        let for_files = (u64::from(shape.instances) * files).div_ceil(self.open_files) as u32;
         args.split.generators.unwrap_or(for_speed.max(for_files))
     }
 

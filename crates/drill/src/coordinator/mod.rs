@@ -10,8 +10,10 @@ mod overload;
 mod pool;
 mod raw;
 mod rehearsal;
+mod relay;
 mod security;
 mod site;
+mod slow_disk;
 mod upkeep;
 
 use std::fs::File;

@@ -13,13 +13,14 @@ use super::auditor::Auditor;
 use super::background::Background;
 use super::catch_up::History;
 use super::crew::Crew;
+use super::slow_disk::DiskSpeed;
 use super::{Run, dataset, overload, upkeep, wait_for};
 use crate::check::{self, Case, Check};
 use crate::clock::Moment;
 use crate::evidence::{Evidence, Stage};
 use crate::fleet::{Campaign, Generation, Shape};
 use crate::meeting::{Cue, Progress};
-use crate::report::{Findings, Meters, Observations, Report};
+use crate::report::{Figure, Findings, GAVE_WAY, Meters, Observations, Report, Unit};
 use crate::workload::{Fault, Workload};
 
 /// Time for a cue to reach every generator before its moment.
@@ -53,7 +54,9 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     let came_up = wait_for_fleet(run, &crew, &auditor, Generation::First, shape.warm_up).await?;
 
     let mut meters = Meters::default();
-    let (origin, findings) = if came_up {
+    let mut notes = Vec::new();
+    let (origin, mut findings) = if came_up {
+        notes.extend(slow_the_disks(run));
         // Most of it now, so that a blackout's outage is not spent on it.
         empty_page_cache(run)?;
         let origin = choose_origin(run)?;
@@ -71,6 +74,9 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
         tokio::select! {
             outcome = course => (origin, outcome?.0),
             never = meter(run, origin, &mut meters) => match never {},
+            Err(error) = run.site.starve_follower(&run.pool), if shape.workload == Workload::SlowNode => {
+                return Err(error);
+            }
         }
     } else {
         let progress = describe(crew.progress(Generation::First)?, shape);
@@ -89,6 +95,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
         )
     };
 
+    findings.notes.extend(notes);
     run.status.announce("checking".into());
     let (end, leader) = (clock.now(), run.pool.leader());
     let mut puts = background.finish().await;
@@ -147,6 +154,14 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
     let (generator_cpu, mut measures) = Evidence::merge(evidence);
     measures.failures.merge(run.pool.failures());
     let fault_at = fault_time(run, origin);
+    if let Some(at) = fault_at.filter(|_| shape.workload == Workload::BadLink) {
+        let elections = run.pool.elections();
+        let next = elections.iter().find(|election| election.at >= at);
+        let took = next.map(|election| election.at.seconds_after(at));
+        findings
+            .figures
+            .push(Figure::new(GAVE_WAY, took, Unit::Seconds));
+    }
     let observations = Observations {
         fleet: &run.fleet,
         origin,
@@ -316,7 +331,7 @@ fn election_window(run: &Run<'_>, origin: Moment) -> Option<Range<Moment>> {
     } else {
         OUTSIDE_FAULT_SLACK
     };
-    let restart = if shape.workload == Workload::Blackout {
+    let restart = if shape.workload.fault() == Some(Fault::KillAll) {
         shape.outage + run.args.timing.give_up
     } else {
         Duration::ZERO
@@ -340,6 +355,7 @@ async fn inflict(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
         _ if !run.site.is_own() => "the fault is due now, from outside".into(),
         Fault::KillLeader => "killed the leader".into(),
         Fault::PauseLeader => "paused the leader".into(),
+        Fault::DelayLeader => "delayed what the leader sends".into(),
         Fault::KillAll => "killed every node".into(),
     });
     if fault == Fault::KillAll {
@@ -350,8 +366,23 @@ async fn inflict(run: &Run<'_>, origin: Moment) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns a note for the report if the disks should be slow and are not.
+fn slow_the_disks(run: &Run<'_>) -> Option<String> {
+    if run.fleet.shape.workload != Workload::PowerCut {
+        return None;
+    }
+    let slowed = run.site.slow_the_disks(DiskSpeed {
+        bytes_per_second: u64::from(run.args.own.disk_speed) << 20,
+        operations_per_second: run.args.own.disk_operations,
+    });
+    let error = slowed.err()?;
+    Some(format!(
+        "The disks ran at full speed, since they could not be slowed: {error:#}."
+    ))
+}
+
 fn empty_page_cache(run: &Run<'_>) -> anyhow::Result<()> {
-    if run.args.own.cold_cache {
+    if run.args.own.cold_cache || run.fleet.shape.workload == Workload::PowerCut {
         run.site.evict_files()?;
     }
     Ok(())

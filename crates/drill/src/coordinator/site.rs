@@ -1,6 +1,7 @@
 //! The cluster under test: one that the drill starts and may break, or one that it was given.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
@@ -15,6 +16,8 @@ use tokio::time::sleep;
 
 use super::machine::Machine;
 use super::pool::Pool;
+use super::relay::Relay;
+use super::slow_disk::{DiskSpeed, SlowDisk};
 use super::{Status, dataset, security, wait_for};
 use crate::DrillArgs;
 use crate::access::{Access, Dialer};
@@ -26,6 +29,11 @@ pub const OWN_START_LIMIT: Duration = Duration::from_secs(180);
 const GIVEN_START_LIMIT: Duration = Duration::from_secs(10);
 const STOP_LIMIT: Duration = Duration::from_secs(30);
 const LIFE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Half of a slow commit's round trip.
+const SLOW_PATH: Duration = Duration::from_millis(65);
+const BAD_LINK: Duration = Duration::from_millis(850);
+/// A starved node runs for a tenth of each of these.
+const STARVATION_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Site {
     /// Starts every key. Empty on the drill's own cluster.
@@ -53,6 +61,9 @@ struct Running {
     coordinator: Access,
     fleet: Access,
     paused: Vec<usize>,
+    relay: Option<Relay>,
+    /// By node, or empty. They come after `cluster`, which must be dropped first.
+    slow_disks: Vec<SlowDisk>,
     _scratch: Option<TempDir>,
 }
 
@@ -113,7 +124,10 @@ impl Site {
             Kind::Own { .. } => {
                 let loses_a_voter = matches!(
                     workload,
-                    Workload::TwoDown | Workload::RollingRestart | Workload::Rebuild
+                    Workload::TwoDown
+                        | Workload::RollingRestart
+                        | Workload::Rebuild
+                        | Workload::SlowNode
                 ) || workload
                     .fault()
                     .is_some_and(|fault| fault != Fault::KillAll);
@@ -151,9 +165,9 @@ impl Site {
         if let Kind::Own { spec, running } = &self.kind {
             running
                 .borrow_mut()
-                .take_if(|running| running.security != workload.security());
+                .take_if(|running| !running.suits(workload));
             if running.borrow().is_none() {
-                running.replace(Some(Box::new(Running::start(spec, workload.security())?)));
+                running.replace(Some(Box::new(Running::start(spec, workload)?)));
                 if workload.security() == Security::Password {
                     let (pool, _monitors) = self.connect(clock).await?;
                     let (root, fleet) = security::require_passwords(&pool).await?;
@@ -164,6 +178,17 @@ impl Site {
             }
         }
         self.mend()?;
+        self.with_running(|running| {
+            let delay = if workload == Workload::SlowCommits {
+                SLOW_PATH
+            } else {
+                Duration::ZERO
+            };
+            running
+                .relay
+                .as_ref()
+                .inspect(|relay| relay.delay_all(delay));
+        });
         self.connect(clock).await
     }
 
@@ -220,7 +245,10 @@ impl Site {
     pub fn inflict(&self, fault: Fault, pool: &Pool) -> anyhow::Result<()> {
         self.change(
             |Running {
-                 cluster, paused, ..
+                 cluster,
+                 paused,
+                 relay,
+                 ..
              }| {
                 let leader = || pool.leader().context("there is no leader to fail");
                 match fault {
@@ -231,12 +259,46 @@ impl Site {
                         let replicas = cluster.nodes().skip(cluster.spec().voters).step_by(5);
                         cluster.kill_together(&replicas.chain([leader()?]).collect::<Vec<_>>())?;
                     }
+                    Fault::DelayLeader => {
+                        let relay = relay.as_ref().expect("the workload delays peers");
+                        relay.delay_one(leader()?, BAD_LINK);
+                    }
                     Fault::PauseLeader => {
                         let leader = leader()?;
                         paused.push(leader);
                         cluster.pause(leader)?;
                     }
                 }
+                Ok(())
+            },
+        )
+    }
+
+    /// Lets a follower run for only a tenth of the time, until the future is dropped.
+    pub async fn starve_follower(&self, pool: &Pool) -> anyhow::Result<Infallible> {
+        let node = usize::from(pool.leader().context("there is no leader")? == 0);
+        let _resume = scopeguard::guard((), |()| {
+            self.with_running(|running| running.cluster.resume(node));
+        });
+        loop {
+            self.change(|running| Ok(running.cluster.pause(node)?))?;
+            sleep(STARVATION_PERIOD * 9 / 10).await;
+            self.change(|running| Ok(running.cluster.resume(node)?))?;
+            sleep(STARVATION_PERIOD / 10).await;
+        }
+    }
+
+    /// For the nodes that are started from now on.
+    pub fn slow_the_disks(&self, speed: DiskSpeed) -> anyhow::Result<()> {
+        self.change(
+            |Running {
+                 cluster,
+                 slow_disks,
+                 ..
+             }| {
+                let create =
+                    |node| SlowDisk::create(&cluster.name(node), &cluster.data_dir(node), speed);
+                *slow_disks = cluster.nodes().map(create).collect::<anyhow::Result<_>>()?;
                 Ok(())
             },
         )
@@ -306,16 +368,20 @@ impl Site {
     pub fn mend(&self) -> anyhow::Result<()> {
         self.change(
             |Running {
-                 cluster, paused, ..
+                 cluster,
+                 paused,
+                 slow_disks,
+                 ..
              }| {
                 paused.drain(..).try_for_each(|node| cluster.resume(node))?;
-                let down: Vec<_> = cluster
-                    .nodes()
-                    .filter(|&node| cluster.pid(node).is_none())
-                    .collect();
-                Ok(down
-                    .into_iter()
-                    .try_for_each(|node| cluster.restart(node))?)
+                for node in cluster.nodes() {
+                    if cluster.pid(node).is_none() {
+                        cluster.restart(node)?;
+                        let held = slow_disks.get(node).zip(cluster.pid(node));
+                        held.map_or(Ok(()), |(disk, process)| disk.hold(process))?;
+                    }
+                }
+                Ok(())
             },
         )
     }
@@ -362,7 +428,14 @@ fn own_spec(args: &DrillArgs, machine: &Machine) -> anyhow::Result<Spec> {
 }
 
 impl Running {
-    fn start(spec: &Spec, security: Security) -> anyhow::Result<Self> {
+    fn suits(&self, workload: Workload) -> bool {
+        self.security == workload.security()
+            && self.relay.is_some() == workload.delays_peers()
+            && self.slow_disks.is_empty()
+    }
+
+    fn start(spec: &Spec, workload: Workload) -> anyhow::Result<Self> {
+        let security = workload.security();
         let mut spec = Spec {
             client_tls: security == Security::MutualTls,
             ..spec.clone()
@@ -387,6 +460,10 @@ impl Running {
         if security == Security::MutualTls {
             security::require_certificates(&mut cluster, &mut coordinator)?;
         }
+        let relay = workload
+            .delays_peers()
+            .then(|| Relay::insert(&mut cluster))
+            .transpose()?;
         cluster.nodes().try_for_each(|node| cluster.restart(node))?;
         let mut fleet = coordinator.clone();
         if cluster.spec().replicas > 0 {
@@ -398,6 +475,8 @@ impl Running {
             coordinator,
             fleet,
             paused: Vec::new(),
+            relay,
+            slow_disks: Vec::new(),
             _scratch: scratch,
         })
     }

@@ -6,9 +6,9 @@ use tidewater_wire::pb::range_request::{SortOrder, SortTarget};
 use tidewater_wire::pb::request_op::Request;
 use tidewater_wire::{Code, KeyRange, Method, Status, electionpb, errors, pb};
 
+use super::channel::Channel;
 use super::instance::Instance;
 use super::watches::Streams;
-use crate::access::Link;
 use crate::evidence::{Stage, Win};
 use crate::fleet::Campaign;
 use crate::keys::Topic;
@@ -19,7 +19,12 @@ const NO_CANDIDATE: Status =
 
 impl Instance {
     /// Returns once the instance leads. Repeating it keeps the instance's place in line.
-    pub async fn campaign(&self, link: &Link, streams: &Streams, lease: i64) -> Result<(), Status> {
+    pub async fn campaign(
+        &self,
+        channel: &Channel,
+        streams: &Streams,
+        lease: i64,
+    ) -> Result<(), Status> {
         if self.session().is_some_and(|session| session.win.is_some()) {
             return Ok(());
         }
@@ -33,12 +38,12 @@ impl Instance {
             Campaign::Recipe => {
                 let key = [&prefix, format!("{lease:x}").as_bytes()].concat();
                 let token = self
-                    .enter(link, requests::put(key.into(), value, lease))
+                    .enter(channel, requests::put(key.into(), value, lease))
                     .await?;
                 self.reach(Stage::Entered);
                 (
                     token,
-                    Some(wait_for_turn(link, streams, prefix, token).await?),
+                    Some(wait_for_turn(channel, streams, prefix, token).await?),
                 )
             }
             Campaign::Call => {
@@ -50,7 +55,7 @@ impl Instance {
                     lease,
                     value,
                 };
-                (self.call_campaign(link, &request).await?, None)
+                (self.call_campaign(channel, &request).await?, None)
             }
         };
         if let Some(mut session) = self.session() {
@@ -67,12 +72,12 @@ impl Instance {
     /// Returns the token.
     async fn call_campaign(
         &self,
-        link: &Link,
+        channel: &Channel,
         request: &electionpb::CampaignRequest,
     ) -> Result<i64, Status> {
         self.open_campaign.set(Some(self.world.clock.now()));
         let reply: Result<electionpb::CampaignResponse, _> =
-            link.call(Method::Campaign, request).await;
+            channel.call(Method::Campaign, request).await;
         // A refused call put no key. One that is told that its key has gone must not excuse that.
         let was_cut_off = reply.as_ref().is_err_and(|status| {
             !status.is(&errors::REFUSED) && !status.is(&errors::SESSION_EXPIRED)
@@ -84,7 +89,7 @@ impl Instance {
     }
 
     /// Puts the candidate's key unless it is there, and returns the revision that created it.
-    async fn enter(&self, link: &Link, put: pb::PutRequest) -> Result<i64, Status> {
+    async fn enter(&self, channel: &Channel, put: pb::PutRequest) -> Result<i64, Status> {
         let transaction = pb::TxnRequest {
             compare: vec![requests::equals(
                 put.key.clone(),
@@ -96,7 +101,7 @@ impl Instance {
                 put.key.clone(),
             )))]),
         };
-        let reply: pb::TxnResponse = link.call(Method::Txn, &transaction).await?;
+        let reply: pb::TxnResponse = channel.call(Method::Txn, &transaction).await?;
         if reply.succeeded {
             let revision = revision_of(reply.header);
             self.acknowledge(&put, revision);
@@ -109,7 +114,7 @@ impl Instance {
 
 /// Waits for each older candidate in turn, youngest first. Returns the revision that had none.
 async fn wait_for_turn(
-    link: &Link,
+    channel: &Channel,
     streams: &Streams,
     prefix: Bytes,
     token: i64,
@@ -122,7 +127,7 @@ async fn wait_for_turn(
         ..requests::get(KeyRange::prefix(prefix))
     };
     loop {
-        let reply: pb::RangeResponse = link.call(Method::Range, &predecessor).await?;
+        let reply: pb::RangeResponse = channel.call(Method::Range, &predecessor).await?;
         let revision = revision_of(reply.header);
         // A copy, since a slice would hold on to the connection's read buffer for the whole wait.
         let Some(key) = reply

@@ -14,8 +14,10 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::World;
+use super::channel::Channel;
+use super::session::GAVE_UP;
 use super::watches::Streams;
-use crate::access::{Backoff, Link};
+use crate::access::{Backoff, Dialer};
 use crate::clock::Moment;
 use crate::evidence::{InstanceEvidence, Stage, Write};
 use crate::fleet::Role;
@@ -43,7 +45,9 @@ pub(super) struct Instance {
     pub stalled_until: Cell<Moment>,
     /// When the Campaign call that may still hold a place in line was sent.
     pub open_campaign: Cell<Option<Moment>>,
-    link: RefCell<Weak<Link>>,
+    /// When a client that counts for itself stops waiting for a renewal.
+    pub gives_up_at: Cell<Moment>,
+    channel: RefCell<Weak<Channel>>,
     /// In a silent blip, a second handle that keeps the socket open after the instance is dead.
     socket: RefCell<Option<Socket>>,
 }
@@ -65,7 +69,8 @@ impl Instance {
             served: Cell::new(false),
             stalled_until: Cell::default(),
             open_campaign: Cell::new(None),
-            link: RefCell::default(),
+            gives_up_at: Cell::default(),
+            channel: RefCell::default(),
             socket: RefCell::new(None),
         }
     }
@@ -81,14 +86,23 @@ impl Instance {
         let (part, endpoints) = (self.world.part, self.world.dialer.endpoints.len());
         let mut endpoint = (self.role.number / part.of + part.index) as usize;
         let mut backoff = Backoff::default();
+        let rotation = self.world.fleet.shape.go_endpoints.map(|count| {
+            let chosen =
+                rand::seq::index::sample(&mut rand::rng(), endpoints, endpoints.min(count.into()));
+            Rc::new(Channel::rotation(
+                &self.world,
+                self.dialer(),
+                chosen.into_vec(),
+            ))
+        });
         loop {
-            let Err(failure) = self.work_at(endpoint).await;
+            let Err(failure) = self.work_at(rotation.clone(), endpoint).await;
             self.socket.take();
             if let Some(mut session) = self.session() {
                 session.cut_campaigns.extend(self.open_campaign.take());
             }
             self.world.measures.borrow_mut().failures.note(&failure);
-            if failure.is(&errors::LEASE_NOT_FOUND) {
+            if failure.is(&errors::LEASE_NOT_FOUND) || failure.is(&GAVE_UP) {
                 self.lose_session();
             }
             // A random step spreads a dead node's clients; steps of one then try every node.
@@ -98,46 +112,65 @@ impl Instance {
             } else {
                 endpoint += 1;
             }
-            backoff.wait(&failure).await;
+            let retry_after = failure.retry_after.filter(|_| rotation.is_none());
+            backoff
+                .wait(&Status {
+                    retry_after,
+                    ..failure
+                })
+                .await;
         }
     }
 
-    async fn work_at(self: &Rc<Self>, endpoint: usize) -> Result<Infallible, Status> {
-        let dialer = if self.role.stalls {
-            &self.world.narrow_dialer
-        } else {
-            &self.world.dialer
-        };
-        let link = Box::pin(dialer.connect_with(endpoint, |socket| {
+    fn dialer(&self) -> &Dialer {
+        match self.role.stalls {
+            true => &self.world.narrow_dialer,
+            false => &self.world.dialer,
+        }
+    }
+
+    async fn connect(&self, endpoint: usize) -> Result<Rc<Channel>, Status> {
+        let link = self.dialer().connect_with(endpoint, |socket| {
             if self.world.fleet.shape.workload == Workload::BlipSilent {
                 self.socket
                     .replace(Some(SockRef::from(socket).try_clone()?));
             }
             Ok(())
-        }))
-        .await?;
+        });
+        Ok(Rc::new(Channel::One(link.await?)))
+    }
+
+    async fn work_at(
+        self: &Rc<Self>,
+        rotation: Option<Rc<Channel>>,
+        endpoint: usize,
+    ) -> Result<Infallible, Status> {
+        let channel = match rotation {
+            Some(rotation) => rotation,
+            None => Box::pin(self.connect(endpoint)).await?,
+        };
+        self.channel.replace(Rc::downgrade(&channel));
         let open_session = async {
-            link.log_in().await?;
+            channel.open().await?;
             self.reach(Stage::Connected);
-            self.ensure_session(&link).await
+            self.ensure_session(&channel).await
         };
         let lease = tokio::select! {
             biased;
             lease = Box::pin(open_session) => lease?,
-            Err(failure) = self.keep_probing(&link) => return Err(failure),
+            Err(failure) = self.keep_probing(&channel) => return Err(failure),
         };
         self.reach(Stage::Granted);
 
         // Tasks of their own, so that each of the millions of events wakes only its reader.
-        let (link, mut tasks) = (Rc::new(link), JoinSet::new());
-        self.link.replace(Rc::downgrade(&link));
-        let streams = Streams::new(self, &link, &mut tasks);
-        let (instance, renewing) = (self.clone(), link.clone());
+        let mut tasks = JoinSet::new();
+        let streams = Streams::new(self, &channel, &mut tasks);
+        let (instance, renewing) = (self.clone(), channel.clone());
         tasks.spawn_local(async move { instance.keep_alive(&renewing, lease).await });
         let start_up = async {
-            Box::pin(self.register(&link, lease)).await?;
-            Box::pin(self.open_watches(&link, &streams)).await?;
-            Box::pin(self.campaign(&link, &streams, lease)).await?;
+            Box::pin(self.register(&channel, lease)).await?;
+            Box::pin(self.open_watches(&channel, &streams)).await?;
+            Box::pin(self.campaign(&channel, &streams, lease)).await?;
             std::future::pending().await
         };
         tokio::select! {
@@ -148,14 +181,14 @@ impl Instance {
     }
 
     /// Runs beside a wait that may be long, and ends it if the node turns out to be frozen.
-    async fn keep_probing(&self, link: &Link) -> Result<Infallible, Status> {
+    async fn keep_probing(&self, channel: &Channel) -> Result<Infallible, Status> {
         loop {
             sleep(OVERDUE).await;
-            Box::pin(link.probe(self.world.fleet.shape.patience)).await?;
+            Box::pin(channel.probe(self.world.fleet.shape.patience)).await?;
         }
     }
 
-    async fn register(&self, link: &Link, lease: i64) -> Result<(), Status> {
+    async fn register(&self, channel: &Channel, lease: i64) -> Result<(), Status> {
         let fleet = &self.world.fleet;
         let leased = fleet
             .keys
@@ -166,7 +199,7 @@ impl Instance {
                 keys::value(self.world.clock.now(), fleet.shape.value_bytes),
                 lease,
             );
-            let reply: pb::PutResponse = link.call(Method::Put, &put).await?;
+            let reply: pb::PutResponse = channel.call(Method::Put, &put).await?;
             self.acknowledge(&put, revision_of(reply.header));
             self.keys_put.update(|count| count + 1);
         }
@@ -207,7 +240,10 @@ impl Instance {
     /// the socket stays open and deaf: the kernel neither acknowledges nor refuses a packet.
     pub fn lose_power(&self) -> io::Result<()> {
         // Its tasks take a moment to go, and must not get a last renewal out meanwhile.
-        self.link.take().upgrade().inspect(|link| link.cut());
+        self.channel
+            .take()
+            .upgrade()
+            .inspect(|channel| channel.cut());
         let mut evidence = self.evidence.borrow_mut();
         evidence.killed = true;
         evidence.alive_until = self.world.clock.now();

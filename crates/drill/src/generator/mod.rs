@@ -1,6 +1,7 @@
 //! A generator: one thread that plays thousands of instances and keeps their evidence.
 
 mod campaign;
+mod channel;
 mod instance;
 mod session;
 mod watches;
@@ -27,6 +28,7 @@ use crate::fleet::{Fleet, Generation, Shape};
 use crate::keys::Topic;
 use crate::latency::Series;
 use crate::meeting::{self, Cue, Progress, Remark, TIME_EXCHANGES};
+pub use channel::CALL_TIMED_OUT;
 use instance::Instance;
 
 /// How long a generator waits for its coordinator to listen.
@@ -131,7 +133,7 @@ async fn take_part(assignment: Assignment) -> anyhow::Result<()> {
                 if let Some(second) = &mut second {
                     clock.sleep_until(at).await;
                     first.kill()?;
-                    second.start(at + world.fleet.shape.outage);
+                    second.start(at + world.fleet.shape.fleet_delay());
                 }
             }
             Cue::Settle(last_revisions) => break last_revisions.into_iter().collect(),

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tidewater_wire::{Code, Method, Status, errors, frame, pb};
 use tokio::time::sleep;
 
+use super::channel::{CALL_LIMIT, Channel};
 use super::instance::{Instance, OVERDUE};
-use crate::access::Link;
 use crate::clock::Moment;
 use crate::evidence::Session;
 use crate::requests::{self, STREAM_ENDED};
@@ -22,6 +22,8 @@ const UNANSWERED: Status = Status::constant(
     Code::Unavailable,
     "a renewal went unanswered for a third of the TTL",
 );
+pub(super) const GAVE_UP: Status =
+    Status::constant(Code::Unavailable, "a client gave its session up");
 const UNASKED: Status =
     Status::constant(Code::DataLoss, "a renewal was answered that was never sent");
 
@@ -37,13 +39,14 @@ impl Instance {
         .ok()
     }
 
-    pub async fn ensure_session(&self, link: &Link) -> Result<i64, Status> {
+    pub async fn ensure_session(&self, channel: &Channel) -> Result<i64, Status> {
         if let Some(session) = self.session() {
             return Ok(session.lease);
         }
         let (sent, ttl) = (self.world.clock.now(), self.world.fleet.shape.ttl);
-        let grant: pb::LeaseGrantResponse =
-            link.call(Method::LeaseGrant, &requests::grant(ttl)).await?;
+        let grant: pb::LeaseGrantResponse = channel
+            .call(Method::LeaseGrant, &requests::grant(ttl))
+            .await?;
         let session = Session {
             lease: grant.id,
             safe_until: sent + ttl,
@@ -53,6 +56,7 @@ impl Instance {
         };
         self.evidence.borrow_mut().sessions.push(session);
         self.keys_put.set(0);
+        self.gives_up_at.set(self.world.clock.now() + CALL_LIMIT);
         Ok(grant.id)
     }
 
@@ -68,9 +72,9 @@ impl Instance {
     }
 
     /// Renews until the lease is gone, or the node has failed while there is time to try another.
-    pub async fn keep_alive(&self, link: &Link, lease: i64) -> Result<Infallible, Status> {
+    pub async fn keep_alive(&self, channel: &Channel, lease: i64) -> Result<Infallible, Status> {
         let (clock, shape) = (&self.world.clock, &self.world.fleet.shape);
-        let (mut requests, mut replies) = link.stream(Method::LeaseKeepAlive, true).await?;
+        let (mut requests, mut replies) = channel.stream(Method::LeaseKeepAlive, true).await?;
         let renewal = frame::encode(&pb::LeaseKeepAliveRequest { id: lease });
         // When each unanswered renewal was due: at most a third of a TTL's worth.
         let mut unanswered = VecDeque::new();
@@ -97,10 +101,12 @@ impl Instance {
                 }
                 () = &mut timer => {
                     if let Some(&oldest) = unanswered.front() {
-                        if due - oldest >= shape.ttl / 3 {
+                        if channel.is_rotation() {
+                            self.check_patience(due)?;
+                        } else if due - oldest >= shape.ttl / 3 {
                             return Err(UNANSWERED);
                         }
-                        probe.get_or_insert_with(|| Box::pin(link.probe(shape.patience)));
+                        probe.get_or_insert_with(|| Box::pin(channel.probe(shape.patience)));
                     }
                     requests.send_raw(renewal.clone());
                     unanswered.push_back(due);
@@ -114,7 +120,17 @@ impl Instance {
         }
     }
 
+    /// etcd's Go client stays on its stream, and gives the session up by its own clock.
+    fn check_patience(&self, now: Moment) -> Result<(), Status> {
+        match now >= self.gives_up_at.get() {
+            true => Err(GAVE_UP),
+            false => Ok(()),
+        }
+    }
+
     fn renewed(&self, sent: Moment) {
+        self.gives_up_at
+            .set(self.world.clock.now() + self.world.fleet.shape.ttl);
         self.served.set(true);
         self.world
             .measures

@@ -12,8 +12,8 @@ use tidewater_wire::{Code, KeyRange, Method, Status};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use super::channel::Channel;
 use super::instance::Instance;
-use crate::access::Link;
 use crate::evidence::{Stage, StaleRead, View};
 use crate::keys::{self, Topic};
 use crate::requests::{self, STREAM_ENDED};
@@ -42,7 +42,7 @@ impl Streams {
     /// Each stream is read by a task among `tasks`, which ends only with a failure.
     pub fn new(
         instance: &Rc<Instance>,
-        link: &Rc<Link>,
+        channel: &Rc<Channel>,
         tasks: &mut JoinSet<Result<Infallible, Status>>,
     ) -> Self {
         let watches = instance.role.topics.len() + 1;
@@ -52,9 +52,9 @@ impl Streams {
             1
         };
         let open = |_| {
-            let (instance, link, (sender, orders)) =
-                (instance.clone(), link.clone(), mpsc::channel(watches));
-            tasks.spawn_local(async move { instance.read(&link, orders).await });
+            let (instance, channel, (sender, orders)) =
+                (instance.clone(), channel.clone(), mpsc::channel(watches));
+            tasks.spawn_local(async move { instance.read(&channel, orders).await });
             sender
         };
         Self((0..streams).map(open).collect())
@@ -81,11 +81,11 @@ impl Streams {
 
 impl Instance {
     /// Lists and watches every topic at once. A topic that was listed before is only resumed.
-    pub async fn open_watches(&self, link: &Link, streams: &Streams) -> Result<(), Status> {
+    pub async fn open_watches(&self, channel: &Channel, streams: &Streams) -> Result<(), Status> {
         let unlisted = &Cell::new(self.role.topics.len());
         let open = |slot: usize| async move {
             if self.evidence.borrow().views[slot].is_none() {
-                self.list(link, slot).await?;
+                self.list(channel, slot).await?;
             }
             unlisted.update(|count| count - 1);
             if unlisted.get() == 0 {
@@ -98,9 +98,9 @@ impl Instance {
         Ok(())
     }
 
-    async fn list(&self, link: &Link, slot: usize) -> Result<(), Status> {
+    async fn list(&self, channel: &Channel, slot: usize) -> Result<(), Status> {
         let (topic, acknowledged) = (self.role.topics[slot], self.world.acknowledged.get());
-        let reply = link
+        let reply = channel
             .call_raw(
                 Method::Range,
                 &requests::get(self.world.fleet.keys.range(topic)),
@@ -122,11 +122,11 @@ impl Instance {
 
     async fn read(
         &self,
-        link: &Link,
+        channel: &Channel,
         mut orders: mpsc::Receiver<Order>,
     ) -> Result<Infallible, Status> {
         let first = orders.recv().await.ok_or(STREAM_ENDED)?;
-        let (requests, mut replies) = link.stream(Method::Watch, false).await?;
+        let (requests, mut replies) = channel.stream(Method::Watch, false).await?;
         let mut stream = Stream {
             instance: self,
             requests,

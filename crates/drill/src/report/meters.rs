@@ -3,12 +3,17 @@
 use serde::Serialize;
 use tidewater_cluster::Usage;
 
+use super::host::{self, Disturbance, Host};
+
 const MEBIBYTE: f64 = (1 << 20) as f64;
 
 #[derive(Default)]
 pub struct Meters {
     pub nodes: Vec<Meter>,
     pub coordinator: Meter,
+    /// For each second.
+    pub host: Vec<Disturbance>,
+    last_host: Option<Host>,
 }
 
 #[derive(Default)]
@@ -18,6 +23,9 @@ pub struct Meter {
     last: Option<(u32, Usage)>,
     first_resident_bytes: Option<u64>,
     peak_resident_bytes: u64,
+    /// By the last process at its last reading, and by all since the first.
+    last_written_mib: f64,
+    pub written_mib: f64,
     /// Cores used in each second.
     pub cores: Vec<f64>,
 }
@@ -42,6 +50,9 @@ impl Meters {
             meter.add(reading);
         }
         self.coordinator.add(Some((0, coordinator)));
+        let now = Host::read();
+        self.host
+            .extend(self.last_host.replace(now).map(|last| now.since(last)));
     }
 }
 
@@ -53,7 +64,11 @@ impl Meter {
             .filter(|&(last, _)| last == process)
             .unwrap_or_default()
             .1;
+        let written = host::written_mib(process).unwrap_or(0.0);
+        let written_before = std::mem::replace(&mut self.last_written_mib, written);
         if self.first_resident_bytes.is_some() {
+            let is_same = self.last.is_some_and(|(last, _)| last == process);
+            self.written_mib += written - if is_same { written_before } else { 0.0 };
             self.cores
                 .push(now.cpu.saturating_sub(before.cpu).as_secs_f64());
         }

@@ -1,5 +1,6 @@
 //! What a run found, as text, JSON or a page.
 
+mod host;
 mod html;
 mod meters;
 mod observations;
@@ -20,7 +21,7 @@ pub use html::Page;
 pub use meters::{Meters, NodeUsage};
 pub use observations::Observations;
 pub use put_log::PutLog;
-pub use targets::{ALL_CAUGHT_UP, RECOVERY};
+pub use targets::{ALL_CAUGHT_UP, GAVE_WAY, RECOVERY};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -167,4 +168,7 @@ pub struct Second {
     pub generator_lag_p99_ms: Option<f64>,
     pub node_cores: Vec<f64>,
     pub drill_cores: f64,
+    pub steal_percent: f64,
+    /// By every program on this machine.
+    pub disk_written_mib: f64,
 }

@@ -5,20 +5,25 @@ use std::time::Duration;
 
 use super::meters::mean;
 use super::targets::{
-    ALL_READY, DELIVERY_P99, GLOBAL_KEY, GROWTH, LEADERSHIP_LAG, PUT_P99, READY_P99, RENEWAL_P99,
-    RESIDENT, SERVING, WRITES_RESUME, targets,
+    ALL_READY, DELIVERY_P99, GLOBAL_KEY, GROWTH, LEADERS_BACK, LEADERSHIP_LAG, PUT_P99,
+    READY_AFTER_SERVING, READY_P99, RENEWAL_P99, RESIDENT, SERVING, TIMED_OUT, WRITES_RESUME,
+    targets,
 };
 use super::{Figure, Findings, Meters, PutLog, Report, SECOND, Second, StageTimes, Unit};
 use crate::check::Check;
 use crate::clock::Moment;
 use crate::evidence::{InstanceEvidence, Measures, Stage};
 use crate::fleet::{Fleet, Generation};
+use crate::generator::CALL_TIMED_OUT;
 use crate::latency::{Latencies, Series};
-use crate::workload::Workload;
+use crate::workload::{Fault, Workload};
 
 /// A generator this busy, or this late, may have delayed what it measured.
 const SATURATED_CORE: f64 = 0.9;
 const NOTABLE_LAG_MS: f64 = 10.0;
+/// Past either of these, the machine was not the cluster's alone.
+const NOTABLE_STEAL_PERCENT: f64 = 1.0;
+const NOTABLE_WRITES_MIB: f64 = 256.0;
 
 pub struct Observations<'a> {
     pub fleet: &'a Fleet,
@@ -51,6 +56,7 @@ impl Observations<'_> {
 
         let mut figures = self.drill_figures(&timeline, &mut findings.notes);
         if !nodes.is_empty() {
+            figures.extend(self.host_figures(&mut findings.notes));
             let largest =
                 |of: fn(&super::NodeUsage) -> f64| nodes.iter().map(of).fold(0.0, f64::max);
             figures.extend([
@@ -188,7 +194,27 @@ impl Observations<'_> {
             .zip(&legal)
             .map(|(&won, &legal)| won - legal)
             .max();
-        vec![
+        let mut figures = Vec::new();
+        if self.fleet.shape.workload.fault() == Some(Fault::KillAll) {
+            let back = all_led.map(|at| at.seconds_after(restart));
+            figures.push(Figure::new(LEADERS_BACK, back, Unit::Seconds));
+        }
+        if self.fleet.shape.workload == Workload::LateStore {
+            let outage = self.puts.longest_silence(self.origin, self.end);
+            let after = all_ready
+                .zip(outage)
+                .map(|(at, outage)| at.seconds_after(outage.end));
+            figures.push(Figure::new(READY_AFTER_SERVING, after, Unit::Seconds).headline());
+        }
+        if self.fleet.shape.go_endpoints.is_some() {
+            let count = self.measures.failures.0.get(&*CALL_TIMED_OUT.message);
+            figures.push(Figure::new(
+                TIMED_OUT,
+                *count.unwrap_or(&0) as f64,
+                Unit::Count,
+            ));
+        }
+        figures.extend([
             Figure::new("ready p50", ready.quantile_ms(0.5), Unit::Milliseconds),
             Figure::new("ready max", ready.quantile_ms(1.0), Unit::Milliseconds),
             Figure::new(
@@ -214,6 +240,28 @@ impl Observations<'_> {
             )
             .headline(),
             Figure::new(READY_P99, ready.p99_ms(), Unit::Milliseconds).headline(),
+        ]);
+        figures
+    }
+
+    fn host_figures(&self, notes: &mut Vec<String>) -> [Figure; 2] {
+        let Meters { host, nodes, .. } = &self.meters;
+        let steal = mean(
+            &host
+                .iter()
+                .map(|second| second.steal_percent)
+                .collect::<Vec<_>>(),
+        );
+        let by_all: f64 = host.iter().map(|second| second.disk_written_mib).sum();
+        let by_others = (by_all - nodes.iter().map(|node| node.written_mib).sum::<f64>()).max(0.0);
+        if steal > NOTABLE_STEAL_PERCENT || by_others > NOTABLE_WRITES_MIB.max(by_all / 2.0) {
+            notes.push(format!(
+                "The run was disturbed: the host took {steal:.1}% of the CPU, and {by_others:.0} MiB went to the disks that the nodes did not write."
+            ));
+        }
+        [
+            Figure::new("steal", steal, Unit::Percent),
+            Figure::new("other disk writes", by_others, Unit::Mebibytes),
         ]
     }
 
@@ -258,8 +306,8 @@ impl Observations<'_> {
                 Unit::Milliseconds,
             ),
         ];
-        figures.push(match (shape.workload, self.fault_at) {
-            (Workload::Blackout, _) => Figure::new(
+        figures.push(match (shape.workload.fault(), self.fault_at) {
+            (Some(Fault::KillAll), _) => Figure::new(
                 SERVING,
                 silence.map(|silence| silence.end.seconds_after(self.origin + shape.outage)),
                 Unit::Seconds,
@@ -378,8 +426,11 @@ impl Observations<'_> {
             let end = self.origin + SECOND * (second as u32 + 1);
             let p99 = |series: &Series| series.second(second)?.p99_ms();
             let cores = |cores: &Vec<f64>| cores.get(second).copied().unwrap_or(0.0);
+            let host = self.meters.host.get(second).copied().unwrap_or_default();
             Second {
                 second,
+                steal_percent: host.steal_percent,
+                disk_written_mib: host.disk_written_mib,
                 due: self
                     .measured()
                     .filter(|instance| instance.due < end)

@@ -21,6 +21,15 @@ impl Display for Report {
                 [stage.p50_ms, stage.p99_ms, stage.max_ms].map(|ms| ms.map_or("-".into(), number));
             writeln!(f, "  {:<12}{p50:>9}{p99:>9}{max:>9}", stage.name)?;
         }
+        // A stall shows here as one peak, where the overall figure only grows.
+        let by_second = self
+            .timeline
+            .iter()
+            .filter_map(|second| second.ready_p99_ms);
+        let by_second: Vec<_> = by_second.map(number).collect();
+        if self.fleet.workload.has_blip() && !by_second.is_empty() {
+            writeln!(f, "  ready p99 by the second, ms: {}", by_second.join(" "))?;
+        }
         for node in &self.nodes {
             let (name, mean, peak, resident) = (
                 &node.name,

@@ -67,6 +67,37 @@ fn an_unusual_fleet_survives_a_silent_blip() {
 }
 
 #[test]
+fn clients_that_use_every_node_come_through_a_late_store_and_slow_commits() {
+    let report = succeed(&mut drill(
+        "late-store slow-commits --nodes 3 --go-client 3 --outage 1",
+    ));
+    assert_eq!(report.matches("\nPASSED ").count(), 2, "{report}");
+    for figure in [
+        "calls that timed out",
+        "all ready, after serving began",
+        "steal",
+    ] {
+        assert!(report.contains(figure), "{report}");
+    }
+    // No put can be quicker than the relay lets a commit be.
+    let line = report
+        .lines()
+        .rfind(|line| line.contains("put p50"))
+        .unwrap();
+    let put_ms: f64 = line.split_whitespace().nth(2).unwrap().parse().unwrap();
+    assert!(put_ms >= 130.0, "{line}");
+}
+
+#[test]
+fn a_fleet_comes_through_a_power_cut() {
+    let report = succeed(&mut drill("power-cut --nodes 1 --outage 0.5"));
+    assert!(
+        report.contains("\nPASSED ") && report.contains("leaders back"),
+        "{report}"
+    );
+}
+
+#[test]
 fn a_fleet_runs_through_compaction_and_catch_up() {
     assert_eq!(passes("catch-up steady --nodes 1 --history 3000"), 2);
 }
