@@ -27,6 +27,7 @@ Rule 2 was at none in 1,000 with twins and random partitions. The swap needs the
 | An empty replica joined the remains of another cluster | It waits for a leader, like a member |
 | A replica was refused when its late data volume returned | Only a member's log is refused there |
 | A copy that had not saved its promotion gave up a needed incarnation | It asks first, like any copy |
+| A stale copy kept its incarnation when both voters answered, while their learner had been promoted and was away. A write was lost, in 1 seed of 100,000 | It waits for learners that await their votes too |
 | A late load report from an earlier run made a live node seem silent | Reports name their run |
 | An unreadable sector in an unused part of the log stopped a start | Such a page is passed over |
 | A repaired log was one frame, so the next flipped bit lost all of it | Rewritten frames are small |

@@ -2,9 +2,9 @@
 
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
-    machine::{Description, Disks, Enrolment, Heard, Step, Tuning, recover},
+    machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, recover},
 };
-use tidewater_storage::MemDisk;
+use tidewater_storage::{Log, MemDisk};
 
 use crate::support::*;
 
@@ -22,14 +22,18 @@ impl Founders {
         }
     }
 
-    fn open(&mut self, number: usize) -> Enrolment {
+    fn config(number: usize) -> NodeConfig {
         let urls = |number| vec![format!("http://n{number}:2380")];
-        let config = NodeConfig {
+        NodeConfig {
             name: number.to_string(),
             advertise_peer_urls: urls(number),
             initial_cluster: (0..3).map(|n| (n.to_string(), urls(n))).collect(),
             ..NodeConfig::default()
-        };
+        }
+    }
+
+    fn open(&mut self, number: usize) -> Enrolment {
+        let config = Self::config(number);
         let disks = Disks::new(self.disks[number].disk()).unwrap();
         self.entropy += 1;
         Enrolment::open(disks, &config, &Tuning::default(), self.entropy).unwrap()
@@ -96,6 +100,67 @@ fn a_wiped_majority_founds_no_second_cluster() {
     founders.disks[..2].fill_with(MemDisk::new);
     assert!(founders.rounds(&[0, 1]).iter().all(Result::is_err));
     assert!(founders.rounds(&[0, 1, 2])[..2].iter().all(Result::is_err));
+}
+
+#[test]
+fn restored_founders_that_have_lost_their_checkpoints_do_not_pass_for_an_empty_store() {
+    let mut founders = Founders::new();
+    for (number, disk) in founders.disks.iter().enumerate() {
+        let restored = Identity::founder(&Founders::config(number), 1).unwrap();
+        restored.save(&disk.disk()).unwrap();
+    }
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    for disk in founders.disks {
+        let log = Log::open(Disks::new(disk.disk()).unwrap().log, Tuning::default().log);
+        assert_eq!(log.unwrap().base().index.0, 1);
+    }
+}
+
+/// Whether a copy of the first founder waits, when the second says that `learner` awaits its vote
+/// and the third is away.
+fn copy_waits_beside(learner: usize) -> bool {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let id = founders.open(learner).description().incarnation;
+    let mut peer = founders.open(1).description();
+    let membership = &mut peer.identity.membership;
+    membership.version += 1;
+    let seat = membership.members.get_mut(&id).unwrap();
+    (seat.learner, seat.awaits_vote) = (true, true);
+    founders.disks[0] = founders.disks[0].noticed_copy();
+    let heard = Heard {
+        contacts: vec![peer],
+        diallers: Vec::new(),
+        complete: true,
+    };
+    matches!(founders.open(0).step(&heard, 1).unwrap(), Step::Waiting(_))
+}
+
+#[test]
+fn a_copy_waits_for_a_learner_that_may_have_been_promoted() {
+    assert!(copy_waits_beside(2));
+}
+
+#[test]
+fn a_copy_that_may_have_been_promoted_does_not_give_up_its_incarnation_unasked() {
+    assert!(copy_waits_beside(0));
+}
+
+#[test]
+fn an_empty_replica_does_not_join_a_cluster_without_a_leader() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let config = NodeConfig {
+        replica_of: Founders::config(0).advertise_peer_urls,
+        ..NodeConfig::default()
+    };
+    let disks = Disks::new(MemDisk::new().disk()).unwrap();
+    let mut replica = Enrolment::open(disks, &config, &Tuning::default(), 1).unwrap();
+    let heard = Heard {
+        contacts: founders.describe(&[0]),
+        ..Heard::default()
+    };
+    assert!(matches!(replica.step(&heard, 2).unwrap(), Step::Waiting(_)));
 }
 
 fn incarnation(member: &Member) -> u64 {

@@ -23,8 +23,16 @@ impl World {
 
     fn count_lost(&self, at_least: Loss, except: Option<usize>) -> usize {
         let others = self.members().filter(|(index, _)| Some(*index) != except);
+        // A node can be whole, and be about to lose its place to a twin that is gone.
+        let membership = &self.oracle.membership;
+        let is_unseated = |machine: &Machine| {
+            let member = machine.id.and_then(|id| membership.member_of(id));
+            member.is_none_or(|member| membership.incarnations(member).count() > 1)
+        };
+        let known =
+            |machine: &Machine| (machine.damaged || is_unseated(machine)).then_some(Loss::Known);
         others
-            .filter(|(_, m)| m.loss.max(m.damaged.then_some(Loss::Known)) >= Some(at_least))
+            .filter(|(_, m)| m.loss.max(known(m)) >= Some(at_least))
             .count()
     }
 

@@ -41,14 +41,19 @@ impl World {
         for &index in slow {
             self.machines[index].ailments.overloaded_until = Duration::MAX;
         }
-        let (elections, expiries) = (self.oracle.elections(), self.oracle.expiries());
+        // A sync that was made to fail earlier may yet stop a node.
+        let upsets = |world: &Self| {
+            let stops: u32 = world.machines.iter().map(|machine| machine.stops).sum();
+            (world.oracle.elections(), stops)
+        };
+        let (before, expiries) = (upsets(self), self.oracle.expiries());
         self.abandon_a_lease(healthy[0]);
         self.demand("P8: a lease was not granted", |world| {
-            world.oracle.leases() > 0 || world.oracle.elections() > elections
+            world.oracle.leases() > 0 || upsets(world) != before
         });
         // A clock may be a tenth slow.
         self.run_until(self.now + LATEST_EXPIRY * 10 / 9);
-        if self.oracle.elections() == elections {
+        if upsets(self) == before {
             self.count("run: the bound on late expiry was checked");
             assert!(
                 self.oracle.expiries() > expiries,

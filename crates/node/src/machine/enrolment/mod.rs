@@ -226,8 +226,12 @@ impl Enrolment {
         if self.identity.replica || originals.count() >= newest.majority() {
             return ready(Tenure::Ended);
         }
-        let awaited: Vec<_> = (others().filter(|voter| answer_of(*voter).is_none()))
-            .flat_map(|voter| newest.members[&voter].peer_urls.clone())
+        // A learner may have been promoted in a change that only it and the original knew of,
+        // unless it is the placeholder of a member that has never started.
+        let awaited: Vec<_> = (newest.members.iter())
+            .filter(|(id, seat)| !seat.learner || (seat.awaits_vote && **id != seat.id))
+            .filter(|(id, _)| **id != own && answer_of(**id).is_none())
+            .flat_map(|(_, seat)| seat.peer_urls.clone())
             .collect();
         if awaited.is_empty() && heard.complete {
             return ready(Tenure::KeptByCopy);
