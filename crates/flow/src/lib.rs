@@ -28,6 +28,7 @@ pub mod deliveries;
 pub mod freshness;
 pub mod handshakes;
 mod line;
+pub mod memory;
 mod scheduler;
 pub mod starts;
 mod timetable;

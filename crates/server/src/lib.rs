@@ -16,6 +16,7 @@ mod counted;
 mod front;
 mod logging;
 mod metrics;
+mod pool;
 mod run;
 mod server;
 mod summary;

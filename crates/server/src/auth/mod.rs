@@ -4,7 +4,6 @@
 //! are anonymous, and the state refuses them everything while authentication is on.
 
 mod passwords;
-mod pool;
 pub(crate) mod token;
 
 use std::{

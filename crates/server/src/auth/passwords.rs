@@ -26,7 +26,11 @@ use parking_lot::Mutex;
 use tidewater_wire::{Code, Status, errors};
 use tokio::sync::oneshot;
 
-use super::pool::{Pool, Rank};
+use crate::pool::{Pool, Rank};
+
+/// Half a minute of work, at about 50 ms of a core for each password. A job holds about 200 bytes.
+const MAX_QUEUED: usize = 1024;
+const MAX_THREADS: usize = 4;
 
 /// bcrypt reads no further.
 const MAX_PASSWORD_LEN: usize = 72;
@@ -79,8 +83,9 @@ impl Passwords {
             by_connection: HashMap::new(),
             counting_since: Instant::now(),
         };
+        let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
         Ok(Self {
-            pool: Pool::start()?,
+            pool: Pool::start("bcrypt", cores.div_ceil(2).min(MAX_THREADS), MAX_QUEUED)?,
             key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
             memory: Arc::new(Mutex::new(memory)),
         })
@@ -182,7 +187,7 @@ impl Memory {
         let by_connection = self.by_connection.entry(from).or_default();
         *by_host = MAX_HOST_PENALTY.min(*by_host + 1);
         *by_connection += 1;
-        Rank(*by_host + *by_connection)
+        Rank((*by_host + *by_connection).into())
     }
 
     fn remember(&mut self, hash: Bytes, fingerprint: Fingerprint, right: bool) {
@@ -215,7 +220,7 @@ async fn or_refuse<T>(outcome: Result<T, oneshot::error::RecvError>) -> Result<T
 mod tests {
     use futures_util::future::join_all;
 
-    use super::{super::pool::MAX_QUEUED, *};
+    use super::*;
 
     const FROM: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 

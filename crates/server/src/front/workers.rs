@@ -1,51 +1,41 @@
-//! Low-priority threads for reads that are too long for a shard: catch-ups, old revisions and
-//! large lists. They use the CPU that commits, renewals and live watches leave.
+//! Reads that are too long for a shard: catch-ups, old revisions and large lists.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::io;
 
-use parking_lot::{Condvar, Mutex};
-use tidewater_node::Priority;
+use parking_lot::Mutex;
 use tidewater_wire::{Status, errors};
-use tokio::sync::oneshot;
+
+use crate::pool::{Pool, Rank};
 
 /// Each stream and each read has one job at a time, so this is that many clients catching up.
 const MAX_QUEUED: usize = 262_144;
-/// One job in this many is a long one, and one of unknown length, if any is waiting.
-const LONG_TURN: usize = 4;
 
-/// Short jobs go ahead of long ones. A long catch-up is many jobs, each at the back of the queue.
+/// While all three wait, short jobs get half of the turns and the others a quarter each. A long
+/// catch-up is many jobs.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Length {
     Short,
-    /// A catch-up's first read, which may be its only one. Thousands can come at once, so they
-    /// have their own queue.
+    /// A catch-up's first read, which may be its only one. Thousands can come at once.
     Unknown,
     Long,
 }
 
-type Job = Box<dyn FnOnce() + Send>;
-
-pub(crate) struct Workers(Arc<Queues>);
-
-#[derive(Default)]
-struct Queues {
-    jobs: Mutex<[VecDeque<Job>; 3]>,
-    filled: Condvar,
+pub(crate) struct Workers {
+    pool: Pool,
+    /// The rank of the latest job of each [`Length`].
+    latest: Mutex<[u64; 3]>,
 }
 
 impl Workers {
     pub fn start(threads: usize) -> io::Result<Self> {
-        let queues = Arc::new(Queues::default());
-        for index in 0..threads {
-            let queues = Arc::clone(&queues);
-            let thread = std::thread::Builder::new().name(format!("reader-{index}"));
-            thread.spawn(move || queues.work())?;
-        }
-        Ok(Self(queues))
+        Ok(Self {
+            pool: Pool::start("reader", threads, MAX_QUEUED)?,
+            latest: Mutex::default(),
+        })
     }
 
     pub fn backlog(&self) -> usize {
-        self.0.jobs.lock().iter().map(VecDeque::len).sum()
+        self.pool.queued()
     }
 
     /// A job whose future is dropped before its turn does not run.
@@ -54,45 +44,42 @@ impl Workers {
         length: Length,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Status> {
-        let (done, result) = oneshot::channel();
-        {
-            let queue = &mut self.0.jobs.lock()[length as usize];
-            if queue.len() >= MAX_QUEUED {
-                return Err(errors::TIMED_OUT);
-            }
-            queue.push_back(Box::new(move || {
-                if !done.is_closed() {
-                    drop(done.send(job()));
-                }
-            }));
-        }
-        self.0.filled.notify_one();
-        Ok(result
-            .await
-            .expect("a worker runs every job that is awaited"))
+        let result = self.pool.submit(self.rank(length), job);
+        result.await.map_err(|_| errors::TIMED_OUT)
+    }
+
+    /// Just after the last job of its length, or near the front if none of those waits.
+    fn rank(&self, length: Length) -> Rank {
+        let stride = match length {
+            Length::Short => 1,
+            Length::Unknown | Length::Long => 2,
+        };
+        let mut latest = self.latest.lock();
+        let front = self.pool.first_rank().unwrap_or_else(|| {
+            *latest = Default::default();
+            Rank::default()
+        });
+        let latest = &mut latest[length as usize];
+        *latest = front.0.max(*latest) + stride;
+        Rank(*latest)
     }
 }
 
-impl Queues {
-    fn work(&self) {
-        Priority::Background.apply();
-        for turn in (0..LONG_TURN).cycle() {
-            let mut jobs = self.jobs.lock();
-            let job = loop {
-                let [short, unknown, long] = &mut *jobs;
-                let order = match turn {
-                    0 => [long, short, unknown],
-                    1 => [unknown, short, long],
-                    _ => [short, unknown, long],
-                };
-                let next = order.into_iter().find_map(VecDeque::pop_front);
-                match next {
-                    Some(job) => break job,
-                    None => self.filled.wait(&mut jobs),
-                }
-            };
-            drop(jobs);
-            job();
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_read_passes_a_thousand_catch_ups_but_a_thousand_do_not_starve_them() {
+        let workers = Workers::start(0).unwrap();
+        let queue = |length| {
+            let rank = workers.rank(length);
+            drop(workers.pool.submit(rank, || ()));
+            rank
+        };
+        let long = [Length::Long; 1000].map(queue);
+        let short = [Length::Short; 1000].map(queue);
+        assert!(short[0] < long[1]);
+        assert!(long[499] < short[999] && short[999] < long[501]);
     }
 }

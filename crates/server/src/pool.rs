@@ -1,19 +1,19 @@
-//! A few low-priority threads for bcrypt, which costs about 50 ms of a core for each password.
+//! Low-priority threads that run jobs in the order of their rank, on the CPU that commits, renewals
+//! and live watches leave. Long reads have one pool and bcrypt another, so neither holds up the other.
 
-use std::{collections::BTreeMap, io, num::NonZero, sync::Arc, thread};
+use std::{collections::BTreeMap, io, sync::Arc, thread};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-/// Half a minute of work. A job holds about 200 bytes.
-pub const MAX_QUEUED: usize = 1024;
-const MAX_THREADS: usize = 4;
-
 /// A job's place in the queue: the lowest runs first, and the highest is dropped if it is full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank(pub u32);
+pub struct Rank(pub u64);
 
-pub struct Pool(Arc<Shared>);
+pub struct Pool {
+    shared: Arc<Shared>,
+    max_queued: usize,
+}
 
 #[derive(Default)]
 struct Shared {
@@ -29,17 +29,13 @@ struct Queue {
 }
 
 impl Pool {
-    pub fn start() -> io::Result<Self> {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        Self::with_threads(cores.div_ceil(2).min(MAX_THREADS))
-    }
-
-    fn with_threads(threads: usize) -> io::Result<Self> {
-        let pool = Self(Arc::default());
-        for _ in 0..threads {
-            let shared = Arc::clone(&pool.0);
+    pub fn start(name: &str, threads: usize, max_queued: usize) -> io::Result<Self> {
+        let shared = Arc::default();
+        let pool = Self { shared, max_queued };
+        for index in 0..threads {
+            let shared = Arc::clone(&pool.shared);
             thread::Builder::new()
-                .name("bcrypt".into())
+                .name(format!("{name}-{index}"))
                 .spawn(move || shared.work())?;
         }
         Ok(pool)
@@ -52,7 +48,7 @@ impl Pool {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
-        let mut queue = self.0.queue.lock();
+        let mut queue = self.shared.queue.lock();
         queue.arrivals += 1;
         let place = (rank, queue.arrivals);
         queue.jobs.insert(
@@ -63,22 +59,28 @@ impl Pool {
                 }
             }),
         );
-        if queue.jobs.len() > MAX_QUEUED {
+        if queue.jobs.len() > self.max_queued {
             queue.jobs.pop_last();
         }
-        self.0.wake.notify_one();
+        self.shared.wake.notify_one();
         receiver
     }
 
+    /// The rank of the job that runs next.
+    pub fn first_rank(&self) -> Option<Rank> {
+        let queue = self.shared.queue.lock();
+        queue.jobs.first_key_value().map(|(&(rank, _), _)| rank)
+    }
+
     pub fn queued(&self) -> usize {
-        self.0.queue.lock().jobs.len()
+        self.shared.queue.lock().jobs.len()
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.0.queue.lock().closed = true;
-        self.0.wake.notify_all();
+        self.shared.queue.lock().closed = true;
+        self.shared.wake.notify_all();
     }
 }
 
@@ -103,7 +105,8 @@ mod tests {
 
     #[test]
     fn a_newcomer_overtakes_a_flood_that_fills_the_queue() {
-        let pool = Pool::with_threads(0).unwrap();
+        const MAX_QUEUED: usize = 8;
+        let pool = Pool::start("idle", 0, MAX_QUEUED).unwrap();
         let flooder = Rank(1);
         let mut flood: Vec<_> = (0..MAX_QUEUED)
             .map(|_| pool.submit(flooder, || ()))
@@ -115,7 +118,7 @@ mod tests {
             flood.last_mut().unwrap().try_recv(),
             Err(TryRecvError::Closed)
         );
-        let (_, first) = pool.0.queue.lock().jobs.pop_first().unwrap();
+        let (_, first) = pool.shared.queue.lock().jobs.pop_first().unwrap();
         first();
         assert_eq!(newcomer.try_recv(), Ok(()));
     }

@@ -1,0 +1,203 @@
+//! One budget for all the memory that a node holds for its clients.
+//!
+//! Each [`Use`] has a part of the budget to itself, so that no use can starve another, and they
+//! borrow from the rest. A client has an [`Account`]. Three rules decide everything:
+//!
+//! 1. **A client may hold half as much as is still free.** One alone gets a third of what a use can
+//!    have. A hundred greedy ones get equal shares, and leave as much again for a newcomer. A little
+//!    is always allowed, so that a modest client never notices.
+//! 2. **What must be whole is granted whole,** before it is received or built. Two halves can then
+//!    never wait for each other.
+//! 3. **A client that does not take its bytes is cut off:** soon if others need the room, and at last
+//!    anyway.
+//!
+//! Bytes that many clients are owed count against each one's share, and once against the node.
+//! A small call touches only its own thread's [`Purse`].
+//!
+//! What stays for as long as a client likes is state, and is not counted here: connections, streams
+//! and watches have limits on their number.
+
+mod account;
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::{
+        Mutex,
+        atomic::{AtomicIsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+pub use account::{Account, Held, Purse, Shared, Waiting};
+
+/// What memory is held for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// Calls that the node is working on, queued writes among them, with their short requests.
+    Calls,
+    /// Requests that are not being worked on: unfinished, waiting for room, or being refused.
+    Arriving,
+    /// Long requests, from their second window to their answer. Granted whole.
+    Uploads,
+    Replies,
+    Renewals,
+    Events,
+    /// A stream's long messages as JSON. Granted whole.
+    Json,
+    /// Bytes that a full socket has not taken.
+    Sockets,
+}
+
+const USES: usize = Use::ALL.len();
+
+impl Use {
+    pub const ALL: [Self; 8] = [
+        Self::Calls,
+        Self::Arriving,
+        Self::Uploads,
+        Self::Replies,
+        Self::Renewals,
+        Self::Events,
+        Self::Json,
+        Self::Sockets,
+    ];
+
+    fn is_granted_whole(self) -> bool {
+        matches!(self, Self::Uploads | Self::Json)
+    }
+
+    /// Whether only the client can free it, by reading.
+    fn waits_for_client(self) -> bool {
+        !matches!(self, Self::Calls | Self::Arriving | Self::Uploads)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Each use has a sixteenth to itself, which leaves half to borrow.
+    pub total_bytes: usize,
+    /// What a call in progress takes beside its request: its task, stream and headers.
+    pub call_bytes: usize,
+    /// The calls that a client may have in progress however full the node is.
+    pub least_calls: usize,
+    /// What a client may hold for any other use however full the node is.
+    pub least_bytes: usize,
+    /// How long a client may take over an upload, or over an eighth of what waits for it, while
+    /// others need the room.
+    pub crowded_patience: Duration,
+    /// The same while they do not.
+    pub patience: Duration,
+}
+
+impl Tuning {
+    /// Half of the 512 MiB by which clients may make a node grow. The rest is for what the
+    /// allocator wastes, and for the log and history that their writes fill.
+    pub const DEFAULT: Self = Self {
+        total_bytes: 256 << 20,
+        call_bytes: 5 << 10,
+        least_calls: 32,
+        least_bytes: 16 << 10,
+        crowded_patience: Duration::from_secs(4),
+        patience: Duration::from_mins(10),
+    }
+    .checked();
+
+    pub const fn checked(self) -> Self {
+        assert!(self.least_calls * self.call_bytes < self.own_bytes());
+        assert!(self.call_bytes < self.least_bytes && self.least_bytes < self.own_bytes());
+        assert!(self.crowded_patience.as_millis() < self.patience.as_millis());
+        self
+    }
+
+    const fn own_bytes(&self) -> usize {
+        self.total_bytes / 2 / USES
+    }
+
+    const fn common_bytes(&self) -> usize {
+        self.total_bytes / 2
+    }
+}
+
+/// The node's side of the books, shared by its threads.
+#[derive(Debug)]
+pub struct Budget {
+    tuning: Tuning,
+    used: [AtomicIsize; USES],
+    /// Clients that wait for a whole grant.
+    waiting: [AtomicIsize; USES],
+    /// By address and length: how many hold the bytes, and the use that they were first held for.
+    shared: Mutex<HashMap<(usize, usize), (usize, Use)>>,
+}
+
+impl Budget {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            used: Default::default(),
+            waiting: Default::default(),
+            shared: Mutex::default(),
+        }
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.tuning
+    }
+
+    /// Exact to within what the [`Purse`]s have not settled.
+    pub fn used(&self, purpose: Use) -> usize {
+        self.used[purpose as usize].load(Relaxed).max(0) as usize
+    }
+
+    pub fn is_borrowing(&self, purpose: Use) -> bool {
+        self.used(purpose) > self.tuning.own_bytes()
+    }
+
+    /// How long a client may hold memory for `purpose` without getting on.
+    pub fn patience(&self, purpose: Use) -> Duration {
+        // Readers are not blamed for a shortage that another use has made.
+        let is_crowded = match purpose.is_granted_whole() {
+            true => self.waiting[purpose as usize].load(Relaxed) > 0,
+            false => {
+                self.used(purpose) > self.tuning.common_bytes() / 2
+                    && self.free(purpose) < self.tuning.own_bytes()
+            }
+        };
+        match is_crowded {
+            true => self.tuning.crowded_patience,
+            false => self.tuning.patience,
+        }
+    }
+
+    fn free(&self, purpose: Use) -> usize {
+        let own = self.tuning.own_bytes();
+        let borrowed = Use::ALL.map(|other| self.used(other).saturating_sub(own));
+        let common = self.tuning.common_bytes();
+        own.saturating_sub(self.used(purpose)) + common.saturating_sub(borrowed.iter().sum())
+    }
+
+    fn add(&self, purpose: Use, bytes: isize) {
+        self.used[purpose as usize].fetch_add(bytes, Relaxed);
+    }
+
+    fn share(&self, block: (usize, usize), purpose: Use) {
+        let mut shared = self.shared.lock().expect("nothing panics under the lock");
+        let (holders, _) = shared.entry(block).or_insert_with(|| {
+            self.add(purpose, block.1.cast_signed());
+            (0, purpose)
+        });
+        *holders += 1;
+    }
+
+    fn unshare(&self, block: (usize, usize)) {
+        let mut shared = self.shared.lock().expect("nothing panics under the lock");
+        if let Entry::Occupied(mut entry) = shared.entry(block) {
+            entry.get_mut().0 -= 1;
+            if entry.get().0 == 0 {
+                self.add(entry.remove().1, -block.1.cast_signed());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+use std::{iter, rc::Rc, sync::Arc, time::Instant};
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+const TUNING: Tuning = Tuning::DEFAULT;
+
+fn clients(count: usize) -> Vec<Rc<Account>> {
+    let budget = Arc::new(Budget::new(TUNING));
+    let purses = [(); 4].map(|()| Purse::new(Arc::clone(&budget)));
+    purses
+        .iter()
+        .cycle()
+        .take(count)
+        .map(Account::new)
+        .collect()
+}
+
+/// The clients take `bytes` in turn, until none gets any more.
+fn grab(clients: &[Rc<Account>], purpose: Use, bytes: usize) -> Vec<Held> {
+    let round = || -> Vec<_> {
+        let tries = clients.iter().map(|it| it.try_hold(purpose, bytes));
+        tries.flatten().collect()
+    };
+    let rounds = iter::repeat_with(round).take_while(|held| !held.is_empty());
+    rounds.flatten().collect()
+}
+
+#[test]
+fn greedy_clients_get_equal_shares_and_leave_as_much_for_a_newcomer() {
+    for greedy in [1, 10, 100] {
+        let clients = clients(greedy + 1);
+        let _held = grab(&clients[1..], Use::Replies, 64 << 10);
+        let (first, last) = (&clients[1], &clients[greedy]);
+        let share = first.held(Use::Replies);
+        assert!(share - last.held(Use::Replies) <= 64 << 10);
+        assert!(clients[0].is_within_share(Use::Replies, share * 9 / 10));
+    }
+}
+
+#[test]
+fn every_use_gets_its_part_and_together_they_stay_within_the_budget() {
+    let clients = clients(5000);
+    let held = Use::ALL.map(|purpose| grab(&clients, purpose, MIB));
+    assert!(held.iter().all(|held| held.len() >= 16));
+    let used = || Use::ALL.map(|purpose| clients[0].budget().used(purpose));
+    assert!(used().iter().sum::<usize>() <= TUNING.total_bytes + USES * MIB);
+    assert!(
+        clients[4999]
+            .try_hold(Use::Calls, TUNING.call_bytes)
+            .is_some()
+    );
+    drop(held);
+    assert_eq!(used(), [0; USES]);
+}
+
+#[test]
+fn what_could_never_fit_goes_alone() {
+    let clients = clients(2);
+    let vast = |client: usize| clients[client].try_hold(Use::Json, TUNING.total_bytes);
+    let first = vast(0);
+    assert!(first.is_some() && vast(1).is_none());
+    drop(first);
+    assert!(vast(1).is_some());
+}
+
+#[test]
+fn shared_bytes_count_for_each_client_and_once_for_the_node() {
+    let (clients, event) = (clients(6000), vec![0; MIB]);
+    let hold = |client: &Rc<Account>| client.hold_shared(Use::Events, &event);
+    let mut held: Vec<_> = clients.iter().map(hold).collect();
+    let used = || clients[0].budget().used(Use::Events);
+    assert_eq!((used(), clients[17].held(Use::Events)), (MIB, MIB));
+    held.truncate(1);
+    assert_eq!(used(), MIB);
+    held.clear();
+    assert_eq!(used(), 0);
+}
+
+#[test]
+fn a_client_that_takes_nothing_is_cut_off_soon_in_a_crowd_and_at_last_anyway() {
+    let (clients, start) = (clients(500), Instant::now());
+    let (stalled, reading) = (&clients[0], &clients[1]);
+    let _unread = stalled.hold(Use::Events, MIB);
+    let mut read = reading.hold(Use::Events, MIB);
+    assert!(!stalled.has_overstayed(start) && !reading.has_overstayed(start));
+    let soon = start + TUNING.crowded_patience;
+    assert!(!stalled.has_overstayed(soon));
+
+    let flood = grab(&clients[2..], Use::Calls, MIB);
+    assert!(
+        !stalled.has_overstayed(soon),
+        "the shortage is not its doing"
+    );
+    drop(flood);
+
+    let crowd = grab(&clients[2..], Use::Events, MIB);
+    read.resize(MIB / 2);
+    assert!(stalled.has_overstayed(soon) && !reading.has_overstayed(soon));
+    drop(crowd);
+    assert!(stalled.has_overstayed(start + TUNING.patience));
+}
