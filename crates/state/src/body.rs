@@ -90,9 +90,15 @@ impl Body {
                         field.encode(&record, out);
                         room -= len;
                     } else {
-                        let mut whole = Vec::with_capacity(len);
-                        field.encode(&record, &mut whole);
-                        self.pieces.push_front(Piece::Bytes(whole.into()));
+                        // A long value is not copied, since many slow clients may be reading it.
+                        let mut start = Vec::new();
+                        if field.keys_only {
+                            field.encode(&record, &mut start);
+                        } else {
+                            open_field(field.number, record.wire_len(), &mut start);
+                            self.pieces.push_front(Piece::Bytes(record.into_wire()));
+                        }
+                        self.pieces.push_front(Piece::Bytes(start.into()));
                     }
                 }
                 _ => drop(self.pieces.pop_front()),

@@ -10,6 +10,7 @@
 
 use std::{fmt, sync::OnceLock};
 
+use bytes::Bytes;
 use prost::encoding::{decode_varint, encoded_len_varint};
 use smallvec::SmallVec;
 use tidewater_wire::{LeaseId, Revision};
@@ -219,6 +220,17 @@ impl Record {
             None => &self.0.slice,
             Some(whole) => &whole.get().expect("the value is loaded first").0.slice,
         }
+    }
+
+    /// [`Record::wire`] without a copy.
+    pub fn into_wire(self) -> Bytes {
+        struct Wire(Record);
+        impl AsRef<[u8]> for Wire {
+            fn as_ref(&self) -> &[u8] {
+                self.0.wire()
+            }
+        }
+        Bytes::from_owner(Wire(self))
     }
 
     /// The length of [`Record::wire`], which a stub knows too.

@@ -87,14 +87,6 @@ impl Events {
     }
 }
 
-struct Wire(Record);
-
-impl AsRef<[u8]> for Wire {
-    fn as_ref(&self) -> &[u8] {
-        self.0.wire()
-    }
-}
-
 impl Output {
     /// Every message gets `header`, with a revision of its own. A watch that asked for fragments
     /// gets messages of about `fragment_bytes` at most.
@@ -136,7 +128,7 @@ impl Output {
         let mut shared = Bytes::new();
         if let Some(Piece::Events(events)) = self.pieces.front_mut() {
             if let Some(large) = events.encode_some(&mut own) {
-                shared = Bytes::from_owner(Wire(large));
+                shared = large.into_wire();
             }
             if events.prev.is_none() && events.changes.len() == 0 {
                 self.pieces.pop_front();
