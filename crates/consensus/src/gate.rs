@@ -46,6 +46,8 @@ pub struct Asker<'a> {
     pub last: Position,
     /// Its log is a copy, or a leader holds an acknowledgement from beyond the end of its log.
     pub rolled_back: bool,
+    /// Its log is a copy, so the voters that it knows may not be all that there are.
+    pub copied: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +73,10 @@ pub enum Grounds {
 impl Gate {
     pub fn record(&mut self, from: NodeId, answer: Answer, now: Duration) {
         self.answers.insert(from, (answer, now));
+    }
+
+    pub fn has_heard(&self, id: NodeId) -> bool {
+        self.answers.contains_key(&id)
     }
 
     pub fn fence(&self) -> Option<Term> {
@@ -111,7 +117,10 @@ impl Gate {
         let every_voter = heard == membership.voters().count();
         let everyone = every_voter
             && (membership.members.iter())
-                .all(|(id, member)| !member.awaits_vote || has_nothing_more(*id));
+                // A placeholder has no log, and cannot have been promoted.
+                .all(|(id, member)| {
+                    !member.awaits_vote || *id == member.id || has_nothing_more(*id)
+                });
         // An unheard candidate may hold this node's vote, but only in a term that a majority polled.
         let possible_term = if everyone {
             term
@@ -133,13 +142,16 @@ impl Gate {
         // This many meet every majority of these voters, and of those before and after a change.
         // With an even number of voters one fewer would meet the first kind only.
         let witnesses = membership.majority();
-        let majority = every_voter || (!asker.rolled_back && heard >= membership.majority());
+        let majority = (every_voter && !asker.copied)
+            || (!asker.rolled_back && heard >= membership.majority());
         let out_of_patience = lasted(&mut self.majority_since, majority, now)
             >= config.election_timeout * PATIENCE_TIMEOUTS;
         let sound = |answer: &Answer| answer.standing() == Standing::Sound;
         let witnessed = count(&sound) >= witnesses;
-        let may_disturb = lasted(&mut self.enough_since, witnessed || out_of_patience, now)
-            >= config.heartbeat * STRAGGLER_HEARTBEATS;
+        // Patience has waited for stragglers already.
+        let may_disturb = lasted(&mut self.enough_since, witnessed, now)
+            >= config.heartbeat * STRAGGLER_HEARTBEATS
+            || out_of_patience;
         if !witnessed && !out_of_patience {
             return None;
         }

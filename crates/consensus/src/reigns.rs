@@ -21,9 +21,30 @@ impl Reigns {
     pub fn note(&mut self, position: Position, nonce: u64) {
         self.forget_after(LogIndex(position.index.0 - 1));
         if nonce != 0 {
-            self.0.push((position, nonce));
-            self.0.drain(..self.0.len().saturating_sub(MAX_REIGNS));
+            self.push(position, nonce);
         }
+    }
+
+    /// The same, for a caller that sees every entry in turn. It also notes the leaders of format 1,
+    /// which draw no number, so that [`term_starts`](Self::term_starts) leaves none out.
+    pub fn note_next(&mut self, position: Position, nonce: u64) {
+        if nonce != 0
+            || self
+                .0
+                .last()
+                .is_some_and(|(first, _)| first.term != position.term)
+        {
+            self.push(position, nonce);
+        }
+    }
+
+    pub fn term_starts(&self) -> impl Iterator<Item = Position> {
+        self.0.iter().map(|(first, _)| *first)
+    }
+
+    fn push(&mut self, position: Position, nonce: u64) {
+        self.0.push((position, nonce));
+        self.0.drain(..self.0.len().saturating_sub(MAX_REIGNS));
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -90,5 +111,25 @@ impl From<proto::Reigns> for Reigns {
     fn from(reigns: proto::Reigns) -> Self {
         let marks = reigns.firsts.into_iter();
         Self(marks.map(|mark| (mark.position(), mark.nonce)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn term_starts_include_leaders_of_format_1() {
+        let mut reigns = Reigns::default();
+        let entries = [(1, 0), (2, 7), (2, 0), (4, 0), (4, 0), (5, 9)];
+        for (index, (term, nonce)) in (1..).zip(entries) {
+            let (index, term) = (LogIndex(index), Term(term));
+            reigns.note_next(Position { term, index }, nonce);
+        }
+        let starts = reigns
+            .term_starts()
+            .map(|first| (first.term.0, first.index.0));
+        assert!(starts.eq([(2, 2), (4, 4), (5, 6)]));
+        assert!(!reigns.has_rival(Term(4), 3));
     }
 }

@@ -20,15 +20,17 @@ pub struct Recovery {
     gate: Gate,
     floor: Option<Position>,
     rolled_back: bool,
+    copied: bool,
     next_survey: Duration,
     next_reminder: Duration,
 }
 
 impl Recovery {
-    pub fn new(rolled_back: bool) -> Self {
+    pub fn new(copied: bool) -> Self {
         Self {
             gate: Gate::default(),
-            rolled_back,
+            rolled_back: copied,
+            copied,
             floor: None,
             next_survey: Duration::ZERO,
             next_reminder: REMINDER,
@@ -75,6 +77,7 @@ impl Core {
             term: self.term(),
             last,
             rolled_back: recovery.rolled_back,
+            copied: recovery.copied,
         };
         let fence = recovery.gate.fence();
         let mut pass = admitted
@@ -93,7 +96,10 @@ impl Core {
             self.take_part(pass);
         }
         if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
-            recovery.next_survey = self.now + self.config.heartbeat;
+            // The first are sent while the links are still coming up.
+            let heartbeat = self.config.heartbeat;
+            recovery.next_survey = self.now + (self.now / 2).clamp(heartbeat / 16, heartbeat);
+            self.deadline = self.deadline.min(recovery.next_survey);
             self.send_surveys(recovery.gate.fence().unwrap_or_default());
         }
         if self.now >= recovery.next_reminder {
@@ -136,7 +142,7 @@ impl Core {
         let moment = if self.other_voters().is_empty() {
             Duration::ZERO
         } else {
-            self.config.heartbeat
+            self.config.heartbeat / 4
         };
         self.take_turn_after(self.now + moment, NodeId(0));
     }
@@ -144,6 +150,13 @@ impl Core {
     pub(super) fn handle_survey(&mut self, from: NodeId, survey: Survey) {
         if self.config.replica {
             return;
+        }
+        // After a blackout everyone is waiting for the last to start.
+        if let Some(recovery) = &mut self.recovery
+            && !recovery.gate.has_heard(from)
+        {
+            let soon = self.now + self.config.heartbeat / 16;
+            recovery.next_survey = recovery.next_survey.min(soon);
         }
         // If it was the leader, it has restarted since.
         self.doubt_leader(from);
