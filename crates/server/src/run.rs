@@ -3,6 +3,7 @@
 use std::{fs, sync::Arc};
 
 use anyhow::Context;
+use futures_util::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sd_notify::NotifyState;
 use tidewater_node::{Node, NodeConfig};
@@ -19,6 +20,9 @@ use crate::{
     server::Server,
     tls, web,
 };
+
+/// Connections kept for a node that is starting: as many as the kernel's own queue can hold.
+const MAX_EARLY_CLIENTS: u64 = 65_535;
 
 /// Runs a node until it is told to stop, or fails.
 pub fn serve(args: ServeArgs) -> anyhow::Result<()> {
@@ -54,7 +58,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         peer_tls: tls::peer_port(&config)?,
         ..config.node.clone()
     };
-    let ports = Ports::bind(&config).await?;
+    let mut ports = Ports::bind(&config).await?;
     let mut stop = StopSignals::listen()?;
 
     info!(version = env!("CARGO_PKG_VERSION"), name = node_config.name, data_dir = %node_config.data_dir.display(), "starting");
@@ -62,7 +66,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
     let (started, starting) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || started.send(Node::start(node_config)).is_ok());
     let node = tokio::select! {
-        node = starting => node??,
+        node = ports.keep_until(starting) => node??,
         () = stop.next() => return Ok(()),
     };
     let server = Arc::new(Server::new(node.clone(), config)?);
@@ -197,6 +201,25 @@ impl Ports {
             }
         }
         Ok(ports)
+    }
+
+    /// Answers probes while the node is `starting`.
+    async fn keep_until<T>(&mut self, starting: impl Future<Output = T>) -> T {
+        let (sender, started) = tokio::sync::watch::channel(());
+        // The rest are for the node's files and peers, and for the connections being sorted.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let room = (descriptors / 2).min(MAX_EARLY_CLIENTS) as usize / self.clients.len().max(1);
+        let clients = self.clients.iter_mut();
+        let clients = clients.map(|listener| web::porch::keep(listener, room, started.clone()));
+        let monitoring = self.monitoring.iter().map(|(listener, tls)| {
+            web::porch::keep_monitoring(listener, tls.as_ref(), started.clone())
+        });
+        let starting = async {
+            let outcome = starting.await;
+            drop(sender);
+            outcome
+        };
+        tokio::join!(starting, join_all(clients), join_all(monitoring)).0
     }
 }
 

@@ -1,6 +1,6 @@
 //! Accepts client connections and deals them out to the shards.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::{
@@ -26,7 +26,9 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 /// A bound client port.
 pub(crate) struct Listener {
     socket: AsyncFd<Socket>,
-    tls: Option<TlsAcceptor>,
+    pub tls: Option<TlsAcceptor>,
+    /// Accepted before the node had started.
+    pub early: VecDeque<(std::net::TcpStream, SocketAddr)>,
 }
 
 /// A connection on its way to a shard.
@@ -59,12 +61,15 @@ impl Listener {
         Ok(Self {
             socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
             tls: tls.map(TlsAcceptor::from),
+            early: VecDeque::new(),
         })
     }
 
-    /// Accepts as fast as connections come, however busy the shards are: a full backlog would
-    /// cost each further client a second or more. The shards decide when to start on them.
-    pub(super) async fn accept(self, server: Arc<Server>, doors: Arc<[mpsc::Sender<Arrival>]>) {
+    /// The next connection, beginning with those that came early.
+    pub async fn next(&mut self) -> (std::net::TcpStream, SocketAddr) {
+        if let Some(early) = self.early.pop_front() {
+            return early;
+        }
         let nonblocking = rustix::net::SocketFlags::NONBLOCK | rustix::net::SocketFlags::CLOEXEC;
         let accept = |socket: &Socket| {
             let (stream, address) = rustix::net::acceptfrom_with(socket, nonblocking)?;
@@ -73,16 +78,23 @@ impl Listener {
                 SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?,
             ))
         };
+        loop {
+            match self.socket.async_io(Interest::READABLE, accept).await {
+                Ok((stream, address)) => return (stream.into(), address),
+                Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+            }
+        }
+    }
+
+    /// Accepts as fast as connections come, however busy the shards are: a full backlog would
+    /// cost each further client a second or more. The shards decide when to start on them.
+    pub(super) async fn accept(mut self, server: Arc<Server>, doors: Arc<[mpsc::Sender<Arrival>]>) {
         for door in doors.iter().cycle() {
-            let Ok((stream, address)) = self.socket.async_io(Interest::READABLE, accept).await
-            else {
-                tokio::time::sleep(ACCEPT_RETRY).await;
-                continue;
-            };
+            let (stream, address) = self.next().await;
             // Without a seat the connection is closed, so that its client tries another node.
             let seated = server.seats.take().is_some_and(|seat| {
                 let arrival = Arrival {
-                    stream: stream.into(),
+                    stream,
                     address,
                     tls: self.tls.clone(),
                     seat,

@@ -6,6 +6,7 @@ pub(crate) mod http2;
 pub(crate) mod json;
 pub(crate) mod monitoring_port;
 pub(crate) mod objects;
+pub(crate) mod porch;
 mod probes;
 
 use std::{

@@ -2,11 +2,15 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use hyper::{body::Incoming, service::service_fn};
+use http::{Request, Response};
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
+};
 use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     task::JoinSet,
 };
 use tokio_rustls::TlsAcceptor;
@@ -15,43 +19,62 @@ use super::{http1, probes};
 use crate::server::Server;
 
 /// These come out of the descriptors that are kept back for disks and peers.
-const MAX_CONNECTIONS: usize = 32;
+pub(super) const MAX_CONNECTIONS: usize = 32;
 /// A connection carries one request, so that idle ones never use up the places.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
+trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
+
 pub(crate) async fn serve(server: Arc<Server>, listener: TcpListener, tls: Option<TlsAcceptor>) {
-    let tls = tls.map(|acceptor| {
-        let mut config = rustls::ServerConfig::clone(acceptor.config());
-        config.alpn_protocols = vec![b"http/1.1".to_vec()];
-        TlsAcceptor::from(Arc::new(config))
+    let tls = tls.as_ref().map(for_http1);
+    let service = service_fn(move |request: Request<Incoming>| {
+        let server = Arc::clone(&server);
+        async move { Ok(probes::respond(&server, request.method(), request.uri()).await) }
     });
-    let mut connections = JoinSet::new();
+    let serve = |stream| answer(stream, tls.clone(), service.clone());
+    accept(&listener, &mut JoinSet::new(), serve).await;
+}
+
+pub(super) fn for_http1(acceptor: &TlsAcceptor) -> TlsAcceptor {
+    let mut config = rustls::ServerConfig::clone(acceptor.config());
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    TlsAcceptor::from(Arc::new(config))
+}
+
+/// Never returns.
+pub(super) async fn accept<F: Future<Output = ()> + Send + 'static>(
+    listener: &TcpListener,
+    connections: &mut JoinSet<()>,
+    serve: impl Fn(TcpStream) -> F,
+) {
     loop {
         while connections.len() >= MAX_CONNECTIONS {
             connections.join_next().await;
         }
-        let Ok((stream, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY).await;
-            continue;
-        };
-        let (server, tls) = (Arc::clone(&server), tls.clone());
-        connections.spawn(tokio::time::timeout(CONNECTION_TIMEOUT, async move {
-            match tls {
-                Some(acceptor) => answer(&server, acceptor.accept(stream).await.ok()?).await,
-                None => answer(&server, stream).await,
-            }
-        }));
+        match listener.accept().await {
+            Ok((stream, _)) => _ = connections.spawn(serve(stream)),
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+        }
     }
 }
 
-async fn answer(server: &Arc<Server>, io: impl AsyncRead + AsyncWrite + Unpin) -> Option<()> {
-    let service = service_fn(|request: http::Request<Incoming>| async move {
-        Ok::<_, Infallible>(probes::respond(server, request.method(), request.uri()).await)
-    });
-    http1()
-        .keep_alive(false)
-        .serve_connection(TokioIo::new(io), service)
-        .await
-        .ok()
+/// Answers one request.
+pub(super) async fn answer(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    service: impl Service<Request<Incoming>, Response = Response<String>, Error = Infallible>,
+) {
+    let answering = async {
+        let io: Box<dyn Duplex> = match tls {
+            Some(acceptor) => Box::new(acceptor.accept(stream).await.ok()?),
+            None => Box::new(stream),
+        };
+        let serving = http1()
+            .keep_alive(false)
+            .serve_connection(TokioIo::new(io), service);
+        serving.await.ok()
+    };
+    let _ = tokio::time::timeout(CONNECTION_TIMEOUT, answering).await;
 }

@@ -65,6 +65,31 @@ pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) ->
     }
 }
 
+/// What is said before there is a node to ask.
+pub(super) fn respond_while_starting(uri: &Uri) -> Response<String> {
+    const REASON: &str = "this node is starting";
+    let (status, content_type, text) = match uri.path().split('/').nth(1) {
+        Some("livez") => return page(StatusCode::OK, TEXT, "ok\n".into()),
+        Some("health") => {
+            // Restart probes that were written for etcd ask this way.
+            let alive = Query(uri.query().unwrap_or_default()).has("serializable", "true");
+            let reason = if alive { "" } else { REASON };
+            (
+                verdict(alive),
+                JSON,
+                json!({ "health": alive.to_string(), "reason": reason }).to_string(),
+            )
+        }
+        Some("v3") => (
+            verdict(false),
+            JSON,
+            json!({ "code": 14, "message": REASON }).to_string(),
+        ),
+        _ => (verdict(false), TEXT, format!("{REASON}\n")),
+    };
+    page(status, content_type, text)
+}
+
 #[derive(Clone, Copy)]
 struct Query<'a>(&'a str);
 

@@ -8,11 +8,15 @@ use std::{
 
 use serde_json::json;
 use tidewater_client::wire::{Code, Method, errors};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use crate::{
     calls::{Caller, under},
     shortcuts::enable_auth,
-    support::{Background, PATIENCE, TestCluster, eventually, fail, spec, status, tidewater},
+    support::{Background, PATIENCE, TestCluster, eventually, fail, soon, spec, status, tidewater},
     web_client::get,
 };
 
@@ -336,4 +340,33 @@ async fn a_member_is_added_promoted_and_left_in_charge() {
     );
     cluster.kill(0).unwrap();
     cluster.client_of(&[1]).put("key", "alone").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_waits_for_its_founders_is_alive_and_keeps_its_callers() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    let (address, monitoring) = (cluster.client_address(0), spare_address(&cluster));
+    let flag = format!("--listen-metrics-urls=http://{monitoring}");
+    cluster.extra_flags_mut().push(flag.into());
+    cluster.restart(0).unwrap();
+    cluster.extra_flags_mut().pop();
+    eventually(async || TcpStream::connect(monitoring).await.is_ok()).await;
+
+    let mut early = TcpStream::connect(address).await.unwrap();
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    early.write_all(preface).await.unwrap();
+    for port in [address, monitoring] {
+        assert_eq!(get(port, "/livez").await, (200, "ok\n".into()));
+        assert_eq!(get(port, "/readyz").await.0, 503);
+        assert_eq!(get(port, "/health").await.0, 503);
+    }
+    let mut settings = [0; 9];
+    assert!(early.try_read(&mut settings).is_err());
+
+    for node in 1..3 {
+        cluster.restart(node).unwrap();
+    }
+    soon(early.read_exact(&mut settings)).await.unwrap();
+    assert_eq!(settings[3], 4);
+    eventually(async || get(monitoring, "/readyz").await.0 == 200).await;
 }

@@ -2,7 +2,7 @@
 
 mod trust;
 
-use std::{ffi::OsString, fs, io::Write, net::TcpStream, time::Duration};
+use std::{ffi::OsString, fs, io::Write, net::TcpStream, sync::Arc, time::Duration};
 
 use serde_json::json;
 use tidewater_client::{
@@ -10,11 +10,20 @@ use tidewater_client::{
     wire::{Method, errors},
 };
 use tidewater_cluster::{Spec, allowed_cores};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{
+        ClientConfig, RootCertStore,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, pem::PemObject},
+    },
+};
 
 use crate::{
     calls::{Caller, Replies, under},
     certificates::Authority,
-    support::{TestCluster, eventually, spec},
+    support::{PATIENCE, TestCluster, eventually, soon, spec},
     web_client::get,
 };
 
@@ -348,4 +357,48 @@ async fn a_call_does_not_wait_for_a_wave_of_handshakes_that_came_before_it() {
     let still_waiting = others(reply).await;
     assert!(still_waiting > WAVE / 2, "only {still_waiting} waited");
     eventually(async || others(ask()).await == 0).await;
+}
+
+#[tokio::test]
+async fn a_starting_node_answers_probes_in_tls_and_keeps_grpc_waiting() {
+    let mut cluster = TestCluster::stopped(Spec {
+        client_tls: true,
+        ..spec(2)
+    });
+    Authority::new(cluster.dir(), "ca").issue("server", &client_hosts(&cluster));
+    let files = [("cert-file", "server.pem"), ("key-file", "server.key")];
+    *cluster.extra_flags_mut() = file_flags(&cluster, &files);
+    cluster.restart(0).unwrap();
+    cluster.wait_until_listening(PATIENCE).unwrap();
+    let (address, mut roots) = (cluster.client_address(0), RootCertStore::empty());
+    let authority = CertificateDer::from_pem_file(cluster.dir().join("ca.pem"));
+    roots.add(authority.unwrap()).unwrap();
+    let dial = |protocols: &[&str]| {
+        let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let config = config.with_root_certificates(roots.clone());
+        let mut config = config.with_no_client_auth();
+        config.alpn_protocols = protocols.iter().map(|name| (*name).into()).collect();
+        tokio::spawn(async move {
+            let stream = tokio::net::TcpStream::connect(address).await.unwrap();
+            let connector = TlsConnector::from(Arc::new(config));
+            connector
+                .connect(address.ip().into(), stream)
+                .await
+                .unwrap()
+        })
+    };
+
+    let grpc = dial(&["h2"]);
+    for protocols in [&[][..], &["h2", "http/1.1"]] {
+        let (mut probe, mut page) = (soon(dial(protocols)).await.unwrap(), String::new());
+        let request = b"GET /livez HTTP/1.1\r\nHost: node\r\n\r\n";
+        probe.write_all(request).await.unwrap();
+        soon(probe.read_to_string(&mut page)).await.unwrap();
+        assert!(page.starts_with("HTTP/1.1 200"), "{page}");
+    }
+    assert!(!grpc.is_finished());
+    cluster.restart(1).unwrap();
+    let secured = soon(grpc).await.unwrap();
+    assert_eq!(secured.get_ref().1.alpn_protocol(), Some(&b"h2"[..]));
 }
