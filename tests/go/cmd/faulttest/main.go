@@ -30,6 +30,7 @@ var (
 	useTLS    = flag.Bool("tls", false, "encrypt client and peer traffic in a cluster that this command starts")
 	ballast   = flag.Int("ballast", 10, "`MiB` of unchanging data in a cluster that this command starts")
 	compact   = flag.Bool("compact", true, "compact the whole cluster's history every few seconds")
+	commands  = flag.String("commands", "", "also run this tidewater `binary`'s put, watch, lock and backup; not with -tls")
 	seed      = flag.Uint64("seed", 1, "fixes the choice of faults")
 	faults    = flag.String("faults", "", fmt.Sprint("comma-separated `names` of the faults to deal (default all): ", nemesis.Catalogue))
 	endpoints = flag.String("endpoints", "", "drive these comma-separated `URLs` and deal no faults")
@@ -60,6 +61,9 @@ func run() error {
 	if *voters < 3 || *pause <= 0 || *server == "" && *endpoints == "" {
 		return errors.New("give -server or -endpoints, at least 3 -voters, and a -pause above zero")
 	}
+	if *commands != "" && *useTLS {
+		return errors.New("-commands cannot verify the self-signed certificates of -tls")
+	}
 	dir, err := os.MkdirTemp(*parent, fmt.Sprintf("faulttest-%d-", *seed))
 	if err != nil {
 		return err
@@ -79,7 +83,10 @@ func run() error {
 	return os.RemoveAll(dir)
 }
 
-func startWorkloads(l *load.Load) {
+func startWorkloads(l *load.Load, dir string) {
+	if *commands != "" {
+		l.Commands(*commands, dir)
+	}
 	l.Mix(*pause, *instances)
 	l.Tree(*pause)
 	if *compact {
@@ -102,7 +109,7 @@ func disturbOwnCluster(dir string) (*history.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	startWorkloads(t.Load)
+	startWorkloads(t.Load, dir)
 	rounds := nemesis.Run(t, chosen, *duration)
 	if rounds != nil {
 		log.Print("a round failed; checking the record so far")
@@ -118,7 +125,7 @@ func driveEndpoints(dir string) (*history.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	startWorkloads(l)
+	startWorkloads(l, dir)
 	const reportEvery = 5 * time.Second
 	for l.Now() < *duration {
 		time.Sleep(min(reportEvery, *duration-l.Now()))

@@ -35,6 +35,7 @@ var checkers = []struct {
 }{
 	{"P1", acknowledgedWritesSurvive},
 	{"P2", revisionsFormOneSequence},
+	{"P2", oneClusterHasOneLeaderInATerm},
 	{"P3", onlyCommittedWritesShow},
 	{"P3", readsMatchTheirRevision},
 	{"P4", revisionsFollowRealTime},
@@ -42,9 +43,13 @@ var checkers = []struct {
 	{"P5", watchesAreComplete},
 	{"P6", grantsGoToTheOldest},
 	{"P6", fencesHold},
+	{"P6", releasesTakeEffect},
+	{"P6", jobsNeverOverlap},
 	{"P7", leasesLastTheirTTL},
 	{"P7", leasesEndAtOnce},
+	{"P7", endedLeasesStayEnded},
 	{"P9", amnesiacsCatchUpFirst},
+	{"P9", nodesNeverGoBack},
 }
 
 // Safety checks the promises that hold under any fault: all but P8.

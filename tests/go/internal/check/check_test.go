@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -97,6 +98,7 @@ func (st *story) record() *h.Record {
 	for _, op := range st.ops {
 		record.Ops = append(record.Ops, *op)
 	}
+	slices.SortFunc(record.Ops, func(a, b h.Op) int { return cmp.Compare(a.Return, b.Return) })
 	return record
 }
 
@@ -112,6 +114,25 @@ func (st *story) page(shape h.Shape, kv h.KeyValue) *h.Op {
 	return &op
 }
 
+// tell adds a successful call after all the others.
+func (st *story) tell(op h.Op) {
+	op.Call, op.Outcome = h.Time(30+len(st.ops))*2*s, h.OK
+	op.Return = op.Call + s
+	st.ops[op.Call.String()] = &op
+}
+
+func (st *story) views(views ...h.View) {
+	for _, view := range views {
+		st.tell(h.Op{Kind: h.Status, View: &view})
+	}
+}
+
+func (st *story) jobs(tokens ...int64) {
+	for _, token := range tokens {
+		st.tell(h.Op{Kind: h.Work, Queue: "/q/", Token: token})
+	}
+}
+
 func TestCorrectRecordsPass(t *testing.T) {
 	for name, vary := range map[string]func(*story){
 		"as told":                  func(*story) {},
@@ -121,6 +142,9 @@ func TestCorrectRecordsPass(t *testing.T) {
 		"a range is deleted":       func(st *story) { st.ops["delete"].Range = h.Range{Key: "/", End: "/b"} },
 		"the last page":            func(st *story) { st.page(h.Shape{Descending: true, Limit: 1}, created("/q/2", "", 8, 2)) },
 		"a page of new keys":       func(st *story) { st.page(h.Shape{KeysOnly: true, MinMod: 8, Limit: 1}, created("/a", "", 11, 0)) },
+		"jobs take turns":          func(st *story) { st.jobs(7, 7, 8) },
+		"a lock is released":       func(st *story) { st.tell(h.Op{Kind: h.Release, Holder: "/q/1", Revision: 11}) },
+		"leaders take turns":       func(st *story) { st.views(h.View{Term: 1, Leader: 1}, h.View{Term: 2}, h.View{Term: 2, Leader: 2}) },
 		"a revoked lease ends early": func(st *story) {
 			st.move("renew", 25*s)
 			st.ops["x"] = &h.Op{Kind: h.Revoke, Call: 27 * s, Lease: 1, Outcome: h.Unknown}
@@ -147,6 +171,8 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a revision is repeated", revisionsFormOneSequence, func(st *story) { st.log = append(st.log, reply(50*s, created("/z", "", 11, 0))) }},
 		{"two writes share a revision", revisionsFormOneSequence, func(st *story) { st.ops["swap"].Revision = 2 }},
 		{"a version is skipped", revisionsFormOneSequence, func(st *story) { st.log[1].Events[0].Version = 3 }},
+		{"a second cluster", oneClusterHasOneLeaderInATerm, func(st *story) { st.views(h.View{Cluster: 1}, h.View{Cluster: 2}) }},
+		{"a second leader", oneClusterHasOneLeaderInATerm, func(st *story) { st.views(h.View{Leader: 1}, h.View{Leader: 2}) }},
 
 		{"a refused write is applied", onlyCommittedWritesShow, func(st *story) { st.ops["lost"].Outcome = h.Refused }},
 		{"a failed swap is applied", onlyCommittedWritesShow, func(st *story) { st.ops["swap"].Failed = true }},
@@ -189,6 +215,9 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a waiter passes the fence", fencesHold, func(st *story) { st.ops["fenced"].Holder, st.ops["fenced"].Token = "/q/2", 8 }},
 		{"a former holder passes the fence", fencesHold, func(st *story) { st.ops["fenced"].Value = "v7" }},
 		{"the holder is fenced off", fencesHold, func(st *story) { st.ops["fenced"].Failed = true }},
+		{"a release leaves its key", releasesTakeEffect, func(st *story) { st.tell(h.Op{Kind: h.Release, Holder: "/q/2", Revision: 11}) }},
+		{"a job outlives its lock", jobsNeverOverlap, func(st *story) { st.jobs(7, 8, 7) }},
+		{"a job has a false token", jobsNeverOverlap, func(st *story) { st.jobs(9) }},
 
 		{"a lease expires early", leasesLastTheirTTL, func(st *story) { st.move("renew", 19*s) }},
 		{"a lease gets no slack", leasesLastTheirTTL, func(st *story) { st.move("renew", 18*s) }},
@@ -196,7 +225,11 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a live lease is reported gone", leasesLastTheirTTL, func(st *story) { st.move("gone", 20*s) }},
 		{"a lease leaves a key behind", leasesEndAtOnce, func(st *story) { st.log[8].Events = st.log[8].Events[1:] }},
 		{"an uncommitted expiry is reported", leasesEndAtOnce, func(st *story) { st.log = st.log[:8] }},
+		{"a revocation leaves the keys", leasesEndAtOnce, func(st *story) { st.move("gone", 12*s); st.ops["gone"].Kind, st.ops["gone"].Outcome = h.Revoke, h.OK }},
+		{"a dead lease is reported alive", endedLeasesStayEnded, func(st *story) { st.tell(h.Op{Kind: h.Inspect, Lease: 1}) }},
+		{"a lease id is used again", endedLeasesStayEnded, func(st *story) { st.ops["x"] = new(*st.ops["grant"]) }},
 
+		{"a node goes back unnoted", nodesNeverGoBack, func(st *story) { st.ops["swap"].Node = "n1" }},
 		{"a rolled-back node answers", amnesiacsCatchUpFirst, func(st *story) { st.faults = []h.Fault{{At: 4*s + 1, Stopped: []string{"n1"}}} }},
 	} {
 		t.Run(c.name, func(t *testing.T) {

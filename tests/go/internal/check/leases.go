@@ -28,8 +28,13 @@ func (m *model) firstCalls(kind history.Kind) map[int64]history.Time {
 	return first
 }
 
-// endings collects the signs: a refusal that names the lease, and the deletion of a key that was
-// put with it or that holds a lock which its owner has not released.
+// saysGone reports whether a reply says that its lease no longer exists.
+func saysGone(op history.Op) bool {
+	return op.Outcome == history.NoLease || op.Kind == history.Revoke && op.Outcome == history.OK
+}
+
+// endings collects the signs: a reply that says so, and the deletion of a key that was put with
+// the lease or that holds a lock which its owner has not released.
 func (m *model) endings() map[int64]ending {
 	endings := map[int64]ending{}
 	note := func(lease int64, at history.Time, format string, args ...any) {
@@ -39,7 +44,7 @@ func (m *model) endings() map[int64]ending {
 	}
 	released := m.firstCalls(history.Release)
 	for _, op := range m.Ops {
-		if op.Outcome == history.NoLease {
+		if saysGone(op) {
 			note(op.Lease, op.Return, "%v", op)
 		}
 		if op.Lease == 0 || op.Outcome != history.OK || op.Kind != history.Put && op.Kind != history.Acquire {
@@ -97,11 +102,31 @@ func leasesEndAtOnce(m *model, report reporter) {
 		deleted[op.Lease] = revision
 	}
 	for _, op := range m.Ops {
-		if op.Outcome != history.NoLease {
+		if !saysGone(op) {
 			continue
 		}
 		if witness, found := m.precedes(op.Return, deleted[op.Lease]); found {
 			report("a lease was reported gone before its keys were: %v, then %v", op, witness)
+		}
+	}
+}
+
+// endedLeasesStayEnded checks that no id is granted twice, and that no call finds a lease alive
+// after some client saw it gone.
+func endedLeasesStayEnded(m *model, report reporter) {
+	endings, grants := m.endings(), map[int64]history.Op{}
+	for _, op := range m.Ops {
+		if op.Lease == 0 || op.Outcome != history.OK || op.Kind == history.Release {
+			continue
+		}
+		if op.Kind == history.Grant {
+			if other, taken := grants[op.Lease]; taken {
+				report("one lease id was granted twice: %v and %v", other, op)
+			}
+			grants[op.Lease] = op
+		}
+		if end, ended := endings[op.Lease]; ended && end.at < op.Call {
+			report("a lease was gone at %v (%s), yet alive for %v", end.at, end.sign, op)
 		}
 	}
 }

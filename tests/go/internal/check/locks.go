@@ -1,6 +1,10 @@
 package check
 
-import "tidewater/tests/internal/history"
+import (
+	"slices"
+
+	"tidewater/tests/internal/history"
+)
 
 // tenure returns the revisions at which a key became the oldest in its queue and was deleted.
 func (m *model) tenure(op history.Op) (from, until int64) {
@@ -65,6 +69,38 @@ func fencesHold(m *model, report reporter) {
 		}
 		if op.Outcome == history.OK && op.Failed && op.Revision < until {
 			report("a fenced write failed although its key lived: %v", op)
+		}
+	}
+}
+
+// releasesTakeEffect checks that a holder's key is gone at the revision of its release's reply.
+func releasesTakeEffect(m *model, report reporter) {
+	for _, op := range m.Ops {
+		if op.Kind != history.Release || op.Outcome != history.OK {
+			continue
+		}
+		if kv, exists := m.get(op.Holder, op.Revision); exists {
+			report("after %v there is still %+v", op, kv)
+		}
+	}
+}
+
+// jobsNeverOverlap checks that no job runs on after its successor has begun, and that each job's
+// token is a revision that created a key in its queue.
+func jobsNeverOverlap(m *model, report reporter) {
+	newest := map[string]history.Op{}
+	for _, op := range m.Ops {
+		if op.Kind != history.Work || op.Token == newest[op.Queue].Token {
+			continue
+		}
+		if op.Token < newest[op.Queue].Token {
+			report("a job ran on after its successor had begun: %v, then %v", newest[op.Queue], op)
+			continue
+		}
+		newest[op.Queue] = op
+		queue := m.list(history.Prefixed(op.Queue), op.Token)
+		if !slices.ContainsFunc(queue, func(kv history.KeyValue) bool { return kv.Create == op.Token }) {
+			report("a job's token created no key in its queue: %v", op)
 		}
 	}
 }

@@ -62,6 +62,12 @@ const (
 	// Fenced puts Value if the key Holder still has the creation revision Token.
 	Fenced  Kind = "fenced"
 	Release Kind = "release"
+	// Work is no call: a job showed that it was running under the lock Queue with the Token. The
+	// jobs of one lock write to one pipe, so these are recorded in their true order.
+	Work Kind = "work"
+
+	// Status asks a node for its View.
+	Status Kind = "status"
 )
 
 // Outcome says what the client knows of a call's effect.
@@ -106,6 +112,12 @@ type Op struct {
 	KVs    []KeyValue `json:",omitempty"`
 	Count  int64      `json:",omitempty"`
 	More   bool       `json:",omitempty"`
+	View   *View      `json:",omitempty"`
+}
+
+// View is what a node says of its cluster. Leader is zero if it knows of none.
+type View struct {
+	Cluster, Term, Leader uint64
 }
 
 // Shape says which part of a range a read returns. The zero value asks for all of it.

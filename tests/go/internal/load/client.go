@@ -305,6 +305,17 @@ func (c *Client) Inspect(ctx context.Context, lease int64) history.Op {
 	})
 }
 
+// Status asks the client's one node what it knows of the cluster.
+func (c *Client) Status(ctx context.Context) history.Op {
+	return c.call(ctx, history.Op{Kind: history.Status}, func(ctx context.Context, op *history.Op) error {
+		reply, err := pb.NewMaintenanceClient(c.Etcd.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
+		if err == nil {
+			op.View = &history.View{Cluster: reply.Header.ClusterId, Term: reply.RaftTerm, Leader: reply.Leader}
+		}
+		return err
+	})
+}
+
 // Hint returns how long the latest refusal that had a hint said to wait, or zero.
 func (c *Client) Hint() time.Duration { return time.Duration(c.hint.Load()) }
 

@@ -7,6 +7,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type Load struct {
 	endpoints []string
 	// following holds the watches that must be current when the run ends.
 	following map[*Follower]struct{}
+	// failure is the first thing that a workload saw go wrong and that no record can show.
+	failure error
 }
 
 // pair holds the clients of one node: the tests' repeats calls, the workloads' does not.
@@ -180,7 +183,13 @@ func (l *Load) Finish(ctx context.Context) (*history.Record, error) {
 	l.workers.Wait()
 	err := l.observeEnd(ctx)
 	l.Close()
-	return l.Recorder.Finish(l.Log.Watch()), err
+	return l.Recorder.Finish(l.Log.Watch()), errors.Join(err, l.failure)
+}
+
+func (l *Load) fail(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failure = cmp.Or(l.failure, err)
 }
 
 func (l *Load) observeEnd(ctx context.Context) error {

@@ -55,7 +55,19 @@ func (l *Load) Mix(pause time.Duration, instances int) {
 	l.Registers(pause)
 	l.Leases()
 	l.Watches()
+	l.Statuses()
 	l.Fleet(Fleet{Instances: instances, TTL: 4 * time.Second, Wave: 15 * time.Second})
+}
+
+// Statuses keeps asking every node who leads.
+func (l *Load) Statuses() {
+	for position := range l.Endpoints() {
+		l.Go(func(ctx context.Context) {
+			for dawdle(ctx, 5*retryPause) {
+				l.slot(position).Status(ctx)
+			}
+		})
+	}
 }
 
 // Ballast stores data that never changes. Beside it the other workloads change little, as in a
