@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 
 var (
 	server    = flag.String("server", os.Getenv(cluster.BinaryEnv), "the tidewater or etcd `binary` to start")
+	older     = flag.String("upgrade-from", "", "start on this older `binary`, and upgrade to -server under faults before -duration begins")
 	flags     = flag.String("server-flags", "--snapshot-count=500", "`flags` for every node, split at spaces")
 	voters    = flag.Int("voters", 5, "number of voters, at least 3")
 	replicas  = flag.Int("replicas", 0, "number of non-voting replicas")
@@ -103,14 +105,20 @@ func disturbOwnCluster(dir string) (*history.Record, error) {
 		}
 	}
 	t, err := trial.Start(trial.Config{
-		Command: cluster.Command(*server), Dir: dir, Flags: strings.Fields(*flags),
+		Command: cluster.Command(cmp.Or(*older, *server)), Dir: dir, Flags: strings.Fields(*flags),
 		Voters: *voters, Replicas: *replicas, TLS: *useTLS, BallastMiB: *ballast, Seed: *seed, Logf: log.Printf,
 	})
 	if err != nil {
 		return nil, err
 	}
 	startWorkloads(t.Load, dir)
-	rounds := nemesis.Run(t, chosen, *duration)
+	var rounds error
+	if *older != "" {
+		rounds = nemesis.Upgrade(t, chosen, *server)
+	}
+	if rounds == nil {
+		rounds = nemesis.Run(t, chosen, *duration)
+	}
 	if rounds != nil {
 		log.Print("a round failed; checking the record so far")
 	}

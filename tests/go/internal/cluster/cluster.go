@@ -275,6 +275,9 @@ func (n *Node) Follow(upstreams []*Node) {
 	n.SetFlag("--replica-of", strings.Join(urls, ","))
 }
 
+// Install changes the server's binary for the nodes that are laid out from now on.
+func (c *Cluster) Install(binary string) { c.config.Command = Command(binary) }
+
 // Nodes returns every node ever laid out, in order of Index.
 func (c *Cluster) Nodes() []*Node {
 	c.mu.Lock()

@@ -1,0 +1,43 @@
+package nemesis
+
+import (
+	"slices"
+
+	"tidewater/tests/internal/trial"
+)
+
+// notInMidUpgrade names the faults that change members or lose a disk. The operator is told to
+// avoid the first, and the second waits for the upgrade to end.
+var notInMidUpgrade = []string{
+	"wipe", "copy-back", "damage", "mixed", "crash-loop", "empty-disk-votes", "replace-member", "forget-membership", "risky-change",
+}
+
+// Upgrade moves the members to another binary one by one, in any order, with two rounds of faults
+// before each. Half of them are stopped gently, and the others lose power.
+func Upgrade(t *trial.Trial, faults []Fault, binary string) error {
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return slices.Contains(notInMidUpgrade, f.Name) })
+	members := t.Members()
+	for _, i := range t.Random.Perm(len(members)) {
+		for _, j := range t.Random.Perm(len(faults))[:min(2, len(faults))] {
+			if err := faults[j].Round(t); err != nil {
+				return err
+			}
+		}
+		node := members[i]
+		t.Note("upgrade %v", node)
+		node.Install(binary)
+		stop := func() error {
+			if coin(t) {
+				return slowThenCut(t, node)
+			}
+			ctx, cancel := trial.Deadline()
+			defer cancel()
+			return node.Stop(ctx)
+		}
+		if err := steps(stop, t.Mend); err != nil {
+			return err
+		}
+	}
+	t.Install(binary)
+	return nil
+}
