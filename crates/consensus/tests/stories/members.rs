@@ -144,9 +144,7 @@ fn a_member_removed_while_away_finds_out_and_disturbs_nobody() {
     });
     assert_eq!(cluster.status(2).term.0, 1);
     cluster.start(3);
-    cluster.within(2 * SECOND, |cluster| {
-        cluster.status(3).role == Role::Removed
-    });
+    cluster.within(SECOND, |cluster| cluster.status(3).role == Role::Removed);
 }
 
 #[test]

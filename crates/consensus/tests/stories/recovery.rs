@@ -57,7 +57,7 @@ fn an_old_or_empty_disk_does_not_elect_a_node_that_missed_a_write() {
         assert!(wiped || cluster.saw(3, Event::VoteWithheld));
         assert!(!cluster.status(3).serving);
         cluster.cut.clear();
-        cluster.within(5 * SECOND, Cluster::all_serve);
+        cluster.within(3 * SECOND, Cluster::all_serve);
         assert_eq!(cluster.payloads(3), ["a"]);
     }
 }
