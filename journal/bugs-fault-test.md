@@ -267,3 +267,71 @@ The other tests did not run at full size. Random faults with TLS, the planted bu
 - A late report counts again if it comes 0.3 to 2.3 s after a steady sender's last one, even if it is the older of the two. A slow replica that has moved can then be counted at two sources for up to 1.3 s, which can only delay expiry.
 
 The commit adds one unit test, which covers neither case, and loosens none.
+
+## The check at `e7fc3f0`
+
+By a tester who wrote none of the code. The runs were on separate, otherwise idle machines, two or three clusters to eight cores. They began on earlier commits, to find faults sooner. The last binary was a release build that also had `d1ac4a8`, which adds a crate.
+
+### What is promised, and how a record shows it broken
+
+| Promise | Broken if | Checker |
+|---|---|---|
+| P1 | An acknowledged write is not in the log, or a node ends with other content | Existed |
+| P2 | The log has a gap or a repeat; two writes share a revision | Existed |
+| One founding, one leader | Two nodes name different clusters, or different leaders for one term | **New** |
+| P3 | A change has no call, or a refused one; a read differs from the log | Existed |
+| P4 | A key's calls have no order; a call acts before a revision that was already seen | Existed |
+| P5 | A watch differs from its slice of the log, goes quiet, or is falsely compacted | Existed |
+| P6 | A winner was never the oldest; a fenced write passes outside its tenure | Existed |
+| A release releases | The key exists at the reply's revision | **New** |
+| P7 | A lease is seen gone early, or its keys go apart | Existed |
+| An ended lease stays ended | It is found alive later, a revocation leaves its keys, or its id is granted again | **New** |
+| P8 | A connected majority does not commit; a storm costs a session or an election | Existed |
+| P9 | A restarted node answers below what was committed | Existed, but was blind to faults from outside. **New:** no node goes below its own answers |
+| A backup holds every earlier write | Its revision is stale, its count of keys is wrong, or it does not verify | **New** under faults |
+| `put`'s exit codes; `watch` resumes from its position file | As P1, P3 and P5 | **New** |
+| `lock` stops its job before the lock passes on | A lower token follows a higher one in the jobs' shared pipe | **New** |
+| A withdrawn permission holds | A call passes, or a later value is shown | **New** test |
+| A rolling upgrade loses nothing | Any of the above | Existed for one order. **New:** random orders, under faults |
+
+### What ran
+
+| Commit | What | Calls | Result |
+|---|---|---|---|
+| `65e57a9` | 10 runs of random faults, 4 minutes each, seeds 91001 to 91010 | 2,743,136 | Passed, without the new checkers |
+| | 8 real power cuts of all five voters, disks at 8 MiB/s | 205,915 | Passed |
+| | `tests/go/faults` but for the catalogue's test | | 67 passed; failure 5 |
+| `a776c78` | 18 runs, 8 of them upgrades, seeds 92001 to 92028 | 3,230,692 | 7 passed; failures 1 to 4 |
+| | 9 real power cuts of all five, with an upgrade and two wipes between them, disks at 4 MiB/s | 108,392 | Passed. A start then takes 10 s |
+| `7d90ddb` | 11 runs, with 3, 4, 5 and 7 voters, seeds 93001 to 93011 | 1,778,407 | 9 passed; failures 1 and 3 |
+| `e7fc3f0` | 8 runs of 150 s: replicas, TLS, the commands, changes of members, and wiped, copied and damaged folders, seeds 95001 to 95010 | 1,625,229 | Passed |
+| | 7 upgrades from `76b6cf1` under faults, with the two seeds that had deadlocked | 542,268 | Passed |
+| | 7 real power cuts of all five, disks at 8 MiB/s and 400 operations a second | 153,573 | Passed |
+| | 24 tests of identity, restores, the upgrade, the commands and permissions | | Passed |
+| | One blip of 40,000, on a busy machine | | Failure 6 |
+
+### Failures
+
+1. **A mixed cluster waited for ever after a blackout** (seeds 92025 and 93002). The survey's `Standing` had lost its variant for zero, so prost took `Unchecked` for the default and left it off the wire. The release read that as `Lost`, and the reverse would have let a wiped node of the release count as a witness. Fixed. The second record also lacks its last writes, all from the moment of the cut: its log could not be read further, since no node served again.
+2. **`lock` killed a stopped bystander with SIGHUP** (six runs, whose paused nodes died). Its supervisor left the caller's process group but not its session, so each job's end orphaned that group anew. The release did not. Fixed.
+3. **Status named two leaders in one term** (five runs). For a second after a leader was removed, the others gave its incarnation in place of its member id. There was one leader. Fixed.
+4. **An older replica that was down for 3.4 s was shut out** (seed 92027), since the last voter had just been upgraded. That is by design, so the test was wrong to expect it back, and now upgrades a voter last. The manual now says to take replicas first.
+5. **The wiped first node of a grown cluster founded a second one, and served.** `WipedFirstNodeFoundsNoSecondCluster/slow_calls` failed once, beside three other tests on eight cores. The node founded 0.53 s after it started, and a member's dial was cut off at that moment. Why no dial came sooner is unknown. It did not recur in 24 runs of `7d90ddb` or 24 of the release. **Open:** with its first flags, such a node has only half a second of listening to go by.
+6. **The blip lost 3 of 80,003 live sessions** (seed 2051659322), passed its other 14 checks, and missed every target. Builds held the load average at 30 to 84 on 32 cores, and the drill's own timers were 967 ms late at p99. That probably explains it, but no quiet run has shown so. **Open.**
+
+With debug assertions, `h2` 0.4.21 sometimes panics when a connection is dropped (`!self.has_streams()`). The task ends and the node goes on. A release build has no such assertion.
+
+### Tests that were changed
+
+Every change to an existing test since `76b6cf1` was read. These were less strict; the rest follow a behaviour that was changed on purpose.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_member_removed_while_away_finds_out_and_disturbs_nobody` | 1 s to 2 s | The old limit passes, and is back |
+| `an_old_or_empty_disk_does_not_elect_a_node_that_missed_a_write` | 3 s to 5 s | Likewise |
+| `a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed` | 3 s to 6 s | The old limit fails: this case is slower |
+| `a_change_that_leaves_the_voters_alone_does_not_keep_a_second_voter_out` | Removed; two tests of a wiped first node use three voters for two | One of two voters can no longer rejoin from an empty disk. The guarantees say so |
+
+### Not checked
+
+Authentication, real certificates and the JSON gateway under the recorded load; a backup's values; restores and imports under load; `elect`, `register` and `discover`, which the test of beliefs covers; a disk lost in mid-upgrade; two-voter clusters; P8 at full size. The planted bugs were not run, so nothing here shows that the real power cuts would have caught a missing sync.
