@@ -237,6 +237,18 @@ pub struct Raft {
     /// In a request for a pre-vote, and in an append that probes.
     #[prost(message, optional, tag = "12")]
     pub reigns: Option<Reigns>,
+    /// In an append or a heartbeat. Absent in format 1.
+    #[prost(message, optional, tag = "13")]
+    pub grant: Option<Grant>,
+}
+
+/// See [`tidewater_flow::credit::Grant`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Grant {
+    #[prost(uint32, tag = "1")]
+    pub nodes: u32,
+    #[prost(uint64, optional, tag = "2")]
+    pub rate: Option<u64>,
 }
 
 /// Batches on their way to the leader, from the sender and from the replicas behind it.
@@ -302,6 +314,9 @@ pub struct Load {
     /// The sender's run, whose clock starts at zero. Absent in format 1.
     #[prost(fixed64, tag = "8")]
     pub boot: u64,
+    /// How fast the cluster may write, while the sender's sealing is behind. Absent in format 1.
+    #[prost(uint64, optional, tag = "9")]
+    pub sealing_rate: Option<u64>,
 }
 
 /// What a node, and the replicas behind it, need of the lease clock.
@@ -402,6 +417,9 @@ pub struct Feed {
     /// In answer to an enquiry: the index that the source's log starts after.
     #[prost(uint64, tag = "8")]
     pub base: u64,
+    /// The leader's, passed on. Absent in format 1.
+    #[prost(message, optional, tag = "9")]
+    pub grant: Option<Grant>,
 }
 
 impl From<Origin> for crate::Origin {

@@ -52,7 +52,7 @@ impl Slack {
         }
     }
 
-    /// Call it once the round's answers have had their turn to be written.
+    /// Call it before the round's answers are handed out, and again once they have had their turn.
     pub fn end_round(&mut self, round: AckDeadline, now: Duration) {
         let took = now.saturating_sub(round.proposed);
         if took >= self.slowest(now) {

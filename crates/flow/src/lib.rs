@@ -23,13 +23,16 @@
 //! greetings         at once    at once                 late, so that other nodes get the client
 //! ```
 
+pub mod credit;
 pub mod delay;
 pub mod deliveries;
+pub mod fair_queue;
 pub mod freshness;
 pub mod handshakes;
 mod line;
 pub mod memory;
 mod scheduler;
+pub mod sealing;
 pub mod starts;
 mod timetable;
 mod tuning;

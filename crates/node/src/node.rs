@@ -9,6 +9,7 @@ use std::{
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::MemberChange;
+use tidewater_flow::credit::Grant;
 use tidewater_state::{Auth, Proposal, Record, State};
 use tidewater_storage::History;
 use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
@@ -150,8 +151,8 @@ impl Node {
     }
 
     /// Queues a proposal at once, and resolves when it has been applied here. Proposals are
-    /// applied in the order of the calls, except that one with only renewals may overtake, and so
-    /// may a small one while large ones wait for room.
+    /// applied in the order of the calls. A caller that could flood the log keeps within
+    /// [`grant`](Self::grant).
     ///
     /// It waits out an election. [`errors::TIMED_OUT`] means that the outcome is unknown, and any
     /// other error that nothing was applied. The node fills in the proposal's quota.
@@ -171,6 +172,11 @@ impl Node {
         overdue: oneshot::Sender<()>,
     ) -> impl Future<Output = Result<Applied, Status>> + use<> {
         self.shared.submit(proposal, Some(overdue))
+    }
+
+    /// The write credit that the leader allows.
+    pub fn grant(&self) -> Grant {
+        *self.shared.grant.lock()
     }
 
     /// Where history would start under half of the retention. It asks the disk how full it is.

@@ -8,9 +8,8 @@ use tokio::sync::watch;
 
 use crate::{
     auth::Passwords,
-    call::Scans,
     config::Config,
-    front::{admission::Seats, load::Load, workers::Workers},
+    front::{admission::Seats, load::Load, workers::Workers, write_queue::SharedCredit},
     metrics::Metrics,
     summary::Summary,
     tls::{self, Verifier},
@@ -30,7 +29,7 @@ pub(crate) struct Server {
     pub seats: Seats,
     pub load: Load,
     pub workers: Workers,
-    pub scans: Scans,
+    pub credit: Arc<SharedCredit>,
     pub last_summary: Mutex<Summary>,
     /// A stopping node waits a little for whoever still holds a receiver.
     pub stopping: watch::Sender<bool>,
@@ -49,7 +48,7 @@ impl Server {
             seats: Seats::within_descriptor_limit(),
             load: Load::new(shards),
             workers: Workers::start(shards)?,
-            scans: Scans::default(),
+            credit: Arc::new(SharedCredit::new()),
             last_summary: Mutex::default(),
             stopping: watch::Sender::new(false),
         })

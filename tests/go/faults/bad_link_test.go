@@ -75,5 +75,7 @@ func TestLeaderStaysWhenEveryLinkIsSlow(t *testing.T) {
 	term := s.Term()
 	s.Delay(150*time.Millisecond, s.Voters...)
 	time.Sleep(sized(6*time.Second, time.Minute))
+	s.Heal() // Over such links, asking for the term takes too long.
+	s.must(s.AwaitCommit(s.Voters...))
 	require.Equal(t, term, s.Term(), "slow links caused an election")
 }

@@ -82,6 +82,34 @@ func TestGrantThatWaitedForItsClientHasItsTTL(t *testing.T) {
 	r.requireRenewedSince(client, lease, since)
 }
 
+// A reader that stalls makes its own acknowledgements stale, and must cost nobody else anything.
+func TestSlowReaderDoesNotLengthenItsNeighboursLeases(t *testing.T) {
+	const renewals, ttl = 12_000, 2
+	r := newRig(t, cluster.Config{Size: 1})
+	node := r.first
+	r.must(node.Confine()) // So that both clients share a shard.
+	r.must(node.Restart())
+	r.must(node.WaitReady(r.ctx))
+	client := r.client(node)
+	request := &pb.LeaseKeepAliveRequest{ID: r.grant(client)}
+	stream, err := pb.NewLeaseClient(r.connect(node, smallWindow)).LeaseKeepAlive(r.ctx)
+	r.must(err)
+	for range renewals {
+		r.must(stream.Send(request))
+	}
+	time.Sleep(3 * time.Second)
+	for range renewals {
+		_, err = stream.Recv()
+		r.must(err)
+	}
+
+	grant, err := client.Grant(r.ctx, ttl)
+	r.must(err)
+	granted := time.Now()
+	r.await("the abandoned lease to end", func() bool { return r.secondsLeft(client, int64(grant.ID)) < 0 })
+	require.Less(t, time.Since(granted), (ttl+3)*time.Second)
+}
+
 func TestRenewalThatWaitedOutASuspendHasItsTTL(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 3})
 	library := filepath.Join(t.TempDir(), "suspend.so")

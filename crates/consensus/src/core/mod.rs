@@ -7,6 +7,7 @@
 mod delivery;
 mod durability;
 mod election;
+mod grants;
 mod leader;
 mod links;
 mod members;
@@ -29,6 +30,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use self::delivery::Delivery;
 use self::durability::Durability;
 use self::election::Election;
+use self::grants::Grants;
 use self::leader::Leading;
 use self::links::Links;
 use self::members::Members;
@@ -73,6 +75,7 @@ pub struct Core {
     reads: Reads,
     loads: Loads,
     links: Links,
+    grants: Grants,
     source: Option<Source>,
     feeds: BTreeMap<NodeId, Feed>,
     status: Status,
@@ -138,6 +141,7 @@ impl Core {
                 config.election_timeout,
             ),
             links: Links::default(),
+            grants: Grants::default(),
             source: config.replica.then(Source::default),
             feeds: BTreeMap::new(),
             status: Status::default(),
@@ -226,6 +230,7 @@ impl Core {
                     follower.format = format;
                     follower.recovering = load.recovering;
                     follower.not_serving = load.not_serving;
+                    follower.sealing_rate = load.sealing_rate;
                 } else if !self.feeds.contains_key(&from) {
                     // It was held up from when its sender reported here, and would count it twice.
                     return;

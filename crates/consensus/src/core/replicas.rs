@@ -50,6 +50,7 @@ impl Core {
             return;
         };
         link.hear(&feed, now);
+        self.grants.latest = feed.grant;
         link.unacknowledged_bytes += feed
             .entries
             .iter()
@@ -171,6 +172,7 @@ impl Core {
             leader: self.raft.leader_id,
             unready: !self.status.serving,
             via: self.via(),
+            grant: self.grants.latest,
             ..proto::Feed::default()
         }
     }

@@ -37,7 +37,7 @@ impl Core {
         if message.term == 0 || !self.may_take_part() {
             return;
         }
-        let members = message.members;
+        let (members, grant) = (message.members, message.grant);
         let is_excluded =
             (message.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
         let previous = Mark {
@@ -75,6 +75,7 @@ impl Core {
                 }
                 if message.term >= self.raft.term {
                     self.hear_leader();
+                    self.grants.latest = grant;
                 }
                 if is_contradicted {
                     self.raft.become_follower(message.term, from.0);
@@ -182,6 +183,7 @@ impl Core {
                 members: self.members.current.version,
                 nonce: self.reigns.nonce(Term(message.log_term)),
                 reigns: shows_reigns.then(|| (&self.reigns).into()),
+                grant: self.grants.latest.filter(|_| self.leading.is_some()),
             });
             if promises_nothing {
                 self.send(to, body);

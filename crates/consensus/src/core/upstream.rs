@@ -156,6 +156,7 @@ impl Core {
         let load = Load {
             recovering,
             not_serving: !self.is_current(),
+            sealing_rate: self.grants.sealing.asked_rate(),
             ..self.loads.sum(self.now)
         };
         if is_owed || load != self.upstream.reported {

@@ -167,6 +167,15 @@ impl Loads {
         sum
     }
 
+    /// How many nodes answer clients, or lately did: this one and all that are behind it.
+    pub fn nodes(&self) -> u32 {
+        let below = self.below.values().map(|report| &report.load.census);
+        let nodes: u64 = below
+            .map(|census| census.with_clients() + u64::from(census.idle))
+            .sum();
+        (nodes + 1).try_into().unwrap_or(u32::MAX)
+    }
+
     /// On the leader: what to do about it all.
     pub fn hold(&mut self, now: Duration) -> Hold {
         let sum = self.sum(now);
@@ -228,10 +237,14 @@ impl Census {
         last.map_or(Stretch::AT_EASE, |(&stretch, _)| Stretch(stretch))
     }
 
+    fn with_clients(&self) -> u64 {
+        let counts = self.stretches.values().chain([&self.abstaining]);
+        counts.map(|&nodes| u64::from(nodes)).sum()
+    }
+
     /// The stretch that more than half need at least.
     fn what_most_need(&self) -> Stretch {
-        let counts = self.stretches.values().chain([&self.abstaining]);
-        let with_clients: u64 = counts.map(|&nodes| u64::from(nodes)).sum();
+        let with_clients = self.with_clients();
         let all = with_clients + u64::from(self.idle);
         let counted = with_clients.max(all.min(LEAST_COUNTED.into()));
         let mut slower = 0;

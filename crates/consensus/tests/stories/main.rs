@@ -4,6 +4,7 @@ mod batches;
 mod cluster;
 mod divergence;
 mod elections;
+mod grants;
 mod incarnations;
 mod lease_clock;
 mod links;

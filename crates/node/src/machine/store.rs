@@ -6,7 +6,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use arc_swap::ArcSwap;
@@ -82,8 +81,6 @@ pub struct Tuning {
     pub log_bytes: u64,
     /// With less free space than this, writes that add data are refused.
     pub reserve_bytes: u64,
-    /// How long a write may wait for room in the window before it is refused.
-    pub backlog_timeout: Duration,
     pub load_threads: usize,
     pub log: LogOptions,
     pub history: HistoryOptions,
@@ -96,7 +93,6 @@ impl Default for Tuning {
             checkpoint_writes: None,
             log_bytes: 64 << 20,
             reserve_bytes: 32 << 20,
-            backlog_timeout: Duration::from_secs(4),
             load_threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(8)),
             log: LogOptions::default(),

@@ -132,7 +132,6 @@ impl Announcer<'_> {
         let writes: Vec<_> = outcomes
             .filter_map(|(seq, result)| Some((waiters.take_applied(seq)?, result)))
             .collect();
-        let has_backlog = waiters.has_backlog();
         drop(waiters);
         writes
             .into_iter()
@@ -152,7 +151,7 @@ impl Announcer<'_> {
             };
             std::mem::replace(&mut *progress, after)
         };
-        if before.awaited || has_backlog || before.needs_ticks != needs_ticks {
+        if before.awaited || before.needs_ticks != needs_ticks {
             shared.send(Input::Wake);
         }
     }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tidewater_consensus::{
     self as consensus, Core, Fate, Membership, Message, Output, TransferError,
 };
+use tidewater_flow::sealing::Unsealed;
 use tidewater_wire::{LogIndex, NodeId, errors};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -16,7 +17,6 @@ use super::{
     Input, Shared, apply,
     full_disks::{FullDisks, Notice},
     log,
-    pace::{Pace, Price},
     waiters::reply,
 };
 use crate::{
@@ -46,7 +46,7 @@ pub struct Driver {
     mesh: Mesh,
     queues: Queues,
     trimmer: Trimmer,
-    pace: Pace,
+    voters: Vec<NodeId>,
     full_disks: FullDisks,
     outputs: Vec<Output>,
     status: consensus::Status,
@@ -64,7 +64,7 @@ impl Driver {
             mesh,
             queues,
             trimmer: Trimmer::default(),
-            pace: Pace::default(),
+            voters: Vec::new(),
             full_disks: FullDisks::default(),
             outputs: Vec::new(),
             status: consensus::Status::default(),
@@ -80,10 +80,7 @@ impl Driver {
         while !self.shared.is_stopping() {
             let now = self.shared.now();
             self.round(now)?;
-            let mut deadline = self.core.next_deadline().min(self.next_sweep);
-            if self.pace.next_write() > now {
-                deadline = deadline.min(self.pace.next_write());
-            }
+            let deadline = self.core.next_deadline().min(self.next_sweep);
             let deadline = (self.shared.started + deadline).into();
             // Waking early does no harm, and most deadlines are put off before they come.
             if timer.is_elapsed() || deadline < timer.deadline() {
@@ -132,13 +129,6 @@ impl Driver {
         if let Some(notice) = Notice::decode(&bytes) {
             return self.full_disks.handle_notice(now, peer, notice);
         }
-        if let Some(price) = Price::decode(&bytes) {
-            // A learner or a replica that falls behind holds up nobody else.
-            if self.pace.voters.contains(&peer) {
-                self.pace.handle_plea(now, price);
-            }
-            return;
-        }
         match Message::decode(bytes) {
             Ok(message) => self.core.handle_message(peer, message, now),
             Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
@@ -155,7 +145,7 @@ impl Driver {
                 });
             }
         }
-        let forbidden = disks.forbid_puts(now, store.id, &self.pace.voters);
+        let forbidden = disks.forbid_puts(now, store.id, &self.voters);
         self.shared
             .room
             .is_lacking_elsewhere
@@ -165,14 +155,15 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         let (core, waiters) = (&mut self.core, &self.shared.waiters);
         match input {
-            Input::Write(write) => waiters
-                .lock()
-                .add_write(write, |payload| core.propose(payload).ok()),
+            Input::Write(write) => {
+                let seq = core.propose(write.payload).ok();
+                waiters.lock().track(seq, write.answer, write.late);
+            }
             Input::Read(reads, answer) => waiters.lock().add_read(core.read_for(reads), answer),
             Input::Change(change, answer) => {
                 waiters
                     .lock()
-                    .track(core.propose_change(change).ok(), 0, answer)
+                    .track(core.propose_change(change).ok(), answer, None)
             }
             Input::Transfer(to, answer) => {
                 let result = core.transfer_leadership(to).map_err(|error| match error {
@@ -211,18 +202,14 @@ impl Driver {
         }
         self.share_room(now);
         let history = &self.shared.store.history;
-        if let Some(price) = self.pace.observe(now, || history.backlog()) {
-            for &voter in &self.pace.voters {
-                self.mesh
-                    .send(voter, Lane::Control, |out| price.encode(out));
+        self.core.observe_sealing(|| {
+            let backlog = history.backlog();
+            Unsealed {
+                bytes: backlog.unsealed,
+                is_due: backlog.is_due(),
+                room: backlog.is_behind().then(|| backlog.room()),
             }
-        }
-        self.shared
-            .waiters
-            .lock()
-            .admit(&mut self.pace, now, |payload| {
-                self.core.propose(payload).ok()
-            });
+        });
 
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
@@ -233,13 +220,13 @@ impl Driver {
         self.shared
             .committed
             .store(self.core.committed().0, Relaxed);
+        *self.shared.grant.lock() = self.core.grant();
         let apply_lag = self.core.apply_lag().as_micros() as u64;
         self.shared.apply_lag_micros.store(apply_lag, Relaxed);
 
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            let timeout = self.shared.store.tuning.backlog_timeout;
-            self.shared.waiters.lock().expire(Instant::now(), timeout);
+            self.shared.waiters.lock().expire(Instant::now());
             if let Some(through) = self.trimmer.step(&self.shared.store, &mut self.core, now) {
                 hand_over(&self.queues.log, log::Job::Trim(through));
             }
@@ -312,7 +299,7 @@ impl Driver {
             .members
             .iter()
             .filter(|(_, member)| !member.learner);
-        self.pace.voters = voters.map(|(id, _)| *id).collect();
+        self.voters = voters.map(|(id, _)| *id).collect();
         self.mesh.set_members(membership);
     }
 

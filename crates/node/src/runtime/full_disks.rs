@@ -17,8 +17,9 @@ use std::{
 
 use tidewater_wire::NodeId;
 
-use super::pace::Price;
-
+/// Consensus's messages start with their format instead. Format 1 reads this as a request to slow
+/// down by nothing.
+const NOTICE_PREFIX: [u8; 9] = [0xff, 0, 0, 0, 0, 0, 0, 0, 0];
 const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 /// Several heartbeats, since the consensus thread may sleep that long.
 const NOTICE_LASTS: Duration = Duration::from_secs(1);
@@ -39,16 +40,14 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// To a node that knows only pleas, it is one that asks for nothing.
     pub fn encode(self, out: &mut impl bytes::BufMut) {
-        Price::default().encode(out);
+        out.put_slice(&NOTICE_PREFIX);
         out.put_u8(self.is_outgrown.into());
     }
 
     /// `None` if the message is of another kind.
     pub fn decode(message: &[u8]) -> Option<Self> {
-        Price::decode(message)?;
-        let is_outgrown = *message.get(Price::ENCODED_BYTES)? != 0;
+        let is_outgrown = *message.strip_prefix(&NOTICE_PREFIX)?.first()? != 0;
         Some(Self { is_outgrown })
     }
 }

@@ -14,11 +14,10 @@
 //!
 //! | Queue | Bound | When full |
 //! |---|---|---|
-//! | writes not yet proposed | 64 MiB, and 4 s | refused |
-//! | writes proposed and not applied | 2 MiB | the next ones wait; renewals and small ones pass |
+//! | writes proposed and not applied | the front end's write credit; and 32 MiB, counted by consensus | they wait in the front end, but for renewals; refused |
 //! | reads | one for each caller, and 7 s | timed out |
 //! | entries to sync, entries to apply | 32 MiB each, counted by consensus | it holds them back |
-//! | history not yet on disk | set by storage | writes are paced; then apply waits |
+//! | history not yet on disk | set by storage | credit is cut; then apply waits |
 //! | messages from peers, and to each | 256, and 64 MiB | sockets are not read; dropped |
 
 mod apply;
@@ -30,7 +29,6 @@ mod fetching;
 mod full_disks;
 mod log;
 mod mend;
-mod pace;
 mod runway;
 mod start;
 mod waiters;
@@ -46,17 +44,15 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, WriteId};
+use tidewater_flow::credit::Grant;
 use tidewater_state::{Proposal, may_grow};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 pub use waiters::Answer;
 use waiters::{Waiters, Write, reply};
 
 use crate::{Applied, Fatal, Health, NodeConfig, machine::Store, metrics::Metrics, peer::Caller};
-
-/// The weight of all the writes that a node holds before proposing them.
-const MAX_QUEUED_WEIGHT: usize = 64 << 20;
 
 /// What the consensus thread is told.
 pub enum Input {
@@ -84,6 +80,7 @@ pub struct Shared {
     pub term: AtomicU64,
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
+    pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].
     pub quota_bytes: AtomicU64,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
@@ -91,7 +88,6 @@ pub struct Shared {
     peers: Caller,
     room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,
-    room_for_writes: Arc<Semaphore>,
     waiters: Mutex<Waiters>,
     progress: Mutex<apply::Progress>,
     /// The snapshot that consensus last asked for.
@@ -171,24 +167,12 @@ impl Shared {
     }
 
     fn queue(&self, proposal: &Proposal, answer: Answer<Applied>, late: Option<Answer<Applied>>) {
-        let (payload, commands) = (proposal.encode(), proposal.commands.len());
-        let weight = if commands == 0 {
-            0
-        } else {
-            Write::weight(&payload, commands)
-        };
-        let weight = weight.min(MAX_QUEUED_WEIGHT) as u32;
-        match self.room_for_writes.clone().try_acquire_many_owned(weight) {
-            Ok(_room) => self.send(Input::Write(Write {
-                payload,
-                commands,
-                arrived: Instant::now(),
-                answer,
-                late,
-                _room,
-            })),
-            Err(_) => reply(answer, Err(errors::REFUSED)),
-        }
+        let payload = proposal.encode();
+        self.send(Input::Write(Write {
+            payload,
+            answer,
+            late,
+        }));
     }
 
     pub fn pending_writes(&self) -> usize {
@@ -226,7 +210,6 @@ impl Shared {
     pub fn stop(&self) {
         *self.stopping.lock() = true;
         self.stop_signal.notify_all();
-        self.room_for_writes.close();
         self.set_health(Health::default());
         self.send(Input::Wake);
     }

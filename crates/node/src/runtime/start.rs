@@ -13,7 +13,7 @@ use tidewater_storage::LogKeeper;
 use tokio::sync::{Semaphore, watch};
 
 use super::{
-    MAX_QUEUED_WEIGHT, Shared, apply, background,
+    Shared, apply, background,
     consensus::{Driver, Queues},
     discovery::{discover, listen, parse_urls},
     fetching, log, mend,
@@ -121,11 +121,11 @@ pub fn start(
         term: recovered.state.term.0.into(),
         committed: store.applied().0.into(),
         apply_lag_micros: 0.into(),
+        grant: Mutex::default(),
         front_end: Mutex::default(),
         peers: caller.clone(),
         room: Default::default(),
         inputs,
-        room_for_writes: Arc::new(Semaphore::new(MAX_QUEUED_WEIGHT)),
         waiters: Mutex::new(waiters),
         progress: Mutex::new(apply::Progress {
             applied: store.applied(),

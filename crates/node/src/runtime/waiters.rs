@@ -13,45 +13,24 @@ use tidewater_consensus::{Seq, Ticket};
 use tidewater_wire::{LogIndex, Status, errors};
 use tokio::sync::oneshot;
 
-use super::pace::Pace;
 use crate::Applied;
 
 /// How long a read waits for a leader and for apply. It is etcd's figure.
 const READ_TIMEOUT: Duration = Duration::from_secs(7);
 /// Consensus gives up on a batch before this, and may know that it was not applied.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
-/// What applying one command costs, expressed in bytes of payload.
-const COMMAND_WEIGHT: usize = 256;
-/// The weight that a node may have proposed and not yet applied: 6,000 small puts, or 30 ms of
-/// apply. That is all that can stand in the log ahead of a renewal, and it makes a node that
-/// applies slowly propose slowly.
-const WINDOW_WEIGHT: usize = 2 << 20;
-/// A batch this light passes heavier ones, and may fill the window twice over. A node with many
-/// shards holds several windows' worth of a flood, and each window is a round of syncs.
-const LIGHT_WEIGHT: usize = 4 << 10;
 
 pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
 
 /// A write on its way to the log.
 pub struct Write {
     pub payload: Bytes,
-    pub commands: usize,
-    pub arrived: Instant,
     pub answer: Answer<Applied>,
     /// Gets the outcome instead, if the write is applied after `answer` has timed out.
     pub late: Option<Answer<Applied>>,
-    /// Its share of the bound on all writes that the node holds.
-    pub _room: tokio::sync::OwnedSemaphorePermit,
-}
-
-impl Write {
-    pub fn weight(payload: &[u8], commands: usize) -> usize {
-        payload.len() + COMMAND_WEIGHT * (commands + 1)
-    }
 }
 
 struct Proposed {
-    weight: usize,
     since: Instant,
     answer: Answer<Applied>,
 }
@@ -63,10 +42,7 @@ struct Read {
 
 #[derive(Default)]
 pub struct Waiters {
-    /// The light and the heavy writes that wait for room in the window, oldest first.
-    backlogs: [VecDeque<Write>; 2],
     proposed: BTreeMap<Seq, Proposed>,
-    proposed_weight: usize,
     late: BTreeMap<Seq, Answer<Applied>>,
     unconfirmed: VecDeque<(Ticket, Read)>,
     confirmed: VecDeque<(LogIndex, Read)>,
@@ -74,69 +50,24 @@ pub struct Waiters {
 }
 
 impl Waiters {
-    /// Renewals overtake: a flood of writes must not cost a session.
-    pub fn add_write(&mut self, write: Write, propose: impl FnOnce(Bytes) -> Option<Seq>) {
-        if write.commands == 0 {
-            self.propose(write, propose);
-        } else {
-            let heavy = Write::weight(&write.payload, write.commands) > LIGHT_WEIGHT;
-            self.backlogs[usize::from(heavy)].push_back(write);
-        }
-    }
-
-    /// Proposes as much of the backlog as the window has room for, and the pace allows.
-    pub fn admit(
-        &mut self,
-        pace: &mut Pace,
-        now: Duration,
-        mut propose: impl FnMut(Bytes) -> Option<Seq>,
-    ) {
-        while now >= pace.next_write()
-            && let Some(write) = self.next_with_room()
-        {
-            pace.charge(now, Write::weight(&write.payload, write.commands));
-            self.propose(write, &mut propose);
-        }
-    }
-
-    /// The oldest write that the window has room for.
-    fn next_with_room(&mut self) -> Option<Write> {
-        let windows = [2 * WINDOW_WEIGHT, WINDOW_WEIGHT];
-        let with_room = std::iter::zip(&mut self.backlogs, windows)
-            .filter(|(backlog, window)| !backlog.is_empty() && self.proposed_weight < *window);
-        let (oldest, _) = with_room.min_by_key(|(backlog, _)| backlog[0].arrived)?;
-        oldest.pop_front()
-    }
-
-    fn propose(&mut self, write: Write, propose: impl FnOnce(Bytes) -> Option<Seq>) {
-        let weight = Write::weight(&write.payload, write.commands);
-        let seq = propose(write.payload);
-        self.late.extend(seq.zip(write.late));
-        self.track(seq, weight, write.answer);
-    }
-
     /// Waits for the batch `seq`, or refuses the caller if consensus did not take it.
-    pub fn track(&mut self, seq: Option<Seq>, weight: usize, answer: Answer<Applied>) {
+    pub fn track(
+        &mut self,
+        seq: Option<Seq>,
+        answer: Answer<Applied>,
+        late: Option<Answer<Applied>>,
+    ) {
         let Some(seq) = seq else {
             return reply(answer, Err(errors::REFUSED));
         };
         let since = Instant::now();
-        self.proposed_weight += weight;
-        self.proposed.insert(
-            seq,
-            Proposed {
-                weight,
-                since,
-                answer,
-            },
-        );
+        self.proposed.insert(seq, Proposed { since, answer });
+        self.late.extend(late.map(|late| (seq, late)));
     }
 
     /// The caller who waits for a batch, unless that one has already been told something.
     pub fn take(&mut self, seq: Seq) -> Option<Answer<Applied>> {
-        let proposed = self.proposed.remove(&seq)?;
-        self.proposed_weight -= proposed.weight;
-        Some(proposed.answer)
+        Some(self.proposed.remove(&seq)?.answer)
     }
 
     /// The caller who waits for a batch that has been applied, even one who has timed out.
@@ -174,23 +105,12 @@ impl Waiters {
             .collect()
     }
 
-    pub fn has_backlog(&self) -> bool {
-        self.backlogs.iter().any(|backlog| !backlog.is_empty())
-    }
-
     pub fn pending_writes(&self) -> usize {
-        self.backlogs.iter().map(VecDeque::len).sum::<usize>() + self.proposed.len()
+        self.proposed.len()
     }
 
     /// Turns away everyone who has waited too long.
-    pub fn expire(&mut self, now: Instant, backlog_timeout: Duration) {
-        for backlog in &mut self.backlogs {
-            while let Some(write) =
-                backlog.pop_front_if(|write| now - write.arrived > backlog_timeout)
-            {
-                reply(write.answer, Err(errors::REFUSED));
-            }
-        }
+    pub fn expire(&mut self, now: Instant) {
         while let Some((&seq, oldest)) = self.proposed.first_key_value()
             && now - oldest.since > WRITE_TIMEOUT
             && let Some(answer) = self.take(seq)
@@ -215,63 +135,20 @@ pub fn reply<T>(answer: Answer<T>, result: Result<T, Status>) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tokio::sync::Semaphore;
-
     use super::*;
-
-    type Answered<T> = oneshot::Receiver<Result<T, Status>>;
-
-    /// A write that fills the window by itself.
-    fn heavy_write() -> (Write, Answered<Applied>) {
-        let (answer, answered) = oneshot::channel();
-        let write = Write {
-            payload: Bytes::new(),
-            commands: WINDOW_WEIGHT / COMMAND_WEIGHT,
-            arrived: Instant::now(),
-            answer,
-            late: None,
-            _room: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
-        };
-        (write, answered)
-    }
 
     #[test]
     fn only_a_write_that_was_never_proposed_is_refused() {
         let mut waiters = Waiters::default();
-        let ((first, mut proposed), (second, mut queued)) = (heavy_write(), heavy_write());
-        for write in [first, second] {
-            waiters.add_write(write, |_| unreachable!("only renewals skip the backlog"));
-        }
-        waiters.admit(&mut Pace::default(), Duration::ZERO, |_| Some(Seq(1)));
-        assert!(waiters.has_backlog());
-
-        waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT, WRITE_TIMEOUT);
-        assert_eq!(proposed.try_recv().unwrap().err(), Some(errors::TIMED_OUT));
-        assert_eq!(queued.try_recv().unwrap().err(), Some(errors::REFUSED));
-        assert_eq!((waiters.pending_writes(), waiters.proposed_weight), (0, 0));
-    }
-
-    #[test]
-    fn a_light_write_passes_those_that_wait_for_a_full_window() {
-        let mut waiters = Waiters::default();
-        let (first, second) = (heavy_write().0, heavy_write().0);
-        let light = Write {
-            payload: "light".into(),
-            commands: 1,
-            ..heavy_write().0
-        };
-        for write in [first, second, light] {
-            waiters.add_write(write, |_| unreachable!("only renewals skip the backlog"));
-        }
-        let mut proposed = Vec::new();
-        waiters.admit(&mut Pace::default(), Duration::ZERO, |payload| {
-            proposed.push(payload);
-            Some(Seq(proposed.len() as u64))
+        let [mut proposed, mut declined] = [Some(Seq(1)), None].map(|seq| {
+            let (answer, answered) = oneshot::channel();
+            waiters.track(seq, answer, None);
+            answered
         });
-        assert_eq!(proposed, ["", "light"]);
-        assert!(waiters.has_backlog());
+        waiters.expire(Instant::now() + 2 * WRITE_TIMEOUT);
+        assert_eq!(proposed.try_recv().unwrap().err(), Some(errors::TIMED_OUT));
+        assert_eq!(declined.try_recv().unwrap().err(), Some(errors::REFUSED));
+        assert_eq!(waiters.pending_writes(), 0);
     }
 
     #[test]

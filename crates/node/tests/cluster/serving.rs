@@ -26,15 +26,13 @@ async fn a_write_on_any_node_is_read_on_every_node() {
 }
 
 #[tokio::test]
-async fn writes_apply_in_the_order_of_the_calls_and_renewals_overtake() {
-    // A slow machine must not turn the queued writes into refusals.
-    let cluster =
-        Cluster::start_members(3, |member| member.tuning.backlog_timeout = PATIENCE).await;
+async fn writes_apply_in_the_order_of_the_calls() {
+    let cluster = Cluster::start(3).await;
     let node = cluster.node((cluster.leader().await + 1) % 3);
     let grant = pb::LeaseGrantRequest { id: 7, ttl: 600 };
     run(node, Op::LeaseGrant(grant)).await.unwrap();
 
-    // While apply cannot get the lock, the window fills and the rest of the writes queue.
+    // While apply cannot get the lock, all of the writes are in progress at once.
     let state = node.state();
     let batch = |_| node.write(proposal((0..100).map(|n| put_op(&format!("key{n}")))));
     let writes: Vec<_> = (0..200).map(batch).collect();
@@ -52,7 +50,7 @@ async fn writes_apply_in_the_order_of_the_calls_and_renewals_overtake() {
         assert_eq!(applied.revision, Revision(last.0 + 100));
         last = applied.revision;
     }
-    assert!(renewed.revision < last);
+    assert_eq!(renewed.revision, last);
 }
 
 #[tokio::test]

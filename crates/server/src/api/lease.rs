@@ -1,6 +1,6 @@
 //! The Lease service.
 //!
-//! An acknowledgement is written only while it is fresh (see `front::rounds`). One that has been
+//! An acknowledgement is written only while it is fresh (see `tidewater_flow::freshness`). One that has been
 //! held up, by an election or by a client that was not reading, is earned again first.
 
 use std::{
@@ -43,7 +43,7 @@ pub(super) async fn grant(
     while !outbound.has_room() || !call.shard().rounds.is_fresh(window) {
         Box::pin(outbound.room()).await;
         // The grant was applied, so no failure from here on may say that it was not.
-        let renewed = call.shard().renew(LeaseId(granted.id)).await;
+        let renewed = call.shard().rounds.renew(LeaseId(granted.id)).await;
         window = renewed
             .ok()
             .filter(|ttl| ttl.value > 0)
@@ -144,7 +144,7 @@ fn renew<'a>(
                 .read(|state| state.may_renew(caller, lease))
                 .await?;
         }
-        let ttl = call.shard().renew(lease).await?;
+        let ttl = call.shard().rounds.renew(lease).await?;
         Ok((ttl, call.node().revision(), counted))
     }
 }

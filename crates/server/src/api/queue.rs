@@ -9,6 +9,7 @@ use std::{ops::Range, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
+use tidewater_flow::credit;
 use tidewater_state::{Caller, Command, Op, Record, Reply, State};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors, lockpb,
@@ -179,7 +180,7 @@ impl Line {
     ) {
         let shard = &connection.shard;
         let _delays_stop = shard.server.stopping.subscribe();
-        let bytes = put.op.encoded_len();
+        let weight = credit::weight(put.op.encoded_len(), 0);
         let (late, applied_late) = oneshot::channel();
         let place = |reply: Reply| {
             let modified = reply.revision;
@@ -188,7 +189,11 @@ impl Line {
             let token = earlier.map_or(modified, |earlier| Revision(earlier.create_revision));
             Ok::<_, Status>((token, modified))
         };
-        let abandoned = match connection.write_with(put, bytes, Some(late)).await {
+        let abandoned = match shard
+            .rounds
+            .write(&connection.writes, put, weight, Some(late))
+            .await
+        {
             Ok(reply) => {
                 let (fresh, place) = (shard.rounds.is_fresh(reply.window), place(reply.value));
                 drop(joined.send(place.clone().map(|(token, _)| (token, fresh))));
@@ -218,8 +223,12 @@ impl Line {
                 return;
             };
             // The caller's password or permissions may have changed while it waited.
-            let (caller, bytes) = (Caller::Server, op.encoded_len());
-            if let Err(error) = connection.write(Command { caller, op }, bytes).await {
+            let (caller, weight) = (Caller::Server, credit::weight(op.encoded_len(), 0));
+            if let Err(error) = shard
+                .rounds
+                .write(&connection.writes, Command { caller, op }, weight, None)
+                .await
+            {
                 tracing::debug!(%error, "a candidate's withdrawal will be tried again");
                 let pause = Duration::from_millis(rand::random_range(WITHDRAWAL_RETRY_MS));
                 tokio::time::sleep(pause).await;

@@ -4,7 +4,6 @@ mod backlog;
 mod inbound;
 mod metadata;
 mod outbound;
-mod scans;
 
 use std::{
     cell::{Cell, OnceCell},
@@ -14,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderMap, header::AUTHORIZATION};
+use tidewater_flow::credit;
 use tidewater_node::Node;
 use tidewater_state::{Body, Caller, Command, Op, Reply, State};
 use tidewater_watch::Resumption;
@@ -24,17 +24,12 @@ pub(crate) use backlog::{Backlog, Backlogs, Chunk};
 pub(crate) use inbound::{Buffered, Inbound};
 pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, reject};
-pub(crate) use scans::Scans;
 
 use crate::{
     auth::{Shown, cluster_time},
     front::{connection::Connection, rounds::Fresh, shard::Shard, workers::Length},
     server::Server,
 };
-
-/// What comparing a key costs apply, as bytes of request. A short request may compare millions,
-/// and must then queue like a long one.
-const BYTES_PER_COMPARED_KEY: usize = 4;
 
 pub(crate) struct Call {
     pub connection: Rc<Connection>,
@@ -197,7 +192,7 @@ impl Call {
         }
         let state = self.node().state();
         let keys: usize = ranges.iter().map(|range| state.count(range)).sum();
-        // Apply stops there. Counting on would let one request hold the turn to scan for hours.
+        // Apply stops there. Counting on would make one request weigh more than any can.
         keys.min(state.max_reach())
     }
 
@@ -219,11 +214,12 @@ impl Call {
             Op::Txn(txn) => self.keys_compared(txn),
             _ => 0,
         };
-        let places = &self.connection.heavy_reads;
-        self.server().scans.turn(compared, places).await?;
-        let bytes = op.encoded_len() + BYTES_PER_COMPARED_KEY * compared;
+        let weight = credit::weight(op.encoded_len(), compared);
         self.has_proposed.set(true);
-        self.connection.write(Command { caller, op }, bytes).await
+        let (rounds, flow) = (&self.shard().rounds, &self.connection.writes);
+        rounds
+            .write(flow, Command { caller, op }, weight, None)
+            .await
     }
 
     fn authorize(&self, caller: &Caller, op: &Op) -> Result<(), Status> {

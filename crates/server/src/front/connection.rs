@@ -21,7 +21,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-
+use tidewater_flow::fair_queue::Flow;
 use tokio::{
     io::{AsyncReadExt, Interest},
     net::TcpStream,
@@ -31,7 +31,6 @@ use tokio::{
 use super::{
     admission::{CONNECTION_REPLY_BYTES, Intake},
     greeting, grpc,
-    lane::Flow,
     listener::Arrival,
     outbox::Outbox,
     shard::{Service, Shard},
@@ -60,7 +59,7 @@ pub(crate) struct Connection {
     pub start: Start,
     pub intake: Intake,
     pub(super) read_in_turn: Cell<usize>,
-    pub(super) writes: Flow,
+    pub writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub(super) reply_memory: Semaphore,

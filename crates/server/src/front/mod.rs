@@ -6,11 +6,11 @@
 
 pub(crate) mod admission;
 mod bandwidth_probe;
+mod batcher;
 pub(crate) mod connection;
 mod fan_out;
 mod greeting;
 mod grpc;
-mod lane;
 mod listener;
 pub(crate) mod load;
 mod outbox;
@@ -24,6 +24,7 @@ mod start;
 pub(crate) mod subscription;
 mod uptime;
 pub(crate) mod workers;
+pub(crate) mod write_queue;
 
 use std::{io, sync::Arc, time::Duration};
 

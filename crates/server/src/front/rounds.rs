@@ -1,55 +1,39 @@
-//! A shard's three lanes to the node: writes, renewals and read confirmations.
+//! A shard's three kinds of round to the node: writes, renewals and read confirmations.
 //!
-//! Renewals have a lane of their own, so that no queue of writes delays them.
+//! Only writes need credit, so no flood of them keeps a renewal on its shard.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
-use tidewater_flow::freshness::{AckDeadline, Currency, Slack};
+use tidewater_flow::{
+    fair_queue::Flow,
+    freshness::{AckDeadline, Currency, Slack},
+};
+use tidewater_node::Node;
 use tidewater_state::{Command, Op, Proposal, Reply};
 use tidewater_wire::{LeaseId, Status, errors};
 use tokio::{sync::oneshot, task::spawn_local};
 
 use super::{
-    connection::Connection,
-    lane::{Flow, Lane, LaneLimits},
-    shard::Shard,
+    batcher::{Batcher, Limits},
     uptime::uptime,
+    write_queue::{SharedCredit, WriteQueue},
 };
 
-const WRITES: LaneLimits = LaneLimits {
-    rounds_out: 4,
+const READS: Limits = Limits {
     spacing: Duration::ZERO,
-    // Each answer is a task to run, and a renewal waits behind those of all four rounds several times.
-    round_items: 256,
-    // These two are for the whole node.
-    round_bytes: 1 << 20,
-    slow_round_bytes: 64 << 10,
-    queued_bytes: 64 << 20,
-    // Longer than an election, which clients should feel only as a delay.
-    queued_for: Duration::from_secs(2),
+    waiting: 65_536,
 };
-const READS: LaneLimits = LaneLimits {
-    // Consensus gathers them. A read that waited here too would take two of its rounds.
-    rounds_out: 8,
-    round_items: usize::MAX,
-    queued_bytes: 128 << 20,
-    ..WRITES
-};
-const RENEWALS: LaneLimits = LaneLimits {
-    rounds_out: 8,
+const RENEWALS: Limits = Limits {
     // Each round is a sync on every voter, and nobody waits for a periodic renewal.
     spacing: Duration::from_millis(30),
-    round_items: 65_536,
-    slow_round_bytes: WRITES.round_bytes,
-    queued_bytes: 256 << 20,
-    queued_for: Duration::MAX,
-    ..WRITES
+    waiting: 131_072,
 };
 
 pub(crate) struct Rounds {
-    writes: Lane<(Command, Option<LateReply>), Fresh<Reply>>,
-    renewals: Lane<LeaseId, Fresh<i64>>,
-    reads: Lane<(), ()>,
+    node: Node,
+    writes: WriteQueue<(Command, Option<LateReply>), Fresh<Reply>>,
+    renewals: Batcher<LeaseId, Fresh<i64>>,
+    reads: Batcher<(), ()>,
     slack: RefCell<Slack>,
     currency: RefCell<Currency>,
 }
@@ -65,37 +49,62 @@ pub(crate) struct Fresh<T> {
 }
 
 impl Rounds {
-    pub(super) fn new(shards: usize) -> Self {
-        Self {
-            writes: Lane::new(LaneLimits {
-                round_bytes: WRITES.round_bytes / shards,
-                slow_round_bytes: WRITES.slow_round_bytes / shards,
-                ..WRITES
-            }),
-            renewals: Lane::new(RENEWALS),
-            reads: Lane::new(READS),
+    /// `note_delay` is told how long each round of renewals took.
+    pub(super) fn start(
+        node: Node,
+        credit: Arc<SharedCredit>,
+        shard: usize,
+        note_delay: impl Fn(Duration) + Clone + 'static,
+    ) -> Rc<Self> {
+        let rounds = Rc::new(Self {
+            node,
+            writes: WriteQueue::new(credit, shard),
+            renewals: Batcher::new(RENEWALS),
+            reads: Batcher::new(READS),
             slack: RefCell::default(),
             currency: RefCell::default(),
-        }
-    }
-
-    pub(super) fn start(shard: &Rc<Shard>) {
-        let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(shard));
+        });
+        let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(&rounds));
         spawn_local(async move {
-            let round = |commands| write_round(Rc::clone(&for_writes), commands);
-            for_writes.rounds.writes.run(round).await;
+            let round = |commands| Rc::clone(&for_writes).write_round(commands);
+            for_writes.writes.run(&for_writes.node, round).await;
         });
         spawn_local(async move {
-            let round = |leases| renewal_round(Rc::clone(&for_renewals), leases);
-            for_renewals.rounds.renewals.run(round).await;
+            let round = |leases| Rc::clone(&for_renewals).renewal_round(leases, note_delay.clone());
+            for_renewals.renewals.run(round).await;
         });
         spawn_local(async move {
             let round = |reads: Vec<()>| {
-                let confirmed = for_reads.node().confirm_for(reads.len());
+                let confirmed = for_reads.node.confirm_for(reads.len());
                 async { confirmed.await.map(|()| std::iter::repeat(Ok(()))) }
             };
-            for_reads.rounds.reads.run(round).await;
+            for_reads.reads.run(round).await;
         });
+        rounds
+    }
+
+    /// Commits and applies a command of the given [`weight`](tidewater_flow::credit::weight). A
+    /// caller who must undo a write that lands too late gives `late`.
+    pub async fn write(
+        &self,
+        flow: &Flow,
+        command: Command,
+        weight: u64,
+        late: Option<LateReply>,
+    ) -> Result<Fresh<Reply>, Status> {
+        let reply = self.writes.submit(flow, (command, late), weight).await?;
+        self.currency.borrow_mut().note_applied(reply.window);
+        Ok(reply)
+    }
+
+    /// Renews a lease. The value is its TTL, or zero if it is gone.
+    pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
+        self.renewals.submit(lease).await
+    }
+
+    /// Returns once this node's state holds everything that was committed before the call.
+    pub async fn confirm(&self) -> Result<(), Status> {
+        self.reads.submit(()).await
     }
 
     /// Whether an acknowledgement from `window` may still be written. If not, the lease must be
@@ -117,112 +126,76 @@ impl Rounds {
     fn begin_round(&self) -> AckDeadline {
         self.slack.borrow().begin_round(uptime())
     }
-}
 
-/// Times a round of leases, once the handlers that its answers wake have run.
-fn end_round(shard: Rc<Shard>, round: AckDeadline) {
-    spawn_local(async move {
-        tokio::task::yield_now().await;
-        shard.rounds.slack.borrow_mut().end_round(round, uptime());
-    });
-}
-
-impl Connection {
-    /// Commits and applies a command of about `bytes`.
-    pub async fn write(&self, command: Command, bytes: usize) -> Result<Fresh<Reply>, Status> {
-        self.write_with(command, bytes, None).await
+    /// Times a round of leases: now, since a handler whose answer is stale renews again at once, and
+    /// again when all the handlers that it wakes have run.
+    fn end_round(self: Rc<Self>, round: AckDeadline) {
+        self.slack.borrow_mut().end_round(round, uptime());
+        spawn_local(async move {
+            tokio::task::yield_now().await;
+            self.slack.borrow_mut().end_round(round, uptime());
+        });
     }
 
-    /// As [`Connection::write`], for a caller who must undo a write that lands too late.
-    pub async fn write_with(
-        &self,
-        command: Command,
-        bytes: usize,
-        late: Option<LateReply>,
-    ) -> Result<Fresh<Reply>, Status> {
-        let rounds = &self.shard.rounds;
-        let reply = rounds
-            .writes
-            .submit(&self.writes, (command, late), bytes)
-            .await?;
-        rounds.currency.borrow_mut().note_applied(reply.window);
-        Ok(reply)
-    }
-}
-
-// Each round takes all the renewals or reads that wait, so these need no fairness.
-impl Shard {
-    /// Renews a lease. The value is its TTL, or zero if it is gone.
-    pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
-        self.rounds
-            .renewals
-            .submit(&Flow::default(), lease, size_of::<LeaseId>())
-            .await
-    }
-
-    /// Returns once this node's state holds everything that was committed before the call.
-    pub async fn confirm(&self) -> Result<(), Status> {
-        self.rounds.reads.submit(&Flow::default(), (), 0).await
-    }
-}
-
-fn write_round(
-    shard: Rc<Shard>,
-    writes: Vec<(Command, Option<LateReply>)>,
-) -> impl Future<Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>>
-+ use<> {
-    let window = shard.rounds.begin_round();
-    let (commands, late): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
-    let grants = (commands.iter()).any(|command| matches!(command.op, Op::LeaseGrant(_)));
-    let proposal = Proposal {
-        slack: window.slack,
-        commands,
-        ..Proposal::default()
-    };
-    let (overdue, timed_out) = oneshot::channel();
-    let mut applied = Box::pin(shard.node().write_patiently(proposal, overdue));
-    async move {
-        let replies = tokio::select! {
-            applied = &mut applied => applied?.replies.into_iter(),
-            Ok(()) = timed_out => {
-                spawn_local(async move {
-                    let replies = applied.await.into_iter().flat_map(|applied| applied.replies);
-                    for pair in late.into_iter().zip(replies) {
-                        if let (Some(late), Ok(reply)) = pair {
-                            drop(late.send(reply));
-                        }
-                    }
-                });
-                return Err(errors::TIMED_OUT);
-            }
+    fn write_round(
+        self: Rc<Self>,
+        writes: Vec<(Command, Option<LateReply>)>,
+    ) -> impl Future<
+        Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>,
+    > + use<> {
+        let window = self.begin_round();
+        let (commands, late): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        let grants = (commands.iter()).any(|command| matches!(command.op, Op::LeaseGrant(_)));
+        let proposal = Proposal {
+            slack: window.slack,
+            commands,
+            ..Proposal::default()
         };
-        if grants {
-            end_round(shard, window);
+        let (overdue, timed_out) = oneshot::channel();
+        let mut applied = Box::pin(self.node.write_patiently(proposal, overdue));
+        async move {
+            let replies = tokio::select! {
+                applied = &mut applied => applied?.replies.into_iter(),
+                Ok(()) = timed_out => {
+                    spawn_local(async move {
+                        let replies = applied.await.into_iter().flat_map(|applied| applied.replies);
+                        for pair in late.into_iter().zip(replies) {
+                            if let (Some(late), Ok(reply)) = pair {
+                                drop(late.send(reply));
+                            }
+                        }
+                    });
+                    return Err(errors::TIMED_OUT);
+                }
+            };
+            if grants {
+                self.end_round(window);
+            }
+            Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
         }
-        Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
     }
-}
 
-async fn renewal_round(
-    shard: Rc<Shard>,
-    leases: Vec<LeaseId>,
-) -> Result<impl Iterator<Item = Result<Fresh<i64>, Status>>, Status> {
-    // An overdue client sends the same renewal every 500 ms.
-    let mut distinct = leases.clone();
-    distinct.sort_unstable();
-    distinct.dedup();
-    let window = shard.rounds.begin_round();
-    let proposal = Proposal {
-        renewals: distinct.clone(),
-        slack: window.slack,
-        ..Proposal::default()
-    };
-    let ttls = shard.node().write(proposal).await?.ttls;
-    let delay = uptime() - window.proposed;
-    shard.load().renewal_delay_ms.set(delay.as_millis() as u64);
-    end_round(shard, window);
-    Ok(leases.into_iter().map(move |lease| {
-        let value = ttls[distinct.partition_point(|&other| other < lease)];
-        Ok(Fresh { value, window })
-    }))
+    async fn renewal_round(
+        self: Rc<Self>,
+        leases: Vec<LeaseId>,
+        note_delay: impl Fn(Duration),
+    ) -> Result<impl Iterator<Item = Result<Fresh<i64>, Status>>, Status> {
+        // An overdue client sends the same renewal every 500 ms.
+        let mut distinct = leases.clone();
+        distinct.sort_unstable();
+        distinct.dedup();
+        let window = self.begin_round();
+        let proposal = Proposal {
+            renewals: distinct.clone(),
+            slack: window.slack,
+            ..Proposal::default()
+        };
+        let ttls = self.node.write(proposal).await?.ttls;
+        note_delay(uptime() - window.proposed);
+        self.end_round(window);
+        Ok(leases.into_iter().map(move |lease| {
+            let value = ttls[distinct.partition_point(|&other| other < lease)];
+            Ok(Fresh { value, window })
+        }))
+    }
 }

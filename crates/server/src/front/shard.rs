@@ -12,7 +12,7 @@ use slab::Slab;
 use tidewater_node::{Node, Priority};
 use tidewater_state::ListCache;
 use tidewater_watch::Hub;
-use tidewater_wire::{Revision, pb};
+use tidewater_wire::{Revision, Status, pb};
 use tokio::{
     runtime::{Builder, LocalOptions},
     sync::{Semaphore, mpsc, watch},
@@ -47,7 +47,7 @@ const LAGGING_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Shard {
     pub server: Arc<Server>,
-    pub rounds: Rounds,
+    pub rounds: Rc<Rounds>,
     /// The sum of its connections' `buffered_bytes`.
     pub buffered_bytes: Cell<usize>,
     pub lists: RefCell<ListCache>,
@@ -84,7 +84,6 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             .expect("descriptors for a shard's runtime");
         runtime.block_on(async {
             let shard = Rc::new(Shard::new(server, index));
-            Rounds::start(&shard);
             spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
             spawn_local(Rc::clone(&shard).schedule());
             spawn_local(admission::open_door(Rc::clone(&shard), door));
@@ -101,8 +100,16 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
 
 impl Shard {
     fn new(server: Arc<Server>, index: usize) -> Self {
+        let (node, credit, shared) = (
+            server.node.clone(),
+            Arc::clone(&server.credit),
+            Arc::clone(&server),
+        );
+        let note_delay = move |delay: Duration| {
+            (shared.load.shards[index].renewal_delay_ms).set(delay.as_millis() as u64)
+        };
         Self {
-            rounds: Rounds::new(server.load.shards.len()),
+            rounds: Rounds::start(node, credit, index, note_delay),
             buffered_bytes: Cell::new(0),
             lists: RefCell::new(ListCache::new(LIST_CACHE_BYTES / server.load.shards.len())),
             reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
@@ -117,6 +124,11 @@ impl Shard {
             index,
             server,
         }
+    }
+
+    /// Returns once this node's state holds everything that was committed before the call.
+    pub async fn confirm(&self) -> Result<(), Status> {
+        self.rounds.confirm().await
     }
 
     /// The revisions `(after, through]` that an import passed over. Ask only once the node serves:

@@ -112,7 +112,7 @@ impl Readings {
         self.gauge("tidewater_history_bytes", "History's size on disk", status.history_bytes);
         self.gauge("tidewater_history_oldest_revision", "Where retained history starts", status.oldest_revision.0.max(0) as u64);
         self.flag("tidewater_history_backfilling", "Whether history is being fetched from peers", status.backfilling);
-        self.millis("tidewater_apply_lag_seconds", "How long committed entries last waited to be applied", status.apply_lag.as_millis() as u64);
+        self.millis("tidewater_apply_lag_seconds", "How long the oldest committed entry has waited to be applied", status.apply_lag.as_millis() as u64);
         self.millis("tidewater_expiry_lag_seconds", "How far the lease clock lately fell behind real time", server.metrics.expiry_lag_ms.get());
 
         let Summary { live_bytes, keys, leases, .. } = *summary;
@@ -155,6 +155,11 @@ impl Readings {
         self.gauge("tidewater_connections_starting", "Clients that are starting", sum(|shard| shard.starting));
         self.gauge("tidewater_connections_waiting", "Connections that wait for admission", sum(|shard| shard.waiting));
         self.millis("tidewater_greeting_delay_seconds", "How long new clients are left to other nodes, because this one is slow", longest(|shard| shard.greeting_delay));
+        let credit = server.credit.gauges();
+        self.gauge("tidewater_write_window_bytes", "The weight of writes that this node may have unapplied", credit.window);
+        self.gauge("tidewater_write_credit_used_bytes", "The weight of this node's unapplied writes", credit.lent);
+        self.gauge("tidewater_write_rate_limit_bytes", "What this node may write a second while sealing is behind; otherwise 0", credit.rate.map_or(0, |rate| rate.max(1)));
+        self.millis("tidewater_write_baseline_seconds", "How long a write is taken to need with no queue, if that is long", credit.baseline.as_millis() as u64);
         self.gauge("tidewater_handshakes_waiting", "Connections that wait for their TLS handshake", sum(|shard| shard.handshakes_waiting));
     }
 

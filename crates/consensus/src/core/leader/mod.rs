@@ -17,6 +17,7 @@ use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
 use crate::lease_clock::Stamper;
 use crate::membership::Condition;
+use crate::proto::Grant;
 use crate::{Event, TransferError};
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
@@ -56,10 +57,11 @@ pub struct Follower {
     told_commit: LogIndex,
     /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
     check_due: bool,
-    /// These three are as it last reported.
+    /// These four are as it last reported.
     pub format: u8,
     pub recovering: bool,
     pub not_serving: bool,
+    pub sealing_rate: Option<u64>,
 }
 
 struct Handover {
@@ -215,6 +217,7 @@ impl Core {
             return self.become_follower(self.term());
         }
         self.note_commit();
+        self.renew_grant();
         self.poll_handover();
         self.append_entries();
         self.replicate();
@@ -229,6 +232,19 @@ impl Core {
             self.raft.ping();
             self.send_raft_messages();
         }
+    }
+
+    /// A learner or a replica that falls behind holds up nobody else.
+    fn renew_grant(&mut self) {
+        let followers = self.leading.iter().flat_map(|leading| &leading.followers);
+        let asked = followers.filter_map(|(&id, follower)| {
+            (follower.sealing_rate)
+                .filter(|_| self.members.current.is_voter(id) && self.hears_follower(id))
+        });
+        self.grants.latest = Some(Grant {
+            nodes: self.loads.nodes(),
+            rate: asked.chain(self.grants.sealing.asked_rate()).min(),
+        });
     }
 
     fn has_lost_majority(&mut self) -> bool {

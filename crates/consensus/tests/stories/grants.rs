@@ -1,0 +1,61 @@
+use tidewater_flow::sealing::Unsealed;
+
+use crate::cluster::*;
+
+const LAST_REPLICA: u64 = REPLICA + 7;
+
+/// Runs while a node's sealing is behind, and ends no seal.
+fn fall_behind(cluster: &mut Cluster, id: u64, millis: u32) {
+    for _ in 0..millis {
+        cluster.core(id).observe_sealing(|| Unsealed {
+            bytes: 200 << 20,
+            is_due: true,
+            room: Some(184 << 20),
+        });
+        cluster.run(MS);
+    }
+}
+
+fn sealing_well() -> Cluster {
+    let mut cluster = Cluster::with_two_tiers(8);
+    for node in cluster.nodes.values_mut() {
+        node.core.observe_sealing(Unsealed::default);
+    }
+    cluster
+}
+
+#[test]
+fn credit_is_divided_among_replicas_too() {
+    let mut cluster = sealing_well();
+    assert_eq!(cluster.core(LAST_REPLICA).grant().nodes, 13);
+    cluster.stop(LAST_REPLICA);
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.core(REPLICA).grant().nodes, 12);
+}
+
+#[test]
+fn a_voter_that_seals_late_slows_every_replica_until_it_proves_faulty_or_dies() {
+    for dies in [false, true] {
+        let mut cluster = sealing_well();
+        assert_eq!(cluster.core(LAST_REPLICA).grant().rate, None);
+        fall_behind(&mut cluster, 2, 300);
+        assert!(cluster.core(LAST_REPLICA).grant().rate.is_some());
+        if dies {
+            cluster.stop(2);
+            cluster.run(1300 * MS);
+        } else {
+            fall_behind(&mut cluster, 2, 2000);
+            assert!(cluster.core(2).grant().rate.is_some());
+        }
+        assert_eq!(cluster.core(LAST_REPLICA).grant().rate, None);
+    }
+}
+
+#[test]
+fn a_replica_that_seals_late_slows_only_itself() {
+    let mut cluster = sealing_well();
+    fall_behind(&mut cluster, REPLICA, 300);
+    for (&id, node) in &cluster.nodes {
+        assert_eq!(node.core.grant().rate.is_some(), id == REPLICA);
+    }
+}

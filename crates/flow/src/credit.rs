@@ -1,0 +1,310 @@
+//! How much a node may have written that it has not yet applied, and how fast it may write.
+//!
+//! Past its [`FairQueue`] a write is first come, first served, stands ahead of renewals, and cannot
+//! be taken back. So it leaves only on credit, which comes back when it has been applied.
+//!
+//! ```text
+//! the cluster's budget      16 MiB     all that can stand ahead of a renewal
+//! a node's share             2 MiB     the budget over the nodes in the leader's Grant, at most this
+//! its window     32 KiB to 2 MiB       halved while its writes stand in a queue
+//! its reserve              ¼ MiB       for modest clients, so that they never wait for a flood
+//! ```
+//!
+//! A write's *weight* is its bytes, and what applying it costs, expressed in bytes. One may overdraw
+//! what is left, or a large one would never leave.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use crate::fair_queue::{FairQueue, Waiter};
+
+/// What applying a write, or a round of them, costs.
+const COMMAND_WEIGHT: u64 = 256;
+/// A short request may compare millions of keys.
+const COMPARED_KEY_WEIGHT: u64 = 4;
+
+pub fn weight(bytes: usize, keys_compared: usize) -> u64 {
+    bytes as u64 + COMMAND_WEIGHT + COMPARED_KEY_WEIGHT * keys_compared as u64
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Half of what the leader can queue, which leaves room for reserves, overdrafts and renewals.
+    pub budget: u64,
+    /// About 4,000 small puts, or 25 ms of apply.
+    pub largest_share: u64,
+    /// The reserve and the heaviest round are this part of the share, and the least window is this
+    /// part of that. Were it enough to make a queue, the queue would pass for the baseline.
+    pub parts: u64,
+    /// A write may take this much longer than the baseline.
+    pub tolerated: Duration,
+    /// Even on a full disk, the deletes and compactions that are the way out must get through.
+    pub longest_pause: Duration,
+}
+
+impl Tuning {
+    pub const DEFAULT: Self = Self {
+        budget: 16 << 20,
+        largest_share: 2 << 20,
+        parts: 8,
+        tolerated: Duration::from_millis(200),
+        longest_pause: Duration::from_secs(1),
+    }
+    .checked();
+
+    pub const fn checked(self) -> Self {
+        assert!(self.largest_share <= self.budget && self.parts >= 2);
+        assert!(self.tolerated.as_millis() < self.longest_pause.as_millis());
+        self
+    }
+}
+
+/// What the leader allows. It reaches every node with the entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Grant {
+    /// How many nodes could write, replicas included.
+    pub nodes: u32,
+    /// Weight a second for all of them together, while [`sealing`](crate::sealing) is behind.
+    pub rate: Option<u64>,
+}
+
+/// One node's, shared by its shards.
+#[derive(Debug)]
+pub struct Credit {
+    tuning: Tuning,
+    grant: Grant,
+    window: Account,
+    reserve: Account,
+    /// The window, in parts of the share. Adding a little and halving keeps the nodes' windows alike.
+    window_parts: f64,
+    /// The shards that wait for the window. A round is kept for each, ahead of those behind it.
+    line: VecDeque<usize>,
+    /// When a write that outweighs any share may next leave. `None` while one is out.
+    next_outsize: Option<Instant>,
+    /// The trip of a write that stands in no queue of this node's making. It is raised only at the
+    /// least window, or a node whose first write came in a flood would take the flood for normal.
+    baseline: Duration,
+    /// Since when trips have been timed for the next change of the window, and the quickest.
+    period: (Instant, Duration),
+}
+
+#[derive(Debug)]
+struct Account {
+    lent: u64,
+    /// When the rate will have paid for all that has left.
+    paid_at: Instant,
+}
+
+/// The credit for one round. Pass it to [`Credit::repay`], whatever becomes of the round.
+#[derive(Debug)]
+#[must_use]
+pub struct Loan {
+    source: Source,
+    weight: u64,
+    since: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Source {
+    Window,
+    Reserve,
+    /// Such as a scan of the whole store. One is out at a time, and lighter writes go on beside it.
+    Outsize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Gauges {
+    pub window: u64,
+    pub lent: u64,
+    /// This node's part of the grant's.
+    pub rate: Option<u64>,
+    pub baseline: Duration,
+}
+
+impl Credit {
+    pub fn new(tuning: Tuning, now: Instant) -> Self {
+        let [window, reserve] = [(); 2].map(|()| Account {
+            lent: 0,
+            paid_at: now,
+        });
+        Self {
+            tuning,
+            grant: Grant::default(),
+            window,
+            reserve,
+            window_parts: tuning.parts as f64,
+            line: VecDeque::new(),
+            next_outsize: Some(now),
+            baseline: Duration::ZERO,
+            period: (now, Duration::MAX),
+        }
+    }
+
+    pub fn set_grant(&mut self, grant: Grant) {
+        self.grant = grant;
+    }
+
+    /// Takes the next round from a shard's queue, in order of arrival. If there is no credit, try
+    /// again when a write comes, when any shard has taken or repaid a round, or at
+    /// [`retry_at`](Self::retry_at). Call it also when the queue has been emptied by refusals.
+    pub fn take_round<T>(
+        &mut self,
+        shard: usize,
+        queue: &mut FairQueue<T>,
+        now: Instant,
+    ) -> Option<(Loan, Vec<T>)> {
+        let place = self.line.iter().position(|&other| other == shard);
+        let (ahead, part) = (place.unwrap_or(self.line.len()) as u64, self.part());
+        let (mut source, mut round) = (Source::Window, Vec::new());
+        let has_turn = self.window.lent + ahead * part < self.window_size()
+            && self.turn_at(ahead).is_none_or(|at| at <= now);
+        if has_turn || queue.is_empty() {
+            self.line.retain(|&other| other != shard);
+            let heaviest = match self.next_outsize {
+                Some(at) if at <= now => u64::MAX,
+                _ => self.tuning.largest_share,
+            };
+            round = gather(part.min(self.window_size()), || queue.pop(heaviest));
+            if (round.last()).is_some_and(|last| last.weight > self.tuning.largest_share) {
+                (source, self.next_outsize) = (Source::Outsize, None);
+            }
+        } else if place.is_none() {
+            self.line.push_back(shard);
+        }
+        if round.is_empty()
+            && self.reserve.lent < part
+            && (self.rate().is_none() || self.reserve.paid_at <= now)
+        {
+            source = Source::Reserve;
+            round = gather(part - self.reserve.lent, || queue.pop_modest());
+        }
+        if round.is_empty() {
+            return None;
+        }
+        let weight = COMMAND_WEIGHT + round.iter().map(|write| write.weight).sum::<u64>();
+        // Requests that were read together are then answered together, in one socket write.
+        round.sort_by_cached_key(|write| write.arrival);
+        let items = round.into_iter().map(|write| write.item).collect();
+        Some((self.lend(source, weight, now), items))
+    }
+
+    /// When time alone may next give the shard credit.
+    pub fn retry_at(&self, shard: usize, now: Instant) -> Option<Instant> {
+        let place = self.line.iter().position(|&other| other == shard);
+        let turn = place.and_then(|ahead| self.turn_at(ahead as u64));
+        let times = [turn, Some(self.reserve.paid_at), self.next_outsize];
+        times.into_iter().flatten().filter(|&at| at > now).min()
+    }
+
+    pub fn repay(&mut self, loan: Loan, now: Instant) {
+        let trip = now - loan.since;
+        match loan.source {
+            Source::Window => self.window.lent -= loan.weight,
+            Source::Reserve => self.reserve.lent -= loan.weight,
+            // It has had several shares in one trip, and pays with as many trips.
+            Source::Outsize => {
+                let shares = loan.weight as f64 / self.tuning.largest_share as f64;
+                let rest = trip.mul_f64(shares).min(self.tuning.longest_pause);
+                return self.next_outsize = Some(now + rest);
+            }
+        }
+        // A write may wait out the sync before its own, so one that does not takes half as long.
+        self.baseline = self.baseline.min(2 * trip);
+        // Only a round that waited for the window, as it is now, says anything of it.
+        if loan.source == Source::Window && loan.since >= self.period.0 {
+            self.period.1 = self.period.1.min(trip);
+            if now >= self.period.0 + self.tuning.tolerated {
+                let (_, quickest) = std::mem::replace(&mut self.period, (now, Duration::MAX));
+                self.resize(quickest);
+            }
+        }
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        Gauges {
+            window: self.window_size(),
+            lent: self.window.lent + self.reserve.lent,
+            rate: self.rate(),
+            baseline: self.baseline,
+        }
+    }
+
+    fn resize(&mut self, quickest: Duration) {
+        let parts = self.tuning.parts as f64;
+        if quickest <= self.baseline + self.tuning.tolerated {
+            self.window_parts = (self.window_parts + self.window_parts.min(1.0)).min(parts);
+        } else if self.window_parts > 1.0 / parts {
+            self.window_parts = (self.window_parts / 2.0).max(1.0 / parts);
+        } else {
+            // The least window has not helped, so the disks or the path have become slower. Or
+            // other nodes' windows are still draining, which is why it goes by steps.
+            self.baseline = quickest.min(2 * self.baseline + self.tuning.tolerated);
+        }
+    }
+
+    fn lend(&mut self, source: Source, weight: u64, now: Instant) -> Loan {
+        let (account, cost) = match source {
+            Source::Reserve => {
+                let cost = self.time_for(weight * self.tuning.parts);
+                (&mut self.reserve, cost)
+            }
+            Source::Window | Source::Outsize => {
+                let cost = self.time_for(weight);
+                (&mut self.window, cost)
+            }
+        };
+        account.lent += weight * u64::from(source != Source::Outsize);
+        // A busy shard comes late for its turn, and that much of the rate is kept for it.
+        let unused = (now.saturating_duration_since(account.paid_at)).min(self.tuning.tolerated);
+        account.paid_at = now + cost - unused.min(cost);
+        Loan {
+            source,
+            weight,
+            since: now,
+        }
+    }
+
+    fn part(&self) -> u64 {
+        let share = (self.tuning.budget / self.nodes()).min(self.tuning.largest_share);
+        (share / self.tuning.parts).max(COMMAND_WEIGHT)
+    }
+
+    fn window_size(&self) -> u64 {
+        (self.window_parts * self.part() as f64) as u64
+    }
+
+    fn nodes(&self) -> u64 {
+        self.grant.nodes.max(1).into()
+    }
+
+    fn rate(&self) -> Option<u64> {
+        self.grant.rate.map(|rate| rate / self.nodes())
+    }
+
+    fn time_for(&self, weight: u64) -> Duration {
+        let seconds = (self.rate()).map_or(0.0, |rate| weight as f64 / rate.max(1) as f64);
+        Duration::from_secs_f64(seconds).min(self.tuning.longest_pause)
+    }
+
+    /// When the rate allows a round to a shard with so many others ahead of it.
+    fn turn_at(&self, ahead: u64) -> Option<Instant> {
+        (self.grant.rate).map(|_| self.window.paid_at + self.time_for(ahead * self.part()))
+    }
+}
+
+/// Takes writes until they weigh `enough`.
+fn gather<T>(enough: u64, mut next: impl FnMut() -> Option<Waiter<T>>) -> Vec<Waiter<T>> {
+    let (mut round, mut weight) = (Vec::new(), 0);
+    while weight < enough
+        && let Some(write) = next()
+    {
+        weight += write.weight;
+        round.push(write);
+    }
+    round
+}
+
+#[cfg(test)]
+mod tests;

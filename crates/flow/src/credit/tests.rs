@@ -1,0 +1,278 @@
+//! Floods through nodes that share one log, which every node's history must seal.
+
+use super::*;
+use crate::{
+    fair_queue::{self, Flow},
+    sealing::{Sealing, Unsealed},
+};
+
+const MS: Duration = Duration::from_millis(1);
+const MIB: u64 = 1 << 20;
+const SEGMENT: u64 = 96 * MIB;
+
+#[derive(Clone, Copy)]
+struct Setting {
+    tuning: Tuning,
+    nodes: u32,
+    /// Each shard of the first so many nodes has a flooder.
+    flooded: u32,
+    write: u64,
+    /// From the second second on. It is a millisecond before.
+    commit_ms: u32,
+    log_rate: u64,
+    seal_ms: [u32; 3],
+    seconds: u32,
+}
+
+const USUAL: Setting = Setting {
+    tuning: Tuning::DEFAULT,
+    nodes: 5,
+    flooded: 5,
+    write: 64 << 10,
+    commit_ms: 2,
+    log_rate: 200 * MIB,
+    seal_ms: [100; 3],
+    seconds: 12,
+};
+
+/// Times and rates are of the second half of the run.
+#[derive(Debug, Default)]
+struct Outcome {
+    rate: u64,
+    most_unapplied: u64,
+    /// What a renewal would have waited.
+    longest_queue: Duration,
+    mean_queue: Duration,
+    /// For credit.
+    bystander_wait: Duration,
+    least_room: u64,
+    /// By each shard of the first node.
+    written: [u64; 2],
+}
+
+#[derive(Default)]
+struct Voter {
+    sealing: Sealing,
+    unsealed: u64,
+    spent_ms: u32,
+}
+
+impl Voter {
+    fn room(&self) -> u64 {
+        (4 * SEGMENT).saturating_sub(self.unsealed)
+    }
+
+    fn step(&mut self, now: Duration, applied: u64, seal_ms: u32) {
+        self.unsealed += 2 * applied;
+        self.spent_ms += u32::from(self.unsealed >= SEGMENT);
+        if self.spent_ms >= seal_ms {
+            (self.spent_ms, self.unsealed) = (0, self.unsealed - SEGMENT);
+        }
+        let unsealed = Unsealed {
+            bytes: self.unsealed,
+            is_due: self.unsealed >= SEGMENT,
+            room: (self.unsealed > SEGMENT * 3 / 2).then(|| self.room()),
+        };
+        self.sealing.observe(now, || unsealed);
+    }
+}
+
+/// A bystander's write is the time at which it came.
+type Queue = FairQueue<Option<Instant>>;
+
+fn flood(setting: Setting) -> Outcome {
+    let start = Instant::now();
+    let shard = || (Queue::new(fair_queue::Tuning::DEFAULT), Flow::default(), 0);
+    let mut nodes: Vec<_> = (0..setting.flooded)
+        .map(|_| (Credit::new(setting.tuning, start), [shard(), shard()]))
+        .collect();
+    let mut voters: [Voter; 3] = Default::default();
+    let mut log = VecDeque::<(Instant, usize, Loan)>::new();
+    let (mut free_at, mut unapplied) = (start, 0);
+    let mut outcome = Outcome {
+        least_room: u64::MAX,
+        ..Outcome::default()
+    };
+    for ms in 0..setting.seconds * 1000 {
+        let (now, counts) = (start + ms * MS, ms >= setting.seconds * 500);
+        let mut applied = 0;
+        while let Some((_, node, loan)) = log.pop_front_if(|(at, ..)| *at <= now) {
+            applied += loan.weight;
+            nodes[node].0.repay(loan, now);
+        }
+        unapplied -= applied;
+        for (voter, seal_ms) in voters.iter_mut().zip(setting.seal_ms) {
+            voter.step(now - start, applied, seal_ms);
+        }
+        let asked = voters.iter().filter_map(|voter| voter.sealing.asked_rate());
+        let grant = Grant {
+            nodes: setting.nodes,
+            rate: asked.chain(voters[0].sealing.rate()).min(),
+        };
+        for (node, (credit, shards)) in nodes.iter_mut().enumerate() {
+            credit.set_grant(grant);
+            for (shard, (queue, flooder, waiting)) in shards.iter_mut().enumerate() {
+                while *waiting < 7 {
+                    queue.push(flooder, None, setting.write, now).unwrap();
+                    *waiting += 1;
+                }
+                if ms % 100 == 0 {
+                    queue.push(&Flow::default(), Some(now), 500, now).unwrap();
+                }
+                while let Some((loan, writes)) = credit.take_round(shard, queue, now) {
+                    *waiting -= writes.iter().filter(|write| write.is_none()).count();
+                    let work =
+                        Duration::from_secs_f64(loan.weight as f64 / setting.log_rate as f64);
+                    free_at = free_at.max(now) + work;
+                    unapplied += loan.weight;
+                    if counts {
+                        let waits = writes.into_iter().flatten().map(|came| now - came);
+                        outcome.bystander_wait = waits.fold(outcome.bystander_wait, Duration::max);
+                        outcome.longest_queue = outcome.longest_queue.max(free_at - now);
+                        outcome.written[shard] += loan.weight * u64::from(node == 0);
+                    }
+                    let commit = if ms < 1000 { 1 } else { setting.commit_ms } * MS;
+                    log.push_back((free_at + commit, node, loan));
+                }
+            }
+        }
+        outcome.mean_queue += free_at.saturating_duration_since(now) * u32::from(counts);
+        outcome.rate += applied * u64::from(counts);
+        outcome.most_unapplied = outcome.most_unapplied.max(unapplied);
+        outcome.least_room = voters
+            .iter()
+            .map(Voter::room)
+            .fold(outcome.least_room, u64::min);
+    }
+    outcome.mean_queue /= setting.seconds * 500;
+    outcome.rate /= u64::from(setting.seconds / 2);
+    outcome
+}
+
+/// The default, and each figure in turn at half and at double.
+fn tunings() -> impl Iterator<Item = Tuning> {
+    let changes: [fn(&mut Tuning, u32); 5] = [
+        |tuning, halves| tuning.budget = tuning.budget * u64::from(halves) / 2,
+        |tuning, halves| tuning.largest_share = tuning.largest_share * u64::from(halves) / 2,
+        |tuning, halves| tuning.parts = tuning.parts * u64::from(halves) / 2,
+        |tuning, halves| tuning.tolerated = tuning.tolerated * halves / 2,
+        |tuning, halves| tuning.longest_pause = tuning.longest_pause * halves / 2,
+    ];
+    let changed = changes.into_iter().flat_map(|change| {
+        [1, 4].map(|halves| {
+            let mut tuning = Tuning::DEFAULT;
+            change(&mut tuning, halves);
+            tuning.checked()
+        })
+    });
+    [Tuning::DEFAULT].into_iter().chain(changed)
+}
+
+fn check(setting: Setting, holds: impl Fn(&Outcome, Tuning) -> bool) {
+    for tuning in tunings() {
+        let outcome = flood(Setting { tuning, ..setting });
+        assert!(holds(&outcome, tuning), "{outcome:?} with {tuning:?}");
+    }
+}
+
+#[test]
+fn a_flood_fills_the_log_is_shared_by_shards_and_keeps_no_bystander_waiting() {
+    check(USUAL, |outcome, _| {
+        let [first, second] = outcome.written;
+        outcome.rate > USUAL.log_rate * 9 / 10
+            && outcome.bystander_wait.is_zero()
+            && first.abs_diff(second) < first / 10
+    });
+}
+
+#[test]
+fn a_hundred_replicas_put_no_more_ahead_of_a_renewal_than_the_budget() {
+    let setting = Setting {
+        nodes: 105,
+        flooded: 100,
+        write: 16 << 10,
+        seconds: 2,
+        ..USUAL
+    };
+    check(setting, |outcome, tuning| {
+        outcome.most_unapplied < tuning.budget * 3 / 2 && outcome.rate > USUAL.log_rate * 9 / 10
+    });
+}
+
+#[test]
+fn a_narrow_log_shrinks_the_window_and_stays_full() {
+    let log_rate = 8 * MIB;
+    check(
+        Setting {
+            log_rate,
+            seconds: 24,
+            ..USUAL
+        },
+        |outcome, tuning| {
+            let whole_shares = (5 * tuning.largest_share).min(tuning.budget);
+            outcome.mean_queue.as_secs_f64() < 0.6 * whole_shares as f64 / log_rate as f64
+                && outcome.rate > log_rate * 9 / 10
+        },
+    );
+}
+
+#[test]
+fn commits_that_become_slow_are_not_taken_for_a_queue() {
+    for commit_ms in [130, 500] {
+        check(
+            Setting {
+                commit_ms,
+                seconds: 24,
+                ..USUAL
+            },
+            |outcome, tuning| {
+                let windows = (5 * tuning.largest_share).min(tuning.budget);
+                outcome.rate > windows * 1000 / u64::from(commit_ms) * 7 / 10
+            },
+        );
+    }
+}
+
+#[test]
+fn a_flood_through_replicas_keeps_the_slowest_sealer_busy_and_never_stops_apply() {
+    for (nodes, flooded) in [(3, 3), (12, 9), (12, 1)] {
+        let setting = Setting {
+            nodes,
+            flooded,
+            seal_ms: [300, 300, 900],
+            ..USUAL
+        };
+        check(setting, |outcome, _| {
+            outcome.least_room > 0 && outcome.rate > SEGMENT / 2 * 9 / 10
+        });
+    }
+}
+
+#[test]
+fn slow_disks_everywhere_never_stop_apply_and_one_alone_does_not_set_the_pace() {
+    let with_seals = |seal_ms| Setting {
+        log_rate: 100 * MIB,
+        seal_ms,
+        seconds: 40,
+        ..USUAL
+    };
+    let everywhere = flood(with_seals([10_000; 3]));
+    assert!(everywhere.least_room > 0, "{everywhere:?}");
+    let alone = flood(with_seals([500, 500, 60_000]));
+    assert!(alone.rate > SEGMENT * 9 / 10, "{alone:?}");
+}
+
+#[test]
+fn scans_of_the_whole_store_leave_apply_mostly_idle_and_let_others_by() {
+    let setting = Setting {
+        flooded: 1,
+        write: weight(100, 2_000_000),
+        log_rate: 64 * MIB,
+        ..USUAL
+    };
+    check(setting, |outcome, _| {
+        (setting.log_rate / 12..setting.log_rate / 2).contains(&outcome.rate)
+            && outcome.longest_queue < 130 * MS
+            && outcome.bystander_wait.is_zero()
+    });
+}
