@@ -54,12 +54,22 @@ impl Watcher {
     }
 
     /// Checks one response, and says whether the watch goes on.
-    fn receive(&mut self, response: pb::WatchResponse, oracle: &Oracle) -> bool {
+    fn receive(
+        &mut self,
+        response: pb::WatchResponse,
+        oracle: &Oracle,
+        lost: Option<Revision>,
+    ) -> bool {
         let after = self.through;
         if response.canceled {
             let oldest = Revision(response.compact_revision);
+            // A compaction keeps its own revision's events, unless those are on no node.
+            let latest = match oracle.compacted() {
+                compacted if lost == Some(compacted) => compacted.next(),
+                compacted => compacted,
+            };
             assert!(
-                after.next() < oldest && oldest <= oracle.compacted(),
+                after.next() < oldest && oldest <= latest,
                 "P5: a watch after {after} was told that history starts at {oldest}"
             );
             self.through = oldest.previous();
@@ -125,6 +135,10 @@ impl World {
         if goes_on {
             self.fill(&mut stream, &mut out);
         }
+        let process = self.machines[stream.machine].process.as_ref();
+        let lost = process
+            .filter(|_| self.nemesis.reckless)
+            .and_then(|process| process.store.history.given_up());
         let mut messages = Deframer::new(usize::MAX);
         messages.push(out.into_bytes().freeze());
         while let Some(message) = messages.next_message().expect("the hub framed it") {
@@ -134,7 +148,7 @@ impl World {
             self.coverage
                 .add("watch: compacted", response.canceled.into());
             let watcher = &mut self.watchers[index];
-            goes_on &= watcher.receive(response, &self.oracle);
+            goes_on &= watcher.receive(response, &self.oracle, lost);
             self.oracle.note_seen(watcher.through);
         }
         if goes_on {
