@@ -14,7 +14,7 @@
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -34,7 +34,7 @@ use crate::{
     files::{self, Pace},
 };
 
-/// Checkpoints seal whatever there is. This many small neighbours are merged into one.
+/// Checkpoints seal whatever there is. Up to this many small neighbours are merged into one.
 const MERGE_WIDTH: usize = 8;
 /// After a failure, most likely a full disk, nothing is written for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -43,6 +43,8 @@ const FLOOD_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Upkeep {
     next_serial: u64,
+    /// Whether the sizes of the segments found at the start are known.
+    is_measured: bool,
     /// Compactions whose grace is running: when each was seen, and its floor.
     in_grace: VecDeque<(Duration, Revision)>,
     /// Changes up to here may go.
@@ -86,6 +88,7 @@ impl Upkeep {
         }
         let upkeep = Self {
             next_serial: found.first().map_or(1, |newest| newest.serial + 1),
+            is_measured: false,
             in_grace: VecDeque::new(),
             released: Revision(0),
             failed_at: None,
@@ -93,8 +96,7 @@ impl Upkeep {
             scrubbed: None,
         };
         let (mut segments, mut replaced) = (Vec::new(), Vec::new());
-        for mut segment in found {
-            segment.bytes = shelf.disk.open(&segment.name())?.size()?;
+        for segment in found {
             if segment::uncovered(&segments, segment.span()) == [segment.span()] {
                 insert_in_order(&mut segments, segment);
             } else {
@@ -108,6 +110,17 @@ impl Upkeep {
 fn insert_in_order(segments: &mut Vec<Segment>, segment: Segment) {
     let at = segments.partition_point(|other| other.after < segment.after);
     segments.insert(at, segment);
+}
+
+/// Neighbours are merged once there is no room, in number or in size, for another like them. No
+/// part is most of a merge, so a change is rewritten only a few times.
+fn is_worth_merging(parts: &[Segment], limit: u64) -> bool {
+    let total: u64 = parts.iter().map(|part| part.bytes).sum();
+    let is_full = parts.len() == MERGE_WIDTH || total + total / parts.len() as u64 > limit;
+    total <= limit
+        && is_full
+        && parts.iter().all(|part| part.bytes * 5 <= total * 3)
+        && parts.array_windows().all(|[a, b]| a.through == b.after)
 }
 
 fn has_passed(interval: Duration, since: Duration, now: Duration) -> bool {
@@ -126,6 +139,10 @@ impl History {
         let Some(mut upkeep) = self.upkeep.try_lock() else {
             return Ok(());
         };
+        if !upkeep.is_measured {
+            self.measure_segments()?;
+            upkeep.is_measured = true;
+        }
         self.drop_compacted(&mut upkeep, now);
         self.remove_condemned()?;
         if (upkeep.failed_at).is_some_and(|at| !has_passed(RETRY_AFTER, at, now)) {
@@ -166,6 +183,32 @@ impl History {
     pub fn is_sealed_through(&self, through: Revision) -> bool {
         let head = self.head();
         unsealed(&self.view.load(), through.min(head)).is_none()
+    }
+
+    /// With cold inodes each size can cost a read, which a start should not wait for.
+    fn measure_segments(&self) -> Result<()> {
+        let mut sizes = HashMap::new();
+        for segment in self.view.load_full().segments.iter() {
+            match self
+                .shelf
+                .disk
+                .open(&segment.name())
+                .and_then(|file| file.size())
+            {
+                Ok(bytes) => _ = sizes.insert(segment.serial, bytes),
+                Err(error) => {
+                    if let super::HistoryError::Io(error) = self.handle_failure(*segment, error) {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+        let measured = |segment: &Segment| Segment {
+            bytes: sizes.get(&segment.serial).copied().unwrap_or(segment.bytes),
+            ..*segment
+        };
+        self.update(|view| view.segments = view.segments.iter().map(measured).collect());
+        Ok(())
     }
 
     fn maintain_files(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
@@ -369,19 +412,15 @@ impl History {
             .inspect_err(|_| self.condemned.lock().push(segment.into()))
     }
 
-    /// Keeps the number of segments, and so of probes, in line with the size of history. No part
-    /// is more than half of a merge, so a change is rewritten only a few times.
+    /// Keeps the number of segments, and so of probes, in line with the size of history.
     fn merge_small_segments(&self, upkeep: &mut Upkeep) -> Result<()> {
         let view = self.view.load_full();
         let segments = segment::segments_after(&view.segments, floor(self.oldest()));
-        let Some(parts) = segments.windows(MERGE_WIDTH).find(|parts| {
-            let total: u64 = parts.iter().map(|part| part.bytes).sum();
-            total <= self.options.segment_bytes / 2
-                && parts.iter().all(|part| part.bytes <= total / 2)
-                && parts
-                    .windows(2)
-                    .all(|pair| pair[0].through == pair[1].after)
-        }) else {
+        let limit = self.options.segment_bytes / 2;
+        let mut runs = (2..=MERGE_WIDTH)
+            .rev()
+            .flat_map(|width| segments.windows(width));
+        let Some(parts) = runs.find(|parts| is_worth_merging(parts, limit)) else {
             return Ok(());
         };
         let mut changes = Vec::new();
@@ -394,7 +433,7 @@ impl History {
             }
             self.index_tail();
         }
-        let (first, last) = (parts[0], parts[MERGE_WIDTH - 1]);
+        let (first, last) = (parts[0], parts[parts.len() - 1]);
         let span = Gap {
             after: first.after,
             through: last.through,

@@ -177,6 +177,7 @@ fn readers_see_whole_revisions_while_others_append_seal_and_merge() {
 fn compaction_unlinks_after_a_grace_and_keeps_the_oldest_revision_whole() {
     let mut model = Model::new(1, 300);
     let (disk, history) = sealed(&mut model, 2000);
+    history.maintain(seconds(0)).unwrap();
     let before = disk.used_bytes();
     let oldest = history.revision_within(before / 3).unwrap();
     history.compact(oldest);
@@ -238,6 +239,31 @@ fn small_segments_are_merged() {
     }
     assert!(disk.files().len() < 30, "{:?}", disk.files());
     assert_complete(&open(&disk, OPTIONS, model.head), &model);
+}
+
+#[test]
+fn segments_too_large_to_merge_in_eights_are_merged_in_fewer() {
+    for fifths in [1, 2] {
+        let (disk, value) = (MemDisk::new(), vec![7; fifths * 10_000]);
+        let options = HistoryOptions {
+            segment_bytes: 110_000,
+            ..HistoryOptions::default()
+        };
+        let history = open(&disk, options, START);
+        for at in 2..42 {
+            let record = Record::new(b"k", &value, START, Revision(at), at, LeaseId(0));
+            history.append(vec![Change { record, prev: None }]);
+            history.seal_through(Revision::MAX).unwrap();
+            (0..8).for_each(|_| history.maintain(seconds(0)).unwrap());
+        }
+        assert_eq!(disk.files().len(), 40 / (5 / fifths));
+
+        // A start opens none of them, and upkeep then finds their sizes.
+        let history = open(&disk, options, Revision(41));
+        assert_eq!(history.disk_bytes(), 0);
+        history.maintain(seconds(0)).unwrap();
+        assert_eq!(history.disk_bytes(), disk.used_bytes());
+    }
 }
 
 #[test]

@@ -34,8 +34,8 @@ const FORMAT: Format = Format {
 const SUFFIX: &str = ".history";
 
 /// All that stays in memory about a segment. Apart from the size it is the file's name, so
-/// start-up reads no segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// start-up opens no segment.
+#[derive(Clone, Copy, Debug, Eq)]
 pub(super) struct Segment {
     pub after: Revision,
     pub through: Revision,
@@ -43,7 +43,15 @@ pub(super) struct Segment {
     pub sealed_at: Duration,
     /// Of two segments that overlap, the one with the higher serial replaces the other.
     pub serial: u64,
+    /// Zero after a start, until upkeep has looked.
     pub bytes: u64,
+}
+
+/// The same file, whether or not its size is known.
+impl PartialEq for Segment {
+    fn eq(&self, other: &Self) -> bool {
+        (self.serial, self.span()) == (other.serial, other.span())
+    }
 }
 
 impl Segment {
