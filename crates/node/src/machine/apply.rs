@@ -9,10 +9,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
 use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
-use tidewater_storage::{Fill, StorageError};
+use tidewater_storage::{Fill, Loading, StorageError};
 use tidewater_wire::{NodeId, Revision, Status, errors};
 
-use super::{Store, shelf::Loaded};
+use super::{Image, Store, shelf::Loaded};
 use crate::Fatal;
 
 /// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
@@ -120,7 +120,7 @@ impl Applier {
                 .begin_lineage(point.membership.lineage, &seed.0);
             store.auth.store(Arc::new(writer.state.auth().clone()));
         }
-        point.reigns.note(entry.position, entry.nonce);
+        point.reigns.note_next(entry.position, entry.nonce);
         writer.state.advance_clock(entry.advance);
         let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);
         writer.state.look_ahead_to_renewals(renewals.copied());
@@ -185,21 +185,28 @@ impl Applier {
         let loaded = store.shelf.load(store.tuning.load_threads)?;
         let missing = || StorageError::NotFound(format!("the snapshot at {}", position.index));
         let Loaded { image, loading, .. } = loaded.filter(|_| is_newest).ok_or_else(missing)?;
-        let mut point = store.point.lock();
-        let mut state = store.state.write();
-        store.history.values().begin(loading);
-        store.auth.store(Arc::new(image.state.auth().clone()));
-        store.history.compact(image.state.compact_revision());
-        store.history.jump(image.state.revision());
+        store.replace_state(image, loading);
+        Ok(())
+    }
+}
+
+impl Store {
+    /// Call from the thread that applies, or before there is one.
+    pub(super) fn replace_state(&self, image: Image, loading: Option<Loading>) {
+        let mut point = self.point.lock();
+        let mut state = self.state.write();
+        self.history.values().begin(loading);
+        self.auth.store(Arc::new(image.state.auth().clone()));
+        self.history.compact(image.state.compact_revision());
+        self.history.jump(image.state.revision());
         let old = std::mem::replace(&mut *state, image.state);
         *point = image.point;
-        store.learn(&point.membership);
-        let mut notes = store.notes();
-        (notes.applied, notes.work) = (position.index, point.work);
+        self.learn(&point.membership);
+        let mut notes = self.notes();
+        (notes.applied, notes.work) = (point.position.index, point.work);
         notes.hashes = [state.hash()].into();
         drop((notes, state, point));
         drop(old);
-        Ok(())
     }
 }
 

@@ -61,7 +61,7 @@ pub use log::{Trimmer, stage};
 pub use mend::{Mender, Mending};
 pub use planted::planted_renewal;
 pub(crate) use recovery::{CHECKPOINT_FOLDER, HISTORY_FOLDER};
-pub use recovery::{Disks, Recovery, recover};
+pub use recovery::{Disks, Recovery, Unloaded, recover, recover_log_first};
 pub use salvage::{Salvaged, salvage, salvage_what_is_intact};
 pub use store::{Store, Tuning};
 pub use writing::Draft;

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{Committed, Position, Recovered};
 use tidewater_state::State;
-use tidewater_storage::{Disk, HardState, History, Log, StorageError};
+use tidewater_storage::{self as storage, Disk, HardState, History, Log, StorageError};
 use tidewater_wire::{LogIndex, NodeId, planted::Bug};
 
 use super::{
@@ -59,21 +59,83 @@ pub struct Recovery {
     pub recovered: Recovered,
 }
 
+/// A store whose state is still empty. Consensus may run, and nothing else may use it.
+#[must_use]
+pub struct Unloaded(Arc<Store>);
+
 /// Opens a node's folders, which the caller has locked.
 pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recovery, StartError> {
+    open(disks, tuning, enrolled, false).map(|(recovery, _)| recovery)
+}
+
+/// The same, but on an ordinary restart it returns before the checkpoint is read. A vote rests on
+/// the log alone, so to its peers this is a node that is slow to apply.
+pub fn recover_log_first(
+    disks: Disks,
+    tuning: Tuning,
+    enrolled: Enrolled,
+) -> Result<(Recovery, Option<Unloaded>), StartError> {
+    open(disks, tuning, enrolled, true)
+}
+
+impl Unloaded {
+    /// If the checkpoint is damaged, stop consensus and begin again with [`recover`].
+    pub fn load(self) -> Result<(), Fatal> {
+        let store = self.0;
+        let missing = || StorageError::NotFound("the checkpoint".into());
+        let loaded = store.shelf.load(store.tuning.load_threads)?;
+        let Loaded {
+            mut image,
+            contents,
+            loading,
+        } = loaded.ok_or_else(missing)?;
+        image.point = store.point.lock().clone();
+        store.replace_state(image, loading);
+        // Only now may the log be trimmed.
+        let mut notes = store.notes();
+        (notes.checkpointed, notes.checkpoint_bytes) = (notes.applied, contents.bytes());
+        notes.contents = contents;
+        Ok(())
+    }
+}
+
+fn open(
+    disks: Disks,
+    tuning: Tuning,
+    enrolled: Enrolled,
+    log_first: bool,
+) -> Result<(Recovery, Option<Unloaded>), StartError> {
     let shelf = Shelf::open(&disks.data)?;
     let history_folder = disks.data.folder(HISTORY_FOLDER)?;
     let mut identity = enrolled.identity.clone();
-    let mut log = match Log::open(disks.log.clone(), tuning.log) {
-        Err(damage @ StorageError::Damaged { .. }) => return Err(Fatal::DamagedLog(damage).into()),
-        opened => opened?,
+    // Whatever is wrong with the checkpoint is dealt with when it is loaded.
+    let mut footer = shelf.index_point().ok().flatten();
+    let mut log = open_log(&disks, &tuning, footer.as_ref())?;
+    if replays_if_damaged(&log, &identity) && footer.take().is_some() {
+        log = open_log(&disks, &tuning, None)?;
+    }
+    let is_ordinary = |point: &Point| {
+        let Position { term, index } = point.position;
+        let has_a_say = !identity.is_alone() && !identity.replica;
+        enrolled.is_saved && has_a_say && log.term(index) == Some(term)
     };
+    let deferred = (footer.clone()).filter(|point| log_first && is_ordinary(point));
+    let is_deferred = deferred.is_some();
     let Loaded {
         image: Image { point, state },
         contents,
         loading,
-    } = load_state(&shelf, &log, &mut identity, &tuning)?;
+    } = match deferred {
+        Some(mut point) => {
+            reconcile(&mut point, &mut identity)?;
+            without_state(point)
+        }
+        None => load_state(&shelf, &log, &mut identity, &tuning)?,
+    };
     let applied = point.position;
+    if footer.is_some_and(|footer| footer.position != applied) {
+        log = open_log(&disks, &tuning, None)?;
+    }
     // A log is named before its cluster is founded, so a blank one is not the member's first.
     let is_examined = enrolled.tenure != Tenure::Unexamined;
     let is_blank = *log.hard_state() == HardState::default();
@@ -115,7 +177,11 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         work: point.work,
         membership: identity.membership.clone(),
         hashes: [state.hash()].into(),
-        checkpointed: applied.index,
+        checkpointed: if is_deferred {
+            LogIndex(0)
+        } else {
+            applied.index
+        },
         checkpoint_bytes: contents.bytes(),
         contents,
         stamp_once_sound,
@@ -137,11 +203,37 @@ pub fn recover(disks: Disks, tuning: Tuning, enrolled: Enrolled) -> Result<Recov
         disks,
         short_of_space: false.into(),
     });
-    Ok(Recovery {
-        store,
-        log,
-        recovered,
+    let unloaded = is_deferred.then(|| Unloaded(store.clone()));
+    Ok((
+        Recovery {
+            store,
+            log,
+            recovered,
+        },
+        unloaded,
+    ))
+}
+
+/// From the checkpoint on, or else all of it.
+fn open_log(disks: &Disks, tuning: &Tuning, checkpoint: Option<&Point>) -> Result<Log, Fatal> {
+    let stored = |Position { term, index }| storage::Position { term, index };
+    let (disk, options) = (disks.log.clone(), tuning.log);
+    let opened = match checkpoint {
+        Some(point) => {
+            let starts: Vec<_> = point.reigns.term_starts().map(stored).collect();
+            Log::open_from(disk, options, stored(point.position), &starts)
+        }
+        None => Log::open(disk, options),
+    };
+    opened.map_err(|error| match error {
+        StorageError::Damaged { .. } => Fatal::DamagedLog(error),
+        _ => error.into(),
     })
+}
+
+/// Replay can stand in for a damaged value only if that is found now, and the data is small then.
+fn replays_if_damaged(log: &Log, identity: &Identity) -> bool {
+    identity.is_alone() && log.base().index == LogIndex(0)
 }
 
 /// Settles the log's incarnation. A copy that keeps it also gets the stamp that it has yet to earn.
@@ -205,31 +297,14 @@ fn load_state(
     identity: &mut Identity,
     tuning: &Tuning,
 ) -> Result<Loaded, StartError> {
-    // Replay can stand in for a damaged value only if that is found now, and the data is small then.
-    let whole = identity.is_alone() && log.base().index == LogIndex(0);
+    let whole = replays_if_damaged(log, identity);
     match shelf.load_for_replay(
         log.base().index..=log.last().index,
         tuning.load_threads,
         whole,
     ) {
         Ok(Some(mut loaded)) => {
-            let image = &mut loaded.image;
-            let known = &mut image.point.membership;
-            if image.point.cluster != identity.cluster
-                || identity.membership.is_foreign(known.lineage)
-            {
-                return Err(StartError::Config(format!(
-                    "the data folder holds a checkpoint of another cluster ({}) than its identity \
-                     file or its peers do ({}): to fetch theirs, move it away, and any --wal-dir too",
-                    image.point.cluster, identity.cluster
-                )));
-            }
-            if known.version > identity.membership.version {
-                identity.membership = known.clone();
-            } else if known.lineage == 0 {
-                // A restore or an import wrote it before the founding.
-                *known = identity.membership.clone();
-            }
+            reconcile(&mut loaded.image.point, identity)?;
             return Ok(loaded);
         }
         Ok(None) => {}
@@ -244,12 +319,35 @@ fn load_state(
         membership: identity.membership.clone(),
         ..Point::default()
     };
-    let state = State::new(identity.cluster.0);
-    Ok(Loaded {
+    Ok(without_state(point))
+}
+
+fn without_state(point: Point) -> Loaded {
+    let state = State::new(point.cluster.0);
+    Loaded {
         image: Image { point, state },
         contents: Contents::default(),
         loading: None,
-    })
+    }
+}
+
+/// Refuses another cluster's checkpoint, and brings the older of the two memberships up to date.
+fn reconcile(point: &mut Point, identity: &mut Identity) -> Result<(), StartError> {
+    let known = &mut point.membership;
+    if point.cluster != identity.cluster || identity.membership.is_foreign(known.lineage) {
+        return Err(StartError::Config(format!(
+            "the data folder holds a checkpoint of another cluster ({}) than its identity \
+                     file or its peers do ({}): to fetch theirs, move it away, and any --wal-dir too",
+            point.cluster, identity.cluster
+        )));
+    }
+    if known.version > identity.membership.version {
+        identity.membership = known.clone();
+    } else if known.lineage == 0 {
+        // A restore or an import wrote it before the founding.
+        *known = identity.membership.clone();
+    }
+    Ok(())
 }
 
 fn for_consensus(

@@ -150,6 +150,12 @@ impl Shelf {
         Ok(footer.map(|(point, _)| point))
     }
 
+    /// The same, unless the folder is in format 1.
+    pub fn index_point(&self) -> Result<Option<Point>, Fatal> {
+        let index = (self.checkpoints.newest()?).filter(|file| !file.is_format_1());
+        index.map_or(Ok(None), |_| self.point())
+    }
+
     /// The newest state on the shelf, decoded on this thread and `threads - 1` others.
     pub fn load(&self, threads: usize) -> Result<Option<Loaded>, Fatal> {
         self.load_with(self.newest_delta()?, threads)

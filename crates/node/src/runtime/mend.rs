@@ -10,29 +10,37 @@ use tidewater_wire::Url;
 use super::discovery::{listen, parse_urls};
 use crate::{
     Fatal, NodeConfig, StartError,
-    machine::{self, Call, Disks, Enrolled, Mender, Mending, Recovery, Tuning},
+    machine::{self, Call, Disks, Enrolled, Mender, Mending, Recovery, Tuning, Unloaded},
     peer::{Caller, Credentials, Lobby, SLOWEST_REDIAL},
 };
 
 /// How often a node that is waiting says what for.
 const REMINDER: Duration = Duration::from_secs(10);
 
-/// [`machine::recover`], after any repair that the log needs. It must not be called inside a tokio
-/// runtime.
+/// [`machine::recover`] or [`machine::recover_log_first`], after any repair that the log needs. It
+/// must not be called inside a tokio runtime.
 pub fn recover(
     disks: Disks,
     tuning: Tuning,
     enrolled: Enrolled,
     config: &NodeConfig,
     credentials: Credentials,
-) -> Result<Recovery, StartError> {
-    match machine::recover(disks.clone(), tuning.clone(), enrolled.clone()) {
+    log_first: bool,
+) -> Result<(Recovery, Option<Unloaded>), StartError> {
+    let recover = || {
+        let (disks, tuning, enrolled) = (disks.clone(), tuning.clone(), enrolled.clone());
+        match log_first {
+            true => machine::recover_log_first(disks, tuning, enrolled),
+            false => Ok((machine::recover(disks, tuning, enrolled)?, None)),
+        }
+    };
+    match recover() {
         Err(StartError::Fatal(Fatal::DamagedLog(_))) => {}
         recovered => return recovered,
     }
     let mender = Mender::open(&disks, &tuning, &enrolled)?;
     mend(Arc::new(mender), config, credentials)?;
-    machine::recover(disks, tuning, enrolled)
+    recover()
 }
 
 fn mend(

@@ -2,14 +2,14 @@
 
 use std::{
     io,
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
     thread::JoinHandle,
     time::Instant,
 };
 
 use parking_lot::Mutex;
 use tidewater_consensus::{self as consensus, Core, Limits, Seed};
-use tidewater_storage::LogKeeper;
+use tidewater_storage::{FolderLock, LogKeeper, StorageError};
 use tokio::sync::{Semaphore, watch};
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
-    machine::{Applier, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning},
+    machine::{Applier, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning, Unloaded},
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
@@ -57,7 +57,32 @@ pub fn start(
     disks: Disks,
     tuning: Tuning,
 ) -> Result<(Arc<Shared>, Threads), StartError> {
-    let locks = vec![disks.data.lock()?, disks.log.lock()?];
+    let locks = Arc::new([disks.data.lock()?, disks.log.lock()?]);
+    let attempt = |log_first| {
+        let locks: FolderLock = Box::new(locks.clone());
+        start_once(
+            config.clone(),
+            disks.clone(),
+            tuning.clone(),
+            locks,
+            log_first,
+        )
+    };
+    match attempt(true)? {
+        Some(started) => Ok(started),
+        None => Ok(attempt(false)?.expect("the checkpoint was dealt with first")),
+    }
+}
+
+/// With `log_first`, the survey and the election run while the checkpoint is read. If that then
+/// proves damaged, this stops as a crash would, and returns `None`.
+fn start_once(
+    config: NodeConfig,
+    disks: Disks,
+    tuning: Tuning,
+    locks: FolderLock,
+    log_first: bool,
+) -> Result<Option<(Arc<Shared>, Threads)>, StartError> {
     parse_urls(&config.advertise_peer_urls)?;
     let sources = parse_urls(&config.replica_of)?;
     let enrolment = Enrolment::open(disks.clone(), &config, &tuning, rand::random())?;
@@ -75,14 +100,24 @@ pub fn start(
     // On a thread of its own, so that a caller inside a tokio runtime can start a node too.
     let recover = || {
         let enrolled = discover(enrolment, &config, stranger.clone())?;
-        mend::recover(disks, tuning, enrolled, &config, stranger.clone())
+        mend::recover(
+            disks,
+            tuning,
+            enrolled,
+            &config,
+            stranger.clone(),
+            log_first,
+        )
     };
     let recovery = std::thread::scope(|scope| scope.spawn(recover).join());
-    let Recovery {
-        store,
-        log,
-        recovered,
-    } = recovery.expect("recovery does not panic")?;
+    let (
+        Recovery {
+            store,
+            log,
+            recovered,
+        },
+        unloaded,
+    ) = recovery.expect("recovery does not panic")?;
 
     let caller = Caller::new(Credentials {
         cluster: store.cluster,
@@ -107,16 +142,12 @@ pub fn start(
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
     let mut waiters = Waiters::default();
     waiters.set_applied(store.applied());
-    let (revision, needs_ticks) = {
-        let state = store.state();
-        (state.revision(), state.needs_ticks())
-    };
     let shared = Arc::new(Shared {
-        quota_bytes: config.quota_with(store.state().key_count()).into(),
+        quota_bytes: 0.into(),
         config,
         metrics: Arc::default(),
         health: watch::Sender::default(),
-        revision: watch::Sender::new(revision),
+        revision: watch::Sender::default(),
         failure: watch::Sender::default(),
         term: recovered.state.term.0.into(),
         committed: store.applied().0.into(),
@@ -129,7 +160,7 @@ pub fn start(
         waiters: Mutex::new(waiters),
         progress: Mutex::new(apply::Progress {
             applied: store.applied(),
-            needs_ticks,
+            needs_ticks: true,
             awaited: false,
             time: None,
         }),
@@ -138,14 +169,14 @@ pub fn start(
         started: Instant::now(),
         stopping: Mutex::new(false),
         stop_signal: Default::default(),
-        _locks: locks,
+        _locks: vec![locks],
         store: store.clone(),
     });
     let threads = Threads {
         shared: shared.clone(),
         prompt: Mutex::default(),
     };
-    spawn_background(&shared, log.keeper(), &caller)?;
+    let (keeper, call_slots) = (log.keeper(), Arc::new(Semaphore::new(0)));
 
     let core = Core::new(core_config, recovered, shared.now());
     let applier = Applier::new(store, core.origin());
@@ -164,7 +195,7 @@ pub fn start(
             listeners,
             sources,
             shared.metrics.clone(),
-            call_answerer(&shared),
+            call_answerer(&shared, call_slots.clone()),
         )?
     };
     let driving =
@@ -175,9 +206,6 @@ pub fn start(
         })?,
         spawn(&shared, "log-reader", Priority::Commit, |shared| {
             log::read(shared, to_fetch)
-        })?,
-        spawn(&shared, "apply", Priority::Commit, |shared| {
-            apply::run(shared, applier, to_apply)
         })?,
         // The driver is a task: waking the future in `block_on` would cost a system call each time.
         spawn(&shared, "consensus", Priority::Commit, move |shared| {
@@ -190,7 +218,27 @@ pub fn start(
         })?,
     ];
     *threads.prompt.lock() = prompt;
-    Ok((shared, threads))
+
+    match unloaded.map_or(Ok(()), Unloaded::load) {
+        Err(Fatal::Storage(StorageError::Damaged { .. } | StorageError::NotFound(_))) => {
+            return Ok(None);
+        }
+        loaded => loaded?,
+    }
+    let state = shared.store.state();
+    let quota = shared.config.quota_with(state.key_count());
+    shared.quota_bytes.store(quota, Relaxed);
+    shared.revision.send_replace(state.revision());
+    shared.progress.lock().needs_ticks = state.needs_ticks();
+    tracing::info!(keys = state.key_count(), "loaded the checkpoint");
+    drop(state);
+    spawn_background(&shared, keeper, &caller)?;
+    call_slots.add_permits(MAX_CALLS);
+    let applying = spawn(&shared, "apply", Priority::Commit, |shared| {
+        apply::run(shared, applier, to_apply)
+    })?;
+    threads.prompt.lock().push(applying);
+    Ok(Some((shared, threads)))
 }
 
 fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) -> io::Result<()> {
@@ -246,9 +294,13 @@ fn spawn(
         })
 }
 
-/// Gives each caller a thread. One too many is hung up on, and tries another peer.
-fn call_answerer(shared: &Arc<Shared>) -> impl Fn(Connection) + Send + Sync + use<> {
-    let (shared, slots) = (shared.clone(), Arc::new(Semaphore::new(MAX_CALLS)));
+/// Gives each caller a thread. One too many is hung up on, and tries another peer. There are no
+/// `slots` until the state is loaded.
+fn call_answerer(
+    shared: &Arc<Shared>,
+    slots: Arc<Semaphore>,
+) -> impl Fn(Connection) + Send + Sync + use<> {
+    let shared = shared.clone();
     move |connection| {
         let Ok(slot) = slots.clone().try_acquire_owned() else {
             return;

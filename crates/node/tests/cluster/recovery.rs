@@ -49,6 +49,37 @@ async fn every_node_restarts_from_its_disk() {
 }
 
 #[tokio::test]
+async fn nodes_vote_while_their_checkpoints_load() {
+    const FIRST_CHUNK: u64 = 24;
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("key", KEYS).await;
+    let indexes = |disk: &MemDisk| {
+        let paths = disk.files().into_iter().map(|(path, _)| path);
+        Vec::from_iter(paths.filter(|path| path.ends_with(".checkpoint")))
+    };
+    for member in &mut cluster.members {
+        eventually("a checkpoint", || !indexes(&member.disk).is_empty()).await;
+        member.stop().await;
+    }
+    let (mut stalls, mut loading) = (Vec::new(), Vec::new());
+    for member in &cluster.members[1..] {
+        let stall = |path: String| member.disk.stall_reads(&path, FIRST_CHUNK);
+        stalls.extend(indexes(&member.disk).into_iter().map(stall));
+        loading.push(member.begin());
+    }
+    cluster.members[0].start();
+    put(cluster.node(0), "early").await;
+    assert!(!loading.iter().any(|start| start.is_finished()));
+
+    drop(stalls);
+    for (member, start) in cluster.members[1..].iter_mut().zip(loading) {
+        member.node = Some(start.join().unwrap().unwrap());
+    }
+    cluster.assert_holds("key", KEYS).await;
+    cluster.assert_holds("early", 1).await;
+}
+
+#[tokio::test]
 async fn deletions_stay_deleted_through_checkpoints_and_restarts() {
     let mut cluster = Cluster::start(1).await;
     let bulk = (0..5000).map(|n| put_op(&format!("key{n}")));

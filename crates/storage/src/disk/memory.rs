@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{Birthmark, Disk, DiskFile, DiskSpeed, FolderLock, budget::Work, slow::SlowDevice};
 use crate::{
@@ -57,6 +57,8 @@ struct Inode {
     open_handles: usize,
     /// It was there at a power cut, so reads come from the device.
     is_cold: bool,
+    /// Reads at this offset wait for as long as the guard lives.
+    stall: Option<(u64, Weak<()>)>,
 }
 
 /// A creation, a removal or, with both parts, a rename.
@@ -274,6 +276,17 @@ impl MemDisk {
         volume.inode(id).unreadable_sectors.insert(sector);
     }
 
+    /// Makes reads that start at this offset block until the result is dropped.
+    ///
+    /// # Panics
+    /// If there is no such file.
+    pub fn stall_reads(&self, path: &str, offset: u64) -> Arc<()> {
+        let (mut volume, guard) = (self.volume.lock(), Arc::new(()));
+        let id = volume.find(path).expect("the file to stall");
+        volume.inode(id).stall = Some((offset, Arc::downgrade(&guard)));
+        guard
+    }
+
     fn path(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
@@ -396,6 +409,10 @@ impl DiskFile for MemFile {
 
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         let mut volume = self.volume.lock();
+        let stalls = |(at, guard): &(u64, Weak<()>)| *at == offset && guard.strong_count() > 0;
+        while volume.inode(self.id).stall.as_ref().is_some_and(stalls) {
+            MutexGuard::unlocked(&mut volume, || std::thread::sleep(Duration::from_millis(1)));
+        }
         if volume.inode(self.id).is_cold {
             volume.spend(Work::Read(len as u64), len);
         }
