@@ -37,6 +37,7 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use args::DrillArgs;
+pub use coordinator::slow_disk::{DiskSpeed, SlowDisk};
 
 /// Runs the drill, and fails if a check does.
 ///

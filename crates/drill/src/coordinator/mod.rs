@@ -13,7 +13,7 @@ mod rehearsal;
 mod relay;
 mod security;
 mod site;
-mod slow_disk;
+pub(crate) mod slow_disk;
 mod upkeep;
 
 use std::fs::File;
