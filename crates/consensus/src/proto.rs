@@ -335,9 +335,6 @@ pub struct Census {
     /// How many with clients name no stretch: they have only just begun to report here.
     #[prost(uint32, tag = "4")]
     pub abstaining: u32,
-    /// The reading of the lease clock that each node with clients allows, in milliseconds.
-    #[prost(uint64, repeated, tag = "5")]
-    pub horizons: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

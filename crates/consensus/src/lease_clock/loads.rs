@@ -52,8 +52,6 @@ pub struct Loads {
     counted_elsewhere_until: Duration,
     apply: ApplyMeter,
     apply_lag: Duration,
-    clock: Duration,
-    horizon: Option<Duration>,
     below: BTreeMap<NodeId, Report>,
     /// A report older than this means that its sender has fallen silent.
     silence: Duration,
@@ -90,9 +88,7 @@ impl Loads {
     }
 
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
-        self.apply.record(now, ApplyTime::default());
-        self.clock += time.advance;
-        self.horizon = time.runway.map(|runway| self.clock + runway);
+        self.apply.record(now, time);
     }
 
     pub fn note_apply_lag(&mut self, lag: Duration) {
@@ -150,11 +146,7 @@ impl Loads {
         };
         let mut census = Census::default();
         match (self.serving, now < self.shed_until) {
-            (_, true) => {
-                census.count(self.own_stretch(now), 1);
-                let horizon = self.horizon.map_or(u64::MAX, |at| at.as_millis() as u64);
-                census.horizons.extend(self.serving.then_some(horizon));
-            }
+            (_, true) => census.count(self.own_stretch(now), 1),
             (true, false) => census.idle += 1,
             (false, false) => {}
         }
@@ -193,12 +185,7 @@ impl Loads {
         let slowest = census.slowest().max(self.own_stretch(now));
         // That pace gives a lagging node's clients time enough, so the budget is kept for a death.
         let is_slow = most >= Stretch::of(LAGGING_STRETCH);
-        let mut horizons = census.horizons.clone();
-        horizons.sort_unstable();
-        let percent = std::env::var("LEFT_BEHIND").map_or(50, |text| text.parse().unwrap());
-        let nth = |n: usize| Duration::from_millis(*horizons.get(n).unwrap_or(&u64::MAX));
         Hold {
-            horizons: [nth(horizons.len() * percent / 100), nth(0)],
             pace: slowest.clamp(most, most.times(SPREAD)),
             is_free: most > Stretch::REAL_TIME,
             rescue: sum.lagging && (census.silent > 0 || !is_slow),
@@ -229,7 +216,6 @@ impl Census {
     }
 
     fn add(&mut self, census: &Self, is_missed: bool) {
-        self.horizons.extend(&census.horizons);
         self.idle = self.idle.saturating_add(census.idle);
         self.abstaining = self.abstaining.saturating_add(census.abstaining);
         self.silent = self.silent.saturating_add(census.silent);

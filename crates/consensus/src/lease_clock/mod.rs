@@ -48,15 +48,12 @@ pub struct Stamper {
     carry: Duration,
     /// Stamped, and not yet applied here.
     ahead: Duration,
-    clock: Duration,
     runway: Option<Duration>,
 }
 
 /// How slowly the clock should run.
 #[derive(Clone, Copy)]
 pub struct Hold {
-    /// The first holds the clock for free, and the second from the budget.
-    pub horizons: [Duration; 2],
     pub pace: Stretch,
     /// Whether most nodes need a slower pace. If not, it lasts while the budget can spare it.
     pub is_free: bool,
@@ -69,7 +66,6 @@ pub struct Hold {
 impl Hold {
     /// Nothing commits or no voter serves, so nothing can be renewed.
     pub const STALLED: Self = Self {
-        horizons: [Duration::MAX; 2],
         pace: Stretch::STOPPED,
         is_free: true,
         rescue: false,
@@ -99,7 +95,6 @@ impl Stamper {
             reserve: election_timeout * RESERVE_TIMEOUTS,
             carry,
             ahead: Duration::ZERO,
-            clock: Duration::ZERO,
             runway: None,
         }
     }
@@ -121,9 +116,6 @@ impl Stamper {
         if hold.is_free {
             passed = paced;
         }
-        let [for_most, for_all] = hold.horizons.map(|at| at.saturating_sub(self.clock));
-        passed = passed.min(for_most);
-        let paced = paced.min(passed).min(for_all);
         let held = if hold.rescue || now < self.grace_ends {
             passed.min(self.budget)
         } else {
@@ -138,7 +130,6 @@ impl Stamper {
         self.carry += passed - passed / DRIFT_DIVISOR;
         let advance_ms = self.carry.as_millis() as u64;
         self.carry -= Duration::from_millis(advance_ms);
-        self.clock += Duration::from_millis(advance_ms);
         self.ahead += Duration::from_millis(advance_ms);
         advance_ms
     }

@@ -68,11 +68,7 @@ impl Replica {
                 advance: entry.advance,
                 busy: work,
                 expiring: work,
-                runway: (self.clock < dying.end).then(|| {
-                    let window =
-                        std::env::var("WINDOW_MS").map_or(110, |text| text.parse().unwrap());
-                    dying.start.saturating_sub(self.clock) + window * MS
-                }),
+                runway: None,
             };
             node.core.report_apply(time, now);
             node.core
@@ -97,14 +93,6 @@ fn blip(costs: &[f64]) -> Outcome {
             deadline: clock + TTL,
             ..Replica::default()
         };
-        let (time, now) = (
-            ApplyTime {
-                advance: replica.clock,
-                ..ApplyTime::default()
-            },
-            cluster.now,
-        );
-        cluster.core(id).report_apply(time, now);
         replicas.insert(id, replica);
     }
 
@@ -189,17 +177,4 @@ fn a_slow_minority_delays_it_only_within_the_budget() {
 fn one_sick_replica_does_not_set_the_pace_for_busy_ones() {
     let outcome = blip(&[2.0, 2.0, 2.0, 2.0, 2.0, 100.0]);
     assert!(DYING + outcome.late < DYING * 7, "{outcome:?}");
-}
-
-#[test]
-fn survey() {
-    let alike = [1.0, 1.1, 1.3, 1.4, 1.5, 1.7, 1.8, 2.0];
-    for costs in [
-        &[0.3, 0.4, 0.5, 0.6, 0.7, 0.8][..],
-        &alike.map(|cost| 3.0 * cost),
-        &alike.map(|cost| 6.0 * cost),
-        &[0.7, 0.7, 0.7, 5.0, 50.0, 5.0],
-    ] {
-        println!("{:?} {:?}", costs[costs.len() - 1], blip(costs));
-    }
 }
