@@ -105,3 +105,31 @@ now slows a mass expiry by itself, until it is 3 s behind. None of this has run 
   after 45 s. Renewals got through in both. So the queue is left out, and it takes 2 s to slow the clock to a quarter.
 - **Counting.** The simulator had no bound on late expiry. With one, it found nodes counted twice
   through reports that were 7 s late, and a slow node that passed for most while the others changed source.
+
+## One controller in place of two: it lost
+
+The pace and the runway both slow an expiry, and a review proposed keeping only the runway, on every node. Each
+would say how far the clock may go past what it has applied. The leader would wait for a quantile of those for
+free, and for the rest from the budget. The commit "Try a window on every node in place of the pace of expiry" is
+that, in the stories' simulated time. The window is 110 ms of the clock, which is 32,768 items at 200,000 instances.
+
+| Rule | Eight replicas, 6 to 12 times too slow | The slowest is over 100 ms behind for | Three of six are sick: late by |
+|---|---|---|---|
+| The pace; kept | All serve; 32 s late | 1.9 s | 3.7 s |
+| Wait for half | Some stop serving, and a session is lost; 18 s late | 32 s | 3.6 s |
+| Wait for three quarters | Some stop serving; 24 s late | 32 s | 12.8 s |
+| Wait for all | All serve; 29 s late | 32 s | 13.1 s |
+
+A window of a quarter that size did not shorten the time behind. It made an expiry that every node could follow
+0.19 s late, and waiting for all 131 s late. A window says that a node is at its limit, but not how much the others
+have to spare, and that is what tells load from sickness. The pace alone fails the sudden expiry above. So both stay.
+
+## A slow leader, and a blackout
+
+Dead leases outlasted the documented figure by up to 1.6 s under a slow leader. By arithmetic, not by a trace, the
+figure was wrong and not the clock: a follower's renewal crosses the slow link four times, not two, so its slack is
+2.2 s and not 1.1. And the expiry takes a commit to show. The bound now says both, and a story holds the clock to it.
+
+A new leader stopped the clock for 1 s so that clients could move. After a blackout the clock has stood for the
+whole outage, and stock clients give a session up a TTL after its last answer whatever the store does. So a leader
+that has not served since it started gives no such second. The 150 ms of slack stay, since P7 rests on them.

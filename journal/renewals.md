@@ -66,3 +66,11 @@ in a loop, therefore took 16.0 ms a call, while at 4,000 instances nearly half o
 renewals that nobody was waiting for. Now a stream's first renewal, or one that follows its last answer
 at once, leaves without delay: 0.73 ms through the JSON gateway on one node. Periodic ones wait up to
 30 ms. `renewal-storm` did not move (158 and 155 ms, one run each).
+
+## Who sets the slack
+
+The slack followed the age of any acknowledgement when it came to be written. So a client that stopped reading for
+3 s gave its whole shard 5 s of slack: on the release, a neighbour's 2 s lease lasted 7.06 s. Now only rounds are
+timed. I first timed a round only after its handlers had run, to include the shard's queue. But a handler with a
+stale answer renews again at once, and so got the old slack and needed a third round. With syncs of 700 ms that
+cost 20 sessions in `TestSlowDisksCostNoElectionAndNoSession`. A round is now timed both before and after.
