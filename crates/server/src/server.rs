@@ -3,6 +3,7 @@
 use std::{io, num::NonZero, sync::Arc};
 
 use parking_lot::Mutex;
+use tidewater_flow::memory::{Budget, Tuning};
 use tidewater_node::Node;
 use tokio::sync::watch;
 
@@ -26,6 +27,7 @@ pub(crate) struct Server {
     /// Judges the certificates of open connections.
     pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
+    pub memory: Arc<Budget>,
     pub seats: Seats,
     pub load: Load,
     pub workers: Workers,
@@ -45,6 +47,7 @@ impl Server {
             node,
             config,
             passwords: Passwords::start()?,
+            memory: Arc::new(Budget::new(Tuning::DEFAULT)),
             seats: Seats::within_descriptor_limit(),
             load: Load::new(shards),
             workers: Workers::start(shards)?,

@@ -52,7 +52,7 @@ pub fn open_field(number: u32, len: usize, out: &mut impl BufMut) {
 /// Cuts a stream of chunks into messages.
 ///
 /// A message that lies within one chunk is handed out without copying. Memory grows only with
-/// the bytes that have arrived, never with the length that a prefix claims.
+/// the bytes that have arrived, never by itself with the length that a prefix claims.
 #[derive(Debug)]
 pub struct Deframer {
     max_len: usize,
@@ -123,6 +123,13 @@ impl Deframer {
             *place = byte;
         }
         Ok(Some(self.frame_len(&prefix)? - PREFIX_LEN))
+    }
+
+    /// Takes the memory for the whole of an unfinished message, so that it is not moved as it grows.
+    pub fn allocate_whole(&mut self) -> Result<(), Status> {
+        let missing = self.frame_len(&self.partial)? - self.partial.len();
+        self.partial.reserve_exact(missing);
+        Ok(())
     }
 
     /// False while bytes are left over. At the end of a stream, that means it was cut short.

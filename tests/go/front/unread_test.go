@@ -2,14 +2,24 @@ package front
 
 import (
 	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater/tests/internal/cluster"
 )
@@ -19,23 +29,39 @@ var smallWindow = grpc.WithStaticStreamWindowSize(64 << 10)
 
 var mebibyte = strings.Repeat("v", 1<<20)
 
+// mostGrowth is the MiB by which clients may make a node grow.
+const mostGrowth = 512
+
+// size is usual, unless TIDEWATER_FULL_SIZE is set.
+func size(usual, full int) int {
+	if os.Getenv("TIDEWATER_FULL_SIZE") != "" {
+		return full
+	}
+	return usual
+}
+
 // growth returns how far the node's memory rises while work runs, and shortly after.
 func (r *rig) growth(work func()) (mebibytes int64) {
 	before, err := r.first.ResidentBytes()
 	r.must(err)
+	ctx, cancel := context.WithCancel(r.ctx)
+	wait := atOnce(1, func(int) {
+		for ; ctx.Err() == nil; time.Sleep(poll) {
+			now, err := r.first.ResidentBytes()
+			assert.NoError(r.t, err)
+			mebibytes = max(mebibytes, (now-before)>>20)
+		}
+	})
 	work()
-	for range 40 {
-		now, err := r.first.ResidentBytes()
-		r.must(err)
-		mebibytes = max(mebibytes, (now-before)>>20)
-		time.Sleep(50 * time.Millisecond)
-	}
+	time.Sleep(2 * time.Second)
+	cancel()
+	wait()
 	r.t.Logf("memory grew by %d MiB", mebibytes)
 	return mebibytes
 }
 
 func TestLargeEventIsNotCopiedForEachWatcher(t *testing.T) {
-	const connections, streamsEach = 200, 3
+	connections, streamsEach := size(200, 2000), 3
 	r := newRig(t, cluster.Config{Size: 1})
 	var streams []pb.Watch_WatchClient
 	for range connections {
@@ -55,7 +81,7 @@ func TestLargeEventIsNotCopiedForEachWatcher(t *testing.T) {
 }
 
 func TestLargeEventIsNotTranslatedForEachJSONWatcherAtOnce(t *testing.T) {
-	const watchers = 400
+	watchers := size(400, 6000)
 	r := newRig(t, cluster.Config{Size: 1})
 	web, request := r.web(1), fmt.Sprintf(`{"create_request":{"key":%q}}`, encoded("key"))
 	var streams []*bufio.Reader
@@ -76,4 +102,81 @@ func TestLargeEventIsNotTranslatedForEachJSONWatcherAtOnce(t *testing.T) {
 	for range streams {
 		require.Greater(t, <-lengths, len(mebibyte))
 	}
+}
+
+func TestSlowJSONListsHoldLittleAndBlockNobody(t *testing.T) {
+	const values = 20
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	for number := range values {
+		r.put(client, fmt.Sprint("key/", number), mebibyte)
+	}
+	web, url := r.web(1), r.first.ClientURL+"/v3/kv/range"
+	request := fmt.Sprintf(`{"key":%q,"range_end":%q}`, encoded("key/"), encoded("key0"))
+	unread := make([]*http.Response, size(30, 100))
+	grown := r.growth(func() {
+		for number := range unread {
+			unread[number] = r.send(web, url, request)
+		}
+	})
+	require.Less(t, grown, int64(4*len(unread)+64))
+	for _, reply := range []*http.Response{r.send(web, url, request), unread[0]} {
+		var list struct{ Kvs []struct{ Value []byte } }
+		r.must(json.NewDecoder(reply.Body).Decode(&list))
+		require.Len(t, list.Kvs, values)
+		require.True(t, string(list.Kvs[values-1].Value) == mebibyte)
+	}
+}
+
+func TestUploadsOnManyConnectionsWaitOutsideTheNode(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	// A comparison carries the bytes, so that the node keeps none of them.
+	compare := &pb.Compare{Key: []byte("key"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(mebibyte)}}
+	message, err := proto.Marshal(&pb.TxnRequest{Compare: []*pb.Compare{compare}})
+	r.must(err)
+	framed := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+	// No client sends its last byte before the node has had time to take in all that it will.
+	finish := make(chan struct{})
+	var wait func()
+	grown := r.growth(func() {
+		wait = atOnce(size(700, 3000), func(int) {
+			for web := r.web(2); r.ctx.Err() == nil; {
+				body := io.MultiReader(bytes.NewReader(framed[:len(framed)-1]), barrier(finish), bytes.NewReader(framed[len(framed)-1:]))
+				reply, err := web.Post(r.first.ClientURL+"/etcdserverpb.KV/Txn", "application/grpc", body)
+				if !assert.NoError(t, err) {
+					return
+				}
+				io.Copy(io.Discard, reply.Body)
+				if reply.Trailer.Get("grpc-status") == "0" {
+					return
+				}
+			}
+		})
+		time.Sleep(2 * time.Second)
+	})
+	close(finish)
+	wait()
+	r.must(r.ctx.Err())
+	require.Less(t, grown, int64(mostGrowth))
+}
+
+// barrier is an empty reader that ends when it is closed.
+type barrier chan struct{}
+
+func (b barrier) Read([]byte) (int, error) {
+	<-b
+	return 0, io.EOF
+}
+
+func TestPutsOnManyConnectionsAllSucceed(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	clients := make([]*clientv3.Client, size(100, 3000))
+	for number := range clients {
+		clients[number] = r.client(r.first)
+		r.count(clients[number], "key")
+	}
+	require.Less(t, r.growth(atOnce(len(clients), func(number int) {
+		_, err := clients[number].Put(r.ctx, "key", mebibyte)
+		assert.NoError(t, err)
+	})), int64(mostGrowth))
 }

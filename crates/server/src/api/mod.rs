@@ -15,11 +15,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use prost::Message;
+use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::{task::spawn_local, time::sleep_until};
 
 use crate::{
-    call::{Answer, Call, Inbound, Outbound},
+    call::{Answer, Buffered, Call, Inbound, Outbound},
     front::{
         admission,
         shard::{BRIEF_CATCH_UP, Service},
@@ -95,6 +96,9 @@ async fn admit(call: &Call) -> Result<(), Status> {
     if call.method == Method::HealthCheck {
         call.connection.start.note_health_check();
     }
+    if matches!(call.method, Method::LeaseGrant | Method::LeaseKeepAlive) {
+        call.connection.intake.note_session();
+    }
     if is_local(call.method) {
         return Ok(());
     }
@@ -140,25 +144,46 @@ fn lacks_required_leader(call: &Call) -> bool {
 
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
     let _in_progress = call.connection.start.count_unary_call();
-    let request = inbound.only().await?;
-    // A client that is not reading its replies gets no more work done.
-    outbound.room().await;
+    let Buffered { message, mut grant } = inbound.only().await?;
     drop(inbound);
-    let admitted = call.connection.intake.admit(request.len());
-    let answer = answer(call, request, outbound).await?;
-    drop(admitted);
+    // A client that is not reading its replies gets no more work done.
+    if !outbound.has_room() {
+        grant = None;
+        let _waiting = set_aside(call, &message)?;
+        outbound.room().await;
+    }
+    let ungranted = grant.as_ref().map_or(message.len(), |_| 0);
+    let admitted = call
+        .connection
+        .intake
+        .admit(ungranted)
+        .ok_or(errors::REFUSED)?;
+    let answer = answer(call, message, outbound).await?;
+    drop((admitted, grant));
     let sending = async {
         let _memory = match call.method {
             Method::Range | Method::Txn | Method::LeaseLeases | Method::LeaseTimeToLive => {
                 admission::reply_permit(&call.connection, answer.len(), answer.held_bytes())?
             }
-            _ => None,
+            _ => call
+                .connection
+                .memory
+                .hold(Use::Replies, answer.held_bytes()),
         };
         outbound.send(answer).await
     };
     sending
         .await
         .map_err(|status| call.never_denying_a_write(status))
+}
+
+/// Counts a request that may wait for a long time, and so must not keep a grant from others.
+fn set_aside(call: &Call, request: &Bytes) -> Result<Held, Status> {
+    let held = call
+        .connection
+        .memory
+        .try_hold(Use::Arriving, request.len());
+    held.ok_or(errors::REFUSED)
 }
 
 async fn answer(call: &Call, request: Bytes, outbound: &Outbound) -> Result<Answer, Status> {
@@ -207,6 +232,14 @@ async fn answer_operator(call: &Call, request: Bytes) -> Result<Answer, Status> 
 
 /// A node that cannot stay current never goes quiet: it ends these calls, so that clients move.
 async fn lasting(call: &Call, inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
+    let _counted = match call.method {
+        Method::LeaseKeepAlive => None,
+        _ => Some(
+            call.connection
+                .count_lasting_call()
+                .ok_or(errors::REFUSED)?,
+        ),
+    };
     let interrupted = call.shard().service_becomes(|service| match service {
         Service::Open => false,
         Service::NotCurrent => !is_local(call.method),
@@ -236,7 +269,8 @@ async fn lasting_on_one_request(
     mut inbound: Inbound,
     outbound: &Outbound,
 ) -> Result<(), Status> {
-    let request = inbound.only().await?;
+    let request = inbound.only().await?.message;
+    let _held = set_aside(call, &request)?;
     match call.method {
         Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
         Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,

@@ -4,6 +4,7 @@ use std::pin::Pin;
 
 use futures_util::{FutureExt, future::OptionFuture};
 use prost::Message;
+use tidewater_flow::memory::Use;
 use tidewater_watch::{Output, WatchSpec};
 use tidewater_wire::{Status, pb, pb::watch_request::RequestUnion};
 use tokio::time::{Sleep, sleep};
@@ -15,6 +16,9 @@ use crate::{
 
 /// Requests answered in one write, when a client sends many without waiting.
 const REQUESTS_PER_TURN: usize = 64;
+/// Events that wait to be encoded count as a page of history at most. The records of a longer
+/// revision are shared by all its watchers.
+const UNENCODED_BYTES: usize = 256 << 10;
 
 struct Stream<'a> {
     call: &'a Call,
@@ -43,7 +47,8 @@ pub(super) async fn watch(
             biased;
             next = inbound.next(), if stream.reading => message = Some(next?),
             Some(()) = OptionFuture::from(stream.progress_timer.as_mut()) => notice_due = true,
-            ready = stream.subscription.ready() => ready?,
+            // Room comes first, so that no page of history is read for a client that takes nothing.
+            ready = async { outbound.room().await; stream.subscription.ready().await } => ready?,
         }
         outbound.room().await;
         let mut out = stream.subscription.output();
@@ -68,6 +73,7 @@ pub(super) async fn watch(
         call.shard().load().events_sent.add(out.event_count());
         send_chunk(&mut out, outbound);
         while !out.is_empty() {
+            let _held = (call.connection.memory).hold(Use::Events, out.len().min(UNENCODED_BYTES));
             tokio::task::yield_now().await;
             outbound.room().await;
             send_chunk(&mut out, outbound);

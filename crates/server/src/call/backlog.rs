@@ -7,36 +7,40 @@
 use std::{cell::Cell, rc::Rc};
 
 use bytes::{Buf, Bytes, BytesMut, buf::Chain};
+use tidewater_flow::memory::{Account, Held, Shared, Use};
 use tidewater_wire::{Method, MethodKind};
 use tokio::sync::Notify;
 
 /// Bytes that may wait on one stream before its handler pauses.
 const STREAM_BYTES: usize = 32 << 10;
-/// The same for each of a connection's [`Backlogs`].
-const CONNECTION_BYTES: usize = 4 << 20;
+/// Fewer shared bytes than this are not worth looking up, and count as each client's own.
+const SHARED_BYTES: usize = 8 << 10;
 
 /// What waits on one connection. The kinds are counted apart, so that watches that nobody reads
 /// cannot stop the renewals and requests beside them.
-#[derive(Debug)]
 pub(crate) struct Backlogs {
     pub streams: Rc<Backlog>,
     renewals: Rc<Backlog>,
     pub replies: Rc<Backlog>,
 }
 
-impl Default for Backlogs {
-    fn default() -> Self {
-        let [streams, renewals, replies] =
-            [(); 3].map(|()| Rc::new(Backlog::new(CONNECTION_BYTES)));
+impl Backlogs {
+    pub fn new(memory: &Rc<Account>) -> Self {
+        let [streams, renewals, replies] = [Use::Events, Use::Renewals, Use::Replies]
+            .map(|purpose| Backlog::new(memory, purpose, None));
         Self {
             streams,
             renewals,
             replies,
         }
     }
-}
 
-impl Backlogs {
+    pub fn wake(&self) {
+        for backlog in [&self.streams, &self.renewals, &self.replies] {
+            backlog.wake();
+        }
+    }
+
     pub fn of(&self, method: Method) -> &Rc<Backlog> {
         match method.kind() {
             MethodKind::Unary => &self.replies,
@@ -46,47 +50,59 @@ impl Backlogs {
     }
 }
 
-#[derive(Debug)]
 pub(crate) struct Backlog {
     bytes: Cell<usize>,
-    limit: usize,
+    /// A connection's backlog has none of its own: it may fill the client's share of the budget.
+    limit: Option<usize>,
+    pub memory: Rc<Account>,
+    pub purpose: Use,
     paused: Cell<bool>,
+    is_awaited: Cell<bool>,
     eased: Notify,
 }
 
 impl Backlog {
-    pub fn of_one_stream() -> Rc<Self> {
-        Rc::new(Self::new(STREAM_BYTES))
+    /// The backlog of one of the streams that share this one.
+    pub fn of_one_stream(&self) -> Rc<Self> {
+        Self::new(&self.memory, self.purpose, Some(STREAM_BYTES))
     }
 
-    fn new(limit: usize) -> Self {
-        Self {
+    fn new(memory: &Rc<Account>, purpose: Use, limit: Option<usize>) -> Rc<Self> {
+        Rc::new(Self {
             bytes: Cell::new(0),
             limit,
+            memory: Rc::clone(memory),
+            purpose,
             paused: Cell::new(false),
+            is_awaited: Cell::new(false),
             eased: Notify::new(),
-        }
+        })
     }
 
     pub fn has_room(&self) -> bool {
-        self.bytes.get() < self.limit && !self.paused.get()
+        let is_below = match self.limit {
+            Some(limit) => self.bytes.get() < limit,
+            None => self.memory.is_within_share(self.purpose, self.bytes.get()),
+        };
+        is_below && !self.paused.get()
     }
 
     pub async fn room(&self) {
         while !self.has_room() {
+            self.is_awaited.set(true);
             self.eased.notified().await;
         }
     }
 
     /// A paused backlog has no room, however little it holds.
     pub fn set_paused(&self, paused: bool) {
-        self.change(|| self.paused.set(paused));
+        self.paused.set(paused);
+        self.wake();
     }
 
-    fn change(&self, change: impl FnOnce()) {
-        let had_room = self.has_room();
-        change();
-        if !had_room && self.has_room() {
+    fn wake(&self) {
+        if self.is_awaited.get() && self.has_room() {
+            self.is_awaited.set(false);
             self.eased.notify_waiters();
         }
     }
@@ -94,6 +110,8 @@ impl Backlog {
 
 /// Bytes of a response on their way to the socket. They need not end where a message does.
 pub(crate) struct Chunk {
+    _own: Held,
+    _shared: Option<Shared>,
     /// What was written for this call, then what it shares with others.
     bytes: Chain<BytesMut, Bytes>,
     charged: usize,
@@ -101,12 +119,22 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    pub fn new(own: BytesMut, shared: Bytes, backlogs: [Option<Rc<Backlog>>; 2]) -> Self {
+    pub fn new(
+        own: BytesMut,
+        shared: Bytes,
+        of_stream: &Rc<Backlog>,
+        of_connection: Option<&Rc<Backlog>>,
+    ) -> Self {
         let charged = own.capacity() + shared.len() + size_of::<Self>();
+        let backlogs = [Some(Rc::clone(of_stream)), of_connection.cloned()];
         for backlog in backlogs.iter().flatten() {
             backlog.bytes.update(|queued| queued + charged);
         }
+        let (memory, purpose) = (&of_stream.memory, of_stream.purpose);
+        let counted_once = Some(&shared[..]).filter(|it| it.len() >= SHARED_BYTES);
         Self {
+            _own: memory.hold(purpose, charged - counted_once.map_or(0, <[u8]>::len)),
+            _shared: counted_once.map(|bytes| memory.hold_shared(purpose, bytes)),
             bytes: own.chain(shared),
             charged,
             backlogs,
@@ -135,7 +163,8 @@ impl Buf for Chunk {
 impl Drop for Chunk {
     fn drop(&mut self) {
         for backlog in self.backlogs.iter().flatten() {
-            backlog.change(|| backlog.bytes.update(|queued| queued - self.charged));
+            backlog.bytes.update(|queued| queued - self.charged);
+            backlog.wake();
         }
     }
 }

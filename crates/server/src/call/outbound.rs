@@ -17,6 +17,8 @@ use super::{
 
 /// A long message is encoded this much at a time, as the client takes it.
 const CHUNK_BYTES: usize = 128 << 10;
+/// Or this much, while many clients are slow to.
+const SHORT_CHUNK_BYTES: usize = 16 << 10;
 /// The field that holds the header in every response.
 const HEADER: u32 = 1;
 
@@ -29,19 +31,22 @@ const TOO_LONG: Status = Status::constant(
 #[derive(Debug)]
 pub(crate) struct Answer {
     head: Vec<u8>,
+    /// The start of the body, if that is already encoded. Many replies may share it.
+    block: Bytes,
     body: Body,
 }
 
 impl Answer {
-    pub fn with_header(header: pb::ResponseHeader, body: Body) -> Self {
+    pub fn with_header(header: pb::ResponseHeader, mut body: Body) -> Self {
         let mut head = Vec::with_capacity(encoding::message::encoded_len(HEADER, &header));
         encoding::message::encode(HEADER, &header, &mut head);
-        Self { head, body }
+        let block = body.take_block(usize::MAX).unwrap_or_default();
+        Self { head, block, body }
     }
 
     pub fn without_header(body: Body) -> Self {
-        let head = Vec::new();
-        Self { head, body }
+        let (head, block) = Default::default();
+        Self { head, block, body }
     }
 
     /// This message as field `field` of another.
@@ -53,9 +58,10 @@ impl Answer {
     }
 
     pub fn len(&self) -> usize {
-        self.head.len() + self.body.len()
+        self.head.len() + self.block.len() + self.body.len()
     }
 
+    /// The memory that it shares with nothing else.
     pub fn held_bytes(&self) -> usize {
         self.head.len() + self.body.held_bytes()
     }
@@ -65,6 +71,7 @@ impl<M: Message> From<M> for Answer {
     fn from(message: M) -> Self {
         Self {
             head: message.encode_to_vec(),
+            block: Bytes::new(),
             body: Body::default(),
         }
     }
@@ -104,7 +111,7 @@ impl Outbound {
 
     fn new(call: &Call, sink: Sink) -> Self {
         let shared = Rc::clone(call.connection.backlogs.of(call.method));
-        let backlogs = [Backlog::of_one_stream(), shared];
+        let backlogs = [shared.of_one_stream(), shared];
         Self { sink, backlogs }
     }
 
@@ -144,24 +151,56 @@ impl Outbound {
         let answer = answer.into();
         let len = answer.len();
         u32::try_from(len).map_err(|_| TOO_LONG)?;
-        let Answer { head, mut body } = answer;
-        self.room().await;
-        let mut block = body.take_block(CHUNK_BYTES);
-        let copied = block.as_ref().map_or(body.len().min(CHUNK_BYTES), |_| 0);
-        let mut bytes = BytesMut::with_capacity(frame::PREFIX_LEN + head.len() + copied);
-        bytes.put_slice(&frame::prefix(len));
-        bytes.put_slice(&head);
+        let Answer {
+            head,
+            mut block,
+            mut body,
+        } = answer;
+        let Backlog {
+            memory, purpose, ..
+        } = &*self.backlogs[0];
+        let mut head = Some(head);
         loop {
-            if block.is_none() {
-                body.write_next(&mut bytes, CHUNK_BYTES);
+            // One that leaves at once is counted by its chunk.
+            let stays = block.len() > SHORT_CHUNK_BYTES || !self.has_room();
+            let _held = (stays && !block.is_empty())
+                .then(|| Box::new((memory.hold_shared(*purpose, &block), block.clone())));
+            loop {
+                self.room().await;
+                let most = self.chunk_bytes();
+                let shared = block.split_to(block.len().min(most));
+                let copied = if shared.is_empty() {
+                    body.len().min(most)
+                } else {
+                    0
+                };
+                let mut own = BytesMut::new();
+                if let Some(head) = head.take() {
+                    own.reserve(frame::PREFIX_LEN + head.len() + copied);
+                    own.put_slice(&frame::prefix(len));
+                    own.put_slice(&head);
+                }
+                if copied > 0 {
+                    body.write_next(&mut own, copied);
+                }
+                self.queue(own, shared);
+                if block.is_empty() && body.is_empty() {
+                    return Ok(());
+                }
+                tokio::task::yield_now().await;
+                if block.is_empty() {
+                    break;
+                }
             }
-            self.queue(bytes, block.unwrap_or_default());
-            if body.is_empty() {
-                return Ok(());
-            }
-            tokio::task::yield_now().await;
-            self.room().await;
-            (bytes, block) = (BytesMut::new(), body.take_block(CHUNK_BYTES));
+            block = body.take_block(usize::MAX).unwrap_or_default();
+        }
+    }
+
+    fn chunk_bytes(&self) -> usize {
+        let of_stream = &self.backlogs[0];
+        match of_stream.memory.budget().is_borrowing(of_stream.purpose) {
+            false => CHUNK_BYTES,
+            true => SHORT_CHUNK_BYTES,
         }
     }
 
@@ -175,10 +214,10 @@ impl Outbound {
     }
 
     fn queue(&self, own: BytesMut, shared: Bytes) {
-        let [of_stream, of_connection] = self.backlogs.clone().map(Some);
-        let chunk = |of_connection| Chunk::new(own, shared, [of_stream, of_connection]);
+        let [of_stream, of_connection] = &self.backlogs;
+        let chunk = |of_connection| Chunk::new(own, shared, of_stream, of_connection);
         match &self.sink {
-            Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk(of_connection))),
+            Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk(Some(of_connection)))),
             Sink::Pipe(sender) => drop(sender.send(Ok(chunk(None)))),
         }
     }

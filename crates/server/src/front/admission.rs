@@ -1,26 +1,11 @@
-//! What a node takes on, and in what order.
-//!
-//! Overload meets these in turn. The first three only delay, which suits every client.
-//!
-//! | Limit | Protects | When it is reached |
-//! |---|---|---|
-//! | [`Seats`] | Descriptors for the disk and the peers | Silent and idle connections are shed; then new ones are closed |
-//! | [`open_door`], the shard's `gates` | Instances that are part-way up | New clients wait their turn |
-//! | [`Intake`] | Other connections, and memory | The connection is not read until some of its calls finish |
-//! | A lane's queue | Latency, and memory | The request is refused before it is proposed: see [`refuse`] |
-//! | [`reply_permit`] | Memory | A read is refused while too many replies wait for their clients |
+//! The limits that clients meet before the scheduler, and the refusal that they get past any limit.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-    sync::Arc,
-    task::{Context, Poll, Waker},
-    time::Duration,
-};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use rustix::process::{Resource, getrlimit};
+use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Status, errors};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
     connection::{self, Connection},
@@ -37,26 +22,9 @@ const CROWDED_RATIO: usize = 50;
 /// Handshakes started between two passes over a shard's other work.
 const HANDSHAKES_PER_PASS: usize = 32;
 
-/// Calls and request bytes that one connection may have in progress.
-const CONNECTION_SHARE: Usage = Usage::new(4096, 8 << 20);
-/// Past this much on the shard, a connection gets only `LEAST_SHARE`. It is more than the lane of
-/// writes holds, so that a flood is read and refused rather than left to age in its sockets. A call
-/// takes about 5 KiB, so this is some 200 MiB.
-const FULL_SHARD: Usage = Usage::new(32_768, 32 << 20);
-const LEAST_SHARE: Usage = Usage::new(32, 64 << 10);
-/// Past this many calls on the shard, connections are read in shorter turns, so that renewals wait less.
-const BUSY_SHARD_CALLS: usize = 4096;
-const TURN_BYTES: usize = 32 << 10;
-const BUSY_TURN_BYTES: usize = 4 << 10;
-
-/// Memory that replies may hold while they wait for their clients.
-pub(super) const CONNECTION_REPLY_BYTES: usize = 64 << 20;
-pub(super) const SHARD_REPLY_BYTES: usize = 256 << 20;
-/// A reply that holds less is not counted. [`Intake`] bounds their number.
-const SMALL_REPLY_BYTES: usize = 16 << 10;
-/// A reply this long may also keep many replaced values alive, so it counts as half of what its
-/// connection may hold.
-const LARGE_REPLY_BYTES: usize = 64 << 20;
+/// A reply that is still to be encoded keeps replaced values alive. It counts as one part in this
+/// many of its length.
+const PINNED_PARTS: usize = 64;
 
 /// Go's client retries a refusal at once, and gives up after 100 tries.
 const REFUSAL_HOLD_MS: std::ops::Range<u64> = 50..150;
@@ -114,13 +82,14 @@ pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival
 /// The answer to a request that was not proposed, and is safe to send again. Until it is given, the
 /// call counts against its connection, which slows a client that retries without a pause.
 pub(crate) async fn refuse(connection: &Connection, hint: Option<Duration>) -> Status {
-    let (shard, _admitted) = (&connection.shard, connection.intake.admit(0));
-    shard.load().refusals.add(1);
-    let hold_ms = match shard.usage.get().calls < BUSY_SHARD_CALLS {
-        true => REFUSAL_HOLD_MS,
-        false => BUSY_REFUSAL_HOLD_MS,
+    connection.shard.load().refusals.add(1);
+    let hold_ms = match connection.intake.is_shard_busy() {
+        false => REFUSAL_HOLD_MS,
+        true => BUSY_REFUSAL_HOLD_MS,
     };
-    tokio::time::sleep(Duration::from_millis(rand::random_range(hold_ms))).await;
+    if let Some(_admitted) = connection.intake.admit_refusal() {
+        tokio::time::sleep(Duration::from_millis(rand::random_range(hold_ms))).await;
+    }
     errors::refused(hint.unwrap_or(Duration::from_millis(rand::random_range(RETRY_HINT_MS))))
 }
 
@@ -129,115 +98,10 @@ pub(crate) fn reply_permit(
     connection: &Connection,
     len: usize,
     held: usize,
-) -> Result<Option<[SemaphorePermit<'_>; 2]>, Status> {
-    let least = if len < LARGE_REPLY_BYTES {
-        0
-    } else {
-        CONNECTION_REPLY_BYTES / 2
-    };
-    let charge = held.clamp(least, CONNECTION_REPLY_BYTES);
-    if charge < SMALL_REPLY_BYTES {
-        return Ok(None);
-    }
-    let own = connection.reply_memory.try_acquire_many(charge as u32);
-    let shared = connection
-        .shard
-        .reply_memory
-        .try_acquire_many(charge as u32);
-    match (own, shared) {
-        (Ok(own), Ok(shared)) => Ok(Some([own, shared])),
-        _ => Err(errors::REFUSED),
-    }
-}
-
-/// A number of calls, and the bytes of their requests.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Usage {
-    pub calls: usize,
-    bytes: usize,
-}
-
-impl Usage {
-    const fn new(calls: usize, bytes: usize) -> Self {
-        Self { calls, bytes }
-    }
-
-    fn is_below(self, limit: Self) -> bool {
-        self.calls < limit.calls && self.bytes < limit.bytes
-    }
-}
-
-/// The calls that one connection has in progress. Only calls that finish without hearing from the
-/// client again may count, or a connection that is not being read would wait for ever.
-pub(crate) struct Intake {
-    own: Cell<Usage>,
-    shard: Rc<Cell<Usage>>,
-    reader: RefCell<Option<Waker>>,
-}
-
-/// One call's part of an [`Intake`], given back on drop.
-pub(crate) struct Admitted<'a> {
-    intake: &'a Intake,
-    bytes: usize,
-}
-
-impl Intake {
-    pub(super) fn new(shard: Rc<Cell<Usage>>) -> Self {
-        Self {
-            own: Cell::default(),
-            shard,
-            reader: RefCell::default(),
-        }
-    }
-
-    pub fn admit(&self, bytes: usize) -> Admitted<'_> {
-        for usage in [&self.own, &*self.shard] {
-            usage.update(|was| Usage::new(was.calls + 1, was.bytes + bytes));
-        }
-        Admitted {
-            intake: self,
-            bytes,
-        }
-    }
-
-    /// Ready while the connection may be read.
-    pub(super) fn poll_open(&self, cx: &Context<'_>) -> Poll<()> {
-        if self.is_open() {
-            return Poll::Ready(());
-        }
-        self.reader.replace(Some(cx.waker().clone()));
-        Poll::Pending
-    }
-
-    pub(super) fn is_open(&self) -> bool {
-        let share = if self.shard.get().is_below(FULL_SHARD) {
-            CONNECTION_SHARE
-        } else {
-            LEAST_SHARE
-        };
-        self.own.get().is_below(share)
-    }
-
-    /// A connection that has been read this much lets the others have a turn. Calls count only once
-    /// they start, so this is also how far past its share it can get.
-    pub(super) fn turn_bytes(&self) -> usize {
-        if self.shard.get().calls < BUSY_SHARD_CALLS {
-            TURN_BYTES
-        } else {
-            BUSY_TURN_BYTES
-        }
-    }
-}
-
-impl Drop for Admitted<'_> {
-    fn drop(&mut self) {
-        for usage in [&self.intake.own, &*self.intake.shard] {
-            usage.update(|was| Usage::new(was.calls - 1, was.bytes - self.bytes));
-        }
-        if self.intake.is_open()
-            && let Some(reader) = self.intake.reader.take()
-        {
-            reader.wake();
-        }
+) -> Result<Held, Status> {
+    let (memory, bytes) = (&connection.memory, held.max(len / PINNED_PARTS));
+    match bytes < memory.budget().tuning().least_bytes {
+        true => Ok(memory.hold(Use::Replies, bytes)),
+        false => memory.try_hold(Use::Replies, bytes).ok_or(errors::REFUSED),
     }
 }

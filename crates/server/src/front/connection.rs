@@ -17,11 +17,11 @@ use std::{
     io,
     rc::Rc,
     task::{Context, Poll, Waker},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::BytesMut;
-use tidewater_flow::fair_queue::Flow;
+use tidewater_flow::{fair_queue::Flow, memory::Account};
 use tokio::{
     io::{AsyncReadExt, Interest},
     net::TcpStream,
@@ -29,15 +29,17 @@ use tokio::{
 };
 
 use super::{
-    admission::{CONNECTION_REPLY_BYTES, Intake},
+    grants::Grants,
     greeting, grpc,
+    intake::Intake,
     listener::Arrival,
     outbox::Outbox,
     shard::{Service, Shard},
     socket::{Io, Socket},
     start::Start,
+    upload::Uploads,
 };
-use crate::{auth::Credentials, call::Backlogs};
+use crate::{auth::Credentials, call::Backlogs, counted::Counted};
 
 pub(super) const CHECK_EVERY: Duration = Duration::from_secs(1);
 pub(super) const DEAD_AFTER: Duration = Duration::from_secs(20);
@@ -49,6 +51,8 @@ const CLOSE_AT: u64 = DEAD_AFTER.as_secs() / CHECK_EVERY.as_secs();
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How HTTP/2 begins, and no HTTP/1 method does.
 const HTTP2_START: &[u8] = b"PRI";
+/// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
+pub(super) const MAX_STREAMS: u32 = 32_768;
 /// Reads that one connection may have on the workers.
 const HEAVY_READS: usize = 4;
 
@@ -62,10 +66,11 @@ pub(crate) struct Connection {
     pub writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
-    pub(super) reply_memory: Semaphore,
+    pub memory: Rc<Account>,
+    pub uploads: Rc<Uploads>,
     pub open_calls: Cell<usize>,
-    /// Bytes of requests that have arrived and are not yet being worked on.
-    pub buffered_bytes: Cell<usize>,
+    /// Those of the open calls that may stay for as long as their client likes, apart from renewals.
+    lasting_calls: Cell<usize>,
     pub watches: Cell<usize>,
     pub(super) outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
@@ -170,18 +175,20 @@ impl Connection {
         is_tls: bool,
         pingable: bool,
     ) -> Self {
+        let memory = Account::new(&shard.purse);
         Self {
             credentials,
             is_tls,
-            intake: Intake::new(Rc::clone(&shard.usage)),
+            intake: Intake::new(Rc::clone(&memory), Rc::clone(&shard.calls_in_progress)),
             start,
             read_in_turn: Cell::new(0),
             writes: Flow::default(),
-            backlogs: Backlogs::default(),
+            backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
-            reply_memory: Semaphore::new(CONNECTION_REPLY_BYTES),
+            uploads: Uploads::new(Grants::new(&memory, &shard.lines)),
+            memory,
             open_calls: Cell::new(0),
-            buffered_bytes: Cell::new(0),
+            lasting_calls: Cell::new(0),
             watches: Cell::new(0),
             outbox: Rc::default(),
             renewals: Cell::new(0),
@@ -192,6 +199,19 @@ impl Connection {
             driver: RefCell::new(None),
             shard,
         }
+    }
+
+    pub(super) fn max_streams(&self) -> u32 {
+        let limits = &self.shard.server.config.limits;
+        limits.max_concurrent_streams.unwrap_or(MAX_STREAMS)
+    }
+
+    /// Counts a call that may last for ever, unless only a quarter of the streams are left. Those
+    /// stay free, since the calls that would end the lasting ones must not queue behind them.
+    pub fn count_lasting_call(&self) -> Option<Counted<'_>> {
+        let streams = self.max_streams() as usize;
+        (self.lasting_calls.get() < streams - streams / 4)
+            .then(|| Counted::among(&self.lasting_calls))
     }
 
     /// The shard's next order. Only the task that drives the connection may wait for it.
@@ -221,6 +241,7 @@ impl Connection {
     /// Called every [`CHECK_EVERY`].
     pub(super) fn check(&self) {
         self.check_standing();
+        self.check_memory();
         if self.pingable && self.start.has_queued() && greeting::should_leave_rotation(&self.shard)
         {
             self.wind_down();
@@ -240,6 +261,17 @@ impl Connection {
             CLOSE_AT => self.give(Order::Close),
             _ => {}
         }
+    }
+
+    fn check_memory(&self) {
+        if self.memory.has_overstayed(Instant::now()) {
+            self.shard.load().slow_clients_closed.add(1);
+            self.give(Order::Close);
+        }
+        self.uploads.check();
+        // Its share may have grown, which nothing announces.
+        self.backlogs.wake();
+        self.intake.wake_reader();
     }
 
     fn check_standing(&self) {

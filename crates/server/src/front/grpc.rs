@@ -11,7 +11,7 @@ use http::{HeaderMap, HeaderName, Request, header::CONTENT_TYPE};
 use tidewater_wire::{Code, Method, Status};
 
 use super::{
-    connection::{Connection, HANDSHAKE_TIMEOUT, Order},
+    connection::{Connection, HANDSHAKE_TIMEOUT, MAX_STREAMS, Order},
     socket::{Cork, Socket},
 };
 use crate::{
@@ -26,15 +26,10 @@ static METADATA: MetadataNames = MetadataNames {
     are_gateways: false,
 };
 
-/// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
-const MAX_STREAMS: u32 = 16_384;
 /// Frames for calls that have already been refused or ended, over a connection's whole life. At
 /// h2's default of 1,024, an overload would close the connections of well-behaved clients.
 const MAX_LATE_FRAMES: usize = 65_536;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
-const STREAM_WINDOW: u32 = 512 << 10;
-/// Several streams' worth, so that one that is not being read cannot stop the renewals beside it.
-const CONNECTION_WINDOW: u32 = 8 * STREAM_WINDOW;
 /// h2 hangs up on a client whose unread small frames cost more than this. A window full of
 /// renewals must fit.
 const SMALL_FRAME_BUDGET: usize = 16 << 20;
@@ -42,14 +37,15 @@ const SMALL_FRAME_BUDGET: usize = 16 << 20;
 pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
     let cork = Cork::new(socket);
 
-    let max_streams = connection.shard.server.config.limits.max_concurrent_streams;
+    let mut offered = connection.uploads.windows();
+    let max_streams = connection.max_streams();
     let handshake = h2::server::Builder::new()
-        .max_concurrent_streams(max_streams.unwrap_or(MAX_STREAMS))
+        .max_concurrent_streams(max_streams)
         .max_pending_accept_reset_streams(MAX_STREAMS as usize)
         .max_local_error_reset_streams(Some(MAX_LATE_FRAMES))
         .max_header_list_size(MAX_HEADER_BYTES)
-        .initial_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_window_size(offered.stream)
+        .initial_connection_window_size(offered.connection)
         .data_frame_budget(SMALL_FRAME_BUDGET)
         .handshake::<_, Chunk>(cork.clone());
     let Ok(Ok(mut h2)) = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await else {
@@ -77,6 +73,17 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
                 Some(Ok((request, respond))) => web::http2::spawn(connection, request, respond),
                 Some(Err(_)) | None => return Poll::Ready(()),
             }
+        }
+        connection.uploads.register(cx);
+        let wanted = connection.uploads.windows();
+        if wanted.connection != offered.connection {
+            h2.set_target_window_size(wanted.connection);
+            offered.connection = wanted.connection;
+        }
+        // This fails until the client has acknowledged the last change, which brings another turn.
+        if wanted.stream != offered.stream && h2.set_initial_window_size(wanted.stream).is_ok() {
+            offered.stream = wanted.stream;
+            cx.waker().wake_by_ref();
         }
         match ready!(cork.poll_draw(cx)) {
             Ok(()) => Poll::Pending,

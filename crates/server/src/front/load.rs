@@ -55,6 +55,7 @@ pub(crate) struct ShardLoad {
     /// How long the last round of renewals took.
     pub renewal_delay_ms: Figure,
     pub refusals: Figure,
+    pub slow_clients_closed: Figure,
     pub events_sent: Figure,
     pub bytes_sent: Figure,
     pub bytes_received: Figure,

@@ -9,20 +9,22 @@ use std::{
 };
 
 use slab::Slab;
+use tidewater_flow::memory::Purse;
 use tidewater_node::{Node, Priority};
 use tidewater_state::ListCache;
 use tidewater_watch::Hub;
 use tidewater_wire::{Revision, Status, pb};
 use tokio::{
     runtime::{Builder, LocalOptions},
-    sync::{Semaphore, mpsc, watch},
+    sync::{mpsc, watch},
     task::{spawn_local, yield_now},
 };
 
 use super::{
-    admission::{self, Usage},
+    admission,
     connection::{CHECK_EVERY, Connection},
     fan_out,
+    grants::Lines,
     listener::Arrival,
     load::{BEAT, ShardLoad},
     outbox::Reader,
@@ -48,14 +50,13 @@ const LAGGING_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Shard {
     pub server: Arc<Server>,
     pub rounds: Rc<Rounds>,
-    /// The sum of its connections' `buffered_bytes`.
-    pub buffered_bytes: Cell<usize>,
+    pub(super) purse: Rc<Purse>,
+    pub(super) lines: Rc<Lines>,
     pub lists: RefCell<ListCache>,
-    pub(super) reply_memory: Semaphore,
     pub(super) hub: RefCell<Hub<Reader>>,
     pub(super) scheduling: Rc<Scheduling>,
     pub(super) connections: RefCell<Slab<Rc<Connection>>>,
-    pub(super) usage: Rc<Cell<Usage>>,
+    pub(super) calls_in_progress: Rc<Cell<usize>>,
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
     is_starting: Cell<bool>,
@@ -110,13 +111,13 @@ impl Shard {
         };
         Self {
             rounds: Rounds::start(node, credit, index, note_delay),
-            buffered_bytes: Cell::new(0),
+            purse: Purse::new(Arc::clone(&server.memory)),
+            lines: Rc::default(),
             lists: RefCell::new(ListCache::new(LIST_CACHE_BYTES / server.load.shards.len())),
-            reply_memory: Semaphore::new(admission::SHARD_REPLY_BYTES),
             hub: RefCell::new(Hub::new(server.node.history().head())),
             scheduling: Rc::new(Scheduling::new()),
             connections: RefCell::default(),
-            usage: Rc::default(),
+            calls_in_progress: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
             service_since: Cell::new(Instant::now()),
             is_starting: Cell::new(true),
@@ -212,7 +213,8 @@ impl Shard {
             let load = self.load();
             load.watches.set(self.hub.borrow().total_watches() as u64);
             *load.flow.lock() = self.scheduling.gauges();
-            load.calls_in_progress.set(self.usage.get().calls as u64);
+            load.calls_in_progress
+                .set(self.calls_in_progress.get() as u64);
             tokio::time::sleep(BEAT).await;
         }
     }

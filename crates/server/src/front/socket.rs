@@ -5,7 +5,7 @@
 //! of the connection, and sends it together.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     io::{self, IoSlice},
     pin::Pin,
     rc::Rc,
@@ -18,23 +18,21 @@ use futures_util::{
     FutureExt,
     future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
+use tidewater_flow::memory::{Held, Use};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{bandwidth_probe::BandwidthProbe, connection::Connection};
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
-/// And at this size while the thread's full sockets keep [`STUCK_BYTES`] waiting. One large event
-/// fills the socket of each of its watchers.
+/// And at this size while full sockets hold more than their own part of the memory budget. One
+/// large event fills the socket of each of its watchers.
 const SHORT_CORK_BYTES: usize = 16 << 10;
-const STUCK_BYTES: usize = 8 << 20;
 const MAX_SPARES: usize = 16;
 
 thread_local! {
     /// Nearly every turn ends with all its bytes in the kernel, so a few buffers serve the thread.
     static SPARES: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
-    /// The sum of the corks' `stuck`.
-    static STUCK: Cell<usize> = const { Cell::new(0) };
 }
 
 /// A plain or TLS stream.
@@ -181,31 +179,27 @@ struct Corked {
     /// TLS may still hold bytes that it has accepted.
     needs_flush: bool,
     /// The bytes that wait for room in the socket, in `held` or in TLS.
-    stuck: usize,
+    stuck: Held,
     probe: BandwidthProbe,
 }
 
 impl Corked {
-    fn set_stuck(&mut self, bytes: usize) {
-        let before = std::mem::replace(&mut self.stuck, bytes);
-        STUCK.set(STUCK.get() - before + bytes);
-    }
-}
-
-impl Drop for Corked {
-    fn drop(&mut self) {
-        self.set_stuck(0);
+    fn is_full(&self) -> bool {
+        let budget = self.socket.connection.memory.budget();
+        let len = self.held.len();
+        len >= CORK_BYTES || len >= SHORT_CORK_BYTES && budget.is_borrowing(Use::Sockets)
     }
 }
 
 impl Cork {
     pub fn new(socket: Socket) -> Self {
+        let stuck = socket.connection.memory.hold(Use::Sockets, 0);
         Self(Rc::new(RefCell::new(Corked {
             socket,
             held: Vec::new(),
             written: 0,
             needs_flush: false,
-            stuck: 0,
+            stuck,
             probe: BandwidthProbe::default(),
         })))
     }
@@ -213,7 +207,15 @@ impl Cork {
     /// Sends everything that has been written.
     pub fn poll_draw(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let corked = &mut *self.0.borrow_mut();
-        corked.set_stuck(corked.stuck.max(corked.held.len()));
+        let waiting = corked.stuck.bytes().max(corked.held.len());
+        let drawn = Self::poll_send(corked, cx);
+        corked
+            .stuck
+            .resize(if drawn.is_ready() { 0 } else { waiting });
+        drawn
+    }
+
+    fn poll_send(corked: &mut Corked, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         while corked.written < corked.held.len() {
             let rest = &corked.held[corked.written..];
             corked.needs_flush = true;
@@ -234,7 +236,6 @@ impl Cork {
             ready!(Pin::new(&mut corked.socket).poll_flush(cx))?;
             corked.needs_flush = false;
         }
-        corked.set_stuck(0);
         Poll::Ready(Ok(()))
     }
 }
@@ -263,11 +264,7 @@ impl AsyncWrite for Cork {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let limit = match STUCK.get() {
-            ..STUCK_BYTES => CORK_BYTES,
-            _ => SHORT_CORK_BYTES,
-        };
-        if self.0.borrow().held.len() >= limit {
+        if self.0.borrow().is_full() {
             ready!(self.poll_draw(cx))?;
         }
         let Corked { held, probe, .. } = &mut *self.0.borrow_mut();

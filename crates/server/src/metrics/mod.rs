@@ -20,6 +20,8 @@ use tidewater_flow::Gauges;
 use tidewater_node::{Node, Role};
 
 pub(crate) use self::calls::Calls;
+use tidewater_flow::memory::Use;
+
 use crate::{
     front::load::{Figure, ShardLoad},
     logging,
@@ -134,6 +136,10 @@ impl Readings {
         self.gauge("tidewater_connections", "Open client connections", server.seats.taken() as u64);
         self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor", load.turned_away.get());
         self.gauge("tidewater_calls_in_progress", "Admitted unary calls", sum(|shard| &shard.calls_in_progress));
+        let held: usize = Use::ALL.map(|purpose| server.memory.used(purpose)).iter().sum();
+        self.gauge("tidewater_client_memory_bytes", "Buffers held for clients", held as u64);
+        self.gauge("tidewater_client_memory_budget_bytes", "The budget for those buffers", server.memory.tuning().total_bytes as u64);
+        self.counter("tidewater_slow_clients_closed", "Connections closed for not reading", sum(|shard| &shard.slow_clients_closed));
         self.counter("tidewater_refusals", "Calls refused with a retry hint", sum(|shard| &shard.refusals));
         self.gauge("tidewater_password_checks_waiting", "Logins that wait for bcrypt", server.passwords.queued() as u64);
         self.gauge("tidewater_watches", "Open watches", sum(|shard| &shard.watches));

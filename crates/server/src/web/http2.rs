@@ -1,9 +1,8 @@
 //! Requests that are not gRPC, on an HTTP/2 connection.
 
-use std::{future::poll_fn, io, rc::Rc, time::Duration};
+use std::{future::poll_fn, rc::Rc};
 
-use bytes::BytesMut;
-use futures_util::{StreamExt, stream};
+use bytes::{Buf, BytesMut};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{
     HeaderValue, Method, Request, Response,
@@ -11,19 +10,19 @@ use http::{
 };
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use tokio::{task::spawn_local, time::timeout};
+use tokio::task::spawn_local;
 
-use super::{Body, RequestBody, json, route};
+use super::{Body, json, route};
 use crate::{
     call::{Backlog, Chunk},
-    front::connection::Connection,
+    front::{
+        connection::Connection,
+        upload::{RequestBody, Transport},
+    },
 };
 
 /// A reply goes out this much at a time, which shows whether its client is reading.
 const PIECE_BYTES: usize = 64 << 10;
-/// A reply that is not read holds memory that others wait for. TCP ends an HTTP/1 connection
-/// after as long, but does not see one stream's closed window.
-const UNREAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) fn spawn(
     connection: &Rc<Connection>,
@@ -57,7 +56,11 @@ async fn serve(
                 Some(turn)
             }
         };
-        route(&connection, request.map(request_body)).await
+        route(
+            &connection,
+            request.map(|body| RequestBody::new(&connection.uploads, Transport::Http2(body))),
+        )
+        .await
     };
     let (mut head, body) = tokio::select! {
         response = routed => response.into_parts(),
@@ -74,45 +77,30 @@ async fn serve(
     }
 }
 
-fn request_body(mut body: RecvStream) -> RequestBody {
-    let data = stream::poll_fn(move |cx| {
-        body.poll_data(cx).map(|data| {
-            let released = data?.and_then(|data| {
-                body.flow_control().release_capacity(data.len())?;
-                Ok(data)
-            });
-            Some(released.map_err(io::Error::other))
-        })
-    });
-    data.boxed_local()
-}
-
 async fn send_body(
     mut body: Body,
     mut stream: SendStream<Chunk>,
     shared: &Rc<Backlog>,
 ) -> Option<()> {
-    let own = Backlog::of_one_stream();
-    let chunk = |bytes| {
-        let backlogs = [&own, shared].map(|backlog| Some(Rc::clone(backlog)));
-        Chunk::new(BytesMut::new(), bytes, backlogs)
-    };
+    let own = shared.of_one_stream();
+    let chunk = |bytes| Chunk::new(BytesMut::new(), bytes, &own, Some(shared));
     loop {
         let frame = tokio::select! {
             frame = body.frame() => frame,
             _ = poll_fn(|cx| stream.poll_reset(cx)) => return None,
         };
-        let Some(Ok(frame)) = frame else {
-            return stream.send_data(chunk(Default::default()), true).ok();
-        };
-        let mut data = frame.into_data().unwrap_or_default();
-        while !data.is_empty() {
-            let piece = data.split_to(data.len().min(PIECE_BYTES));
-            stream.send_data(chunk(piece), false).ok()?;
-            if timeout(UNREAD_TIMEOUT, own.room()).await.is_err() {
-                stream.send_reset(Reason::CANCEL);
+        let mut text = match frame {
+            Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
+            Some(Err(_)) => {
+                stream.send_reset(Reason::INTERNAL_ERROR);
                 return None;
             }
+            None => return stream.send_data(chunk(Default::default()), true).ok(),
+        };
+        while text.has_remaining() {
+            let piece = text.copy_to_bytes(text.chunk().len().min(PIECE_BYTES));
+            stream.send_data(chunk(piece), false).ok()?;
+            own.room().await;
         }
     }
 }

@@ -3,19 +3,18 @@
 use std::{io::Write, sync::LazyLock};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::Bytes;
-use prost::{
-    DecodeError, Message,
-    encoding::{self, DecodeContext, decode_key},
-};
+use bytes::{BufMut, Bytes};
+use prost::Message;
 use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, Kind, MessageDescriptor, MethodDescriptor,
+    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor,
     SerializeOptions,
 };
 use tidewater_wire::{Code, DESCRIPTOR_SET, Method, Status, mvccpb::KeyValue};
 
-/// The longest message that is decoded in one piece.
-const WHOLE_BYTES: usize = 1 << 10;
+use super::{
+    text::{Draft, Text},
+    translation::{Input, MALFORMED, Translation},
+};
 
 /// In the order of [`Method::ALL`].
 static METHODS: LazyLock<Vec<MethodDescriptor>> = LazyLock::new(|| {
@@ -104,65 +103,25 @@ pub fn request_from_json(method: Method, json: &[u8]) -> Result<Bytes, Status> {
 
 /// Appends `method`'s encoded response to `out` as JSON. Zero values are left out, as in etcd.
 pub fn response_to_json(method: Method, message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
-    write_message(&METHODS[method as usize].output(), message, out)
-}
-
-/// A long message is translated a field at a time. Decoded whole, a list takes 1 KB for each key.
-fn write_message(
-    kind: &MessageDescriptor,
-    message: Bytes,
-    out: &mut Vec<u8>,
-) -> Result<(), Status> {
-    match kind.name() {
-        "KeyValue" => return write_record(message, out),
-        "Event" => {}
-        _ if message.len() <= WHOLE_BYTES => return write_whole(kind, message, out),
-        _ => {}
-    }
-    let mut rest = message;
-    out.push(b'{');
-    while !rest.is_empty() {
-        let number = next_number(&rest)?;
-        let field = kind.get_field(number);
-        match field.as_ref().map(|field| (field, field.kind())) {
-            Some((field, Kind::Message(inner))) => {
-                write_name(field.name(), out);
-                out.extend(field.is_list().then_some(b'['));
-                while !rest.is_empty() && next_number(&rest)? == number {
-                    let (_, wire_type) = decode_key(&mut rest)?;
-                    let mut element = Bytes::new();
-                    encoding::bytes::merge(
-                        wire_type,
-                        &mut element,
-                        &mut rest,
-                        DecodeContext::default(),
-                    )?;
-                    write_message(&inner, element, out)?;
-                    out.push(b',');
-                }
-                out.pop();
-                out.extend(field.is_list().then_some(b']'));
-                out.push(b',');
-            }
-            _ => {
-                let mut object = Vec::new();
-                write_whole(kind, split_fields(&mut rest, number)?, &mut object)?;
-                if let [b'{', member @ .., b'}'] = &object[..]
-                    && !member.is_empty()
-                {
-                    out.extend(member);
-                    out.push(b',');
-                }
-            }
+    let mut translation = translation(method, message.len());
+    let (mut input, mut draft) = (Input::default(), Draft::default());
+    input.push(message);
+    while !translation.is_done() {
+        if !translation.step(&mut input, &mut draft)? {
+            return Err(MALFORMED);
         }
     }
-    out.pop_if(|last| *last == b',');
-    out.push(b'}');
+    out.put(Text::from(draft));
     Ok(())
 }
 
+/// For a response of `len` bytes.
+pub(super) fn translation(method: Method, len: usize) -> Translation {
+    Translation::new(METHODS[method as usize].output(), len)
+}
+
 /// Records are most of any long reply, and reflection takes several times as long over each.
-fn write_record(message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
+pub(super) fn write_record(message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
     let record = KeyValue::decode(message)?;
     out.push(b'{');
     write_bytes("key", &record.key, out);
@@ -194,31 +153,21 @@ fn write_number(name: &str, number: i64, out: &mut Vec<u8>) {
     }
 }
 
-fn write_name(name: &str, out: &mut Vec<u8>) {
+pub(super) fn write_name(name: &str, out: &mut Vec<u8>) {
     out.push(b'"');
     out.extend(name.as_bytes());
     out.extend(b"\":");
 }
 
-fn write_whole(kind: &MessageDescriptor, message: Bytes, out: &mut Vec<u8>) -> Result<(), Status> {
+pub(super) fn write_whole(
+    kind: &MessageDescriptor,
+    message: Bytes,
+    out: &mut Vec<u8>,
+) -> Result<(), Status> {
     let options = SerializeOptions::new().use_proto_field_name(true);
     DynamicMessage::decode(kind.clone(), message)?
         .serialize_with_options(&mut serde_json::Serializer::new(out), &options)
         .map_err(|error| Status::new(Code::Internal, error.to_string()))
-}
-
-fn next_number(mut fields: &[u8]) -> Result<u32, DecodeError> {
-    Ok(decode_key(&mut fields)?.0)
-}
-
-/// Takes the leading fields that have this number. A node writes a list's elements side by side.
-fn split_fields(fields: &mut Bytes, number: u32) -> Result<Bytes, DecodeError> {
-    let mut rest = &fields[..];
-    while !rest.is_empty() && next_number(rest)? == number {
-        let (_, wire_type) = decode_key(&mut rest)?;
-        encoding::skip_field(wire_type, number, &mut rest, DecodeContext::default())?;
-    }
-    Ok(fields.split_to(fields.len() - rest.len()))
 }
 
 #[cfg(test)]
@@ -244,7 +193,7 @@ mod tests {
         };
         let list = pb::RangeResponse {
             header,
-            kvs: [vec![key(1); 10_000], vec![key(2 * WHOLE_BYTES)]].concat(),
+            kvs: [vec![key(1); 10_000], vec![key(50_000)]].concat(),
             more: true,
             count: 9,
         };
@@ -282,13 +231,36 @@ mod tests {
             ..Default::default()
         };
         assert_same_either_way(Method::Watch, &reply);
+
+        let reply = pb::LeaseTimeToLiveResponse {
+            ttl: -1,
+            keys: [vec!["key".into(); 1000], vec![vec![b'k'; 9001].into()]].concat(),
+            ..Default::default()
+        };
+        assert_same_either_way(Method::LeaseTimeToLive, &reply);
     }
 
     fn assert_same_either_way(method: Method, reply: &impl Message) {
         let encoded = Bytes::from(reply.encode_to_vec());
-        let (mut in_parts, mut whole) = (Vec::new(), Vec::new());
-        response_to_json(method, encoded.clone(), &mut in_parts).unwrap();
-        write_whole(&METHODS[method as usize].output(), encoded, &mut whole).unwrap();
-        assert!(in_parts == whole);
+        let mut whole = Vec::new();
+        write_whole(
+            &METHODS[method as usize].output(),
+            encoded.clone(),
+            &mut whole,
+        )
+        .unwrap();
+        for size in [1, 7, 10_000, encoded.len()] {
+            let mut translation = translation(method, encoded.len());
+            let (mut input, mut draft, mut parts) =
+                (Input::default(), Draft::default(), encoded.chunks(size));
+            while !translation.is_done() {
+                if !translation.step(&mut input, &mut draft).unwrap() {
+                    input.push(encoded.slice_ref(parts.next().unwrap()));
+                }
+            }
+            let mut in_parts = Vec::new();
+            in_parts.put(Text::from(draft));
+            assert!(in_parts == whole, "in parts of {size}");
+        }
     }
 }

@@ -8,6 +8,9 @@ pub(crate) mod monitoring_port;
 pub(crate) mod objects;
 pub(crate) mod porch;
 mod probes;
+mod replies;
+mod text;
+mod translation;
 
 use std::{
     convert::Infallible,
@@ -19,7 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream::LocalBoxStream};
+use futures_util::StreamExt;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header::CONTENT_TYPE};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
@@ -28,7 +31,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use crate::front::{
     connection::{Connection, Order},
     socket::Socket,
+    upload::{RequestBody, Transport},
 };
+use text::Text;
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -37,15 +42,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 /// Bounds a request's headers, and what waits to be written.
 const BUFFER_BYTES: usize = 64 << 10;
 
-type Body = Pin<Box<dyn hyper::body::Body<Data = Bytes, Error = Infallible>>>;
-type RequestBody = LocalBoxStream<'static, io::Result<Bytes>>;
+type Body = Pin<Box<dyn hyper::body::Body<Data = Text, Error = io::Error>>>;
 
 pub(crate) async fn serve(connection: Rc<Connection>, socket: Socket) {
     let service = service_fn(|request: Request<Incoming>| async {
         let request = request.map(|body| {
-            body.into_data_stream()
-                .map_err(io::Error::other)
-                .boxed_local()
+            RequestBody::new(
+                &connection.uploads,
+                Transport::Http1(body.into_data_stream().boxed_local()),
+            )
         });
         Ok::<_, Infallible>(route(&connection, request).await)
     });
@@ -113,5 +118,9 @@ fn page<B>(status: StatusCode, content_type: &'static str, body: B) -> Response<
 }
 
 fn whole(response: Response<impl Into<Bytes>>) -> Response<Body> {
-    response.map(|body| Box::pin(Full::new(body.into())) as Body)
+    response.map(|body| whole_text(body.into().into()))
+}
+
+fn whole_text(text: Text) -> Body {
+    Box::pin(Full::new(text).map_err(|never| match never {}))
 }

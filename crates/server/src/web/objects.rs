@@ -56,14 +56,20 @@ impl Objects {
                 _ => {}
             }
             if self.depth == 0 {
-                return Ok(Some(
-                    self.buffer
-                        .split_to(std::mem::take(&mut self.scanned))
-                        .freeze(),
-                ));
+                // The object takes the buffer with it, so that an idle stream does not keep a long one.
+                let object = self.buffer.split_to(std::mem::take(&mut self.scanned));
+                if self.buffer.len() < object.len() {
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
+                return Ok(Some(object.freeze()));
             }
         }
         Ok(None)
+    }
+
+    /// The bytes so far of an unfinished object.
+    pub fn len(&self) -> usize {
+        self.buffer.len()
     }
 
     /// False in the middle of an object.

@@ -1,0 +1,297 @@
+//! Takes in the bytes of requests, only as fast as the memory budget allows.
+//!
+//! A client may send [`FIRST_WINDOW`] of a request unasked. A longer one is an upload: it is granted
+//! its whole length before its stream's window opens again. So a thousand uploads on a connection
+//! wait at the client, a few at a time arrive and finish, and renewals pass them all.
+
+use std::{
+    cell::{Cell, OnceCell},
+    pin::Pin,
+    rc::Rc,
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream::LocalBoxStream};
+use h2::RecvStream;
+use tidewater_flow::memory::{Held, Use};
+use tidewater_wire::{Code, Status, errors};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, Sleep, sleep},
+};
+
+use super::grants::Grants;
+
+/// A stream's window, and the longest request that needs no grant.
+pub(crate) const FIRST_WINDOW: usize = 32 << 10;
+/// HTTP/2 sets one initial window for all of a connection's streams, and h2 cannot widen just one.
+/// So all get this while the connection has uploads and none of them waits.
+const WIDE_WINDOW: usize = 512 << 10;
+/// Several streams' worth, so that one that is not being read cannot stop the renewals beside it.
+const CONNECTION_WINDOW: usize = 8 * WIDE_WINDOW;
+/// How often an unfinished request is checked against the budget's patience.
+const RECHECK: Duration = Duration::from_secs(1);
+
+const RESET: Status = Status::constant(Code::Cancelled, "the client ended the call");
+
+/// The flow-control windows that a connection should offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Windows {
+    pub stream: u32,
+    pub connection: u32,
+}
+
+/// The uploads of one connection.
+pub(crate) struct Uploads {
+    pub grants: Rc<Grants>,
+    /// The task that offers the windows.
+    driver: OnceCell<Waker>,
+    waiting: Cell<usize>,
+    arriving: Cell<usize>,
+    /// What the waiting ones have sent. It must not use up the window that the others need.
+    parked_bytes: Cell<usize>,
+    /// The checks for which the windows stay wide after an upload, since more are likely.
+    wide_checks: Cell<u8>,
+}
+
+impl Uploads {
+    pub(super) fn new(grants: Rc<Grants>) -> Rc<Self> {
+        Rc::new(Self {
+            grants,
+            driver: OnceCell::new(),
+            waiting: Cell::new(0),
+            arriving: Cell::new(0),
+            parked_bytes: Cell::new(0),
+            wide_checks: Cell::new(0),
+        })
+    }
+
+    /// Has this task woken whenever the windows may have changed.
+    pub(super) fn register(&self, cx: &Context<'_>) {
+        self.driver.get_or_init(|| cx.waker().clone());
+    }
+
+    fn wake_driver(&self) {
+        self.driver.get().inspect(|driver| driver.wake_by_ref());
+    }
+
+    pub(super) fn windows(&self) -> Windows {
+        let is_wanted = self.arriving.get() > 0 || self.wide_checks.get() > 0;
+        let stream = match is_wanted && self.waiting.get() == 0 {
+            true => WIDE_WINDOW,
+            false => FIRST_WINDOW,
+        };
+        Windows {
+            stream: stream as u32,
+            connection: (CONNECTION_WINDOW + self.parked_bytes.get()) as u32,
+        }
+    }
+
+    /// Call it every second.
+    pub(super) fn check(&self) {
+        let left = self.wide_checks.get();
+        self.wide_checks.set(left.saturating_sub(1));
+        if left == 1 {
+            self.wake_driver();
+        }
+    }
+}
+
+pub(crate) enum Transport {
+    Http2(RecvStream),
+    /// Its client is held back by not reading.
+    Http1(LocalBoxStream<'static, Result<Bytes, hyper::Error>>),
+}
+
+/// The body of one call, which may have many messages.
+pub(crate) struct RequestBody {
+    transport: Transport,
+    uploads: Rc<Uploads>,
+    /// Of the present message.
+    received: usize,
+    /// Received bytes for which the client has not been given more window.
+    unreleased: usize,
+    /// Nearly all messages arrive at once, and never have this.
+    unfinished: Option<Box<Unfinished>>,
+}
+
+struct Unfinished {
+    uploads: Rc<Uploads>,
+    stage: Stage,
+    held: Held,
+    parked: usize,
+    since: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+enum Stage {
+    Short,
+    Waiting(oneshot::Receiver<Held>),
+    Granted,
+}
+
+impl RequestBody {
+    pub fn new(uploads: &Rc<Uploads>, transport: Transport) -> Self {
+        Self {
+            transport,
+            uploads: Rc::clone(uploads),
+            received: 0,
+            unreleased: 0,
+            unfinished: None,
+        }
+    }
+
+    /// More bytes, or `None` at the end. `len` is the most that the present message will take, or
+    /// zero while nothing shows it to be long.
+    pub fn poll_data(
+        &mut self,
+        cx: &mut Context<'_>,
+        len: usize,
+    ) -> Poll<Result<Option<Bytes>, Status>> {
+        let is_waiting = len > FIRST_WINDOW && self.unfinished().poll_grant(cx, len).is_pending();
+        if !is_waiting {
+            self.release();
+        }
+        let data = match &mut self.transport {
+            Transport::Http2(stream) => stream.poll_data(cx).map_err(|_| RESET),
+            Transport::Http1(_) if is_waiting => Poll::Pending,
+            Transport::Http1(stream) => stream.poll_next_unpin(cx).map_err(|_| RESET),
+        };
+        let Poll::Ready(data) = data else {
+            let (received, unreleased) = (self.received, self.unreleased);
+            return match received + len {
+                0 => Poll::Pending,
+                _ => (self.unfinished().poll_refusal(cx, received, unreleased)).map(Err),
+            };
+        };
+        let data = data.transpose()?;
+        let count = data.as_ref().map_or(0, Bytes::len);
+        self.received += count;
+        self.unreleased += count;
+        Poll::Ready(Ok(data))
+    }
+
+    /// Whether the present message has been granted its whole length.
+    pub fn is_granted(&self) -> bool {
+        let stage = self.unfinished.as_ref().map(|it| &it.stage);
+        matches!(stage, Some(Stage::Granted))
+    }
+
+    /// Call it after each message. Keep the grant, if it had one, for as long as the message.
+    pub fn end_message(&mut self, len: usize) -> Option<Held> {
+        self.received = 0;
+        self.release();
+        let is_granted = self.is_granted();
+        let mut unfinished = self.unfinished.take().filter(|_| is_granted)?;
+        let nothing = self.uploads.grants.memory.hold(Use::Arriving, 0);
+        let mut grant = std::mem::replace(&mut unfinished.held, nothing);
+        grant.resize(len);
+        Some(grant)
+    }
+
+    fn unfinished(&mut self) -> &mut Unfinished {
+        self.unfinished.get_or_insert_with(|| {
+            Box::new(Unfinished {
+                uploads: Rc::clone(&self.uploads),
+                stage: Stage::Short,
+                held: self.uploads.grants.memory.hold(Use::Arriving, 0),
+                parked: 0,
+                since: Instant::now(),
+                timer: Box::pin(sleep(RECHECK)),
+            })
+        })
+    }
+
+    fn release(&mut self) {
+        if let (Transport::Http2(stream), bytes @ 1..) =
+            (&mut self.transport, std::mem::take(&mut self.unreleased))
+        {
+            // It fails only on a stream that has been reset, which the next read reports.
+            drop(stream.flow_control().release_capacity(bytes));
+        }
+    }
+}
+
+impl Unfinished {
+    fn poll_grant(&mut self, cx: &mut Context<'_>, len: usize) -> Poll<()> {
+        if let Stage::Short = self.stage {
+            let grant = self.uploads.grants.request(Use::Uploads, len);
+            self.enter(Stage::Waiting(grant));
+        }
+        if let Stage::Waiting(grant) = &mut self.stage {
+            self.held = ready!(grant.poll_unpin(cx)).expect("a grant is sent to whoever waits");
+            self.since = Instant::now();
+            self.enter(Stage::Granted);
+        }
+        Poll::Ready(())
+    }
+
+    /// Counts what has arrived. Ready if there is no room for it, or its client is too slow.
+    fn poll_refusal(
+        &mut self,
+        cx: &mut Context<'_>,
+        received: usize,
+        unreleased: usize,
+    ) -> Poll<Status> {
+        let memory = Rc::clone(&self.uploads.grants.memory);
+        let purpose = match self.stage {
+            Stage::Granted => Use::Uploads,
+            _ => Use::Arriving,
+        };
+        let bytes = received + memory.budget().tuning().call_bytes;
+        if purpose == Use::Arriving && bytes > self.held.bytes() {
+            self.held.resize(0);
+            match memory.try_hold(Use::Arriving, bytes) {
+                Some(held) => self.held = held,
+                None => return Poll::Ready(errors::REFUSED),
+            }
+        }
+        if let Stage::Waiting(_) = self.stage {
+            self.park(unreleased);
+            return Poll::Pending;
+        }
+        while self.timer.poll_unpin(cx).is_ready() {
+            if self.since.elapsed() >= memory.budget().patience(purpose) {
+                return Poll::Ready(errors::REFUSED);
+            }
+            self.timer.as_mut().reset(Instant::now() + RECHECK);
+        }
+        Poll::Pending
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        let uploads = &self.uploads;
+        let count = |stage: &Stage| match stage {
+            Stage::Short => None,
+            Stage::Waiting(_) => Some(&uploads.waiting),
+            Stage::Granted => Some(&uploads.arriving),
+        };
+        count(&self.stage).inspect(|it| it.update(|count| count - 1));
+        count(&stage).inspect(|it| it.update(|count| count + 1));
+        if let Stage::Granted = std::mem::replace(&mut self.stage, stage) {
+            let is_short = self
+                .uploads
+                .grants
+                .memory
+                .budget()
+                .is_borrowing(Use::Uploads);
+            uploads.wide_checks.set(if is_short { 0 } else { 2 });
+        }
+        self.park(0);
+    }
+
+    fn park(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.parked, bytes);
+        let parked = &self.uploads.parked_bytes;
+        parked.update(|total| total - before + bytes);
+        self.uploads.wake_driver();
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.enter(Stage::Short);
+    }
+}
