@@ -172,7 +172,13 @@ impl Budget {
         let own = self.tuning.own_bytes();
         let borrowed = Use::ALL.map(|other| self.used(other).saturating_sub(own));
         let common = self.tuning.common_bytes();
-        own.saturating_sub(self.used(purpose)) + common.saturating_sub(borrowed.iter().sum())
+        let free =
+            own.saturating_sub(self.used(purpose)) + common.saturating_sub(borrowed.iter().sum());
+        match purpose {
+            // The log takes a few MiB at a time. More uploads would only wait longer, whole.
+            Use::Uploads => free.min((own + common / 4).saturating_sub(self.used(purpose))),
+            _ => free,
+        }
     }
 
     fn add(&self, purpose: Use, bytes: isize) {

@@ -59,8 +59,8 @@ func (r *rig) waitersCannotTakeEveryStream(waiters, turns int) {
 }
 
 func TestUnlockPassesMoreWaitersThanAConnectionHasStreams(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1, Flags: []string{"--max-concurrent-streams=100"}})
-	r.waitersCannotTakeEveryStream(size(200, 17_000), 50)
+	r := newRig(t, cluster.Config{Size: 1, Flags: size([]string{"--max-concurrent-streams=100"}, nil)})
+	r.waitersCannotTakeEveryStream(size(200, 17_000), size(10, 1000))
 }
 
 func TestRenewalPassesThousandsOfSlowReadsOnItsConnection(t *testing.T) {
@@ -91,7 +91,7 @@ func TestRenewalPassesThousandsOfSlowReadsOnItsConnection(t *testing.T) {
 	r.await("the node has read them all, or will read no more", func() bool { return len(answered) > 100 })
 	_, err := client.KeepAliveOnce(r.ctx, lease)
 	r.must(err)
-	require.Less(t, len(answered), reads/2)
+	require.Less(t, len(answered), reads/5)
 }
 
 func TestInterleavedUploadsAreNotRefusedHalfWay(t *testing.T) {

@@ -33,7 +33,7 @@ var mebibyte = strings.Repeat("v", 1<<20)
 const mostGrowth = 512
 
 // size is usual, unless TIDEWATER_FULL_SIZE is set.
-func size(usual, full int) int {
+func size[T any](usual, full T) T {
 	if os.Getenv("TIDEWATER_FULL_SIZE") != "" {
 		return full
 	}

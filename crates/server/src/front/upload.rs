@@ -25,7 +25,7 @@ use tokio::{
 use super::grants::Grants;
 
 /// A stream's window, and the longest request that needs no grant.
-pub(crate) const FIRST_WINDOW: usize = 32 << 10;
+pub(crate) const FIRST_WINDOW: usize = 16 << 10;
 /// HTTP/2 sets one initial window for all of a connection's streams, and h2 cannot widen just one.
 /// So all get this while the connection has uploads and none of them waits.
 const WIDE_WINDOW: usize = 512 << 10;
