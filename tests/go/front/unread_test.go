@@ -83,13 +83,10 @@ func TestLargeEventIsNotCopiedForEachWatcher(t *testing.T) {
 func TestLargeEventIsNotTranslatedForEachJSONWatcherAtOnce(t *testing.T) {
 	watchers := size(400, 6000)
 	r := newRig(t, cluster.Config{Size: 1})
-	web, request := r.web(1), fmt.Sprintf(`{"create_request":{"key":%q}}`, encoded("key"))
+	web := r.web(1)
 	var streams []*bufio.Reader
 	for range watchers {
-		stream := bufio.NewReader(r.send(web, r.first.ClientURL+"/v3/watch", request).Body)
-		_, err := stream.ReadString('\n')
-		r.must(err)
-		streams = append(streams, stream)
+		streams = append(streams, r.watchJSON(web, "key"))
 	}
 	client, lengths := r.client(r.first), make(chan int)
 	require.Less(t, r.growth(func() { r.put(client, "key", mebibyte) }), int64(watchers*3/4))
@@ -179,4 +176,54 @@ func TestPutsOnManyConnectionsAllSucceed(t *testing.T) {
 		_, err := clients[number].Put(r.ctx, "key", mebibyte)
 		assert.NoError(t, err)
 	})), int64(mostGrowth))
+}
+
+// watchJSON opens a watch on a prefix, on a connection of its own.
+func (r *rig) watchJSON(web *http.Client, prefix string) *bufio.Reader {
+	request := fmt.Sprintf(`{"create_request":{"key":%q,"range_end":%q}}`, encoded(prefix), encoded(clientv3.GetPrefixRangeEnd(prefix)))
+	stream := bufio.NewReader(r.send(web, r.first.ClientURL+"/v3/watch", request).Body)
+	_, err := stream.ReadString('\n')
+	r.must(err)
+	return stream
+}
+
+func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	web, client := r.web(1), r.client(r.first)
+	// Short values are not shared, so each watcher's copy takes over 1 MiB.
+	write := func(prefix string) {
+		var puts []clientv3.Op
+		for number := range 128 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint(prefix, number), mebibyte[:7<<10]))
+		}
+		_, err := client.Txn(r.ctx).Then(puts...).Commit()
+		r.must(err)
+	}
+	for range size(200, 600) {
+		r.watchJSON(web, "unread/")
+	}
+	read := r.watchJSON(web, "read/")
+	require.Less(t, r.growth(func() { write("unread/") }), int64(mostGrowth))
+	require.Greater(t, r.metric("tidewater_client_memory_bytes"), 100<<20)
+	write("read/")
+	line, err := read.ReadString('\n')
+	r.must(err)
+	require.Equal(t, 128, strings.Count(line, `"kv"`))
+	require.Positive(t, r.metric("tidewater_slow_clients_closed_total"))
+}
+
+func TestJSONWatcherMayPauseWhileThereIsRoom(t *testing.T) {
+	const puts = 8
+	r := newRig(t, cluster.Config{Size: 1})
+	stream, client := r.watchJSON(r.web(1), "key"), r.client(r.first)
+	for range puts {
+		r.put(client, "key", mebibyte)
+	}
+	// Longer than a silent client is given.
+	time.Sleep(25 * time.Second)
+	for events := 0; events < puts; {
+		line, err := stream.ReadString('\n')
+		r.must(err)
+		events += strings.Count(line, `"kv"`)
+	}
 }

@@ -9,7 +9,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{admission::Seat, connection::DEAD_AFTER};
+use super::admission::Seat;
 use crate::server::Server;
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -17,9 +17,12 @@ const BACKLOG: i32 = 65_535;
 /// Unsent bytes that the kernel holds for one connection, so that thousands of dead ones cost
 /// little. Bytes in flight do not count, so a fast link is not slowed.
 const UNSENT_BYTES: u32 = 64 << 10;
+/// Finds dead HTTP/1 clients, which cannot be pinged. `TCP_USER_TIMEOUT` would also end a live one
+/// that pauses its reading, which is for the memory budget to judge.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(15))
-    .with_interval(Duration::from_secs(2));
+    .with_interval(Duration::from_secs(2))
+    .with_retries(3);
 /// The pause after a failed `accept`, which would otherwise fail again at once.
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 
@@ -54,7 +57,6 @@ impl Listener {
         // Accepted sockets inherit these, which saves six system calls on each.
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        socket.set_tcp_user_timeout(Some(DEAD_AFTER))?;
         socket.set_tcp_keepalive(&KEEPALIVE)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;

@@ -90,7 +90,8 @@ impl Caller {
     pub async fn post(&self, path: &str, request: &Value) -> Result<Value, Status> {
         let headers = Vec::from_iter(self.token.as_deref().map(|token| ("authorization", token)));
         let mut response = post(self.address, &format!("/v3/{path}"), &headers, request).await;
-        let reply = match response.headers().contains_key("content-length") {
+        let is_unary = !response.headers().contains_key("x-accel-buffering");
+        let reply = match is_unary {
             true => serde_json::from_slice(&crate::web_client::body(response).await).unwrap(),
             // A long first message may arrive in pieces; that it began is enough.
             false if path.ends_with("snapshot") => return Ok(Value::Null),

@@ -77,7 +77,6 @@ async fn large_values_pass_both_ways() {
             .await
             .unwrap();
     }
-    // More replies than there are permits for large ones, so a leaked permit would hang.
     for _ in 0..6 {
         let found = web
             .post(
