@@ -20,7 +20,7 @@ use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::{task::spawn_local, time::sleep_until};
 
 use crate::{
-    call::{Answer, Buffered, Call, Inbound, Outbound},
+    call::{Answer, Call, Inbound, Outbound, Received},
     front::{
         admission,
         shard::{BRIEF_CATCH_UP, Service},
@@ -144,7 +144,7 @@ fn lacks_required_leader(call: &Call) -> bool {
 
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
     let _in_progress = call.connection.start.count_unary_call();
-    let Buffered { message, mut grant } = inbound.only().await?;
+    let Received { message, mut grant } = inbound.only().await?;
     drop(inbound);
     // A client that is not reading its replies gets no more work done.
     if !outbound.has_room() {

@@ -13,6 +13,8 @@ use tokio::sync::Notify;
 
 /// Bytes that may wait on one stream before its handler pauses.
 const STREAM_BYTES: usize = 32 << 10;
+/// The same for all of a connection's replies. To work further ahead of a reader gains nothing.
+const REPLY_BYTES: usize = 4 << 20;
 /// Fewer shared bytes than this are not worth looking up, and count as each client's own.
 const SHARED_BYTES: usize = 8 << 10;
 
@@ -26,12 +28,10 @@ pub(crate) struct Backlogs {
 
 impl Backlogs {
     pub fn new(memory: &Rc<Account>) -> Self {
-        let [streams, renewals, replies] = [Use::Events, Use::Renewals, Use::Replies]
-            .map(|purpose| Backlog::new(memory, purpose, None));
         Self {
-            streams,
-            renewals,
-            replies,
+            streams: Backlog::new(memory, Use::Events, usize::MAX),
+            renewals: Backlog::new(memory, Use::Renewals, usize::MAX),
+            replies: Backlog::new(memory, Use::Replies, REPLY_BYTES),
         }
     }
 
@@ -52,8 +52,8 @@ impl Backlogs {
 
 pub(crate) struct Backlog {
     bytes: Cell<usize>,
-    /// A connection's backlog has none of its own: it may fill the client's share of the budget.
-    limit: Option<usize>,
+    /// The client's share of the budget limits it too.
+    limit: usize,
     pub memory: Rc<Account>,
     pub purpose: Use,
     paused: Cell<bool>,
@@ -64,10 +64,10 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// The backlog of one of the streams that share this one.
     pub fn of_one_stream(&self) -> Rc<Self> {
-        Self::new(&self.memory, self.purpose, Some(STREAM_BYTES))
+        Self::new(&self.memory, self.purpose, STREAM_BYTES)
     }
 
-    fn new(memory: &Rc<Account>, purpose: Use, limit: Option<usize>) -> Rc<Self> {
+    fn new(memory: &Rc<Account>, purpose: Use, limit: usize) -> Rc<Self> {
         Rc::new(Self {
             bytes: Cell::new(0),
             limit,
@@ -80,11 +80,8 @@ impl Backlog {
     }
 
     pub fn has_room(&self) -> bool {
-        let is_below = match self.limit {
-            Some(limit) => self.bytes.get() < limit,
-            None => self.memory.is_within_share(self.purpose, self.bytes.get()),
-        };
-        is_below && !self.paused.get()
+        let bytes = self.bytes.get();
+        bytes < self.limit && self.memory.is_within_share(self.purpose, bytes) && !self.paused.get()
     }
 
     pub async fn room(&self) {

@@ -24,12 +24,12 @@ pub(crate) struct Inbound(Source);
 
 enum Source {
     Grpc(RequestBody, Deframer),
-    Messages(LocalBoxStream<'static, Result<Buffered, Status>>),
+    Messages(LocalBoxStream<'static, Result<Received, Status>>),
 }
 
 /// A whole message, without its gRPC prefix.
 #[derive(Default)]
-pub(crate) struct Buffered {
+pub(crate) struct Received {
     pub message: Bytes,
     /// A long one's place in the memory budget.
     pub grant: Option<Held>,
@@ -42,7 +42,7 @@ impl Inbound {
         Self(Source::Grpc(body, Deframer::new(max_len)))
     }
 
-    pub fn messages(messages: LocalBoxStream<'static, Result<Buffered, Status>>) -> Self {
+    pub fn messages(messages: LocalBoxStream<'static, Result<Received, Status>>) -> Self {
         Self(Source::Messages(messages))
     }
 
@@ -53,11 +53,11 @@ impl Inbound {
     }
 
     /// The request of a call that has just one.
-    pub async fn only(&mut self) -> Result<Buffered, Status> {
+    pub async fn only(&mut self) -> Result<Received, Status> {
         poll_fn(|cx| self.poll_next(cx)).await?.ok_or(MISSING)
     }
 
-    fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Buffered>, Status>> {
+    fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Received>, Status>> {
         let (body, deframer) = match &mut self.0 {
             Source::Grpc(body, deframer) => (body, deframer),
             Source::Messages(messages) => {
@@ -67,7 +67,7 @@ impl Inbound {
         loop {
             if let Some(message) = deframer.next_message()? {
                 let grant = body.end_message(message.len());
-                return Poll::Ready(Ok(Some(Buffered { message, grant })));
+                return Poll::Ready(Ok(Some(Received { message, grant })));
             }
             match ready!(body.poll_data(cx, deframer.next_len()?.unwrap_or(0)))? {
                 Some(data) => deframer.push(data),

@@ -21,7 +21,7 @@ use tidewater_wire::{Method, Revision, Status, errors, pb};
 use tokio::time::Instant;
 
 pub(crate) use backlog::{Backlog, Backlogs, Chunk};
-pub(crate) use inbound::{Buffered, Inbound};
+pub(crate) use inbound::{Inbound, Received};
 pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, reject};
 

@@ -156,43 +156,41 @@ impl Outbound {
             mut block,
             mut body,
         } = answer;
-        let Backlog {
-            memory, purpose, ..
-        } = &*self.backlogs[0];
         let mut head = Some(head);
+        // One that leaves at once is counted by its chunk.
+        let stays = block.len() > SHORT_CHUNK_BYTES || !self.has_room();
+        let _held = (stays && !block.is_empty()).then(|| {
+            let Backlog {
+                memory, purpose, ..
+            } = &*self.backlogs[0];
+            Box::new((memory.hold_shared(*purpose, &block), block.clone()))
+        });
         loop {
-            // One that leaves at once is counted by its chunk.
-            let stays = block.len() > SHORT_CHUNK_BYTES || !self.has_room();
-            let _held = (stays && !block.is_empty())
-                .then(|| Box::new((memory.hold_shared(*purpose, &block), block.clone())));
-            loop {
-                self.room().await;
-                let most = self.chunk_bytes();
-                let shared = block.split_to(block.len().min(most));
-                let copied = if shared.is_empty() {
-                    body.len().min(most)
-                } else {
-                    0
-                };
-                let mut own = BytesMut::new();
-                if let Some(head) = head.take() {
-                    own.reserve(frame::PREFIX_LEN + head.len() + copied);
-                    own.put_slice(&frame::prefix(len));
-                    own.put_slice(&head);
-                }
-                if copied > 0 {
-                    body.write_next(&mut own, copied);
-                }
-                self.queue(own, shared);
-                if block.is_empty() && body.is_empty() {
-                    return Ok(());
-                }
-                tokio::task::yield_now().await;
-                if block.is_empty() {
-                    break;
-                }
+            self.room().await;
+            let most = self.chunk_bytes();
+            let shared = match block.len().min(most) {
+                0 => body.take_block(most).unwrap_or_default(),
+                len => block.split_to(len),
+            };
+            let copied = if shared.is_empty() {
+                body.len().min(most)
+            } else {
+                0
+            };
+            let mut own = BytesMut::new();
+            if let Some(head) = head.take() {
+                own = BytesMut::with_capacity(frame::PREFIX_LEN + head.len() + copied);
+                own.put_slice(&frame::prefix(len));
+                own.put_slice(&head);
             }
-            block = body.take_block(usize::MAX).unwrap_or_default();
+            if copied > 0 {
+                body.write_next(&mut own, copied);
+            }
+            self.queue(own, shared);
+            if block.is_empty() && body.is_empty() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
         }
     }
 

@@ -16,7 +16,7 @@ use tidewater_wire::{Code, Method, MethodKind, Status};
 use super::{Body, JSON, json, objects::Objects, page, replies::Replies, whole, whole_text};
 use crate::{
     api,
-    call::{Buffered, Call, Inbound, MetadataNames, Outbound},
+    call::{Call, Inbound, MetadataNames, Outbound, Received},
     front::{
         connection::Connection,
         upload::{FIRST_WINDOW, RequestBody},
@@ -121,7 +121,7 @@ struct Requests {
 }
 
 impl Requests {
-    async fn next(&mut self) -> Result<Option<Buffered>, Status> {
+    async fn next(&mut self) -> Result<Option<Received>, Status> {
         let is_first = std::mem::take(&mut self.is_first);
         let needs_one = is_first && self.method.kind() != MethodKind::Bidi;
         loop {
@@ -129,7 +129,7 @@ impl Requests {
                 let (method, grant) = (self.method, self.body.end_message(object.len()));
                 let translation = move |object: Bytes| json::request_from_json(method, &object);
                 let message = translate(&self.server, object, translation).await?;
-                return Ok(Some(Buffered { message, grant }));
+                return Ok(Some(Received { message, grant }));
             }
             if self.objects.is_empty() {
                 // White space between objects is not the start of one.
@@ -142,7 +142,7 @@ impl Requests {
             match poll_fn(|cx| self.body.poll_data(cx, len)).await? {
                 Some(data) => self.objects.push(&data),
                 // An empty body is a request with no fields.
-                None if self.objects.is_empty() => return Ok(needs_one.then(Buffered::default)),
+                None if self.objects.is_empty() => return Ok(needs_one.then(Received::default)),
                 None => return Err(CUT_SHORT),
             }
         }
