@@ -99,11 +99,13 @@ impl<T> Deliveries<T> {
         self.hold = wanted.clamp(*reach.start(), *reach.end()).max(least);
     }
 
-    /// Enough to serve the whole line in one hold, if passes stay as long as the last.
+    /// Enough to serve the whole line in two holds, if passes stay as long as the last. Deliveries
+    /// lengthen the pass too, so with more the heavy ones of an expiry would feed on themselves.
     pub(crate) fn turns(&self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
         let waiting: usize = self.classes.iter().map(|class| class.line.len()).sum();
-        let part = last_pass.div_duration_f64(self.hold.clamp(tuning.usual_hold, tuning.busy_hold));
+        let part =
+            last_pass.div_duration_f64(tuning.busy_hold.min(2 * self.hold.max(tuning.usual_hold)));
         ((waiting as f64 * part).ceil() as usize).clamp(tuning.usual_turns, tuning.most_turns)
     }
 

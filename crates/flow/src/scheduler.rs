@@ -14,6 +14,13 @@ use crate::{
     starts::Starts,
 };
 
+/// A call waits for the shard this many times: to be read, to leave in a batch, and to be answered.
+/// So this many ticks make one trip. A shard that is kept off its core in bursts is often on time
+/// for one tick, and seldom for all.
+const TICKS_PER_TRIP: u32 = 3;
+/// A timer may be this late on an idle shard, which is its baseline.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+
 /// One shard's. `C` stands for a client's connection, and `D` for a write's worth of events.
 ///
 /// The driver calls [`Scheduler::tick`] if [`Scheduler::tick_due`] has come, and then
@@ -28,6 +35,8 @@ pub struct Scheduler<C, D> {
     retries: Timetable,
     tuning: Tuning,
     lateness: StandingDelay,
+    /// The ticks of the present trip, and how late they were in all.
+    trip: (u32, Duration),
     ticked: Instant,
     /// When the last turns were given, unless the scheduler has rested since.
     pass_began: Option<Instant>,
@@ -67,6 +76,7 @@ impl<C: Clone, D> Scheduler<C, D> {
             retries: Timetable::new(tuning.retry_spacing, tuning.longest_retry - tuning.patience),
             tuning,
             lateness: StandingDelay::default(),
+            trip: Default::default(),
             ticked: now,
             pass_began: None,
         }
@@ -86,7 +96,11 @@ impl<C: Clone, D> Scheduler<C, D> {
         apply_lag: Duration,
         is_busy: impl Fn(&C) -> bool,
     ) {
-        self.lateness.observe(now - self.tick_due(), now);
+        let late = (now - self.tick_due()).saturating_sub(TIMER_SLACK);
+        self.trip = (self.trip.0 + 1, self.trip.1 + late);
+        if self.trip.0 == TICKS_PER_TRIP {
+            self.lateness.observe(std::mem::take(&mut self.trip).1, now);
+        }
         let delays = Delays {
             link,
             shard: self.lateness.get(now),

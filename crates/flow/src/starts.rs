@@ -27,7 +27,7 @@ use crate::{
 /// What a stock client's start multiplies a delay by.
 const ROUND_TRIPS: u32 = 27;
 /// Each tick moves the window, and the mean delay, by one part in this many.
-const STEPS: u32 = 16;
+const STEPS: u32 = 32;
 
 /// Why a connection stands in line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
