@@ -1,0 +1,90 @@
+# One design for overload
+
+## The problem
+
+With 40,000 real Go clients on separate machines, a plain blip had a ready p99 of 21 to 38 s, and tens of
+thousands of calls timed out. The drill's client showed 6 s on the same machines. etcd's Go client sends each
+call to the next node that has greeted it. A node greeted everyone and made each connection's first call
+wait, so an instance queued as a newcomer once at every node, and the slowest line held up all who knew
+that node. In a traced run the lines reached 1,900 to 5,000 while each voter sent 12 to 24 MB/s.
+
+That line was one of eleven mechanisms for starts and deliveries, each added for one failed run
+([admission.md](admission.md), [fan-out.md](fan-out.md), [full-network.md](full-network.md),
+[collapse.md](collapse.md)). They read the clock themselves, so none could be simulated. Several assumed what
+a write costs, and two took any commit over 75 or 125 ms for a full link.
+
+| Was | Is |
+|---|---|
+| The entrance, its pause for the link, one client for each quorum trip | A window on starts |
+| The allowance, the hold for the link, the hold for renewals, the express line | One hold, with a few early deliveries |
+| Slices by assumed cost; a turnstile for handshakes | Turns in each pass, from one scheduler |
+| Appointments; the exit's turnstile | One timetable type |
+| | New: a slow node greets late |
+
+## Where a client waits
+
+| Option | Verdict |
+|---|---|
+| Only `LeaseGrant` waits | Tried on the release: 5.0 s. But a starved node stayed in every rotation (8.1 s against 1.7), and clients without a lease had no limit |
+| No limit | Tried on the release: 4.0 s, and 56 sessions were given up when all came at once |
+| A mark on the lease or in a header, saying that the instance has begun | Not built. Clients without a lease carry none, and a slow node still gets its share of every start |
+| Before the TLS handshake | Not built. Nothing shows yet whether the client waits in silence, and [those that probe gave up by the hundred thousand](admission.md) |
+| **Before the greeting** | Kept. The client itself then avoids the nodes that have not admitted it, and no node needs to know of another |
+
+A client that is not greeted cannot say that it brings a session, and `etcdctl` gives up dialling after 2 s.
+So the greeting is held for 1.5 s at most, and behind it is the old line for calls, now ordered by the
+connection's age. In a storm whose lines are all longer than that, an instance can again wait at more than
+one node, though at the front of all but the first.
+
+**A window, not a rate.** The dear part of a start, its lists, comes four commits after its admission, and
+many connections turn out to be an instance's second and cost nothing. A rate would have to guess both.
+
+**A delay, not a vote.** A node that left the rotation outright would need to know that others have room,
+and a rule to keep all from leaving at once. Greeting late by 27 times its excess delay needs neither. GOAWAY
+goes only from a follower that cannot serve. From one that is merely slow it would move no stream, double the
+descriptors, and cost the slow node a handshake for each client.
+
+**Not built: greeting first by a hash of the address.** It saves a handshake only if the other nodes hold
+theirs back for the whole storm. A node cannot tell that a connection is an instance's second, since a
+client may know any two of five, so it must answer within the client's deadline anyway. What would be left is
+a start on one connection, which the release showed to be worth about a fifth (4.1 s against 5.0). And the test
+fleet has sixteen addresses, too few to judge a hash by.
+
+## Wrong guesses
+
+**That a greeted client calls at once.** The first version admitted a connection for good. In
+`TestStormIsServedAFewAtATime` the clients dialled, paused for want of CPU, and then all started together: a
+quarter were ready after 62 to 81% of the storm, against 87 to 94% with no window at all. A late shard also took
+clients that it had not yet read for finished. Now an unused admission lapses and quiet is counted in ticks,
+and the figure is 28 to 45%. The two changes were not timed apart.
+
+**That a shard's queue shows in single ticks.** On separate machines the network's threads keep a shard off
+its core in bursts. The least lateness of three ticks was about 5 ms while calls waited 100, so the window grew to
+400 to 1,200 a node and the queue moved inside. A sample is now the sum of three ticks, as a call's wait is.
+
+**That a hold should integrate.** The old one rose for as long as any queue stood, so a steady 4 ms from any
+source took it past 1 s. It is now in proportion to the queue, and only its speed is limited.
+
+## Measurements
+
+One machine of 32 cores, five nodes of 3, 40,000 instances and 50,000 data keys, built without whole-program
+optimisation: `drill blip burst --warm-up 7`. Three pairs, alternated. The new build is `f3cf46f`, before trips of
+three ticks and with twice today's delivery turns. It also has other changes since the release.
+
+| | Release | New |
+|---|---|---|
+| `blip`: ready p99 | 59, 72 ms; 1,090 ms while the host withheld CPU | 77, 85, 96 ms |
+| `blip`: cores | 11.2, 11.3, 12.3 | 11.6, 11.7, 11.8 |
+| `burst`: all ready | 14.1, 15.1, 18.2 s | 10.8, 11.3, 11.6 s |
+| `burst`: delivery p99 | 8.0 to 8.8 s | 2.4 to 2.5 s |
+| `burst`: put p99 | 196 to 213 ms | 770 to 1,147 ms |
+| `burst`: leadership lag | 0.42 to 0.50 s | 0.92 to 1.23 s |
+
+Five voters of 4 cores and sixteen machines of Go clients, with mutual TLS and 2 GB: 40,000 instances with two
+endpoints each. Single runs. Every voter was out of CPU for the whole ramp: 1.8 cores in the server, 1.35 in the
+test network and the kernel, and 0.4 withheld by the host.
+
+| Build | Ready p50 | Ready p99 | All ready | Calls that timed out | Sessions lost |
+|---|---|---|---|---|---|
+| Release | 10.6 s | 38.0 s | 57.5 s | 92,452 | 0 |
+| `f3cf46f` | 2.0 s | 6.3 s | 32.1 s | 273 | 0 |
