@@ -14,6 +14,7 @@ mod call;
 pub mod config;
 mod counted;
 mod front;
+mod gauge;
 mod logging;
 mod metrics;
 mod pool;

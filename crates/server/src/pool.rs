@@ -24,7 +24,7 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     jobs: BTreeMap<(Rank, u64), Box<dyn FnOnce() + Send>>,
-    arrivals: u64,
+    accepted: u64,
     closed: bool,
 }
 
@@ -49,8 +49,8 @@ impl Pool {
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
         let mut queue = self.shared.queue.lock();
-        queue.arrivals += 1;
-        let place = (rank, queue.arrivals);
+        queue.accepted += 1;
+        let place = (rank, queue.accepted);
         queue.jobs.insert(
             place,
             Box::new(move || {

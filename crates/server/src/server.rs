@@ -2,7 +2,6 @@
 
 use std::{io, num::NonZero, sync::Arc};
 
-use parking_lot::Mutex;
 use tidewater_flow::memory::{Budget, Tuning};
 use tidewater_node::Node;
 use tokio::sync::watch;
@@ -10,9 +9,11 @@ use tokio::sync::watch;
 use crate::{
     auth::Passwords,
     config::Config,
-    front::{admission::Seats, load::Load, workers::Workers, write_queue::SharedCredit},
+    front::{
+        connection_limit::ConnectionLimit, load::Load, workers::Workers, write_queue::SharedCredit,
+    },
     metrics::Metrics,
-    summary::Summary,
+    summary::{LastSummary, Summary},
     tls::{self, Verifier},
 };
 
@@ -28,11 +29,11 @@ pub(crate) struct Server {
     pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
     pub memory: Arc<Budget>,
-    pub seats: Seats,
+    pub connection_limit: ConnectionLimit,
     pub load: Load,
     pub workers: Workers,
     pub credit: Arc<SharedCredit>,
-    pub last_summary: Mutex<Summary>,
+    last_summary: LastSummary,
     /// A stopping node waits a little for whoever still holds a receiver.
     pub stopping: watch::Sender<bool>,
 }
@@ -48,12 +49,16 @@ impl Server {
             config,
             passwords: Passwords::start()?,
             memory: Arc::new(Budget::new(Tuning::DEFAULT)),
-            seats: Seats::within_descriptor_limit(),
+            connection_limit: ConnectionLimit::within_descriptor_limit(),
             load: Load::new(shards),
             workers: Workers::start(shards)?,
             credit: Arc::new(SharedCredit::new()),
-            last_summary: Mutex::default(),
+            last_summary: LastSummary::default(),
             stopping: watch::Sender::new(false),
         })
+    }
+
+    pub async fn summary(&self) -> Summary {
+        self.last_summary.refresh(&self.node).await
     }
 }

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tidewater_node::Node;
 use tidewater_state::State;
 use tidewater_wire::pb;
-
-use crate::server::Server;
 
 /// Apply lets go of the lock far more often than this.
 const TRIES: usize = 50;
@@ -39,17 +39,20 @@ impl Summary {
     }
 }
 
-impl Server {
-    pub async fn summary(&self) -> Summary {
+#[derive(Default)]
+pub(crate) struct LastSummary(Mutex<Summary>);
+
+impl LastSummary {
+    pub async fn refresh(&self, node: &Node) -> Summary {
         for _ in 0..TRIES {
-            if let Some(state) = self.node.try_state() {
+            if let Some(state) = node.try_state() {
                 // Stored under the state's lock, so that an older one cannot replace a newer.
-                *self.last_summary.lock() = Summary::of(&state);
+                *self.0.lock() = Summary::of(&state);
                 break;
             }
             tokio::time::sleep(PAUSE).await;
         }
-        self.last_summary.lock().clone()
+        self.0.lock().clone()
     }
 }
 
@@ -73,6 +76,7 @@ mod tests {
         ServeArgs,
         config::Config,
         front::{Front, Listener},
+        server::Server,
     };
 
     async fn ask(address: SocketAddr, request: &str) -> String {

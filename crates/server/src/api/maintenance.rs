@@ -70,7 +70,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             name: server.config.node.name.clone(),
             is_replica: status.health.role == Role::Replica,
             leases: summary.leases,
-            connections: server.seats.taken() as u64,
+            connections: server.connection_limit.taken() as u64,
             watches: server.load.sum(|shard| &shard.watches),
             lagging_watches: server.load.sum(|shard| &shard.lagging_watches),
             keys: summary.keys,

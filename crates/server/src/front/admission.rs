@@ -1,26 +1,11 @@
-//! The limits that clients meet before the scheduler, and the refusal that they get past any limit.
+//! The refusal that a client gets past any limit.
 
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Status, errors};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::{
-    connection::{self, Connection},
-    listener::Arrival,
-    shard::Shard,
-};
-
-/// Descriptors that clients never get, or a quarter of the limit if that is less.
-const RESERVED_DESCRIPTORS: u64 = 512;
-const MAX_SEATS: u64 = 1 << 20;
-/// Shedding starts when fewer than one seat in this many is free.
-const CROWDED_RATIO: usize = 50;
-
-/// Handshakes started between two passes over a shard's other work.
-const HANDSHAKES_PER_PASS: usize = 32;
+use super::connection::Connection;
 
 /// A reply that is still to be encoded keeps replaced values alive. It counts as one part in this
 /// many of its length.
@@ -32,52 +17,6 @@ const REFUSAL_HOLD_MS: std::ops::Range<u64> = 50..150;
 /// read would serve nothing. Held this long, a few thousand a second fill it.
 const BUSY_REFUSAL_HOLD_MS: std::ops::Range<u64> = 500..1500;
 const RETRY_HINT_MS: std::ops::Range<u64> = 100..1000;
-
-/// The number of client connections that the descriptor limit leaves room for.
-pub(crate) struct Seats {
-    free: Arc<Semaphore>,
-    total: u32,
-}
-
-pub(super) type Seat = OwnedSemaphorePermit;
-
-impl Seats {
-    pub fn within_descriptor_limit() -> Self {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let total = (limit - RESERVED_DESCRIPTORS.min(limit / 4)).min(MAX_SEATS) as u32;
-        Self {
-            free: Arc::new(Semaphore::new(total as usize)),
-            total,
-        }
-    }
-
-    pub fn taken(&self) -> usize {
-        self.total as usize - self.free.available_permits()
-    }
-
-    pub(super) fn take(&self) -> Option<Seat> {
-        Arc::clone(&self.free).try_acquire_owned().ok()
-    }
-
-    pub(super) fn are_crowded(&self) -> bool {
-        self.free.available_permits() <= self.total as usize / CROWDED_RATIO
-    }
-
-    pub(super) async fn all_free(&self) {
-        drop(self.free.acquire_many(self.total).await);
-    }
-}
-
-/// Starts handshakes a few at a time, so that a wave of them cannot hold up everything else.
-pub(super) async fn open_door(shard: Rc<Shard>, mut door: mpsc::Receiver<Arrival>) {
-    let mut arrivals = Vec::new();
-    while door.recv_many(&mut arrivals, HANDSHAKES_PER_PASS).await > 0 {
-        for arrival in arrivals.drain(..) {
-            tokio::task::spawn_local(connection::serve(Rc::clone(&shard), arrival));
-        }
-        tokio::task::yield_now().await;
-    }
-}
 
 /// The answer to a request that was not proposed, and is safe to send again. Until it is given, the
 /// call counts against its connection, which slows a client that retries without a pause.

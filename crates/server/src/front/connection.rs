@@ -1,4 +1,4 @@
-//! One client connection: its handshake, its share of the node, and whether its client is alive.
+//! One client connection: its share of the node, and whether its client is alive.
 //!
 //! A host that loses power sends nothing, so silence is the only sign. A connection with calls
 //! open that stays silent is first pinged, then sent no more events, then closed:
@@ -14,30 +14,16 @@
 use std::{
     cell::{Cell, RefCell},
     future::poll_fn,
-    io,
     rc::Rc,
     task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
-use bytes::BytesMut;
 use tidewater_flow::{fair_queue::Flow, memory::Account};
-use tokio::{
-    io::{AsyncReadExt, Interest},
-    net::TcpStream,
-    sync::Semaphore,
-};
+use tokio::sync::Semaphore;
 
 use super::{
-    grants::Grants,
-    greeting, grpc,
-    intake::Intake,
-    listener::Arrival,
-    outbox::Outbox,
-    shard::{Service, Shard},
-    socket::{Io, Socket},
-    start::Start,
-    upload::Uploads,
+    grants::Grants, intake::Intake, outbox::Outbox, shard::Shard, start::Start, upload::Uploads,
 };
 use crate::{auth::Credentials, call::Backlogs, counted::Counted};
 
@@ -49,8 +35,6 @@ const PAUSE_AT: u64 = 5;
 const CLOSE_AT: u64 = DEAD_AFTER.as_secs() / CHECK_EVERY.as_secs();
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How HTTP/2 begins, and no HTTP/1 method does.
-const HTTP2_START: &[u8] = b"PRI";
 /// Calls open at once on one connection, unless the operator says otherwise. A client queues the rest itself.
 pub(super) const MAX_STREAMS: u32 = 32_768;
 /// Reads that one connection may have on the workers.
@@ -94,81 +78,8 @@ pub(crate) enum Order {
     Close,
 }
 
-/// Runs a connection from its first byte to its last.
-pub(super) async fn serve(shard: Rc<Shard>, arrival: Arrival) {
-    let Arrival {
-        stream,
-        address,
-        tls,
-        seat,
-    } = arrival;
-    let is_tls = tls.is_some();
-    let start = Start::new(Rc::clone(&shard.scheduling));
-    let opening = async {
-        let stream = TcpStream::from_std(stream)?;
-        let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
-        let (mut io, credentials): (Box<dyn Io>, _) = match tls {
-            Some(acceptor) => {
-                stream.readable().await?;
-                start.turn_for_handshake().await;
-                if stream.ready(Interest::READABLE).await?.is_read_closed() {
-                    return Err(io::ErrorKind::ConnectionAborted.into());
-                }
-                let secured = Box::pin(acceptor.accept(stream)).await?;
-                let chain = secured.get_ref().1.peer_certificates();
-                let credentials = credentials(chain.unwrap_or_default());
-                (Box::new(secured), credentials)
-            }
-            None => (Box::new(stream), credentials(&[])),
-        };
-        let mut received = BytesMut::with_capacity(512);
-        while received.len() < HTTP2_START.len() {
-            if io.read_buf(&mut received).await? == 0 {
-                return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
-            }
-        }
-        Ok((io, credentials, received))
-    };
-    let (mut io, credentials, mut received) =
-        match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
-            Ok(Ok(opened)) => opened,
-            Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
-            Err(_) => return tracing::debug!("a client's handshake timed out"),
-        };
-    let http2 = received.starts_with(HTTP2_START);
-    if http2
-        && Box::pin(greeting::withhold(&shard, &start, &mut *io, &mut received))
-            .await
-            .is_err()
-    {
-        return;
-    }
-    let connection = Rc::new(Connection::new(
-        Rc::clone(&shard),
-        start,
-        credentials,
-        is_tls,
-        http2,
-    ));
-    if shard.service() == Service::Stopping {
-        connection.wind_down();
-    }
-    let slot = shard
-        .connections
-        .borrow_mut()
-        .insert(Rc::clone(&connection));
-    let socket = Socket::new(io, received.freeze(), Rc::clone(&connection));
-    if http2 {
-        grpc::serve(&connection, socket).await;
-    } else {
-        Box::pin(crate::web::serve(connection, socket)).await;
-    }
-    shard.connections.borrow_mut().remove(slot);
-    drop(seat);
-}
-
 impl Connection {
-    fn new(
+    pub(super) fn new(
         shard: Rc<Shard>,
         start: Start,
         credentials: Credentials,
@@ -242,8 +153,7 @@ impl Connection {
     pub(super) fn check(&self) {
         self.check_standing();
         self.check_memory();
-        if self.pingable && self.start.has_queued() && greeting::should_leave_rotation(&self.shard)
-        {
+        if self.pingable && self.start.has_queued() && self.shard.should_leave_rotation() {
             self.wind_down();
         }
         // A connection that is not being read cannot be blamed for its silence.

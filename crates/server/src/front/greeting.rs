@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use tokio::io::AsyncReadExt;
 
 use super::{
-    shard::{BRIEF_CATCH_UP, Service, Shard},
+    shard::{Service, Shard},
     socket::Io,
     start::Start,
 };
@@ -38,7 +38,7 @@ pub(super) async fn withhold(
         Ok(())
     };
     let its_turn = async {
-        if is_recovering(shard) {
+        if shard.is_recovering() {
             (shard.service_becomes(|service| service != Service::NotCurrent)).await;
         }
         start.turn_for_greeting().await;
@@ -49,21 +49,6 @@ pub(super) async fn withhold(
         () = its_turn => Ok(()),
         _ = shard.service_becomes(|service| service == Service::Stopping) => Ok(()),
     }
-}
-
-/// A node that has served and then lost its leader still greets, as etcd does, so that any tool
-/// can ask it what is wrong.
-fn is_recovering(shard: &Shard) -> bool {
-    shard.service() == Service::NotCurrent
-        && (shard.is_starting() || shard.node().health().borrow().leader.is_some())
-}
-
-/// Whether clients that were greeted earlier should dial again, and so be held like new ones. The
-/// leader keeps its own, so that nodes which all fall behind do not all send theirs away.
-pub(super) fn should_leave_rotation(shard: &Shard) -> bool {
-    is_recovering(shard)
-        && shard.service_age() > BRIEF_CATCH_UP
-        && shard.node().health().borrow().leader != Some(shard.node().id())
 }
 
 fn has_request(received: &[u8]) -> bool {

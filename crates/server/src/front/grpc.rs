@@ -85,7 +85,7 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
             offered.stream = wanted.stream;
             cx.waker().wake_by_ref();
         }
-        match ready!(cork.poll_draw(cx)) {
+        match ready!(cork.poll_uncork(cx)) {
             Ok(()) => Poll::Pending,
             Err(_) => Poll::Ready(()),
         }

@@ -9,7 +9,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::admission::Seat;
+use super::connection_limit::Permit;
 use crate::server::Server;
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -35,11 +35,11 @@ pub(crate) struct Listener {
 }
 
 /// A connection on its way to a shard.
-pub(super) struct Arrival {
+pub(super) struct AcceptedSocket {
     pub stream: std::net::TcpStream,
     pub address: SocketAddr,
     pub tls: Option<TlsAcceptor>,
-    pub seat: Seat,
+    pub permit: Permit,
 }
 
 impl Listener {
@@ -90,20 +90,24 @@ impl Listener {
 
     /// Accepts as fast as connections come, however busy the shards are: a full backlog would
     /// cost each further client a second or more. The shards decide when to start on them.
-    pub(super) async fn accept(mut self, server: Arc<Server>, doors: Arc<[mpsc::Sender<Arrival>]>) {
-        for door in doors.iter().cycle() {
+    pub(super) async fn accept(
+        mut self,
+        server: Arc<Server>,
+        accept_queues: Arc<[mpsc::Sender<AcceptedSocket>]>,
+    ) {
+        for queue in accept_queues.iter().cycle() {
             let (stream, address) = self.next().await;
-            // Without a seat the connection is closed, so that its client tries another node.
-            let seated = server.seats.take().is_some_and(|seat| {
-                let arrival = Arrival {
+            // Without a permit the connection is closed, so that its client tries another node.
+            let has_permit = server.connection_limit.take().is_some_and(|permit| {
+                let socket = AcceptedSocket {
                     stream,
                     address,
                     tls: self.tls.clone(),
-                    seat,
+                    permit,
                 };
-                door.try_send(arrival).is_ok()
+                queue.try_send(socket).is_ok()
             });
-            if !seated {
+            if !has_permit {
                 server.load.turned_away.add(1);
             }
         }

@@ -1,44 +1,20 @@
 //! How busy the front end is, for metrics and for the leader's lease clock.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_flow::Gauges;
 
-use crate::{metrics::Calls, server::Server};
+use crate::{gauge::Gauge, metrics::Calls};
 
 /// How often each shard shows that it is keeping up.
 pub(super) const BEAT: Duration = Duration::from_millis(50);
-
-/// A number that one thread writes and others read.
-#[derive(Debug, Default)]
-pub(crate) struct Figure(AtomicU64);
-
-impl Figure {
-    pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-
-    pub fn set(&self, value: u64) {
-        self.0.store(value, Relaxed);
-    }
-
-    pub fn add(&self, amount: u64) {
-        self.0.fetch_add(amount, Relaxed);
-    }
-}
 
 #[derive(Debug)]
 pub(crate) struct Load {
     pub shards: Box<[ShardLoad]>,
     /// Connections closed for want of a descriptor.
-    pub turned_away: Figure,
+    pub turned_away: Gauge,
     started: Instant,
 }
 
@@ -47,37 +23,37 @@ pub(crate) struct Load {
 #[repr(align(128))]
 pub(crate) struct ShardLoad {
     pub calls: Calls,
-    pub watches: Figure,
+    pub watches: Gauge,
     /// Watches that are owed an event from at least a second ago.
-    pub lagging_watches: Figure,
+    pub lagging_watches: Gauge,
     pub flow: Mutex<Gauges>,
-    pub calls_in_progress: Figure,
+    pub calls_in_progress: Gauge,
     /// How long the last round of renewals took.
-    pub renewal_delay_ms: Figure,
-    pub refusals: Figure,
-    pub slow_clients_closed: Figure,
-    pub events_sent: Figure,
-    pub bytes_sent: Figure,
-    pub bytes_received: Figure,
+    pub renewal_delay_ms: Gauge,
+    pub refusals: Gauge,
+    pub slow_clients_closed: Gauge,
+    pub events_sent: Gauge,
+    pub bytes_sent: Gauge,
+    pub bytes_received: Gauge,
     /// When the shard's next beat is due, and how late its last one was.
-    beat_due_ms: Figure,
-    beat_late_ms: Figure,
+    beat_due_ms: Gauge,
+    beat_late_ms: Gauge,
 }
 
 impl Load {
     pub fn new(shards: usize) -> Self {
         Self {
             shards: (0..shards).map(|_| ShardLoad::default()).collect(),
-            turned_away: Figure::default(),
+            turned_away: Gauge::default(),
             started: Instant::now(),
         }
     }
 
-    pub fn sum(&self, figure: impl Fn(&ShardLoad) -> &Figure) -> u64 {
+    pub fn sum(&self, figure: impl Fn(&ShardLoad) -> &Gauge) -> u64 {
         self.shards.iter().map(|shard| figure(shard).get()).sum()
     }
 
-    pub fn max(&self, figure: impl Fn(&ShardLoad) -> &Figure) -> u64 {
+    pub fn max(&self, figure: impl Fn(&ShardLoad) -> &Gauge) -> u64 {
         let figures = self.shards.iter().map(|shard| figure(shard).get());
         figures.max().unwrap_or(0)
     }
@@ -101,14 +77,5 @@ impl Load {
 
     fn now_ms(&self) -> u64 {
         self.started.elapsed().as_millis() as u64
-    }
-}
-
-/// Keeps the node told, so that the front end's own slowness does not expire a live session.
-pub(super) async fn report(server: Arc<Server>) {
-    loop {
-        tokio::time::sleep(BEAT).await;
-        let has_clients = server.seats.taken() > 0;
-        server.node.report_front_end(server.load.lag(), has_clients);
     }
 }

@@ -3,11 +3,15 @@
 //! One acceptor deals connections out to shards, one thread per core. A connection, its calls and
 //! its watches stay on their shard and take no lock. A shard talks to the node in rounds, so the
 //! cost of crossing threads is paid per batch, not per request.
+//!
+//! Imports point one way: `thread`, `serve` and `grpc` drive the handlers in `api` and `web`; those
+//! use a `connection`, which uses its `shard`, which uses the server. None looks back up.
 
 pub(crate) mod admission;
 mod bandwidth_probe;
 mod batcher;
 pub(crate) mod connection;
+pub(crate) mod connection_limit;
 mod fan_out;
 pub(crate) mod grants;
 mod greeting;
@@ -20,10 +24,12 @@ mod pinning;
 mod reminders;
 pub(crate) mod rounds;
 mod scheduling;
+mod serve;
 pub(crate) mod shard;
 pub(crate) mod socket;
 mod start;
 pub(crate) mod subscription;
+mod thread;
 pub(crate) mod upload;
 mod uptime;
 pub(crate) mod workers;
@@ -49,14 +55,14 @@ pub(crate) struct Front {
 impl Front {
     /// Starts the shards, and accepts connections on the caller's runtime.
     pub fn start(server: &Arc<Server>, listeners: Vec<Listener>) -> io::Result<Self> {
-        let doors = (0..server.load.shards.len())
-            .map(|index| shard::spawn(Arc::clone(server), index))
+        let accept_queues = (0..server.load.shards.len())
+            .map(|index| thread::spawn(Arc::clone(server), index))
             .collect::<io::Result<Arc<[_]>>>()?;
         let mut tasks = JoinSet::new();
         for listener in listeners {
-            tasks.spawn(listener.accept(Arc::clone(server), Arc::clone(&doors)));
+            tasks.spawn(listener.accept(Arc::clone(server), Arc::clone(&accept_queues)));
         }
-        tasks.spawn(load::report(Arc::clone(server)));
+        tasks.spawn(report_load(Arc::clone(server)));
         Ok(Self {
             server: Arc::clone(server),
             tasks,
@@ -68,10 +74,19 @@ impl Front {
         self.tasks.shutdown().await;
         self.server.stopping.send_replace(true);
         let drained = async {
-            self.server.seats.all_free().await;
+            self.server.connection_limit.all_free().await;
             self.server.stopping.closed().await;
         };
         // Clients that are still there after this lose their connections with the process.
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, drained).await;
+    }
+}
+
+/// Keeps the node told, so that the front end's own slowness does not expire a live session.
+async fn report_load(server: Arc<Server>) {
+    loop {
+        tokio::time::sleep(load::BEAT).await;
+        let has_clients = server.connection_limit.taken() > 0;
+        server.node.report_front_end(server.load.lag(), has_clients);
     }
 }

@@ -109,7 +109,7 @@ impl AsyncRead for Socket {
             let leaving = async move {
                 streams.set_paused(true);
                 let wait = shard.scheduling.flow().teardown.book(Instant::now());
-                if !wait.is_zero() && !shard.server.seats.are_crowded() {
+                if !wait.is_zero() && !shard.server.connection_limit.is_near() {
                     tokio::time::sleep(wait).await;
                 }
                 streams.set_paused(false);
@@ -167,7 +167,7 @@ impl AsyncWrite for Socket {
     }
 }
 
-/// A socket whose writes wait for [`Cork::poll_draw`]. One clone goes to h2, and the connection's
+/// A socket whose writes wait for [`Cork::poll_uncork`]. One clone goes to h2, and the connection's
 /// driver keeps another.
 #[derive(Clone)]
 pub(super) struct Cork(Rc<RefCell<Corked>>);
@@ -205,7 +205,7 @@ impl Cork {
     }
 
     /// Sends everything that has been written.
-    pub fn poll_draw(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    pub fn poll_uncork(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let corked = &mut *self.0.borrow_mut();
         let waiting = corked.stuck.bytes().max(corked.held.len());
         let drawn = Self::poll_send(corked, cx);
@@ -265,7 +265,7 @@ impl AsyncWrite for Cork {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         if self.0.borrow().is_full() {
-            ready!(self.poll_draw(cx))?;
+            ready!(self.poll_uncork(cx))?;
         }
         let Corked { held, probe, .. } = &mut *self.0.borrow_mut();
         if let Some(withheld) = slices.first().and_then(|first| probe.withhold(first)) {
@@ -290,7 +290,7 @@ impl AsyncWrite for Cork {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.poll_draw(cx))?;
+        ready!(self.poll_uncork(cx))?;
         Pin::new(&mut self.0.borrow_mut().socket).poll_shutdown(cx)
     }
 }

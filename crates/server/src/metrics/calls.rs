@@ -11,7 +11,7 @@ use prometheus_client::{
 };
 use tidewater_wire::{Code, Method, MethodKind};
 
-use crate::front::load::Figure;
+use crate::gauge::Gauge;
 
 /// Each bucket's bound is twice the last: 0.25 ms to 8 s, and then the rest.
 const FIRST_BOUND_MICROS: u64 = 250;
@@ -24,10 +24,10 @@ pub(crate) struct Calls(Box<[Counts]>);
 #[derive(Debug, Default)]
 #[repr(align(128))]
 struct Counts {
-    started: Figure,
-    micros: Figure,
-    handled: [Figure; Code::ALL.len()],
-    buckets: [Figure; BOUNDED_BUCKETS + 1],
+    started: Gauge,
+    micros: Gauge,
+    handled: [Gauge; Code::ALL.len()],
+    buckets: [Gauge; BOUNDED_BUCKETS + 1],
 }
 
 impl Default for Calls {
@@ -60,7 +60,7 @@ impl Calls {
 }
 
 impl Counts {
-    fn figures(&self) -> impl Iterator<Item = &Figure> {
+    fn figures(&self) -> impl Iterator<Item = &Gauge> {
         [&self.started, &self.micros]
             .into_iter()
             .chain(&self.handled)
@@ -116,7 +116,7 @@ impl Collector for Calls {
             let bounds = (0..BOUNDED_BUCKETS)
                 .map(|doublings| (FIRST_BOUND_MICROS << doublings) as f64 / 1e6)
                 .chain([f64::MAX]);
-            let buckets: Vec<_> = bounds.zip(counts.buckets.iter().map(Figure::get)).collect();
+            let buckets: Vec<_> = bounds.zip(counts.buckets.iter().map(Gauge::get)).collect();
             let count = buckets.iter().map(|(_, count)| count).sum();
             family
                 .encode_family(&labels(method))?

@@ -3,6 +3,7 @@
 //! Each figure is kept by the thread that it describes, and read only when Prometheus asks.
 
 mod calls;
+mod kept;
 mod process;
 
 use std::{
@@ -17,38 +18,15 @@ use prometheus_client::{
     registry::Registry,
 };
 use tidewater_flow::Gauges;
-use tidewater_node::{Node, Role};
+use tidewater_node::Role;
 
-pub(crate) use self::calls::Calls;
+pub(crate) use self::{calls::Calls, kept::Metrics};
 use tidewater_flow::memory::Use;
 
-use crate::{
-    front::load::{Figure, ShardLoad},
-    logging,
-    server::Server,
-    summary::Summary,
-};
+use crate::{front::load::ShardLoad, gauge::Gauge, logging, server::Server, summary::Summary};
 
 /// Expiry lag is measured over this many samples, a second apart.
 const LAG_SAMPLES: usize = 10;
-
-pub(crate) struct Metrics {
-    registry: Registry,
-    expiry_lag_ms: Figure,
-    started: SystemTime,
-}
-
-impl Metrics {
-    pub fn new(node: &Node) -> Self {
-        let mut registry = Registry::default();
-        node.register_metrics(&mut registry);
-        Self {
-            registry,
-            expiry_lag_ms: Figure::default(),
-            started: SystemTime::now(),
-        }
-    }
-}
 
 /// Compares the lease clock with real time. Whatever it falls behind by, expiry is late by.
 pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
@@ -130,10 +108,10 @@ impl Readings {
         let calls = Calls::default();
         load.shards.iter().for_each(|shard| calls.include(&shard.calls));
         self.0.register_collector(Box::new(calls));
-        let sum = |figure: fn(&ShardLoad) -> &Figure| load.sum(figure);
+        let sum = |figure: fn(&ShardLoad) -> &Gauge| load.sum(figure);
         self.counter("etcd_network_client_grpc_sent_bytes", "Bytes sent to clients", sum(|shard| &shard.bytes_sent));
         self.counter("etcd_network_client_grpc_received_bytes", "Bytes received from clients", sum(|shard| &shard.bytes_received));
-        self.gauge("tidewater_connections", "Open client connections", server.seats.taken() as u64);
+        self.gauge("tidewater_connections", "Open client connections", server.connection_limit.taken() as u64);
         self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor", load.turned_away.get());
         self.gauge("tidewater_calls_in_progress", "Admitted unary calls", sum(|shard| &shard.calls_in_progress));
         let held: usize = Use::ALL.map(|purpose| server.memory.used(purpose)).iter().sum();

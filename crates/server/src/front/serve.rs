@@ -1,0 +1,114 @@
+//! Takes a connection from the accept queue, through its handshake and greeting, to its protocol.
+
+use std::{cell::RefCell, io, rc::Rc};
+
+use bytes::BytesMut;
+use slab::Slab;
+use tokio::{
+    io::{AsyncReadExt, Interest},
+    net::TcpStream,
+    sync::mpsc,
+};
+
+use super::{
+    connection::{Connection, HANDSHAKE_TIMEOUT},
+    greeting, grpc,
+    listener::AcceptedSocket,
+    shard::{Service, Shard},
+    socket::{Io, Socket},
+    start::Start,
+};
+use crate::{auth::Credentials, web};
+
+/// Handshakes started between two passes over a shard's other work.
+const HANDSHAKES_PER_PASS: usize = 32;
+/// How HTTP/2 begins, and no HTTP/1 method does.
+const HTTP2_START: &[u8] = b"PRI";
+
+/// A shard's connections that have been greeted.
+pub(super) type Connections = Rc<RefCell<Slab<Rc<Connection>>>>;
+
+/// Starts handshakes a few at a time, so that a wave of them cannot hold up everything else.
+pub(super) async fn accept_all(
+    shard: Rc<Shard>,
+    connections: Connections,
+    mut queue: mpsc::Receiver<AcceptedSocket>,
+) {
+    let mut accepted = Vec::new();
+    while queue.recv_many(&mut accepted, HANDSHAKES_PER_PASS).await > 0 {
+        for socket in accepted.drain(..) {
+            tokio::task::spawn_local(serve(Rc::clone(&shard), Rc::clone(&connections), socket));
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Runs a connection from its first byte to its last.
+async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocket) {
+    let AcceptedSocket {
+        stream,
+        address,
+        tls,
+        permit,
+    } = socket;
+    let is_tls = tls.is_some();
+    let start = Start::new(Rc::clone(&shard.scheduling));
+    let opening = async {
+        let stream = TcpStream::from_std(stream)?;
+        let credentials = |chain: &[_]| Credentials::new(&shard.server.config.auth, address, chain);
+        let (mut io, credentials): (Box<dyn Io>, _) = match tls {
+            Some(acceptor) => {
+                stream.readable().await?;
+                start.turn_for_handshake().await;
+                if stream.ready(Interest::READABLE).await?.is_read_closed() {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                let secured = Box::pin(acceptor.accept(stream)).await?;
+                let chain = secured.get_ref().1.peer_certificates();
+                let credentials = credentials(chain.unwrap_or_default());
+                (Box::new(secured), credentials)
+            }
+            None => (Box::new(stream), credentials(&[])),
+        };
+        let mut received = BytesMut::with_capacity(512);
+        while received.len() < HTTP2_START.len() {
+            if io.read_buf(&mut received).await? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
+            }
+        }
+        Ok((io, credentials, received))
+    };
+    let (mut io, credentials, mut received) =
+        match tokio::time::timeout(HANDSHAKE_TIMEOUT, opening).await {
+            Ok(Ok(opened)) => opened,
+            Ok(Err(error)) => return tracing::debug!(%error, "a client's handshake failed"),
+            Err(_) => return tracing::debug!("a client's handshake timed out"),
+        };
+    let http2 = received.starts_with(HTTP2_START);
+    if http2
+        && Box::pin(greeting::withhold(&shard, &start, &mut *io, &mut received))
+            .await
+            .is_err()
+    {
+        return;
+    }
+    let connection = Rc::new(Connection::new(
+        Rc::clone(&shard),
+        start,
+        credentials,
+        is_tls,
+        http2,
+    ));
+    if shard.service() == Service::Stopping {
+        connection.wind_down();
+    }
+    let slot = connections.borrow_mut().insert(Rc::clone(&connection));
+    let socket = Socket::new(io, received.freeze(), Rc::clone(&connection));
+    if http2 {
+        grpc::serve(&connection, socket).await;
+    } else {
+        Box::pin(web::serve(connection, socket)).await;
+    }
+    connections.borrow_mut().remove(slot);
+    drop(permit);
+}

@@ -1,0 +1,117 @@
+//! A shard's thread, and the tasks that run on it for as long as the node does.
+
+use std::{io, rc::Rc, sync::Arc, time::Duration};
+
+use tidewater_node::Priority;
+use tokio::{
+    runtime::{Builder, LocalOptions},
+    sync::mpsc,
+    task::{spawn_local, yield_now},
+};
+
+use super::{
+    connection::CHECK_EVERY,
+    fan_out,
+    listener::AcceptedSocket,
+    load::BEAT,
+    pinning::Pinning,
+    reminders,
+    serve::{self, Connections},
+    shard::Shard,
+};
+use crate::server::Server;
+
+/// Accepted connections that may wait for one shard.
+const ACCEPT_QUEUE: usize = 65_536;
+/// Connections shed in one check while descriptors are short.
+const SHED_PER_CHECK: usize = 256;
+/// Connections checked between two passes over the shard's other work.
+const CHECK_SLICE: usize = 64;
+const LAGGING_AFTER: Duration = Duration::from_secs(1);
+
+/// Starts the shard's thread, and returns the way in for its connections.
+pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sender<AcceptedSocket>> {
+    let (accepted, queue) = mpsc::channel(ACCEPT_QUEUE);
+    let thread = std::thread::Builder::new().name(format!("shard-{index}"));
+    thread.spawn(move || {
+        Priority::Clients.apply();
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .build_local(LocalOptions::default())
+            .expect("descriptors for a shard's runtime");
+        runtime.block_on(async {
+            let shard = Rc::new(Shard::new(server, index));
+            let connections = Connections::default();
+            spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
+            spawn_local(schedule(Rc::clone(&shard)));
+            spawn_local(serve::accept_all(
+                Rc::clone(&shard),
+                Rc::clone(&connections),
+                queue,
+            ));
+            spawn_local(reminders::run(Rc::clone(&shard)));
+            spawn_local(beat(Rc::clone(&shard)));
+            spawn_local(count_lagging_watches(Rc::clone(&shard)));
+            spawn_local(check_connections(
+                Rc::clone(&shard),
+                Rc::clone(&connections),
+            ));
+            shard.follow_health().await;
+            for (_, connection) in connections.borrow().iter() {
+                connection.wind_down();
+            }
+            std::future::pending::<()>().await;
+        });
+    })?;
+    Ok(accepted)
+}
+
+async fn schedule(shard: Rc<Shard>) {
+    shard.scheduling.run(shard.node()).await;
+}
+
+async fn beat(shard: Rc<Shard>) {
+    let mut pinning = Pinning::new(shard.index, shard.server.load.shards.len());
+    loop {
+        shard.server.load.beat(shard.index);
+        pinning.iter_mut().for_each(Pinning::beat);
+        let load = shard.load();
+        load.watches.set(shard.hub.borrow().total_watches() as u64);
+        *load.flow.lock() = shard.scheduling.gauges();
+        load.calls_in_progress
+            .set(shard.calls_in_progress.get() as u64);
+        tokio::time::sleep(BEAT).await;
+    }
+}
+
+async fn count_lagging_watches(shard: Rc<Shard>) {
+    loop {
+        let head = shard.hub.borrow().head();
+        tokio::time::sleep(LAGGING_AFTER).await;
+        let lagging = shard.hub.borrow().lagging(head);
+        shard.load().lagging_watches.set(lagging as u64);
+    }
+}
+
+/// One timer serves all connections, so that an idle one costs nothing else.
+async fn check_connections(shard: Rc<Shard>, connections: Connections) {
+    loop {
+        tokio::time::sleep(CHECK_EVERY).await;
+        let mut to_shed = match shard.server.connection_limit.is_near() {
+            true => SHED_PER_CHECK,
+            false => 0,
+        };
+        let slots = connections.borrow().capacity();
+        for slot in 0..slots {
+            if let Some(connection) = connections.borrow().get(slot) {
+                connection.check();
+                if to_shed > 0 && connection.shed_if_unused() {
+                    to_shed -= 1;
+                }
+            }
+            if slot % CHECK_SLICE == 0 {
+                yield_now().await;
+            }
+        }
+    }
+}
