@@ -24,8 +24,6 @@ const FORMAT: Format = Format {
     version: 2,
 };
 const SUFFIX: &str = ".checkpoint";
-/// At this size a read on demand brings bytes in as fast as a scan does.
-const BLOCK_BYTES: usize = 64 << 10;
 
 /// The checkpoints in one folder.
 pub struct Checkpoints {
@@ -101,7 +99,9 @@ impl Checkpoints {
 
     /// Starts a run, which replaces any of the same name once it is finished.
     pub fn create_run(&self, name: RunName) -> Result<RunWriter> {
-        RunWriter::create(&self.disk, name, BLOCK_BYTES)
+        let first_part = self.run_files()?.find(|file| name.starts_like(file));
+        let predecessor = first_part.map(|file| self.disk.open(&file)).transpose()?;
+        RunWriter::create(&self.disk, name, predecessor)
     }
 
     /// Nobody may be reading the others.

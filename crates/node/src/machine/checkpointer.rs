@@ -42,8 +42,8 @@ pub struct Checkpointer {
     /// A snapshot that consensus wants: from whom, and what it must include.
     wanted: Option<(NodeId, LogIndex)>,
     cadence: Cadence,
-    /// In a flood, each checkpoint is followed by a rest as long as itself: replay gets longer
-    /// rather than checkpoints taking a whole core and the disk. The rest ends with the flood.
+    /// In a flood, each checkpoint is followed by a rest as long as its index took, or indexes would
+    /// take a whole core. Its run earns none: the next would only be larger by as much.
     rest_until: Duration,
     retry_at: Duration,
     merger: Option<Merger>,
@@ -187,8 +187,14 @@ impl Checkpointer {
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
         let is_due = self.cadence.observe(&self.store, now);
-        let is_pressing = self.cadence.is_pressing(&self.store) || self.store.is_short_of_space();
-        let has_merged = self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge()?;
+        let pace = match self.cadence.is_pressing(&self.store) {
+            true if self.cadence.flooded => Pace::Hurried,
+            false if !self.store.is_short_of_space() => Pace::Gentle,
+            _ => Pace::Steady,
+        };
+        // At the checkpoint's pace, or it would hold that up.
+        let has_merged =
+            self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge(pace)?;
         let Some(job) = &mut self.job else {
             return Ok(match self.between_checkpoints(is_due, now)? || has_merged {
                 true => Progress::Busy,
@@ -196,7 +202,7 @@ impl Checkpointer {
             });
         };
         if job.written.is_none() {
-            if job.write_some(is_pressing)? {
+            if job.write_some(pace)? {
                 return Ok(Progress::Busy);
             }
             job.written = Some(now);
@@ -234,7 +240,7 @@ impl Checkpointer {
             return Ok(self.job.is_some());
         }
         if self.merger.is_some() {
-            return Ok(!is_resting && self.merge()?);
+            return Ok(!is_resting && self.merge(Pace::Gentle)?);
         }
         if !is_loading && self.scrubber.step(&self.store, now)? {
             self.store.notes().checkpoint_is_damaged = true;
@@ -244,13 +250,13 @@ impl Checkpointer {
     }
 
     /// Returns whether there was a merge to go on with.
-    fn merge(&mut self) -> Result<bool, StorageError> {
+    fn merge(&mut self, pace: Pace) -> Result<bool, StorageError> {
         // It must not take the log's last room.
         let has_room = !self.store.is_short_of_space();
         let Some(mut merger) = self.merger.take().filter(|_| has_room) else {
             return Ok(false);
         };
-        let stepped = match merger.step() {
+        let stepped = match merger.step(pace) {
             Ok(true) => {
                 self.merger = Some(merger);
                 Ok(())
@@ -438,7 +444,11 @@ impl Checkpointer {
         }
         // From here on the new index may be in place, even after an error.
         self.is_untidy = false;
-        let Written { runs, index_bytes } = job.draft.finish(&job.point)?;
+        let Written {
+            runs,
+            index_bytes,
+            run_bytes,
+        } = job.draft.finish(&job.point)?;
         let is_whole = !matches!(
             job.source,
             Source::Own {
@@ -459,7 +469,7 @@ impl Checkpointer {
         notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
         self.cadence.cover(job.stamp);
-        self.rest_until = now + took;
+        self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
         self.is_untidy = store.history.values().is_loading();
         store.shelf.keep_only(index, &self.needed_runs())?;
 
@@ -484,14 +494,10 @@ impl Checkpointer {
 
 impl Job {
     /// False if nothing was left to write.
-    fn write_some(&mut self, is_pressing: bool) -> Result<bool, Failure> {
+    fn write_some(&mut self, pace: Pace) -> Result<bool, Failure> {
         match &mut self.source {
             Source::Own { walk, .. } => {
-                (self.draft).set_pace(if is_pressing {
-                    Pace::Steady
-                } else {
-                    Pace::Gentle
-                });
+                self.draft.set_pace(pace);
                 Ok(self.draft.step(walk)?.is_some())
             }
             Source::Peer(call) => {

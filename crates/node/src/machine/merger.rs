@@ -5,7 +5,7 @@
 //! crash before that leaves a file that nothing names.
 
 use tidewater_state::State;
-use tidewater_storage::{Io, RunName, StorageError};
+use tidewater_storage::{Io, Pace, RunName, StorageError};
 
 use super::{
     Store,
@@ -49,7 +49,8 @@ impl Merger {
     }
 
     /// Writes a little. False once there is nothing left but to finish.
-    pub fn step(&mut self) -> Result<bool, StorageError> {
+    pub fn step(&mut self, pace: Pace) -> Result<bool, StorageError> {
+        self.run.set_pace(pace);
         let _io = if self.is_pressing {
             Io::Checkpoint
         } else {

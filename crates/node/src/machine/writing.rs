@@ -26,6 +26,8 @@ pub struct Draft {
 pub struct Written {
     pub(super) runs: Runs,
     pub(super) index_bytes: u64,
+    /// Of the run that it added.
+    pub(super) run_bytes: u64,
 }
 
 /// A run under way.
@@ -83,7 +85,7 @@ impl Draft {
 
     pub(super) fn set_pace(&mut self, pace: Pace) {
         self.index.set_pace(pace);
-        self.run.writer.set_pace(pace);
+        self.run.set_pace(pace);
     }
 
     /// Writes the next records. Returns the bytes of their values, or `None` if there are no more.
@@ -118,9 +120,14 @@ impl Draft {
         }
         let mut runs = self.runs;
         runs.all.retain(|run| run.live_bytes > 0);
-        runs.all.extend(self.run.finish()?);
+        let added = self.run.finish()?;
+        runs.all.extend(added);
         let index_bytes = self.index.finish(&manifest::encode(point, &runs))?;
-        Ok(Written { runs, index_bytes })
+        Ok(Written {
+            runs,
+            index_bytes,
+            run_bytes: added.map_or(0, |run| run.file_bytes),
+        })
     }
 }
 
@@ -130,6 +137,10 @@ impl NewRun {
             named: NamedRun::empty(name),
             writer: folder.create_run(name)?,
         })
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.writer.set_pace(pace);
     }
 
     /// Writes the record if it belongs here, and returns how many bytes that took.

@@ -25,6 +25,8 @@ const FORMAT: Format = Format {
     version: 1,
 };
 pub(crate) const SUFFIX: &str = ".run";
+/// At this size a read on demand brings bytes in as fast as a scan does.
+const BLOCK_BYTES: usize = 64 << 10;
 
 /// The revisions `(after, through]`, which name a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +42,11 @@ impl RunName {
 
     pub(crate) fn file(self) -> String {
         format!("{:020}-{:020}{SUFFIX}", self.after.0, self.through.0)
+    }
+
+    /// Whether this file's run starts at the same revision.
+    pub(crate) fn starts_like(self, file: &str) -> bool {
+        file.starts_with(&format!("{:020}-", self.after.0))
     }
 
     fn seed(self) -> u64 {
@@ -129,18 +136,22 @@ impl Run {
 pub struct RunWriter {
     file: NewFile,
     seed: u64,
-    block_bytes: usize,
     block: Vec<u8>,
     first_key: Vec<u8>,
     footer: Vec<u8>,
 }
 
 impl RunWriter {
-    pub(crate) fn create(disk: &Arc<dyn Disk>, name: RunName, block_bytes: usize) -> Result<Self> {
+    pub(crate) fn create(
+        disk: &Arc<dyn Disk>,
+        name: RunName,
+        predecessor: Option<Arc<dyn DiskFile>>,
+    ) -> Result<Self> {
+        let mut file = NewFile::create(disk, &name.file(), FORMAT)?;
+        file.predecessor = predecessor;
         Ok(Self {
-            file: NewFile::create(disk, &name.file(), FORMAT)?,
+            file,
             seed: name.seed(),
-            block_bytes,
             block: Vec::new(),
             first_key: Vec::new(),
             footer: Vec::new(),
@@ -154,7 +165,7 @@ impl RunWriter {
     /// Records must come in key order, with their values loaded.
     pub fn push(&mut self, record: &Record) -> Result<()> {
         // A large value gets a block to itself, so that its neighbours stay cheap.
-        if self.block.len() + record.wire_len() > self.block_bytes {
+        if self.block.len() + record.wire_len() > BLOCK_BYTES {
             self.close_block()?;
         }
         if self.block.is_empty() {
