@@ -1,5 +1,7 @@
 # Checkpoints: a base and a delta
 
+This is format 1. [Keys first, values later](cold-start.md) replaced it.
+
 ## The problem
 
 The five nodes may lose power with the fleet, and must serve 5 s after they start. Loading 2 GB takes
