@@ -12,7 +12,7 @@ One node on three cores, 64 connections, two runs each, on a shared and heavily 
 | Gets a second | 19,926, 22,153 | 15,804, 8,979 |
 | One list of 50,000 keys of 1 KB | 0.58, 0.55 s | 1.03, 1.41 s |
 
-A JSON reply is built whole, unlike a gRPC one. Replies are therefore limited to 128 MiB of protobuf.
+Those figures are from when replies were built whole, on a worker. They are now translated as they are sent, under the [memory budget](memory.md), which replaced the permits below.
 
 ## Bounding replies
 

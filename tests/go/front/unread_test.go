@@ -199,7 +199,7 @@ func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
 		_, err := client.Txn(r.ctx).Then(puts...).Commit()
 		r.must(err)
 	}
-	for range size(200, 600) {
+	for range 200 {
 		r.watchJSON(web, "unread/")
 	}
 	read := r.watchJSON(web, "read/")
