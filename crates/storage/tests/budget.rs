@@ -36,17 +36,24 @@ fn run<const N: usize>(mib: u64, operations: u64, workers: [(Io, usize); N]) -> 
     disk.power_loss(0);
     let bytes = mib * MIB;
     disk.set_speed(Some(DiskSpeed { bytes, operations }));
+    // A start reads its index and its log first.
+    let mut started = Duration::ZERO;
+    for _ in 0..70 {
+        started += disk
+            .timed(started, || data.read(0, MIB as usize).unwrap())
+            .1;
+    }
 
     let mut workers = workers.map(|(io, len)| Worker {
         io,
         len,
-        next: Duration::ZERO,
+        next: started,
         took: Vec::new(),
     });
     let mut buffer = Vec::new();
     loop {
         let worker = workers.iter_mut().min_by_key(|w| w.next).unwrap();
-        if worker.next > RUN {
+        if worker.next > started + RUN {
             return workers;
         }
         let _io = worker.io.enter();
@@ -67,6 +74,11 @@ fn loading_finds_the_speed_of_the_disk_and_leaves_room_for_the_log() {
     for mib in [60, 125, 500] {
         let [mut log, loader] = run(mib, 3000, [LOG, (Io::Loading, 256 << 10)]);
         let [mut crowded, _] = run(mib, 3000, [LOG, (Io::Awaited, 256 << 10)]);
+        if mib <= 125 {
+            // The fleet's first calls, which a search for the disk's speed must not hold up.
+            let first = log.took[100..1500].iter().max().unwrap();
+            assert!(*first < Duration::from_millis(1), "{first:?}");
+        }
         let (loaded, waited) = (loader.mib_per_second(), log.percentile(95));
         let crowded = crowded.percentile(50);
         println!("{mib} MiB/s: loaded {loaded}, log p95 {waited:?}, unpaced median {crowded:?}");

@@ -9,9 +9,9 @@
 //!        | scrubbing | merging | loading | checkpoint | sealing | the log and awaited reads never wait
 //! ```
 //!
-//! The speed is measured: it is what the disk did in all, over the time that paced work spent
+//! The speed is measured: it is what the disk did in all, over the time that bulk work spent
 //! waiting for it. A cloud volume is quick until its allowance runs out, and then everything queues,
-//! so only such a window tells its speed. A lower figure is therefore believed at once, and a higher
+//! so only such a window tells its speed. That figure is believed at once, and any higher
 //! one is approached ever faster as the last queue recedes: the disk is probed about every 10 s.
 //!
 //! Reads and writes share the budget, even where a disk limits them apart. Another program's I/O
@@ -21,6 +21,7 @@ use std::{cell::Cell, marker::PhantomData, time::Duration};
 
 /// An operation costs at least this. Ordinary volumes allow 125 MiB and 3,000 operations a second.
 const OPERATION_BYTES: u64 = 32 << 10;
+const BULK_BYTES: u64 = 256 << 10;
 const FIRST_SPEED: f64 = (125 << 20) as f64;
 /// A stall must not put background work to sleep.
 const LEAST_SPEED: f64 = (16 << 20) as f64;
@@ -105,7 +106,7 @@ pub(super) struct Budget {
 struct Window {
     began: Duration,
     bytes: u64,
-    /// How long some paced operation was under way, and when the last one ended.
+    /// How long some paced or bulk operation was under way, and when the last one ended.
     busy: Duration,
     busy_until: Duration,
 }
@@ -147,7 +148,8 @@ impl Budget {
             (window.began, window.bytes) = (began, 0);
         }
         window.bytes += bytes;
-        if io != Io::Awaited {
+        // The log's small syncs never pause, however idle the disk. A start's long reads fill it.
+        if io != Io::Awaited || matches!(work, Work::Read(BULK_BYTES..)) {
             window.busy += now.saturating_sub(began.max(window.busy_until));
             window.busy_until = window.busy_until.max(now);
         }
@@ -161,7 +163,7 @@ impl Budget {
         let (bytes, span) = (self.window.bytes as f64, now - self.window.began);
         let span = span.as_secs_f64();
         let measured = bytes / busy;
-        if measured < self.speed && busy > span / 2.0 {
+        if busy > span * SHARE || (measured < self.speed && busy > span / 2.0) {
             self.speed = measured.max(self.speed / 2.0).max(LEAST_SPEED);
             self.calm_windows = 0;
         } else if bytes > self.speed * span / 4.0 {
