@@ -151,7 +151,7 @@ async fn main() -> Result<()> {
         let (connection, _) = first_answer(&mut cluster, Bytes::from("none")).await?;
         fill(&connection, shape).await?;
         let checkpoints = cluster.data_dir(0).join("checkpoints");
-        run_fleet(&connection, shape, &checkpoints).await?;
+        let tail = run_fleet(&connection, shape, &checkpoints).await?;
 
         let (mut times, mut read) = (Vec::new(), 0);
         for _ in 0..args.starts {
@@ -177,7 +177,7 @@ async fn main() -> Result<()> {
         let index = newest_index(&checkpoints)?
             .map_or(Ok(0), |path| fs::metadata(path).map(|file| file.len()))?;
         println!(
-            "{shape:?}: first answer after {times:.2?}; index {} MB, {} MB read",
+            "{shape:?}: first answer after {times:.2?}; tail {tail} s, index {} MB, {} MB read",
             index / 1_000_000,
             read / 1_000_000
         );
@@ -268,8 +268,9 @@ async fn fill(connection: &Connection, shape: Shape) -> Result<()> {
     .await
 }
 
-/// Runs through three checkpoints, and nine tenths of the way to the next.
-async fn run_fleet(connection: &Connection, shape: Shape, checkpoints: &Path) -> Result<()> {
+/// Runs through four checkpoints, and nine tenths of the way to the next. Returns how many of
+/// the fleet's seconds that last stretch holds.
+async fn run_fleet(connection: &Connection, shape: Shape, checkpoints: &Path) -> Result<u64> {
     let (mut renew, mut renewed) =
         connection.stream(Method::LeaseKeepAlive, &Metadata::default())?;
     let (mut newest, mut seen_at) = (newest_index(checkpoints)?, Vec::new());
@@ -292,13 +293,14 @@ async fn run_fleet(connection: &Connection, shape: Shape, checkpoints: &Path) ->
         if std::mem::replace(&mut newest, now_newest) != newest {
             seen_at.push(round);
         }
-        if let [_, .., before, last] = seen_at[..]
-            && round >= last + (last - before) * 9 / 10
-        {
-            break;
+        let mut gaps: Vec<_> = seen_at.array_windows().map(|[a, b]| b - a).collect();
+        gaps.sort_unstable();
+        let tail = round - seen_at.last().unwrap_or(&round);
+        if gaps.len() >= 3 && tail >= gaps[gaps.len() / 2] * 9 / 10 {
+            return Ok(tail / 10);
         }
     }
-    Ok(())
+    unreachable!("the rounds are endless")
 }
 
 fn newest_index(checkpoints: &Path) -> Result<Option<PathBuf>> {
