@@ -282,9 +282,15 @@ impl History {
 
     /// Moves the head to a later revision, for a checkpoint that came from a peer. The revisions
     /// passed over become a gap, and so do any that were not sealed.
+    ///
+    /// At the same revision the tail stays, unless it holds stubs: the new checkpoint cannot fill them.
     pub fn jump(&self, head: Revision) {
         let mut chunk = self.filling.lock();
-        if head > self.head() {
+        let has_stubs = || {
+            let tail = &self.view.load().tail;
+            (tail.changes_after(tail.after())).any(|it| cold_prev(it).is_some())
+        };
+        if head > self.head() || (head == self.head() && has_stubs()) {
             let mut retired = self.retired.lock();
             retired.extend(self.view.load().tail.runs.iter().cloned());
             let weight = self.appended_weight();

@@ -162,8 +162,11 @@ impl History {
         Ok(())
     }
 
-    /// Whether every previous value that sealing needs is loaded.
+    /// Whether sealing needs no previous value that is yet to be loaded.
     pub fn can_seal_through(&self, through: Revision) -> bool {
+        if !self.values.is_loading() {
+            return true;
+        }
         let (head, view) = (self.head(), self.view.load());
         let (after, through) = (view.tail.after().max(view.skipped), through.min(head));
         let spans = segment::uncovered(&view.segments, Gap { after, through });
@@ -276,17 +279,23 @@ impl History {
     }
 
     /// Writes the oldest unsealed changes up to `through`. False if there are none, or if a previous
-    /// value is not loaded yet.
+    /// value is yet to be loaded.
     fn seal_next(&self, upkeep: &mut Upkeep, through: Revision, pace: Pace) -> Result<bool> {
         let (head, view) = (self.head(), self.view.load_full());
         let Some(span) = self.next_to_seal(&view, through.min(head)) else {
             return Ok(false);
         };
+        let is_loading = self.values.is_loading();
         let loaded = changes_in(&view, span).map(|it| cold_prev(it).is_none().then_some(it));
         let changes: Option<Vec<_>> = loaded.collect();
-        self.awaits_values.store(changes.is_none(), Relaxed);
+        (self.awaits_values).store(changes.is_none() && is_loading, Relaxed);
         let Some(changes) = changes else {
-            return Ok(false);
+            // The loader has given these values up, so their revisions become a gap.
+            let lost = changes_in(&view, span).filter(|it| cold_prev(it).is_some());
+            if !is_loading && let Some(last) = lost.last() {
+                self.skip_through(revision(last));
+            }
+            return Ok(!is_loading);
         };
         self.add_segment(upkeep, span, None, &changes, &[], pace)?;
         Ok(true)

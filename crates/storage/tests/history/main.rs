@@ -1,6 +1,7 @@
 //! History against a model, through sealing, merging, compaction, crashes, gaps and damage.
 
 mod model;
+mod stubs;
 
 use std::time::Duration;
 
