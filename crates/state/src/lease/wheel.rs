@@ -83,8 +83,10 @@ impl Wheel {
             self.filed -= stale;
             self.slots.remove(&number);
         } else if stale > slot.live && self.filed - self.live > self.live * STALE_PER_LIVE {
-            self.filed -= stale;
-            slot.items = Arc::new(slot.in_order(is_live));
+            // A stale item can pass for live, if its lease is being renewed to that very deadline.
+            let items = slot.in_order(is_live);
+            self.filed -= slot.items.len() - items.len();
+            slot.items = Arc::new(items);
         }
     }
 
@@ -128,6 +130,22 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_stale_item_that_comes_to_life_again_is_counted_once() {
+        let (mut wheel, id) = (Wheel::default(), LeaseId(1));
+        wheel.insert((9, LeaseId(2)));
+        for at in [5, 0, 1, 2] {
+            wheel.insert((at, id));
+            wheel.remove((at, id), |item| item.1 != id);
+        }
+        // Granted again, and renewed to the deadline that it had at first.
+        wheel.insert((4, id));
+        wheel.remove((4, id), |item| item.1 != id || item.0 == 5);
+        wheel.insert((5, id));
+        assert_eq!(wheel.first_before(10, 9, |_| true), [id, LeaseId(2)]);
+        assert_eq!(wheel.filed, 0);
+    }
 
     proptest! {
         #[test]
