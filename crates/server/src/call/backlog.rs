@@ -57,6 +57,8 @@ pub(crate) struct Backlog {
     pub memory: Rc<Account>,
     pub purpose: Use,
     paused: Cell<bool>,
+    /// Its share was found to have room, and nothing has been queued since.
+    is_cleared: Cell<bool>,
     is_awaited: Cell<bool>,
     eased: Notify,
 }
@@ -74,14 +76,18 @@ impl Backlog {
             memory: Rc::clone(memory),
             purpose,
             paused: Cell::new(false),
+            is_cleared: Cell::new(false),
             is_awaited: Cell::new(false),
             eased: Notify::new(),
         })
     }
 
+    /// Other threads can shrink the share at any moment, but cannot take back a yes: a lease or a
+    /// lock that was found fit to grant must not then wait for room, and go stale.
     pub fn has_room(&self) -> bool {
         let bytes = self.bytes.get();
-        bytes < self.limit && self.memory.is_within_share(self.purpose, bytes) && !self.paused.get()
+        (self.is_cleared).update(|was| was || self.memory.is_within_share(self.purpose, bytes));
+        bytes < self.limit && self.is_cleared.get() && !self.paused.get()
     }
 
     pub async fn room(&self) {
@@ -126,6 +132,7 @@ impl Chunk {
         let backlogs = [Some(Rc::clone(of_stream)), of_connection.cloned()];
         for backlog in backlogs.iter().flatten() {
             backlog.bytes.update(|queued| queued + charged);
+            backlog.is_cleared.set(false);
         }
         let (memory, purpose) = (&of_stream.memory, of_stream.purpose);
         let counted_once = Some(&shared[..]).filter(|it| it.len() >= SHARED_BYTES);
@@ -163,5 +170,37 @@ impl Drop for Chunk {
             backlog.bytes.update(|queued| queued - self.charged);
             backlog.wake();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_flow::memory::{Budget, Purse, Tuning};
+
+    use super::*;
+
+    #[test]
+    fn room_that_was_found_stays_until_it_is_used_whatever_other_threads_take() {
+        let budget = Arc::new(Budget::new(Tuning::DEFAULT));
+        let [own, other] = [(); 2].map(|()| Account::new(&Purse::new(Arc::clone(&budget))));
+        let replies = Backlogs::new(&own).replies;
+        let queue = || {
+            let bytes = BytesMut::zeroed(STREAM_BYTES);
+            Chunk::new(
+                bytes,
+                Bytes::new(),
+                &replies.of_one_stream(),
+                Some(&replies),
+            )
+        };
+        let _unread = queue();
+        assert!(replies.has_room());
+
+        let _all = other.hold(Use::Replies, Tuning::DEFAULT.total_bytes);
+        assert!(replies.has_room());
+        let _grant = queue();
+        assert!(!replies.has_room());
     }
 }
