@@ -184,10 +184,14 @@ impl Line {
         let (late, applied_late) = oneshot::channel();
         let place = |reply: Reply| {
             let modified = reply.revision;
-            let body = reply.finish(&**shard.node().history())?;
-            let earlier = body.decode::<pb::PutResponse>()?.prev_kv;
-            let token = earlier.map_or(modified, |earlier| Revision(earlier.create_revision));
-            Ok::<_, Status>((token, modified))
+            let body = reply.into_body(&**shard.node().history())?;
+            // A stub is enough, and the shard must not wait for the disk.
+            let created = match body.cold().first() {
+                Some(stub) => Some(stub.create_revision()),
+                None => (body.decode::<pb::PutResponse>()?.prev_kv)
+                    .map(|earlier| Revision(earlier.create_revision)),
+            };
+            Ok::<_, Status>((created.unwrap_or(modified), modified))
         };
         let abandoned = match shard
             .rounds
