@@ -344,13 +344,17 @@ impl Cluster {
 
     /// Starts the node with its usual flags, first killing it if it runs.
     pub fn restart(&mut self, node: usize) -> Result<(), Error> {
+        self.restart_as(node, self.command(node))
+    }
+
+    /// Like [`Cluster::restart`], with a command that ends by executing [`Cluster::command`].
+    pub fn restart_as(&mut self, node: usize, mut command: Command) -> Result<(), Error> {
         self.kill(node)?;
         let path = self.log_path(node);
         let open_log = || {
             let log = File::options().create(true).append(true).open(&path);
             log.map_err(cannot(format!("open {}", path.display())))
         };
-        let mut command = self.command(node);
         command
             .stdin(Stdio::null())
             .stdout(open_log()?)

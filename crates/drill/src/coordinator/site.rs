@@ -375,10 +375,12 @@ impl Site {
              }| {
                 paused.drain(..).try_for_each(|node| cluster.resume(node))?;
                 for node in cluster.nodes() {
-                    if cluster.pid(node).is_none() {
-                        cluster.restart(node)?;
-                        let held = slow_disks.get(node).zip(cluster.pid(node));
-                        held.map_or(Ok(()), |(disk, process)| disk.hold(process))?;
+                    match (cluster.pid(node), slow_disks.get(node)) {
+                        (Some(_), _) => {}
+                        (None, None) => cluster.restart(node)?,
+                        (None, Some(disk)) => {
+                            cluster.restart_as(node, disk.wrap(&cluster.command(node)))?
+                        }
                     }
                 }
                 Ok(())

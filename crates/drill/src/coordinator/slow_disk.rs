@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::Context;
 use rustix::fs::{major, minor};
@@ -54,8 +55,16 @@ impl SlowDisk {
         Ok(group)
     }
 
-    pub fn hold(&self, process: u32) -> anyhow::Result<()> {
-        self.write("cgroup.procs", &process.to_string())
+    /// Joining takes tens of milliseconds, in which a program that was already running would read
+    /// at full speed. So a shell joins, and then becomes the program.
+    pub fn wrap(&self, command: &Command) -> Command {
+        let mut shell = Command::new("sh");
+        shell
+            .args(["-c", r#"echo $$ >"$0" && exec "$@""#])
+            .arg(self.0.join("cgroup.procs"))
+            .arg(command.get_program())
+            .args(command.get_args());
+        shell
     }
 
     fn write(&self, file: &str, text: &str) -> anyhow::Result<()> {
