@@ -130,18 +130,7 @@ async fn main() -> Result<()> {
             "--quota-backend-bytes=20000000000",
             "--history-budget-bytes=4000000000",
         ];
-        // The node waits at this lock, so that it reads nothing before it is in the group.
-        let gate_path = folder.path().join("gate");
-        let gate = File::create(&gate_path)?;
-        let script = r#"flock "$0" true && exec "$@""#;
-        let command = [
-            "sh".as_ref(),
-            "-c".as_ref(),
-            script.as_ref(),
-            gate_path.as_os_str(),
-            args.server.as_os_str(),
-            "serve".as_ref(),
-        ];
+        let command = [args.server.as_os_str(), "serve".as_ref()];
         let mut cluster = Cluster::start(Spec {
             extra_flags: flags.map(Into::into).into(),
             cores: vec![allowed_cores()?.into_iter().take(4).collect()],
@@ -160,12 +149,9 @@ async fn main() -> Result<()> {
             cluster.evict_files(0)?;
             fadvise(File::open(&args.server)?, 0, None, Advice::DontNeed)?;
             let wanted = shape.put(rand::random_range(0..shape.keys_and_value_bytes().0));
-            gate.lock()?;
-            cluster.restart(0)?;
-            let process = cluster.pid(0).context("the node has ended")?;
-            disk.hold(process)?;
             let started = Instant::now();
-            gate.unlock()?;
+            cluster.restart_as(0, disk.wrap(&cluster.command(0)))?;
+            let process = cluster.pid(0).context("the node has ended")?;
             let (_, value) = first_answer(&mut cluster, wanted.key).await?;
             times.push(started.elapsed());
             ensure!(value == Some(wanted.value), "the answer is wrong");
