@@ -49,7 +49,7 @@ a 64 KiB read took 110 to 180 ms; without read-ahead and at three quarters of th
 | Runs in a folder of their own | Beside the index | One folder's sync orders both, and a restore renames one folder |
 | Merge into the base at a quarter of its size | Merge all when a fifth is dead | A bulk load has nothing dead, and growth by quarters would write each byte five times. Writing the index counts each run's live bytes for nothing, so a run with none is simply dropped |
 | Merging on its own thread | Steps between the checkpointer's steps | No two writers race for one name, or for the last room on a disk |
-| The old state goes before a snapshot loads | After its index has loaded | Stubs are a tenth of the state, so readers need not wait at all |
+| The old state goes before a snapshot loads | After its index has loaded | Stubs are an eighth of the state, so readers need not wait at all |
 
 A merge's result must start and end at checkpoints' revisions. My first draft began each run where the
 last *named* run ended, which moves backwards when a dead run is dropped; naming a merged run would then
@@ -65,8 +65,7 @@ that is behind syncs every 8 MiB.
 `cargo run --release -p tidewater-node --example measure -- FOLDER 1 2000000`, without link-time
 optimization, on 4 cores of a quiet machine with a fast disk, three runs each, alternately. It restarts
 with a warm page cache straight after a flood of 1 KiB puts, so this shows the bound on replay and not the
-disk. The later build also has the other changes of that day, among them the lease wheel and a log
-that opens from its tail.
+disk. The later build also has some other changes of that day.
 
 | | Base and delta (`3d009bc`) | Index and runs |
 |---|---|---|
