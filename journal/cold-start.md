@@ -83,6 +83,13 @@ The medians of warm work are within the noise. The p99 of single puts was higher
 Writes are not throttled to keep replay short. A bound of 1.5 s would bind a flood of small puts, whose
 index alone takes a good part of a second to write, and would halt writes during a load, when no checkpoint can finish.
 
+## On separate machines
+
+One run of `power-cut` with a Go fleet of 40,000 at `9a33ee2`, which also opens the log from its tail: the five
+nodes served after 1.05, 1.56, 1.58, 1.64 and 1.93 s, as the fleet saw them. In the three logs that I read,
+the keys were in 0.6 to 0.7 s after the process began, and it was ready after 1.2 to 1.4 s. The values
+took 38 s, beside a fleet that kept the cores busy, and no checkpoint was written meanwhile. No session was lost.
+
 ## Taking turns through a mass expiry
 
 Turns were spaced by work, and a fleet's expiry is a period's work in two seconds, so four nodes began
@@ -93,7 +100,8 @@ period, which lengthens replay by as much just after such a burst.
 ## What is left
 
 - A comparison of values over a vast range makes every other node's apply wait for those values.
-- A node sends no snapshot or backup until its values are in, which takes 22 s or more for 2 GB.
+- A node sends no snapshot or backup until its values are in, which takes 22 to 38 s for 2 GB.
+- Every checkpoint writes the whole index, and in a blip one falls due every few seconds. What that costs a warm blip was not measured by itself.
 - A node that needs a damaged value, which its peers have compacted away, must be started again.
   Installing a snapshot under entries that consensus has already handed to apply was too much risk for so rare a case.
 - Damage to every member's index still needs a restore. The index is a sixtieth of what was at stake before.
