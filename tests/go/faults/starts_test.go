@@ -66,7 +66,7 @@ func TestLongLineAtOneNodeHoldsUpNoInstance(t *testing.T) {
 		if err := register(s.ctx, client, bulkKey(i), leased); err != nil {
 			return fmt.Errorf("as it started: %w", err)
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(4 * time.Second)
 		return register(s.ctx, client, bulkKey(i), false)
 	}))
 	s.Heal()

@@ -12,14 +12,16 @@ use std::time::{Duration, Instant};
 const ANSWER: &[u8] = &[0, 0, 8, 6, 1, 0, 0, 0, 0, 2, 4, 16, 16, 9, 14, 7, 7];
 /// Half of the client's first window.
 const BUSY_BYTES: usize = 32 << 10;
-/// An answer this old leaves with the next write, however small.
-const OLD: Duration = Duration::from_secs(2);
+/// After this much silence the answer leaves with the next write, however small. The next probe then
+/// shows that the client is alive, for less than a ping of ours would cost.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// Follows what h2 writes to one connection.
 #[derive(Default)]
 pub(super) struct BandwidthProbe {
     /// h2 flushes only between frames. Anywhere else, the same bytes could be a user's value.
     within_frames: bool,
+    /// While an answer is withheld, when the client was last heard.
     withheld_at: Option<Instant>,
     bytes_since_answer: usize,
 }
@@ -39,6 +41,12 @@ impl BandwidthProbe {
         Some(ANSWER.len())
     }
 
+    pub fn note_read(&mut self) {
+        if let Some(at) = &mut self.withheld_at {
+            *at = Instant::now();
+        }
+    }
+
     pub fn note_written(&mut self, bytes: usize) {
         self.within_frames = true;
         self.bytes_since_answer = self.bytes_since_answer.saturating_add(bytes);
@@ -48,7 +56,7 @@ impl BandwidthProbe {
     pub fn note_flushed(&mut self) -> &'static [u8] {
         let wrote = std::mem::take(&mut self.within_frames);
         let due = |at: &mut Instant| {
-            wrote && (self.bytes_since_answer >= BUSY_BYTES || at.elapsed() >= OLD)
+            wrote && (self.bytes_since_answer >= BUSY_BYTES || at.elapsed() >= SILENCE)
         };
         match self.withheld_at.take_if(due) {
             Some(_) => {
@@ -70,7 +78,7 @@ mod tests {
     }
 
     #[test]
-    fn the_answer_waits_until_much_is_sent_or_it_is_old() {
+    fn the_answer_waits_until_much_is_sent_or_the_client_is_silent() {
         let probe = &mut BandwidthProbe::default();
         assert_eq!(probe.withhold(ANSWER), Some(ANSWER.len()));
         assert!(write(probe, 100).is_empty());
@@ -78,7 +86,10 @@ mod tests {
         assert!(write(probe, 100).is_empty());
 
         assert_eq!(probe.withhold(ANSWER), Some(ANSWER.len()));
-        probe.withheld_at = Some(Instant::now() - OLD);
+        probe.withheld_at = Some(Instant::now() - SILENCE);
+        probe.note_read();
+        assert!(write(probe, 100).is_empty());
+        probe.withheld_at = Some(Instant::now() - SILENCE);
         assert!(probe.note_flushed().is_empty());
         assert_eq!(write(probe, 100), ANSWER);
     }

@@ -246,7 +246,10 @@ impl AsyncRead for Cork {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.borrow_mut().socket).poll_read(cx, buf)
+        let Corked { socket, probe, .. } = &mut *self.0.borrow_mut();
+        ready!(Pin::new(socket).poll_read(cx, buf))?;
+        probe.note_read();
+        Poll::Ready(Ok(()))
     }
 }
 
