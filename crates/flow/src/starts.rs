@@ -136,12 +136,15 @@ impl<T: Clone> Starts<T> {
         is_busy: impl Fn(&T) -> bool,
     ) {
         let tuning = &self.tuning;
+        // A client whose reply stands in the link's queue has not finished. If it passed for that, a
+        // longer queue would free places faster, and so grow without end.
+        let quiet = tuning.quiet + 2 * delays.link;
         self.starting.retain_mut(|start| {
             start.quiet += tuning.tick;
             if is_busy(&start.client) {
                 (start.has_called, start.quiet) = (true, Duration::ZERO);
             }
-            let goes_on = start.quiet < tuning.quiet && now - start.admitted < tuning.longest_start;
+            let goes_on = start.quiet < quiet && now - start.admitted < tuning.longest_start;
             if !goes_on && !start.has_called {
                 self.lapsed.push(start.client.clone());
             }

@@ -90,7 +90,7 @@ impl Tuning {
         );
         assert!(
             less(self.crowded, self.quiet) && less(self.tick, self.quiet),
-            "a client that waits for a crowded link must not pass for one that has finished"
+            "a client that waits for a crowded shard must not pass for one that has finished"
         );
         assert!(less(self.quiet, self.longest_start));
         assert!(

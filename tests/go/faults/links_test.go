@@ -28,7 +28,7 @@ import (
 // judge by order and outcome, not by time.
 
 const (
-	// linkQueue is long enough for the slowest admission, some thirty clients a second.
+	// linkQueue is long enough for the slowest admission, under twenty clients a second.
 	linkQueue    = 120 * time.Millisecond
 	furthestHint = 20 * time.Second
 	// fullLinkHold is for how long a node with a full link may hold events back.
@@ -58,8 +58,15 @@ func (s scene) audience(node *cluster.Node, key string, size int) (watchers []*l
 
 // fillLink delays the node's peer traffic, and waits until the node takes that for a queue.
 func fillLink(t *testing.T, c *cluster.Cluster, node *cluster.Node) {
-	c.Delay(linkQueue/2, node)
-	awaitMetric(t, node, "tidewater_network_queue_seconds", linkQueue.Seconds()*0.9)
+	require.Eventually(t, func() bool {
+		// A link that has only ever been timed with the delay takes it for distance.
+		c.Delay(0, node)
+		time.Sleep(4 * linkQueue)
+		c.Delay(linkQueue/2, node)
+		time.Sleep(4 * linkQueue)
+		queue, err := node.Metric("tidewater_network_queue_seconds")
+		return err == nil && queue >= linkQueue.Seconds()*0.9
+	}, trial.Patience, pause, "the node never saw the queue")
 }
 
 // awaitLine waits until most of so many new clients stand in line at the node.
@@ -205,7 +212,7 @@ func overtaken(put history.Op, others []history.Op) int {
 // The record's checks add that no refused put was applied, and that no watch missed anything.
 func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 	// More watchers than the node will write to in the time for which it may hold their events.
-	const line, movers, probers, watchers = 200, 32, 8, 400
+	const line, movers, probers, watchers = 120, 32, 8, 400
 	for _, role := range []string{"member", "replica"} {
 		t.Run(role, func(t *testing.T) {
 			s := start(t, trial.Config{Voters: 3, Replicas: 1, PlainDisks: true})
@@ -270,7 +277,7 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 
 // A health check between two calls is not one that was sent while waiting.
 func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
-	const line, clients = 200, 8
+	const line, clients = 120, 8
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
 	_, followers := s.roles()
 	node := followers[0]
@@ -299,7 +306,7 @@ func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
 
 // etcd's Go client logs in before every stream, so a session that moves starts with a login.
 func TestFullLinkRenewsASessionThatMustLogIn(t *testing.T) {
-	const line = 300
+	const line = 200
 	c := cluster.StartT(t, cluster.Config{Size: 3, Dir: keptDir(t), Prepare: (*cluster.Node).Confine})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()

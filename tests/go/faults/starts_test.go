@@ -49,7 +49,7 @@ func register(ctx context.Context, client *clientv3.Client, key string, leased b
 // etcd's Go client spreads its calls over every node, so one node's line must not hold it up: not
 // as it starts, and not later, when that node has had to greet it.
 func TestLongLineAtOneNodeHoldsUpNoInstance(t *testing.T) {
-	const line, instances = 300, 8
+	const line, instances = 200, 8
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
 	_, followers := s.roles()
 	slow := followers[0]

@@ -85,7 +85,7 @@ fn a_standing_queue_narrows_the_window_but_shuts_nobody_out() {
     shard.run(2 * TUNING.longest_start, link(500), true);
     let never_quiet = shard.run(5 * TUNING.longest_start, link(500), true);
     assert_eq!(never_quiet, 5 * TUNING.least_window);
-    let quick = shard.run(5 * TUNING.quiet, link(500), false);
+    let quick = shard.run(5 * (TUNING.quiet + 1000 * MS), link(500), false);
     assert_eq!(quick, 5 * TUNING.least_window);
 }
 
