@@ -75,14 +75,14 @@ fn loading_finds_the_speed_of_the_disk_and_leaves_room_for_the_log() {
         let [mut log, loader] = run(mib, 3000, [LOG, (Io::Loading, 256 << 10)]);
         let [mut crowded, _] = run(mib, 3000, [LOG, (Io::Awaited, 256 << 10)]);
         if mib <= 125 {
-            // The fleet's first calls, which a search for the disk's speed must not hold up.
-            let first = log.took[100..1500].iter().max().unwrap();
+            // The fleet's calls, which a search for the disk's speed must not hold up.
+            let first = log.took[100..].iter().max().unwrap();
             assert!(*first < Duration::from_millis(1), "{first:?}");
         }
         let (loaded, waited) = (loader.mib_per_second(), log.percentile(95));
         let crowded = crowded.percentile(50);
         println!("{mib} MiB/s: loaded {loaded}, log p95 {waited:?}, unpaced median {crowded:?}");
-        assert!((mib * 6 / 10..mib * 95 / 100).contains(&loaded));
+        assert!((mib * 4 / 10..mib * 3 / 4).contains(&loaded));
         assert!(waited < crowded);
     }
 }
@@ -93,13 +93,4 @@ fn small_reads_leave_operations_for_the_log() {
     let reads = loader.took.len() as u64 / RUN.as_secs();
     assert!((200..550).contains(&reads), "{reads}");
     assert!(log.percentile(80) < Duration::from_micros(500));
-}
-
-#[test]
-fn the_more_urgent_class_gets_the_disk_and_none_starves() {
-    let classes = [Io::Sealing, Io::Loading, Io::Scrubbing];
-    let workers = run(125, 3000, classes.map(|io| (io, 256 << 10)));
-    let [sealing, loading, scrubbing] = workers.map(|worker| worker.mib_per_second());
-    println!("{sealing} {loading} {scrubbing}");
-    assert!(sealing > loading && loading > scrubbing && scrubbing > 0);
 }

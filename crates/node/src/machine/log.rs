@@ -90,7 +90,7 @@ fn last_where(mut low: LogIndex, mut high: LogIndex, holds: impl Fn(LogIndex) ->
 
 /// Decides how much log to keep behind the checkpoint.
 ///
-/// Start-up reads the whole log, so it is normally short. But while a peer is catching up, the
+/// The log is normally short, to save room. But while a peer is catching up, the
 /// entries that it will need next stay, until they outweigh a fresh snapshot twice over. A log
 /// that is trimmed faster than a snapshot loads would have that peer fetch snapshots for ever.
 #[derive(Default)]

@@ -11,8 +11,9 @@
 //!
 //! The speed is measured: it is what the disk did in all, over the time that bulk work spent
 //! waiting for it. A cloud volume is quick until its allowance runs out, and then everything queues,
-//! so only such a window tells its speed. That figure is believed at once, and any higher
-//! one is approached ever faster as the last queue recedes: the disk is probed about every 10 s.
+//! so only such a window tells its speed. Looking for a higher one stalls the log, so the figure is
+//! a ceiling for a minute, which outlasts a fleet's start. The speed then rises ever faster until
+//! the disk queues again.
 //!
 //! Reads and writes share the budget, even where a disk limits them apart. Another program's I/O
 //! shows only as a slower disk. `journal/disk-budget.md` has the alternatives.
@@ -28,6 +29,9 @@ const LEAST_SPEED: f64 = (16 << 20) as f64;
 const SHARE: f64 = 0.75;
 /// A burst that has passed holds nobody up for longer.
 const MAX_DEBT: Duration = Duration::from_millis(100);
+const IDLE_CREDIT: f64 = 1.1;
+const STALL_FRACTION: f64 = 0.7;
+const CEILING_LASTS: Duration = Duration::from_secs(60);
 const WINDOW: Duration = Duration::from_millis(250);
 /// After this many windows without a queue, the speed may double in each.
 const CALM_WINDOWS: u32 = 270;
@@ -97,6 +101,8 @@ pub(super) enum Work {
 pub(super) struct Budget {
     /// Bytes a second.
     speed: f64,
+    /// The speed at which the disk last queued, and until when it is not to be passed.
+    ceiling: Option<(f64, Duration)>,
     paid_at: Duration,
     calm_windows: u32,
     window: Window,
@@ -115,6 +121,7 @@ impl Default for Budget {
     fn default() -> Self {
         Self {
             speed: FIRST_SPEED,
+            ceiling: None,
             paid_at: Duration::ZERO,
             calm_windows: CALM_WINDOWS,
             window: Window::default(),
@@ -163,13 +170,60 @@ impl Budget {
         let (bytes, span) = (self.window.bytes as f64, now - self.window.began);
         let span = span.as_secs_f64();
         let measured = bytes / busy;
-        if busy > span * SHARE || (measured < self.speed && busy > span / 2.0) {
-            self.speed = measured.max(self.speed / 2.0).max(LEAST_SPEED);
+        let is_slower = measured < self.speed || self.ceiling.is_none();
+        if busy > span * SHARE || (is_slower && busy > span / 2.0) {
+            // The disk was earning its allowance in the pauses too.
+            let shown = measured.min(bytes / span * IDLE_CREDIT);
+            self.speed = shown.max(self.speed / 2.0).max(LEAST_SPEED);
             self.calm_windows = 0;
+            // A far lower figure is more likely a stall, or a thread that got no core.
+            if self
+                .ceiling
+                .is_none_or(|(speed, _)| self.speed > speed * STALL_FRACTION)
+            {
+                self.ceiling = Some((self.speed, now + CEILING_LASTS));
+            }
         } else if bytes > self.speed * span / 4.0 {
-            self.calm_windows = CALM_WINDOWS.min(self.calm_windows + 1);
-            let growth = (f64::from(self.calm_windows) / f64::from(CALM_WINDOWS)).powi(2);
-            self.speed = measured.clamp(self.speed, self.speed * (1.0 + growth));
+            let most = match self.ceiling {
+                Some((speed, until)) if now < until => speed.min(measured),
+                _ => measured,
+            };
+            if most > self.speed {
+                self.calm_windows = CALM_WINDOWS.min(self.calm_windows + 1);
+                let growth = (f64::from(self.calm_windows) / f64::from(CALM_WINDOWS)).powi(2);
+                self.speed = most.min(self.speed * (1.0 + growth));
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_more_urgent_class_gets_the_disk_and_none_starves() {
+        const STEP: Duration = Duration::from_micros(100);
+        let mut budget = Budget {
+            ceiling: Some((FIRST_SPEED, CEILING_LASTS)),
+            ..Budget::default()
+        };
+        let classes = [Io::Scrubbing, Io::Loading, Io::Sealing];
+        let (mut threads, work) = (
+            classes.map(|io| (io, Duration::ZERO, 0)),
+            Work::Read(BULK_BYTES),
+        );
+        for now in (0..100_000).map(|step| STEP * step) {
+            for (io, asked, reads) in &mut threads {
+                if budget.delay(*io, work, *asked, now).is_zero() {
+                    budget.charge(*io, work, now, now + STEP);
+                    (*asked, *reads) = (now + STEP, *reads + 1);
+                }
+            }
+        }
+        let [scrubbing, loading, sealing] = threads.map(|(_, _, reads)| reads);
+        assert!(sealing > 4 * loading && loading > 4 * scrubbing && scrubbing > 0);
+        let share = (scrubbing + loading + sealing) as f64 * BULK_BYTES as f64 / 10.0 / FIRST_SPEED;
+        assert!((SHARE - 0.02..SHARE + 0.02).contains(&share), "{share}");
     }
 }
