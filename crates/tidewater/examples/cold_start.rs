@@ -254,7 +254,7 @@ async fn fill(connection: &Connection, shape: Shape) -> Result<()> {
     .await
 }
 
-/// Runs through four checkpoints, and nine tenths of the way to the next. Returns how many of
+/// Runs through five checkpoints, and nine tenths of the way to the next. Returns how many of
 /// the fleet's seconds that last stretch holds.
 async fn run_fleet(connection: &Connection, shape: Shape, checkpoints: &Path) -> Result<u64> {
     let (mut renew, mut renewed) =
@@ -279,10 +279,11 @@ async fn run_fleet(connection: &Connection, shape: Shape, checkpoints: &Path) ->
         if std::mem::replace(&mut newest, now_newest) != newest {
             seen_at.push(round);
         }
-        let mut gaps: Vec<_> = seen_at.array_windows().map(|[a, b]| b - a).collect();
-        gaps.sort_unstable();
+        let gaps: Vec<_> = seen_at.array_windows().map(|[a, b]| b - a).collect();
+        // A finished merge brings a checkpoint early, so only the longest gap is a whole period.
+        let period = gaps.last_chunk::<4>().and_then(|gaps| gaps.iter().max());
         let tail = round - seen_at.last().unwrap_or(&round);
-        if gaps.len() >= 3 && tail >= gaps[gaps.len() / 2] * 9 / 10 {
+        if period.is_some_and(|period| tail >= period * 9 / 10) {
             return Ok(tail / 10);
         }
     }
