@@ -64,3 +64,33 @@ Found by reading, and left:
 - A gap in a log is filled only by an upgraded peer. If all the others run the release, the node waits until one is upgraded, or is started under the release.
 - `/readyz` waits for a replaced member's vote, but not for its history. Replacing every disk in turn on that signal alone can turn history into "compacted". `tidewater status` waits for both.
 - `half_retention` counts revisions without `revision_before`, so after an import a quiet watch may get its notice early.
+
+## A third review: cold start and overload
+
+These too were written side by side. No lost write and no difference between a cold node and a warm one was found. Each test failed before its fix.
+
+| What happened | Cause and fix | Regression test |
+|---|---|---|
+| **A node could stop sealing and checkpointing until a compaction, and in the end stop applying.** It took a snapshot at its own revision while it was loading, as after a spell of nothing but renewals. | History dropped its tail only for a later revision. The old state's stubs stayed there as previous values, and the new checkpoint could not fill them. Such a tail now goes too, and peers fill the gap. | `a_snapshot_of_the_same_revision_leaves_no_stub_of_the_old_state` |
+| The same, after the loader gave a damaged value up because a peer had lost the revision at the compaction point. | Only the loader could unblock a seal, and it had ended. Once it has, a seal leaves a gap there. | `a_value_that_the_loader_gave_up_costs_only_its_own_revision` |
+| **A lease or a lock could be granted stale,** to a slow reader on a crowded node. | Both check freshness and room, and then count on sending at once. The memory budget made room depend on other threads. Room that was found now lasts until it is used. | `room_that_was_found_stays_until_it_is_used_whatever_other_threads_take` |
+| A repeated Campaign on a cold node blocked its shard on the disk, and failed if the old value was damaged. | It decoded `prev_kv` for one revision, which the stub has. | None |
+| The lease wheel's count of items could underflow. Only builds that check for overflow would stop. | A stale item passes for live if its lease is granted again and renewed to the same deadline. | `a_stale_item_that_comes_to_life_again_is_counted_once` |
+
+A wrong guess: that narrowing a connection's stream windows after an upload would strand a stream of renewals with a negative window. h2 sends the update itself, in the locked version.
+
+### The identity file's lag
+
+It follows a change of membership by up to a second, and that is left so. Raft takes its voters from the log, so an ordinary restart is unaffected. A node that loses its log and believes itself alone stops. A copy made in that second may keep its incarnation without asking anyone, with a warning. So does any copy from before the change, whenever the file is saved, and P9 lists stale copies under its limit.
+
+### Checks that their own authors changed
+
+| Change | As strict? |
+|---|---|
+| Rollbacks in place, `copy-back` beside them, and waiting for `/readyz` | Yes. Both kinds run, and readiness is now demanded too. |
+| The simulator skips the bound on late expiry if a node stops meanwhile | Yes. An unexpected stop still fails the seed, and the seeds must reach the check. |
+| The simulator wakes history within 20 ms while apply is backlogged | Yes. That is the real thread's interval, and no check changed. |
+| A simulated watch may be told that history starts one revision after the compaction | Yes. Only after losses beyond a minority, and only if that node gave that very revision up. It takes the node's word that no peer had it. |
+| Reading the term after healing the slow links; one `maintain` before a test of compaction; telling unary gateway replies by another header | Yes. |
+| `writes_apply_in_the_order_of_the_calls` no longer has a renewal overtake | Not by itself. The node has no queue left to overtake, and only the front end's flood tests show that renewals pass writes. |
+| The window of starts gets 1.9 s rather than 1 s to admit 500 | No. It follows a deliberate change that makes the window grow more slowly. |
