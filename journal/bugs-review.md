@@ -94,3 +94,4 @@ It follows a change of membership by up to a second, and that is left so. Raft t
 | Reading the term after healing the slow links; one `maintain` before a test of compaction; telling unary gateway replies by another header | Yes. |
 | `writes_apply_in_the_order_of_the_calls` no longer has a renewal overtake | Not by itself. The node has no queue left to overtake, and only the front end's flood tests show that renewals pass writes. |
 | The window of starts gets 1.9 s rather than 1 s to admit 500 | No. It follows a deliberate change that makes the window grow more slowly. |
+| Planted bugs are searched for in 10,000 seeds, not 3,000 | **No.** It hid a blind spot: `erased-log` went uncaught for minutes, because the bytes that linger in a reset log's files counted as copies. They no longer do, seed 156 catches it, and the limit is 3,000 again. Removing every checkpoint more often was tried first, and by itself did not help. |

@@ -160,7 +160,7 @@ impl World {
             is_excused || log.incarnation.is_none_or(|id| id == store.id),
             "P1: machine {index} lost a log that no fault took"
         );
-        log.base = store.log.base().index;
+        log.note_opened(store.log.base().index, store.log.last().index);
         log.incarnation = (!store.description().copied).then_some(store.id);
         if !machine.stranger {
             machine.volumes.set_used(true);

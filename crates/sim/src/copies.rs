@@ -66,7 +66,10 @@ impl World {
                 covered = covered.max(checkpoint_index(&path).unwrap_or_default());
                 // What a log has let go of lingers in its files, but nothing can find it there.
                 if path.ends_with(".log") {
-                    logs.push((machine.volumes.log_notes.base, content(&disk, &path, size)));
+                    logs.push((
+                        machine.volumes.log_notes.gone_through(),
+                        content(&disk, &path, size),
+                    ));
                 } else if path.contains(".log.") && !path.ends_with(".tmp") {
                     logs.push((LogIndex(0), content(&disk, &path, size)));
                 }

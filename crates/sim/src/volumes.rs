@@ -27,8 +27,31 @@ pub struct Volumes {
 pub struct LogNotes {
     used: bool,
     pub base: LogIndex,
+    /// Its base and its last entry when it was opened.
+    opened: (LogIndex, LogIndex),
+    /// By a reset in an earlier run.
+    erased_through: LogIndex,
     /// The incarnation that it must keep, since no fault has touched it.
     pub incarnation: Option<NodeId>,
+}
+
+impl LogNotes {
+    pub fn note_opened(&mut self, base: LogIndex, last: LogIndex) {
+        self.erased_through = self.erased_through();
+        (self.base, self.opened) = (base, (base, last));
+    }
+
+    /// The entries that it has let go of, by trimming or by a reset to before its base.
+    pub fn gone_through(&self) -> LogIndex {
+        self.base.max(self.erased_through())
+    }
+
+    fn erased_through(&self) -> LogIndex {
+        match self.opened {
+            (base, last) if self.base < base => last,
+            _ => self.erased_through,
+        }
+    }
 }
 
 impl Volumes {

@@ -3,7 +3,7 @@
 use tidewater_sim::run_seed;
 use tidewater_wire::planted::Bug;
 
-const SEEDS: u64 = 10_000;
+const SEEDS: u64 = 3000;
 
 #[track_caller]
 fn assert_caught(bug: Bug, complaint: &'static str) {

@@ -136,9 +136,9 @@ impl World {
         is_written
     }
 
-    pub(super) fn lose_checkpoints(&mut self, index: usize) {
+    pub(super) fn lose_checkpoints(&mut self, index: usize, must_remove: bool) {
         let files = self.machines[index].volumes.files();
-        let removes = self.dice.one_in(2);
+        let removes = self.dice.one_in(2) || must_remove;
         for (disk, path, size) in files {
             match path.ends_with(".checkpoint") {
                 true if removes => {

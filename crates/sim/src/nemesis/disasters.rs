@@ -51,6 +51,8 @@ impl World {
         } else if self.dice.one_in(2) {
             victims.truncate(victims.len() / 2 + 1);
         }
+        // As a script run on every machine would. Chance alone nearly always leaves a damaged file.
+        let removes_all = reckless && fault == Fault::AllCheckpointsLost && self.dice.one_in(2);
         let mut gaps = Vec::new();
         tracing::info!(?fault, ?victims, ?part, "disaster");
         self.taking_data(|world| {
@@ -64,7 +66,7 @@ impl World {
                         let time = world.dice.time(time / 4..=time);
                         world.stand_in(index, part, world.blank_volumes(), time);
                     }
-                    Fault::AllCheckpointsLost => world.lose_checkpoints(index),
+                    Fault::AllCheckpointsLost => world.lose_checkpoints(index, removes_all),
                     Fault::AllLogsRot => world.rot(index, &mut gaps),
                     _ => {
                         let volumes = &mut world.machines[index].volumes;

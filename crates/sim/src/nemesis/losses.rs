@@ -50,7 +50,7 @@ impl World {
             world.knock_out(index, loss);
             match fault {
                 Fault::Damage => world.damage_a_file(index),
-                Fault::LoseCheckpoints => world.lose_checkpoints(index),
+                Fault::LoseCheckpoints => world.lose_checkpoints(index, false),
                 Fault::LoseValues => world.lose_values(index),
                 Fault::Wipe => _ = world.put_in(index, part, world.blank_volumes()),
                 Fault::RestoreAgain => {
