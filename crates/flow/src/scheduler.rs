@@ -72,7 +72,7 @@ impl<C: Clone, D> Scheduler<C, D> {
             handshakes: Handshakes::new(tuning),
             starts: Starts::new(tuning),
             deliveries: Deliveries::new(tuning, now),
-            teardown: Timetable::new(tuning.teardown_spacing, tuning.patience),
+            teardown: Timetable::new(tuning.teardown_spacing, 4 * tuning.patience),
             retries: Timetable::new(tuning.retry_spacing, tuning.longest_retry - tuning.patience),
             tuning,
             lateness: StandingDelay::default(),

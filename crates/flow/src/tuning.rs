@@ -24,7 +24,7 @@ pub struct Tuning {
     /// One that never stops asking gives up its place after this long.
     pub longest_start: Duration,
     /// A client may be bringing a session from a failed node, and cannot say so until it is greeted.
-    /// A session of 8 s has 5.3 s left when it is due for renewal.
+    /// At 3 s, simulated sessions of 8 s were lost. And `etcdctl` allows 2 s for connecting.
     pub longest_greeting: Duration,
     /// How long a client that does not wait in silence may be expected to stay.
     pub patience: Duration,
@@ -64,7 +64,7 @@ impl Tuning {
         usual_window: 32,
         quiet: Duration::from_millis(100),
         longest_start: Duration::from_secs(2),
-        longest_greeting: Duration::from_secs(3),
+        longest_greeting: Duration::from_millis(1800),
         patience: Duration::from_secs(1),
         usual_hold: Duration::from_millis(160),
         busy_hold: Duration::from_secs(1),

@@ -1,6 +1,6 @@
 //! Keeps descriptors for the disk and the peers, however many clients connect.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -10,6 +10,7 @@ const RESERVED_DESCRIPTORS: u64 = 512;
 const MAX_CONNECTIONS: u64 = 1 << 20;
 /// Shedding starts when fewer than one permit in this many is free.
 const CROWDED_RATIO: usize = 50;
+const LINGER_STEP: Duration = Duration::from_millis(100);
 
 /// The number of client connections that the descriptor limit leaves room for.
 pub(crate) struct ConnectionLimit {
@@ -39,6 +40,15 @@ impl ConnectionLimit {
 
     pub(super) fn is_near(&self) -> bool {
         self.free.available_permits() <= self.total as usize / CROWDED_RATIO
+    }
+
+    /// Lets a connection that has ended wait, for as long as no new one needs its descriptor.
+    pub(super) async fn linger(&self, mut wait: Duration) {
+        while !wait.is_zero() && !self.is_near() {
+            let step = wait.min(LINGER_STEP);
+            tokio::time::sleep(step).await;
+            wait -= step;
+        }
     }
 
     pub(super) async fn all_free(&self) {

@@ -109,9 +109,7 @@ impl AsyncRead for Socket {
             let leaving = async move {
                 streams.set_paused(true);
                 let wait = shard.scheduling.flow().teardown.book(Instant::now());
-                if !wait.is_zero() && !shard.server.connection_limit.is_near() {
-                    tokio::time::sleep(wait).await;
-                }
+                shard.server.connection_limit.linger(wait).await;
                 streams.set_paused(false);
                 outcome
             };
