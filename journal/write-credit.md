@@ -47,3 +47,20 @@ the queue of whole shares, at half and double each of the five constants of `cre
 
 `TestOverloadBringsOnlyDelayAndRefusals`, one run of a debug build on a busy machine: the bystanders' 224 writes had
 a p99 of 0.85 s and a longest stall of 0.38 s, with syncs of 200 ms.
+
+The `overload` drill with 8,000 instances and a flood of 12 s, on five nodes of 3 cores, without LTO. Three runs of
+each, alternately, before and after this change alone. All passed their 16 checks. The first run before had 1.1%
+steal and a peak of only 213,000, and is given in brackets.
+
+| | Before (`c327b3f`) | After |
+|---|---|---|
+| Peak puts a second | 329,000, 325,000 (213,000) | 321,000, 341,000, 364,000 |
+| Useful, of the peak | 92.5%, 86.7% (99.8%) | 88.0%, 87.8%, 85.5% |
+| Useful puts a second | 304,000, 282,000 (213,000) | 282,000, 299,000, 311,000 |
+| Normal latency after the flood | 0.7, 1.3 s (1.0) | 1.0, 0.6, 0.6 s |
+| Renewal p99 | 367, 352 ms (434) | 502, 481, 465 ms |
+| Useful in the surge, of the peak | 86%, 94% (99%) | 73%, 82%, 75% |
+
+So the target of 90% is missed. The flood's throughput is the same, and renewals and the surge are worse. Every
+node's three cores were full at the peak. I did not find the cause. The first thing to try is a limit on each shard's
+rounds in flight, which the old lane had: without it, rounds may be smaller, and a renewal may wait behind more answers.
