@@ -70,3 +70,14 @@ shards would have to do it themselves, just when the first clients arrive.
 ## Measuring
 The benchmark first put the node in its control group just after spawning it, and reported 0.4 to 0.6 s. The move takes
 tens of milliseconds, in which a fast disk delivers most of what a start reads. Held at a lock until it is in the group, the same build took 1.6 to 1.8 s on a busy machine.
+
+These runs were on a machine with several times more work than cores, so they show the shape and are no figures for the docs.
+All but the first were cut early, after a checkpoint that a merge had brought forward; the benchmark now passes over those.
+
+| Data | Tail, in the fleet's seconds | Index | First answer |
+|---|---|---|---|
+| 2,000,000 keys of 1 KiB | 19 | 33 MB | 2.02, 1.20, 1.95 s |
+| The same | 4 | 32 MB | 0.88, 0.74, 0.74 s |
+| 10,000,000 of 100 B | 8 | 137 MB | 1.99, 1.89, 1.77 s |
+| 2,000,000 UUIDs | 14 | 88 MB | 2.54, 2.04, 2.15 s |
+| 20,000 of 100 KB | 9 | 6 MB | 1.30, 1.08, 0.99 s |
