@@ -21,6 +21,9 @@ pub(crate) struct Start {
     /// The tasks that wait for admission. The connection is in line while there are any.
     waiters: Cell<usize>,
     has_begun: Cell<bool>,
+    /// A client checks health on the connection that it means to use, so a pause after that is no
+    /// sign of a start elsewhere.
+    has_checked_health: Cell<bool>,
 }
 
 /// Runs when a wait ends or is cancelled.
@@ -40,6 +43,7 @@ impl Start {
             ticket: OnceCell::new(),
             waiters: Cell::new(0),
             has_begun: Cell::new(false),
+            has_checked_health: Cell::new(false),
         }
     }
 
@@ -69,6 +73,7 @@ impl Start {
     /// Waits until the connection is admitted, or is told how long to stay away.
     pub async fn turn_for_call(&self, asks_for_lease: bool) -> Result<(), Duration> {
         if let Stage::Greeted(at) = self.progress.stage.get()
+            && !self.has_checked_health.get()
             && starts::shows_a_start_elsewhere(&Tuning::DEFAULT, at.elapsed(), asks_for_lease)
         {
             self.has_begun.set(true);
@@ -94,6 +99,7 @@ impl Start {
     }
 
     pub fn note_health_check(&self) {
+        self.has_checked_health.set(true);
         if !self.is_in_line() || self.has_begun.get() {
             return;
         }
@@ -195,6 +201,18 @@ mod tests {
         drop((repeated, first_of_two, cancelled));
         let _repeated = call(&starts[0]);
         assert_eq!(admitted(&starts), [0, 1, 3]);
+    }
+
+    #[test]
+    fn a_call_long_after_the_greeting_goes_first_unless_its_client_checked_health_here() {
+        let starts = starts::<3>();
+        let greeted = Stage::Greeted(Instant::now() - 2 * Tuning::DEFAULT.quiet);
+        starts[1..]
+            .iter()
+            .for_each(|one| one.progress.reach(greeted));
+        starts[1].note_health_check();
+        let _calls = starts.each_ref().map(call);
+        assert_eq!(admitted(&starts), [2, 0, 1]);
     }
 
     #[test]
