@@ -21,6 +21,8 @@ a write costs, and two took any commit over 75 or 125 ms for a full link.
 | Appointments; the exit's turnstile | One timetable type |
 | | New: a slow node greets late |
 
+Their 39 constants became 26, of which 20 are in `Tuning`. The aim was a third.
+
 ## Where a client waits
 
 | Option | Verdict |
@@ -32,7 +34,7 @@ a write costs, and two took any commit over 75 or 125 ms for a full link.
 | **Before the greeting** | Kept. The client itself then avoids the nodes that have not admitted it, and no node needs to know of another |
 
 A client that is not greeted cannot say that it brings a session, and `etcdctl` gives up dialling after 2 s.
-So the greeting is held for 1.5 s at most, and behind it is the old line for calls, now ordered by the
+So the greeting is held for 1.8 s at most, and behind it is the old line for calls, now ordered by the
 connection's age. In a storm whose lines are all longer than that, an instance can again wait at more than
 one node, though at the front of all but the first.
 
@@ -62,6 +64,17 @@ and the figure is 28 to 45%. The two changes were not timed apart.
 its core in bursts. The least lateness of three ticks was about 5 ms while calls waited 100, so the window grew to
 400 to 1,200 a node and the queue moved inside. A sample is now the sum of three ticks, as a call's wait is.
 
+**That a silent client has finished.** In the simulated fleet, once the link's queue passed 100 ms, starting clients
+passed for finished and the queue ran away: renewal p99 was 1.1 to 2.3 s in a burst. Adding twice the queue to the
+quiet time gave 0.5 to 0.7 s, and all were ready about a tenth later.
+
+**That a longer wait for the greeting is free.** At 1.5 s the leader's line overflowed into waiting calls, and 53 timed
+out, so I made it 3 s. In the simulated fleet a client whose only node restarted in a burst then used 4.2 s of its
+5.3, and small changes lost up to 196 sessions. At 1.8 s none did.
+
+**That withholding Go's bandwidth probe for 2 s was enough.** Renewals are further apart than that, so every one
+carried the answer and earned another probe. It now waits for 2 s of silence from the client.
+
 **That a hold should integrate.** The old one rose for as long as any queue stood, so a steady 4 ms from any
 source took it past 1 s. It is now in proportion to the queue, and only its speed is limited.
 
@@ -86,5 +99,27 @@ test network and the kernel, and 0.4 withheld by the host.
 
 | Build | Ready p50 | Ready p99 | All ready | Calls that timed out | Sessions lost |
 |---|---|---|---|---|---|
-| Release | 10.6 s | 38.0 s | 57.5 s | 92,452 | 0 |
-| `f3cf46f` | 2.0 s | 6.3 s | 32.1 s | 273 | 0 |
+| Release, two runs | 10.6; 5.6 s | 38.0; 29.5 s | 57.5; 48.9 s | 92,452; 46,224 | 0 |
+| `f3cf46f`, without whole-program optimisation | 2.0 s | 6.3 s | 32.1 s | 273 | 0 |
+| And trips of three ticks, a slower window, half the delivery turns | 2.2 s | 5.4 s | 33.8 s | 117 | 0 |
+| And fewer probes, whole-program optimisation, and the rest of the tree's changes | 1.3 s | 2.9 s | 31.7 s | 0 | 0 |
+
+The last row's changes were not timed apart. It held greetings for up to 3 s, but no instance took over 1.6 s to
+get its session. The release gives the drill's one-connection client 2.3 s on these machines.
+
+A wider window was tried once, with `crowded` at 50 ms, at least 32 places and a hold of at least 1 s. The store came
+up 6 s late by mistake, so its p99 of 13 s compares with nothing. It did show the queue moving inside: a start's
+watches took 2.3 s at the median, against 0.9.
+
+## What is left
+
+- The blip is bound by CPU, and half of a start is its 20 watch creations in a row. A p99 of 2 s needs a cheaper call.
+- A power cut, with the nodes serving after 1 to 2 s, had a p99 of 11.6 s and 5,214 calls that timed out, at `9a33ee2`.
+  The release had 50 s and 165,369.
+- A node that loses packets without a queue is not seen as slow, since the least of a few pings is quick.
+- `crowded` is near an edge. In the simulated fleet, half of it starves a blip on hosts that idle at 10 ms, and 40 ms
+  is quicker and passes at half and double. That has not been tried on real machines with today's signal.
+- No simulated scenario needs the line for instances that have begun, `longest_start` or `busy_hold`. The first keeps
+  a moved session's watches ahead of new clients in `TestFullLinkAdmitsInOrderAndLosesNothing`. The second frees places when the window
+  cannot grow. The third is the bound on events when only CPU is short.
+- That bound of 1 s applies to single keys with many watchers as well as to prefixes.
