@@ -108,6 +108,7 @@ impl Machine {
             checkpoint_work: dice.size(100_000..=4_000_000),
             log_bytes: dice.size(200..=50_000),
             reserve_bytes: 1000,
+            expiry_window: dice.size(2..=32) as usize,
             load_threads: 1,
             log: LogOptions {
                 segment_bytes: dice.size(4096..=65_536),
@@ -164,13 +165,13 @@ impl Machine {
     pub fn is_serving(&self) -> bool {
         self.process
             .as_ref()
-            .is_some_and(|process| process.core.status().serving)
+            .is_some_and(|process| process.driver.core.status().serving)
     }
 
     /// Whether it serves, may vote freely, and has its values and all the retained history through `revision`.
     pub fn is_whole_at(&self, revision: Revision) -> bool {
         self.process.as_ref().is_some_and(|process| {
-            let (status, history) = (process.core.status(), &process.store.history);
+            let (status, history) = (process.driver.core.status(), &process.store.history);
             status.serving
                 && !status.recovering
                 && history.head() >= revision
@@ -311,7 +312,7 @@ impl World {
                 "node: crashed while merging",
                 process.checkpointer.is_merging().into(),
             );
-            for (event, times) in process.core.events() {
+            for (event, times) in process.driver.core.events() {
                 self.coverage.add(&format!("consensus: {event:?}"), *times);
             }
         }

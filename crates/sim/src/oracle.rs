@@ -13,8 +13,6 @@ use tidewater_node::machine::{Recovery, Store};
 use tidewater_state::{Change, Op, Proposal, Record, State};
 use tidewater_wire::{ClusterId, KeyRange, LeaseId, LogIndex, NodeId, Revision, Term};
 
-use crate::clients::{SLACK, TTL};
-
 /// The most that a monotonic clock which jumps forward may take off a lease.
 const JUMP_ALLOWANCE: Duration = Duration::from_millis(200);
 
@@ -49,8 +47,8 @@ pub struct Oracle {
     refused: BTreeSet<Bytes>,
     seen: Revision,
     live: BTreeSet<LeaseId>,
-    /// Until when each lease has been promised, and when it expired.
-    promised: BTreeMap<LeaseId, Duration>,
+    /// Until when each lease has been promised, with when that was asked for, and when it expired.
+    promised: BTreeMap<LeaseId, (Duration, Duration)>,
     expired: BTreeMap<LeaseId, Duration>,
     clock_jumps: Vec<Duration>,
 }
@@ -283,24 +281,23 @@ impl Oracle {
         self.clock_jumps.push(now);
     }
 
-    pub fn note_promise(&mut self, lease: LeaseId, until: Duration) {
+    pub fn note_promise(&mut self, lease: LeaseId, sent: Duration, until: Duration) {
         let promised = self.promised.entry(lease).or_default();
-        *promised = until.max(*promised);
+        *promised = (until, sent).max(*promised);
         self.check_lease(lease);
     }
 
     fn check_lease(&self, lease: LeaseId) {
-        if let (Some(promised), Some(expired)) =
+        if let (Some(&(promised, sent)), Some(expired)) =
             (self.promised.get(&lease), self.expired.get(&lease))
         {
-            let sent = promised.saturating_sub(TTL + SLACK);
             let jumps = self
                 .clock_jumps
                 .iter()
                 .filter(|at| (sent..=*expired).contains(at))
                 .count();
             assert!(
-                *expired + JUMP_ALLOWANCE * jumps as u32 >= *promised,
+                *expired + JUMP_ALLOWANCE * jumps as u32 >= promised,
                 "P7: lease {lease} expired at {expired:?}, promised until {promised:?}"
             );
         }

@@ -125,7 +125,7 @@ impl World {
             self.machines[stream.machine]
                 .process
                 .as_ref()
-                .is_some_and(|process| process.core.origin() == stream.process)
+                .is_some_and(|process| process.driver.core.origin() == stream.process)
         };
         let stream = self.watchers[index].stream.take().filter(is_open);
         let Some(mut stream) = stream.or_else(|| self.open_stream(index, &mut out)) else {
@@ -181,7 +181,7 @@ impl World {
         process
             .hub
             .create(id, &WatchSpec::from(&request), oldest, out);
-        let process = process.core.origin();
+        let process = process.driver.core.origin();
         self.watchers[index].oldest = oldest;
         Some(Stream {
             machine,

@@ -7,8 +7,10 @@
 //!
 //! | Job | Does | Thread |
 //! |---|---|---|
+//! | [`Driver`] | polls the consensus core, and keeps the callers who wait for it | consensus |
 //! | [`stage`] | adds what consensus wants written to the log | log |
 //! | [`Applier`] | applies committed entries, and installs snapshots | apply |
+//! | [`Announcer`] | answers those callers, and paces a mass expiry | apply |
 //! | [`Trimmer`] | decides how much log to keep | consensus |
 //! | [`Checkpointer`] | writes checkpoints, merges runs, fetches snapshots, and scrubs | checkpoint |
 //! | [`Loader`] | loads values after a start, and repairs damaged ones | loader |
@@ -17,6 +19,7 @@
 //! | [`compaction_due`] | decides how much history to keep | chores |
 //! | [`Session`] | answers one peer's calls | one for each caller |
 
+mod announcer;
 mod apply;
 mod audit;
 mod backfill;
@@ -26,6 +29,7 @@ mod calls;
 mod checkpointer;
 mod compaction;
 mod description;
+mod driver;
 mod enrolment;
 mod holdings;
 mod identity;
@@ -37,13 +41,16 @@ mod mend;
 mod merger;
 mod planted;
 mod recovery;
+mod runway;
 mod salvage;
 mod scrub;
 mod shelf;
 mod stamp;
 mod store;
+mod waiters;
 mod writing;
 
+pub use announcer::{Announcer, Answers};
 pub use apply::{Applied, Applier, Outcome};
 pub use audit::Auditor;
 pub use backfill::Backfiller;
@@ -51,6 +58,7 @@ pub use calls::{Call, Peers, Request, Response, Session, describe};
 pub use checkpointer::{Checkpointer, Progress};
 pub use compaction::compaction_due;
 pub use description::{Description, Stage};
+pub use driver::{Board, Driver, Effect};
 pub use enrolment::{Enrolled, Enrolment, Heard, Step};
 pub use holdings::Holdings;
 pub(crate) use identity::FILE as IDENTITY_FILE;

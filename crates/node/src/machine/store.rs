@@ -81,6 +81,8 @@ pub struct Tuning {
     pub log_bytes: u64,
     /// With less free space than this, writes that add data are refused.
     pub reserve_bytes: u64,
+    /// Leases and keys whose end may be in the log at once. The default is about 35 ms of a quick core.
+    pub expiry_window: usize,
     pub load_threads: usize,
     pub log: LogOptions,
     pub history: HistoryOptions,
@@ -93,6 +95,7 @@ impl Default for Tuning {
             checkpoint_writes: None,
             log_bytes: 64 << 20,
             reserve_bytes: 32 << 20,
+            expiry_window: 32_768,
             load_threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(8)),
             log: LogOptions::default(),

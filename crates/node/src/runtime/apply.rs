@@ -5,14 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_consensus::{ApplyTime, Committed, Position, Role};
-use tidewater_wire::{LogIndex, Revision};
+use tidewater_consensus::{Committed, Position, Role};
+use tidewater_wire::Revision;
 use tokio::sync::oneshot;
 
-use super::{Input, Shared, runway::Runway, waiters::reply};
+use super::{Answer, Input, Shared, reply};
 use crate::{
-    Fatal,
-    machine::{Applier, Outcome},
+    Applied, Fatal,
+    machine::{Announcer, Answers, Applier},
 };
 
 const REPAIR_PAUSE: Duration = Duration::from_millis(20);
@@ -26,25 +26,11 @@ pub enum Job {
     Install(Position, oneshot::Sender<()>),
 }
 
-/// How far apply has come. The consensus thread reads it whenever it is awake anyway, which saves
-/// a wake-up in every round.
-#[derive(Default)]
-pub struct Progress {
-    pub applied: LogIndex,
-    pub needs_ticks: bool,
-    /// Consensus is holding something back until more is applied, and wants to be woken.
-    pub awaited: bool,
-    /// Since consensus last took it.
-    pub time: Option<ApplyTime>,
-}
-
 pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(), Fatal> {
-    let mut announcer = Announcer {
+    let mut publisher = Publisher {
         shared,
-        outcomes: Vec::new(),
+        announcer: Announcer::new(shared.store.clone(), shared.board.clone()),
         revisions: Default::default(),
-        time: ApplyTime::default(),
-        runway: Runway::default(),
     };
     for job in jobs {
         match job {
@@ -59,14 +45,11 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
                 let started = Instant::now();
                 let mut entries = entries.into_iter().peekable();
                 while let Some(entry) = entries.next() {
-                    let time = &mut announcer.time;
-                    time.advance += entry.advance;
-                    time.expiring += applier.apply(entry, &mut announcer.outcomes, cpu_time)?;
+                    publisher.announcer.apply(&applier, entry, cpu_time)?;
                     let now = Instant::now();
                     if now - announced > ANSWER_INTERVAL || entries.peek().is_none() {
                         let used_before = std::mem::replace(&mut used, cpu_time());
-                        time.busy = used - used_before;
-                        announcer.announce();
+                        publisher.publish(used - used_before);
                         announced = now;
                     }
                 }
@@ -77,7 +60,7 @@ pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(),
             }
             Job::Install(position, _done) => {
                 applier.install(position)?;
-                announcer.announce();
+                publisher.publish(Duration::ZERO);
                 shared.metrics.snapshots_installed.inc();
                 tracing::info!(index = %position.index, "installed a snapshot");
             }
@@ -95,44 +78,24 @@ fn cpu_time() -> Duration {
     used.try_into().expect("it is not negative")
 }
 
-struct Announcer<'a> {
+struct Publisher<'a> {
     shared: &'a Shared,
-    outcomes: Vec<Outcome>,
-    /// Of the keys and of the access rules, and whether those are in force, as last announced.
+    announcer: Announcer<Answer<Applied>, Answer<()>>,
+    /// Of the keys and of the access rules, and whether those are in force, as last published.
     revisions: (Revision, u64, bool),
-    /// Since the last announcement.
-    time: ApplyTime,
-    runway: Runway,
 }
 
-impl Announcer<'_> {
+impl Publisher<'_> {
     /// Tells everyone who waits for what has been applied, waking nobody under a lock.
-    fn announce(&mut self) {
+    fn publish(&mut self, busy: Duration) {
         let shared = self.shared;
-        let applied = shared.store.applied();
         let state = shared.store.state();
-        let (revisions, needs_ticks) = (
-            (
-                state.revision(),
-                state.auth().revision(),
-                state.auth().enabled(),
-            ),
-            state.needs_ticks(),
-        );
-        if shared.health.borrow().role == Role::Leader {
-            self.time.runway = self.runway.after(self.time.advance, &state);
-        }
-        let quota = shared.config.quota_with(state.key_count());
+        let (auth, quota) = (state.auth(), shared.config.quota_with(state.key_count()));
+        let revisions = (state.revision(), auth.revision(), auth.enabled());
         shared.quota_bytes.store(quota, Relaxed);
         drop(state);
 
-        let mut waiters = shared.waiters.lock();
-        let reads = waiters.set_applied(applied);
-        let outcomes = self.outcomes.drain(..);
-        let writes: Vec<_> = outcomes
-            .filter_map(|(seq, result)| Some((waiters.take_applied(seq)?, result)))
-            .collect();
-        drop(waiters);
+        let Answers { writes, reads } = self.announcer.take_answers();
         writes
             .into_iter()
             .for_each(|(answer, result)| reply(answer, result));
@@ -140,18 +103,8 @@ impl Announcer<'_> {
         if std::mem::replace(&mut self.revisions, revisions) != revisions {
             shared.revision.send_replace(revisions.0);
         }
-
-        let before = {
-            let (mut progress, time) = (shared.progress.lock(), std::mem::take(&mut self.time));
-            let after = Progress {
-                applied,
-                needs_ticks,
-                awaited: false,
-                time: Some(progress.time.unwrap_or_default().then(time)),
-            };
-            std::mem::replace(&mut *progress, after)
-        };
-        if before.awaited || before.needs_ticks != needs_ticks {
+        let leads = shared.health.borrow().role == Role::Leader;
+        if self.announcer.report(busy, leads) {
             shared.send(Input::Wake);
         }
     }

@@ -1,37 +1,30 @@
-//! The consensus thread: the core, the peer sockets, and nothing that can take long.
+//! The consensus thread: the [`Driver`], the peer sockets, and nothing that can take long.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed, mpsc::Sender},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
-use tidewater_consensus::{
-    self as consensus, Core, Fate, Membership, Message, Output, TransferError,
-};
-use tidewater_flow::sealing::Unsealed;
-use tidewater_wire::{LogIndex, NodeId, errors};
+use tidewater_consensus::{self as consensus, Core, Membership, Message, TransferError};
+use tidewater_wire::{NodeId, errors};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
-    Input, Shared, apply,
+    Answer, Input, Shared, apply,
     full_disks::{FullDisks, Notice},
-    log,
-    waiters::reply,
+    log, reply,
 };
 use crate::{
-    Fatal, Health, Role,
-    machine::Trimmer,
+    Applied, Fatal, Health,
+    machine::{self, Driver},
     peer::{Arrival, Lane, Mesh},
 };
 
 /// Inputs of each kind that one round takes, so that neither kind starves the other or the timers.
 const INPUTS_PER_ROUND: usize = 1024;
-const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// With this many entries unapplied, the core may be holding more back.
-const APPLY_BEHIND_ENTRIES: u64 = 8;
-/// Lets a removed node answer the call that removed it, and hand over if it led.
-const REMOVAL_GRACE: Duration = Duration::from_secs(1);
+
+type Effect = machine::Effect<Answer<Applied>, Answer<()>>;
 
 /// The other threads' queues.
 pub struct Queues {
@@ -40,37 +33,28 @@ pub struct Queues {
     pub apply: Sender<apply::Job>,
 }
 
-pub struct Driver {
+pub struct ConsensusThread {
     shared: Arc<Shared>,
-    core: Core,
+    driver: Driver<Answer<Applied>, Answer<()>>,
     mesh: Mesh,
     queues: Queues,
-    trimmer: Trimmer,
     voters: Vec<NodeId>,
     full_disks: FullDisks,
-    outputs: Vec<Output>,
+    effects: Vec<Effect>,
     status: consensus::Status,
-    /// As last reported to the core.
-    applied: Option<LogIndex>,
-    next_sweep: Duration,
-    removed_at: Option<Duration>,
 }
 
-impl Driver {
+impl ConsensusThread {
     pub fn new(shared: Arc<Shared>, core: Core, mesh: Mesh, queues: Queues) -> Self {
         Self {
+            driver: Driver::new(core, shared.store.clone(), shared.board.clone()),
             shared,
-            core,
             mesh,
             queues,
-            trimmer: Trimmer::default(),
             voters: Vec::new(),
             full_disks: FullDisks::default(),
-            outputs: Vec::new(),
+            effects: Vec::new(),
             status: consensus::Status::default(),
-            applied: None,
-            next_sweep: Duration::ZERO,
-            removed_at: None,
         }
     }
 
@@ -80,7 +64,7 @@ impl Driver {
         while !self.shared.is_stopping() {
             let now = self.shared.now();
             self.round(now)?;
-            let deadline = self.core.next_deadline().min(self.next_sweep);
+            let deadline = self.driver.next_deadline();
             let deadline = (self.shared.started + deadline).into();
             // Waking early does no harm, and most deadlines are put off before they come.
             if timer.is_elapsed() || deadline < timer.deadline() {
@@ -111,16 +95,16 @@ impl Driver {
             Arrival::Up(peer) => {
                 tracing::info!(%peer, "connected to a peer");
                 self.full_disks.linked.insert(peer);
-                self.core.set_sources(self.mesh.sources());
+                self.driver.core.set_sources(self.mesh.sources());
             }
             Arrival::Down(peer) => {
                 tracing::warn!(%peer, "lost the connection to a peer");
                 self.full_disks.linked.remove(&peer);
-                self.core.handle_unreachable(peer);
-                self.core.set_sources(self.mesh.sources());
+                self.driver.core.handle_unreachable(peer);
+                self.driver.core.set_sources(self.mesh.sources());
             }
-            Arrival::Occupied(peer, by) => self.core.handle_occupant(peer, by),
-            Arrival::Source => self.core.set_sources(self.mesh.sources()),
+            Arrival::Occupied(peer, by) => self.driver.core.handle_occupant(peer, by),
+            Arrival::Source => self.driver.core.set_sources(self.mesh.sources()),
         }
     }
 
@@ -130,7 +114,7 @@ impl Driver {
             return self.full_disks.handle_notice(now, peer, notice);
         }
         match Message::decode(bytes) {
-            Ok(message) => self.core.handle_message(peer, message, now),
+            Ok(message) => self.driver.core.handle_message(peer, message, now),
             Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
         }
     }
@@ -153,18 +137,14 @@ impl Driver {
     }
 
     fn handle_input(&mut self, input: Input) {
-        let (core, waiters) = (&mut self.core, &self.shared.waiters);
+        let (driver, shared) = (&mut self.driver, &self.shared);
+        let core = &mut driver.core;
         match input {
             Input::Write(write) => {
-                let seq = core.propose(write.payload).ok();
-                waiters.lock().track(seq, write.answer, write.late);
+                driver.write(write.payload, write.answer, write.late, shared.now())
             }
-            Input::Read(reads, answer) => waiters.lock().add_read(core.read_for(reads), answer),
-            Input::Change(change, answer) => {
-                waiters
-                    .lock()
-                    .track(core.propose_change(change).ok(), answer, None)
-            }
+            Input::Read(reads, answer) => driver.read(reads, answer, shared.now()),
+            Input::Change(change, answer) => driver.change_members(change, answer, shared.now()),
             Input::Transfer(to, answer) => {
                 let result = core.transfer_leadership(to).map_err(|error| match error {
                     TransferError::NotLeader => errors::NOT_LEADER,
@@ -175,8 +155,7 @@ impl Driver {
             Input::Synced(through) => core.handle_synced(through),
             Input::Fetched(from, entries) => core.handle_fetched(from, entries),
             Input::Snapshot(point, done) => {
-                let position = point.position;
-                if core.handle_snapshot(position, point.membership, point.reigns) {
+                if let Some(position) = driver.offer_snapshot(point) {
                     hand_over(&self.queues.apply, apply::Job::Install(position, done));
                 }
             }
@@ -185,66 +164,27 @@ impl Driver {
     }
 
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
-        let (applied, needs_ticks, time) = {
-            let mut progress = self.shared.progress.lock();
-            let behind = self.core.committed().0.saturating_sub(progress.applied.0);
-            progress.awaited = !self.status.serving || behind > APPLY_BEHIND_ENTRIES;
-            (progress.applied, progress.needs_ticks, progress.time.take())
-        };
-        if let Some(time) = time {
-            self.core.report_apply(time, now);
-        }
-        if self.applied.replace(applied) != Some(applied) {
-            self.core.handle_applied(applied, needs_ticks);
-        }
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
-            self.core.report_front_end(lag, has_clients);
+            self.driver.core.report_front_end(lag, has_clients);
         }
         self.share_room(now);
-        let history = &self.shared.store.history;
-        self.core.observe_sealing(|| {
-            let backlog = history.backlog();
-            Unsealed {
-                bytes: backlog.unsealed,
-                is_due: backlog.is_due(),
-                room: backlog.is_behind().then(|| backlog.room()),
-            }
-        });
+        let mut effects = std::mem::take(&mut self.effects);
+        let standing = self.driver.round(now, &mut effects);
+        effects.drain(..).for_each(|effect| self.act(effect));
+        self.effects = effects;
 
-        let mut outputs = std::mem::take(&mut self.outputs);
-        self.core.poll(now, &mut outputs);
-        for output in outputs.drain(..) {
-            self.act(output, now);
-        }
-        self.outputs = outputs;
-        self.shared
-            .committed
-            .store(self.core.committed().0, Relaxed);
-        *self.shared.grant.lock() = self.core.grant();
-        let apply_lag = self.core.apply_lag().as_micros() as u64;
-        self.shared.apply_lag_micros.store(apply_lag, Relaxed);
-
-        if now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_INTERVAL;
-            self.shared.waiters.lock().expire(Instant::now());
-            if let Some(through) = self.trimmer.step(&self.shared.store, &mut self.core, now) {
-                hand_over(&self.queues.log, log::Job::Trim(through));
-            }
-            if self.removed_at.is_some_and(|at| now - at > REMOVAL_GRACE) {
-                let member = self.shared.store.member;
-                return Err(match self.status.role {
-                    Role::Replaced => Fatal::Replaced(member),
-                    _ => Fatal::Removed(member),
-                });
-            }
-        }
-        Ok(())
+        let (core, shared) = (&self.driver.core, &self.shared);
+        shared.committed.store(core.committed().0, Relaxed);
+        *shared.grant.lock() = core.grant();
+        let apply_lag = core.apply_lag().as_micros() as u64;
+        shared.apply_lag_micros.store(apply_lag, Relaxed);
+        standing
     }
 
-    fn act(&mut self, output: Output, now: Duration) {
-        let (shared, queues) = (&self.shared, &self.queues);
-        match output {
-            Output::Send { to, message } => {
+    fn act(&mut self, effect: Effect) {
+        let queues = &self.queues;
+        match effect {
+            Effect::Send(to, message) => {
                 let lane = match message.lane() {
                     consensus::Lane::Control => Lane::Control,
                     consensus::Lane::Bulk => Lane::Bulk,
@@ -254,43 +194,24 @@ impl Driver {
                     message.encode(out);
                 });
             }
-            Output::Write(write) => hand_over(&queues.log, log::Job::Write(write)),
-            Output::Apply(entries) => hand_over(&queues.apply, apply::Job::Entries(entries)),
-            Output::ReadReady { through, index } => {
-                let ready = shared.waiters.lock().confirm(through, index);
-                ready.into_iter().for_each(|answer| reply(answer, Ok(())));
-            }
-            Output::Abandoned { seq, fate } => {
-                let error = match fate {
-                    Fate::NotApplied => errors::REFUSED,
-                    Fate::Unknown => errors::TIMED_OUT,
+            Effect::Write(write) => hand_over(&queues.log, log::Job::Write(write)),
+            Effect::Trim(through) => hand_over(&queues.log, log::Job::Trim(through)),
+            Effect::Apply(entries) => hand_over(&queues.apply, apply::Job::Entries(entries)),
+            Effect::AnswerRead(answer, result) => reply(answer, result),
+            Effect::FailWrite(answer, error) => reply(answer, Err(error)),
+            Effect::Fetch(from, through, max_bytes) => {
+                let fetch = log::Fetch {
+                    from,
+                    through,
+                    max_bytes,
                 };
-                if let Some(answer) = shared.waiters.lock().take(seq) {
-                    reply(answer, Err(error));
-                }
+                hand_over(&queues.fetch, fetch);
             }
-            Output::Fetch {
-                from,
-                through,
-                max_bytes,
-            } => {
-                hand_over(
-                    &queues.fetch,
-                    log::Fetch {
-                        from,
-                        through,
-                        max_bytes,
-                    },
-                );
+            Effect::FetchSnapshot(from, at_least) => {
+                *self.shared.wanted_snapshot.lock() = Some((from, at_least))
             }
-            Output::FetchSnapshot { from, at_least } => {
-                *shared.wanted_snapshot.lock() = Some((from, at_least))
-            }
-            Output::Peers(membership) => {
-                shared.store.learn(&membership);
-                self.dial(&membership);
-            }
-            Output::Status(status) => self.announce(status, now),
+            Effect::Peers(membership) => self.dial(&membership),
+            Effect::Status(status) => self.announce(status),
         }
     }
 
@@ -303,7 +224,7 @@ impl Driver {
         self.mesh.set_members(membership);
     }
 
-    fn announce(&mut self, status: consensus::Status, now: Duration) {
+    fn announce(&mut self, status: consensus::Status) {
         let before = std::mem::replace(&mut self.status, status);
         let consensus::Status {
             term,
@@ -320,13 +241,6 @@ impl Driver {
             (true, false) => tracing::warn!("cannot stay current: answering no clients"),
             _ => {}
         }
-        match status.role {
-            Role::Foreign => self.shared.fail(Fatal::Foreign),
-            Role::Diverged => self.shared.fail(self.shared.store.mark_diverged()),
-            Role::Removed | Role::Replaced => _ = self.removed_at.get_or_insert(now),
-            _ => {}
-        }
-        self.shared.store.note_status(status);
         self.shared.raise_term(term.0);
         self.shared.set_health(Health {
             leader,

@@ -29,9 +29,7 @@ mod fetching;
 mod full_disks;
 mod log;
 mod mend;
-mod runway;
 mod start;
-mod waiters;
 
 use std::{
     sync::{
@@ -41,6 +39,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, WriteId};
@@ -49,10 +48,28 @@ use tidewater_state::{Proposal, may_grow};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{mpsc, oneshot, watch};
-pub use waiters::Answer;
-use waiters::{Waiters, Write, reply};
 
-use crate::{Applied, Fatal, Health, NodeConfig, machine::Store, metrics::Metrics, peer::Caller};
+use crate::{
+    Applied, Fatal, Health, NodeConfig,
+    machine::{Board, Store},
+    metrics::Metrics,
+    peer::Caller,
+};
+
+pub type Answer<T> = oneshot::Sender<Result<T, Status>>;
+
+/// Answers a caller, who is free to have stopped listening.
+fn reply<T>(answer: Answer<T>, result: Result<T, Status>) {
+    let _ = answer.send(result);
+}
+
+/// A write on its way to the log.
+pub struct Write {
+    payload: Bytes,
+    answer: Answer<Applied>,
+    /// Gets the outcome instead, if the write is applied after `answer` has timed out.
+    late: Option<Answer<Applied>>,
+}
 
 /// What the consensus thread is told.
 pub enum Input {
@@ -88,8 +105,7 @@ pub struct Shared {
     peers: Caller,
     room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,
-    waiters: Mutex<Waiters>,
-    progress: Mutex<apply::Progress>,
+    board: Arc<Board<Answer<Applied>, Answer<()>>>,
     /// The snapshot that consensus last asked for.
     wanted_snapshot: Mutex<Option<(NodeId, LogIndex)>>,
     started: Instant,
@@ -176,7 +192,7 @@ impl Shared {
     }
 
     pub fn pending_writes(&self) -> usize {
-        self.waiters.lock().pending_writes()
+        self.board.pending_writes()
     }
 
     fn now(&self) -> Duration {

@@ -14,14 +14,15 @@ use tokio::sync::{Semaphore, watch};
 
 use super::{
     Shared, apply, background,
-    consensus::{Driver, Queues},
+    consensus::{ConsensusThread, Queues},
     discovery::{discover, listen, parse_urls},
     fetching, log, mend,
-    waiters::Waiters,
 };
 use crate::{
     Fatal, NodeConfig, Priority, StartError,
-    machine::{Applier, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning, Unloaded},
+    machine::{
+        Applier, Board, Checkpointer, Disks, Enrolment, Recovery, Session, Tuning, Unloaded,
+    },
     peer::{self, Caller, Connection, Credentials, Mesh, new_runtime},
 };
 
@@ -140,8 +141,6 @@ fn start_once(
         limits: Limits::default(),
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
-    let mut waiters = Waiters::default();
-    waiters.set_applied(store.applied());
     let shared = Arc::new(Shared {
         quota_bytes: 0.into(),
         config,
@@ -157,13 +156,7 @@ fn start_once(
         peers: caller.clone(),
         room: Default::default(),
         inputs,
-        waiters: Mutex::new(waiters),
-        progress: Mutex::new(apply::Progress {
-            applied: store.applied(),
-            needs_ticks: true,
-            awaited: false,
-            time: None,
-        }),
+        board: Arc::new(Board::new(store.applied())),
         fetches: Default::default(),
         wanted_snapshot: Mutex::default(),
         started: Instant::now(),
@@ -198,8 +191,8 @@ fn start_once(
             call_answerer(&shared, call_slots.clone()),
         )?
     };
-    let driving =
-        runtime.spawn(Driver::new(shared.clone(), core, mesh, queues).run(received_inputs));
+    let driving = runtime
+        .spawn(ConsensusThread::new(shared.clone(), core, mesh, queues).run(received_inputs));
     let prompt = vec![
         spawn(&shared, "log", Priority::Commit, |shared| {
             log::write(shared, log, to_log)
@@ -213,7 +206,7 @@ fn start_once(
                 .block_on(driving)
                 .expect("the driver does not panic");
             runtime.shutdown_background();
-            *shared.waiters.lock() = Waiters::default();
+            shared.board.drop_callers();
             result
         })?,
     ];
@@ -229,7 +222,7 @@ fn start_once(
     let quota = shared.config.quota_with(state.key_count());
     shared.quota_bytes.store(quota, Relaxed);
     shared.revision.send_replace(state.revision());
-    shared.progress.lock().needs_ticks = state.needs_ticks();
+    shared.board.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");
     drop(state);
     spawn_background(&shared, keeper, &caller)?;

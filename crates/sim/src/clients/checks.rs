@@ -6,11 +6,12 @@
 
 use bytes::Bytes;
 use prost::Message;
+use tidewater_flow::freshness::AckDeadline;
 use tidewater_node::Applied;
 use tidewater_state::{Caller, Record};
-use tidewater_wire::{KeyRange, Revision, errors, pb};
+use tidewater_wire::{KeyRange, LeaseId, Revision, errors, pb};
 
-use super::{DATA, Intent, LOCK, Read, ReadKind, Request, SLACK, Session, TTL};
+use super::{DATA, Intent, LOCK, Read, ReadKind, Request, Session, TTL};
 use crate::dice::SECOND;
 use crate::world::World;
 
@@ -23,11 +24,12 @@ impl World {
     pub fn answer_write(&mut self, machine: usize, request: Request, applied: Applied) {
         let Request {
             intent,
-            sent_at,
+            round,
             seen,
             ..
         } = request;
-        let at = applied.revision;
+        let (at, sent_at, now) = (applied.revision, round.proposed, self.now);
+        self.process(machine).slack.end_round(round, now);
         tracing::debug!(%at, ?sent_at, "answered a write");
         self.count("client: write answered");
         self.machines[machine].wrote_at = sent_at.max(self.machines[machine].wrote_at);
@@ -35,8 +37,6 @@ impl World {
             .replies
             .iter()
             .all(|reply| reply.as_ref().is_ok_and(|reply| reply.succeeded()));
-        // The TTL counts from the reply, unless that was held up for longer than the slack.
-        let promise = self.now.min(sent_at + SLACK) + TTL;
         if !matches!(intent, Intent::Renew(..)) {
             assert!(
                 at >= seen,
@@ -64,14 +64,14 @@ impl World {
                 );
             }
             Intent::Grant(session, lease) => {
-                self.oracle.note_promise(lease, promise);
+                self.acknowledge(machine, session, lease, round);
                 self.clients.sessions[session] = Session {
                     lease: Some(lease),
                     ..Session::default()
                 };
             }
             Intent::Renew(session, lease) if applied.ttls[0] > 0 => {
-                self.oracle.note_promise(lease, promise);
+                self.acknowledge(machine, session, lease, round);
                 self.clients.sessions[session].renewing = false;
             }
             Intent::Renew(session, lease)
@@ -98,6 +98,17 @@ impl World {
             }
             Intent::Fenced(_) => self.count("client: fenced write turned away"),
             Intent::Renew(..) | Intent::Other => {}
+        }
+    }
+
+    /// The client counts the TTL from now, so an answer that is no longer fresh is not given.
+    fn acknowledge(&mut self, machine: usize, session: usize, lease: LeaseId, round: AckDeadline) {
+        if round.is_fresh(self.now) {
+            self.oracle
+                .note_promise(lease, round.proposed, self.now + TTL);
+        } else if !self.clients.stopped {
+            self.count("client: a stale renewal was made again");
+            self.renew(machine, session, lease);
         }
     }
 

@@ -5,6 +5,7 @@ mod checks;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_flow::freshness::AckDeadline;
 use tidewater_state::{Caller, Op, Proposal};
 use tidewater_wire::pb::compare::{CompareTarget, TargetUnion};
 use tidewater_wire::{LeaseId, Revision, pb};
@@ -18,7 +19,6 @@ const LOCK: &str = "/lock/";
 const KEYS: usize = 8;
 const SESSIONS: usize = 3;
 pub const TTL: Duration = Duration::from_secs(2);
-pub const SLACK: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Clients {
@@ -45,7 +45,7 @@ struct Session {
 pub struct Request {
     pub proposal: Proposal,
     intent: Intent,
-    sent_at: Duration,
+    round: AckDeadline,
     seen: Revision,
 }
 
@@ -207,14 +207,29 @@ impl World {
         self.clients.requests += 1;
         // A quota that is never reached, and makes every payload unique.
         proposal.quota_bytes = (1 << 40) + self.clients.requests;
-        proposal.slack = SLACK;
+        let round = self.begin_round(machine);
+        proposal.slack = round.slack;
         let request = Request {
             proposal,
             intent,
-            sent_at: self.now,
+            round,
             seen: self.oracle.seen(),
         };
         self.give(machine, Input::Write(request));
+    }
+
+    /// The front end times its rounds by a clock that goes on while the machine stands still.
+    fn begin_round(&mut self, machine: usize) -> AckDeadline {
+        let now = self.now;
+        self.process(machine).slack.begin_round(now)
+    }
+
+    fn renew(&mut self, machine: usize, session: usize, lease: LeaseId) {
+        let proposal = Proposal {
+            renewals: vec![lease],
+            ..Proposal::default()
+        };
+        self.write(machine, proposal, Intent::Renew(session, lease));
     }
 
     fn put(&mut self, machine: usize) {
@@ -251,10 +266,11 @@ impl World {
         self.write(machine, proposal([compact]), Intent::Other);
     }
 
-    /// Asks for a lease that nobody will renew.
-    pub fn abandon_a_lease(&mut self, machine: usize) {
+    /// Asks for a lease that nobody will renew, and returns its slack.
+    pub fn abandon_a_lease(&mut self, machine: usize) -> Duration {
         let grant = Op::LeaseGrant(self.next_grant());
         self.write(machine, proposal([grant]), Intent::Other);
+        self.begin_round(machine).slack
     }
 
     fn next_grant(&self) -> pb::LeaseGrantRequest {
@@ -295,14 +311,7 @@ impl World {
             );
         };
         self.give(machine, Input::Lag(Duration::ZERO));
-        self.write(
-            machine,
-            Proposal {
-                renewals: vec![lease],
-                ..Proposal::default()
-            },
-            Intent::Renew(index, lease),
-        );
+        self.renew(machine, index, lease);
         // It does nothing else until its renewals are answered again.
         if std::mem::replace(&mut self.clients.sessions[index].renewing, true) {
             return;

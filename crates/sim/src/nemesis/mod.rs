@@ -250,9 +250,9 @@ impl World {
     }
 
     fn leader(&self) -> Option<usize> {
-        let statuses = self
-            .members()
-            .filter_map(|(index, machine)| Some((machine.process.as_ref()?.core.status(), index)));
+        let statuses = self.members().filter_map(|(index, machine)| {
+            Some((machine.process.as_ref()?.driver.core.status(), index))
+        });
         let leaders = statuses.filter(|(status, _)| status.role == Role::Leader);
         leaders
             .max_by_key(|(status, _)| status.term)

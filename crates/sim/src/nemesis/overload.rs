@@ -2,33 +2,34 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::ApplyTime;
-
-use crate::clients::{SLACK, TTL};
+use crate::clients::TTL;
 use crate::dice::{MS, SECOND};
 use crate::process::Input;
 use crate::world::World;
 
-/// As `docs/guarantees.md` states it, for one leader: the slack, a tick, the budget and its refill.
-const LATEST_EXPIRY: Duration = TTL
-    .saturating_add(SLACK)
-    .saturating_add(Duration::from_millis(
-        50 + 3000 + TTL.as_millis() as u64 / 4,
-    ));
+/// As `docs/guarantees.md` states it, for one leader, beyond the slack: a tick, the budget and its refill.
+const LATEST_EXPIRY: Duration = TTL.saturating_add(Duration::from_millis(
+    50 + 3000 + TTL.as_millis() as u64 / 4,
+));
 
 impl World {
-    /// Simulated apply takes no time, so the figures are made up.
+    fn is_overloaded(&self, machine: usize) -> bool {
+        self.now < self.machines[machine].ailments.overloaded_until
+    }
+
+    /// What the apply thread's CPU clock shows for one entry's expiry. The step takes no longer for it.
+    pub fn cost_of_applying(&mut self, machine: usize) -> Duration {
+        match self.is_overloaded(machine) {
+            true => self.dice.time(MS..=SECOND),
+            false => MS / 100,
+        }
+    }
+
     pub fn report_overload(&mut self, machine: usize) {
-        let expiring = self.dice.time(MS..=SECOND);
-        let time = ApplyTime {
-            advance: self.dice.time(MS..=50 * MS),
-            busy: expiring,
-            expiring,
-            runway: None,
-        };
-        self.give(machine, Input::Expired(time));
-        let lag = self.dice.time(MS..=4 * SECOND);
-        self.give(machine, Input::Lag(lag));
+        if self.is_overloaded(machine) {
+            let lag = self.dice.time(MS..=4 * SECOND);
+            self.give(machine, Input::Lag(lag));
+        }
     }
 
     /// Every machine must be healed and serving, and no lease alive.
@@ -47,12 +48,12 @@ impl World {
             (world.oracle.elections(), stops)
         };
         let (before, expiries) = (upsets(self), self.oracle.expiries());
-        self.abandon_a_lease(healthy[0]);
+        let slack = self.abandon_a_lease(healthy[0]);
         self.demand("P8: a lease was not granted", |world| {
             world.oracle.leases() > 0 || upsets(world) != before
         });
         // A clock may be a tenth slow.
-        self.run_until(self.now + LATEST_EXPIRY * 10 / 9);
+        self.run_until(self.now + (LATEST_EXPIRY + slack) * 10 / 9);
         if upsets(self) == before {
             self.count("run: the bound on late expiry was checked");
             assert!(

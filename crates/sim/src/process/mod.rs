@@ -2,19 +2,20 @@
 
 mod consensus;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{
-    ApplyTime, Committed, Config, Core, Entry, MemberChange, Occupant, Position, Role, Seed, Seq,
-    Ticket, Write, WriteId,
+    Committed, Config, Core, Entry, MemberChange, Occupant, Position, Role, Seed, Write, WriteId,
 };
+use tidewater_flow::freshness::Slack;
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
-    Applier, Auditor, Backfiller, Checkpointer, Loader, Point, Progress, Recovery, Store, Trimmer,
-    compaction_due, stage,
+    Announcer, Answers, Applier, Auditor, Backfiller, Board, Checkpointer, Driver, Loader, Point,
+    Progress, Recovery, Store, compaction_due, stage,
 };
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
@@ -34,7 +35,7 @@ pub enum Input {
     Unreachable(NodeId),
     Synced(WriteId),
     Fetched(LogIndex, Vec<Entry>),
-    Applied(LogIndex, bool),
+    Wake,
     Snapshot(Point),
     Occupied(NodeId, Occupant),
     Write(Request),
@@ -42,7 +43,6 @@ pub enum Input {
     Change(MemberChange),
     Transfer(Option<NodeId>),
     Lag(Duration),
-    Expired(ApplyTime),
 }
 
 enum LogJob {
@@ -56,13 +56,14 @@ enum ApplyJob {
 }
 
 pub struct Process {
-    pub core: Core,
+    /// A write has no request if nobody waits for its answer.
+    pub driver: Driver<Option<Request>, Read>,
+    pub slack: Slack,
     pub store: Arc<Store>,
     pub hub: Hub<()>,
     /// The highest revision that any client had seen when the process started.
     pub seen_at_start: Revision,
     voted_in: Term,
-    removed_at: Option<Duration>,
     inputs: VecDeque<Input>,
     log: Log,
     log_jobs: Vec<LogJob>,
@@ -70,17 +71,14 @@ pub struct Process {
     staged: Option<(Option<WriteId>, Vec<Position>)>,
     fetches: VecDeque<(LogIndex, LogIndex, usize)>,
     applier: Applier,
+    announcer: Announcer<Option<Request>, Read>,
     apply_jobs: VecDeque<ApplyJob>,
     pub checkpointer: Checkpointer,
     /// A fetched snapshot is neither installed nor declined yet.
     offering: bool,
     loader: Loader,
-    trimmer: Trimmer,
     backfiller: Backfiller,
     auditor: Auditor,
-    writes: BTreeMap<Seq, Request>,
-    unconfirmed: VecDeque<(Ticket, Read)>,
-    confirmed: VecDeque<(LogIndex, Read)>,
 }
 
 impl Process {
@@ -107,11 +105,12 @@ impl Process {
             limits: settings.limits,
         };
         let core = Core::new(config, recovered, now);
+        let board = Arc::new(Board::new(store.applied()));
+        board.note_loaded(store.state().needs_ticks());
         Self {
             hub: Hub::new(store.history.head()),
             seen_at_start: seen,
             voted_in: Term(0),
-            removed_at: None,
             inputs: VecDeque::new(),
             log,
             log_jobs: Vec::new(),
@@ -122,13 +121,11 @@ impl Process {
             checkpointer: Checkpointer::new(store.clone()),
             offering: false,
             loader: Loader::default(),
-            trimmer: Trimmer::default(),
             backfiller: Backfiller::default(),
             auditor: Auditor::default(),
-            writes: BTreeMap::new(),
-            unconfirmed: VecDeque::new(),
-            confirmed: VecDeque::new(),
-            core,
+            announcer: Announcer::new(store.clone(), board.clone()),
+            driver: Driver::new(core, store.clone(), board),
+            slack: Slack::default(),
             store,
         }
     }
@@ -230,7 +227,9 @@ impl World {
 
     fn step_apply(&mut self, machine: usize) -> Result<(), Fatal> {
         let store = self.process(machine).store.clone();
-        let mut outcomes = Vec::new();
+        // The thread's CPU clock, which moves on each time it is read.
+        let (used, cost) = (Cell::new(Duration::ZERO), self.cost_of_applying(machine));
+        let clock = || used.replace(used.get() + cost);
         for _ in 0..self.dice.size(2..=64) {
             let process = self.process(machine);
             if let Some(ApplyJob::Entry(entry)) = process.apply_jobs.front()
@@ -244,9 +243,7 @@ impl World {
                 .pop_front_if(|_| !store.history.is_backlogged())
             {
                 Some(ApplyJob::Entry(entry)) => {
-                    _ = process
-                        .applier
-                        .apply(entry, &mut outcomes, Duration::default)?
+                    process.announcer.apply(&process.applier, entry, clock)?
                 }
                 Some(ApplyJob::Install(position)) => {
                     process.applier.install(position)?;
@@ -258,23 +255,22 @@ impl World {
                 self.oracle.check_state(&store);
             }
         }
-        for (seq, result) in outcomes {
-            if let Some(request) = self.process(machine).writes.remove(&seq) {
-                self.answer_write(
-                    machine,
-                    request,
-                    result.expect("only changes of membership are refused"),
-                );
+        let Answers { writes, reads } = self.process(machine).announcer.take_answers();
+        for (request, result) in writes {
+            if let Some(request) = request {
+                let applied = result.expect("only changes of membership are refused");
+                self.answer_write(machine, request, applied);
             }
         }
-        self.answer_confirmed_reads(machine);
-        if self.now < self.machines[machine].ailments.overloaded_until {
-            self.report_overload(machine);
+        for read in reads {
+            self.answer_read(machine, read);
         }
-        self.give(
-            machine,
-            Input::Applied(store.applied(), store.state().needs_ticks()),
-        );
+        self.report_overload(machine);
+        let process = self.process(machine);
+        let leads = process.driver.core.status().role == Role::Leader;
+        if process.announcer.report(used.get(), leads) {
+            self.give(machine, Input::Wake);
+        }
         // The real thread looks this often all the time, which would only slow the simulator.
         if store.history.is_backlogged() {
             self.wake_within(machine, Task::History, 20 * MS);
@@ -291,17 +287,6 @@ impl World {
             );
         }
         Ok(())
-    }
-
-    fn answer_confirmed_reads(&mut self, machine: usize) {
-        let applied = self.process(machine).store.applied();
-        while let Some((_, read)) = self
-            .process(machine)
-            .confirmed
-            .pop_front_if(|(index, _)| *index <= applied)
-        {
-            self.answer_read(machine, read);
-        }
     }
 
     fn step_checkpoint(&mut self, machine: usize) -> Result<(), Fatal> {
@@ -356,7 +341,7 @@ impl World {
         );
         let process = self.process(machine);
         process.store.history.maintain(now)?;
-        let fetched = process.core.status().serving
+        let fetched = process.driver.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;
         self.coverage
             .add("node: history fetched from a peer", fetched.into());
@@ -377,13 +362,8 @@ impl World {
         );
         let process = self.process(machine);
         let store = process.store.clone();
-        process.core.set_sources(sources);
-        let status = process.core.status();
-        if let Some(through) = process.trimmer.step(&store, &mut process.core, now) {
-            self.count("node: log trimmed");
-            self.queue_for_log(machine, LogJob::Trim(through));
-        }
-        let process = self.process(machine);
+        process.driver.core.set_sources(sources);
+        let status = process.driver.core.status();
         process.log.keeper().maintain()?;
         process.auditor.step(&store, &peers, now)?;
         if status.serving

@@ -4,27 +4,33 @@ use std::time::Duration;
 
 use tidewater_state::State;
 
-/// Leases and keys whose end may be in the log at once: about 35 ms of a quick core.
-const WINDOW: usize = 32_768;
 /// A node that is further behind than this holds the clock anyway.
 const LOOK_AHEAD: Duration = Duration::from_millis(500);
 /// A look can take a millisecond, so it lasts for up to this much of the clock.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
 pub struct Runway {
+    window: usize,
     left: Option<Duration>,
     next_look_in: Duration,
 }
 
 impl Runway {
+    pub fn new(window: usize) -> Self {
+        Self {
+            window,
+            left: None,
+            next_look_in: Duration::ZERO,
+        }
+    }
+
     /// What is left now that `advance` more of the clock is in `state`.
     pub fn after(&mut self, advance: Duration, state: &State) -> Option<Duration> {
         if advance < self.next_look_in {
             self.next_look_in -= advance;
             self.left = self.left.map(|left| left - advance);
         } else {
-            self.left = state.time_until_ended(WINDOW, LOOK_AHEAD);
+            self.left = state.time_until_ended(self.window, LOOK_AHEAD);
             self.next_look_in = LOOK_INTERVAL.min(self.left.unwrap_or(LOOK_AHEAD) / 2);
         }
         self.left
