@@ -1,0 +1,263 @@
+//! A node's front end: it drives each shard's shipping [`Scheduler`], as the server does.
+
+mod calls;
+mod events;
+
+use std::time::{Duration, Instant};
+
+pub use calls::{Call, Kind, Stage};
+use rand::RngExt;
+use tidewater_flow::{Scheduler, Ticket, Tuning, Turn, freshness::Slack, starts::Waiting};
+
+use crate::{
+    client::Act,
+    entrance::Entrance,
+    node::Queue,
+    setting::{NODES, SECOND, US},
+    world::{BEAT, Event, World},
+};
+
+const ACCEPT: Duration = Duration::from_micros(40);
+const HANDSHAKE: Duration = Duration::from_micros(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const TEARDOWN: Duration = Duration::from_micros(100);
+/// A socket write, with the task that makes it.
+const WRITE: Duration = Duration::from_micros(27);
+
+pub struct Shard {
+    pub node: usize,
+    pub cpu: Queue,
+    pub entrance: Entrance,
+    pub last_renewal: Duration,
+    /// `None` stands for a stranger.
+    scheduler: Scheduler<Option<usize>, usize>,
+    slack: Slack,
+    ticked: Duration,
+    /// `None` while a pass is in the queue.
+    rests_until: Option<Duration>,
+}
+
+impl Shard {
+    pub fn new(node: usize, tuning: Tuning, now: Instant) -> Self {
+        Self {
+            node,
+            cpu: Queue::default(),
+            entrance: Entrance::default(),
+            last_renewal: Duration::ZERO,
+            scheduler: Scheduler::new(tuning, now),
+            slack: Slack::default(),
+            ticked: Duration::ZERO,
+            rests_until: Some(Duration::ZERO),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Connection {
+    instance: usize,
+    shard: usize,
+    pub is_closed: bool,
+    handshake: Option<Ticket>,
+    place: Option<Ticket>,
+    /// Unless its client called first.
+    greeted: Option<Duration>,
+    is_greeted: bool,
+    is_admitted: bool,
+    has_begun: bool,
+    has_called: bool,
+    heard: Duration,
+    unanswered: u32,
+    held: Vec<Call>,
+    watches: usize,
+    awaits_event: bool,
+    /// Its place among the deliveries, and since when it has been owed an event.
+    owed: Option<(Ticket, Duration)>,
+}
+
+impl World {
+    pub fn node_of(&self, connection: usize) -> usize {
+        self.shards[self.connections[connection].shard].node
+    }
+
+    pub fn start_shard(&mut self, shard: usize) {
+        self.wake(shard);
+        if self.policy.entrance {
+            self.at(Duration::ZERO, Event::Enter(shard));
+        }
+        let each = self.setting.instances * self.setting.client.endpoints() / NODES;
+        for _ in 0..each / self.setting.shards * usize::from(self.setting.after_blip) {
+            let wait = self.shards[shard].scheduler.teardown.book(self.epoch);
+            self.at(wait, Event::Teardown(shard));
+        }
+    }
+
+    pub fn tear_down(&mut self, shard: usize) {
+        self.compute(shard, TEARDOWN);
+    }
+
+    pub fn let_strangers_dial(&mut self, shard: usize) {
+        let now = self.instant();
+        for _ in 0..(self.setting.handshake_flood * BEAT).div_duration_f64(SECOND) as u32 {
+            self.compute(shard, ACCEPT);
+            let ticket = self.shards[shard].scheduler.handshakes.join(None, now);
+            self.at(
+                self.now + HANDSHAKE_TIMEOUT,
+                Event::StrangerTimeout(shard, ticket),
+            );
+            self.wake(shard);
+        }
+    }
+
+    pub fn connect(&mut self, instance: usize, node: usize) -> usize {
+        let shard = node * self.setting.shards + self.random.random_range(0..self.setting.shards);
+        let connection = self.connections.len();
+        self.connections.push(Connection {
+            instance,
+            shard,
+            ..Connection::default()
+        });
+        if self.nodes[node].is_dead || self.now < self.setting.store_starts {
+            self.close(connection, self.setting.round_trip, None);
+        } else {
+            let trips = self.receive(node) + self.transmit(node, 1.0, true) + self.receive(node);
+            self.at(self.now + trips, Event::Accept(connection));
+        }
+        connection
+    }
+
+    pub fn accept(&mut self, id: usize) {
+        let (now, shard) = (self.instant(), self.connections[id].shard);
+        self.compute(shard, ACCEPT);
+        let ticket = self.shards[shard].scheduler.handshakes.join(Some(id), now);
+        self.connections[id].handshake = Some(ticket);
+        self.at(self.now + HANDSHAKE_TIMEOUT, Event::HandshakeTimeout(id));
+        self.wake(shard);
+    }
+
+    pub fn drop_stranger(&mut self, shard: usize, ticket: Ticket) {
+        self.shards[shard].scheduler.handshakes.leave(ticket);
+    }
+
+    pub fn end_handshake(&mut self, id: usize) {
+        if self.connections[id].place.is_none() {
+            self.close(id, self.setting.round_trip, None);
+        }
+    }
+
+    pub fn handshaken(&mut self, id: usize) {
+        let now = self.instant();
+        let connection = &mut self.connections[id];
+        if connection.is_closed {
+            return;
+        }
+        let (shard, instance) = (connection.shard, connection.instance);
+        let starts = &mut self.shards[shard].scheduler.starts;
+        let place = *connection.place.insert(starts.ticket(now));
+        if self.policy.entrance {
+            self.greet(id);
+        } else {
+            starts.join(place, Waiting::ForGreeting, Some(id));
+            self.wake(shard);
+        }
+        if self.setting.client.calls_at_once() {
+            self.act(instance, Act::Usable(id));
+        }
+    }
+
+    /// The client learns of it after `delay`, and perhaps when to come back.
+    pub fn close(&mut self, id: usize, delay: Duration, hint: Option<Duration>) {
+        let connection = &mut self.connections[id];
+        if std::mem::replace(&mut connection.is_closed, true) {
+            return;
+        }
+        let scheduler = &mut self.shards[connection.shard].scheduler;
+        (connection.handshake).inspect(|&ticket| scheduler.handshakes.leave(ticket));
+        (connection.place).inspect(|&ticket| scheduler.starts.leave(ticket));
+        if let Some((ticket, _)) = connection.owed.take() {
+            scheduler.deliveries.leave(ticket);
+        }
+        let closed = Event::Client(connection.instance, Act::Closed(id, hint));
+        self.at(self.now + delay, closed);
+    }
+
+    fn wake(&mut self, shard: usize) {
+        if self.shards[shard].rests_until.take().is_some() {
+            let turn = self.compute(shard, US);
+            self.at(turn, Event::Pass(shard));
+        }
+    }
+
+    pub fn timer_fired(&mut self, shard: usize) {
+        if self.shards[shard].rests_until == Some(self.now) {
+            self.wake(shard);
+        }
+    }
+
+    pub fn pass(&mut self, index: usize) {
+        let (now, mut turns) = (self.instant(), Vec::new());
+        let apply_lag = self.apply_lag(self.shards[index].node);
+        let shard = &mut self.shards[index];
+        if now >= shard.scheduler.tick_due() {
+            let (node, ticked) = (&self.nodes[shard.node], shard.ticked);
+            let is_busy = |client: &Option<usize>| {
+                let connection = client.map(|id| &self.connections[id]);
+                connection.is_some_and(|it| {
+                    it.has_called && !it.is_closed && (it.heard >= ticked || it.unanswered > 0)
+                })
+            };
+            let link = node.link_delay.get(now);
+            (shard.scheduler).tick(now, link, apply_lag, is_busy);
+            shard.entrance.observe(link);
+            shard.ticked = self.now;
+        }
+        let rest_until = shard.scheduler.pass(now, &mut turns);
+        for turn in turns {
+            match turn {
+                Turn::Deliver(id) => self.deliver(id),
+                Turn::Admit(id) => id.into_iter().for_each(|id| self.admit(id)),
+                Turn::Greet(id) => id.into_iter().for_each(|id| self.greet(id)),
+                Turn::Handshake(id) => self.shake_hands(index, id),
+            }
+        }
+        // Timers count whole milliseconds.
+        let rest_until = rest_until.map(|until| {
+            let millis = (until - self.epoch).as_nanos().div_ceil(1_000_000);
+            Duration::from_millis(millis as u64).max(self.now)
+        });
+        self.shards[index].rests_until = Some(rest_until.unwrap_or(self.now));
+        match rest_until {
+            Some(until) => self.at(until, Event::Wake(index)),
+            None => self.wake(index),
+        }
+    }
+
+    fn shake_hands(&mut self, shard: usize, client: Option<usize>) {
+        let (done, node) = (self.compute(shard, HANDSHAKE), self.shards[shard].node);
+        let trip = self.transmit(node, 2000.0, true) + self.receive(node);
+        if let Some(id) = client {
+            self.at(done + trip, Event::Handshaken(id));
+        }
+    }
+
+    /// It is not admitted, or is so no more.
+    fn greet(&mut self, id: usize) {
+        let connection = &mut self.connections[id];
+        connection.is_admitted = false;
+        if std::mem::replace(&mut connection.is_greeted, true) {
+            return;
+        }
+        connection.greeted = Some(self.now);
+        let (shard, instance) = (connection.shard, connection.instance);
+        let sent = self.compute(shard, WRITE);
+        let arrives = sent + self.transmit(self.node_of(id), 100.0, true);
+        self.at(arrives, Event::Client(instance, Act::Usable(id)));
+    }
+
+    pub fn admit(&mut self, id: usize) {
+        self.greet(id);
+        self.connections[id].is_admitted = true;
+        for call in std::mem::take(&mut self.connections[id].held) {
+            self.execute(call);
+        }
+    }
+}

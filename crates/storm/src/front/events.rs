@@ -1,0 +1,109 @@
+//! The events that watchers are owed. They come at random, and faster while instances register.
+
+use std::time::Duration;
+
+use super::WRITE;
+use crate::{
+    setting::SECOND,
+    world::{Event, World},
+};
+
+/// For a connection with 20 watches: from configuration, and for each start that a shard's share
+/// of the fleet makes in a second. A blip then gives it 22 a second.
+const BACKGROUND_RATE: f64 = 4.0;
+const RATE_PER_START: f64 = 0.054;
+const GLOBAL_KEY_INTERVAL: Duration = Duration::from_secs(5);
+const EVENT: Duration = Duration::from_micros(2);
+const EVENT_BYTES: f64 = 240.0;
+
+impl World {
+    pub fn watch(&mut self, id: usize, watches: usize) {
+        if std::mem::replace(&mut self.connections[id].watches, watches) == 0 {
+            self.await_event(id);
+        }
+    }
+
+    fn event_rate(&self) -> f64 {
+        BACKGROUND_RATE + RATE_PER_START * self.recent_starts / self.setting.shards as f64
+    }
+
+    fn await_event(&mut self, id: usize) {
+        if std::mem::replace(&mut self.connections[id].awaits_event, true) {
+            return;
+        }
+        let wait = self.between(0.0, 2.0) / self.event_rate();
+        self.at(self.now + SECOND.mul_f64(wait), Event::Owed(id));
+    }
+
+    pub fn event_came(&mut self, id: usize) {
+        self.connections[id].awaits_event = false;
+        self.owe_event(id);
+    }
+
+    /// Every watcher is owed it at once.
+    pub fn change_global_key(&mut self) {
+        (0..self.connections.len()).for_each(|id| self.owe_event(id));
+        self.at(self.now + GLOBAL_KEY_INTERVAL, Event::GlobalKey);
+    }
+
+    fn owe_event(&mut self, id: usize) {
+        let now = self.instant();
+        let connection = &mut self.connections[id];
+        if !connection.is_closed && connection.watches > 0 && connection.owed.is_none() {
+            let shard = connection.shard;
+            let deliveries = &mut self.shards[shard].scheduler.deliveries;
+            connection.owed = Some((deliveries.join(id, connection.watches, now), self.now));
+            self.wake(shard);
+        }
+    }
+
+    pub(super) fn deliver(&mut self, id: usize) {
+        self.compute(self.connections[id].shard, WRITE);
+        let bytes = self.take_events(id);
+        self.transmit(self.node_of(id), bytes, true);
+    }
+
+    /// The bytes of events that leave with a renewal's answer.
+    pub(super) fn ride_along(&mut self, id: usize) -> f64 {
+        let connection = &self.connections[id];
+        match connection.owed {
+            Some((ticket, _)) if self.policy.events_ride_on_renewals => {
+                (self.shards[connection.shard].scheduler.deliveries).leave(ticket);
+                self.take_events(id)
+            }
+            _ => 0.0,
+        }
+    }
+
+    /// Returns their bytes.
+    fn take_events(&mut self, id: usize) -> f64 {
+        let connection = &mut self.connections[id];
+        let (_, since) = connection.owed.take().expect("it stood in line");
+        let (shard, is_monitor) = (connection.shard, connection.watches == 1);
+        let count = 1.0 + (self.now - since).as_secs_f64() * self.event_rate();
+        let age = self.compute(shard, EVENT.mul_f64(count)) - since;
+        self.note_event_age(age);
+        self.monitor_events.extend(is_monitor.then_some(age));
+        self.await_event(id);
+        count * EVENT_BYTES
+    }
+
+    fn note_event_age(&mut self, age: Duration) {
+        let outcome = &mut self.outcome;
+        outcome.oldest_event = outcome.oldest_event.max(age);
+        if self.now + SECOND >= self.ends && !self.setting.aftermath.is_zero() {
+            outcome.oldest_event_at_end = outcome.oldest_event_at_end.max(age);
+        }
+    }
+
+    /// What is still waiting when the run ends counts too, or starving it would look good.
+    pub fn charge_the_unfinished(&mut self) {
+        let owed = self.connections.iter().filter_map(|it| it.owed);
+        if let Some(since) = owed.map(|(_, since)| since).min() {
+            self.note_event_age(self.now - since);
+        }
+        for moved in self.instances.iter().filter_map(|it| it.moving_since) {
+            self.outcome.longest_move = self.outcome.longest_move.max(self.now - moved);
+        }
+    }
+}

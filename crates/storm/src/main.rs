@@ -1,0 +1,28 @@
+//! Prints every scenario's outcome, for each variant whose name holds the argument.
+
+use rayon::prelude::*;
+use tidewater_storm::{scenarios, variants};
+
+fn main() {
+    let wanted = std::env::args().nth(1).unwrap_or("shipping".into());
+    let variants: Vec<_> = [variants::shipping(), variants::entrance()]
+        .into_iter()
+        .chain(variants::ablations())
+        .chain(variants::perturbations())
+        .filter(|variant| variant.name.contains(&wanted))
+        .collect();
+    assert!(!variants.is_empty(), "no variant's name holds {wanted:?}");
+    let lines = variants.par_iter().flat_map(|variant| {
+        scenarios::ALL.par_iter().map(|scenario| {
+            let (verdict, outcome) = match scenario.judge(variant.policy) {
+                Ok(outcome) => ("ok", outcome),
+                Err(outcome) => ("FAILS", *outcome),
+            };
+            format!(
+                "{} | {} | {verdict} | {outcome}\n",
+                variant.name, scenario.name
+            )
+        })
+    });
+    print!("{}", lines.collect::<String>());
+}

@@ -1,0 +1,143 @@
+//! The shipping policies, with one mechanism taken out or one constant changed.
+
+use std::time::Duration;
+
+use tidewater_flow::Tuning;
+
+use crate::{Policy, scenarios::*};
+
+const FOR_EVER: Duration = Duration::from_secs(1000);
+const INSTANT: Duration = Duration::from_micros(1);
+const ANY_NUMBER: usize = 1 << 30;
+
+pub struct Variant {
+    pub name: &'static str,
+    pub policy: Policy,
+    /// The scenario that it bears on most. An ablation has none if it fails none.
+    pub scenario: Option<Scenario>,
+}
+
+fn variant(
+    name: &'static str,
+    scenario: impl Into<Option<Scenario>>,
+    change: fn(&mut Policy),
+) -> Variant {
+    let mut policy = Policy::SHIPPING;
+    change(&mut policy);
+    Variant {
+        name,
+        policy,
+        scenario: scenario.into(),
+    }
+}
+
+pub fn shipping() -> Variant {
+    variant("shipping", None, |_| {})
+}
+
+pub fn entrance() -> Variant {
+    variant("entrance", BLIP, |it| it.entrance = true)
+}
+
+pub fn ablations() -> Vec<Variant> {
+    vec![
+        variant("without the window", MOVE_IN_BURST, |it| {
+            (it.flow.least_window, it.flow.usual_window) = (ANY_NUMBER, ANY_NUMBER);
+        }),
+        variant("without a window below the usual", None, |it| {
+            it.flow.least_window = it.flow.usual_window
+        }),
+        variant("without the held greeting", LAGGING_NODE, |it| {
+            it.flow.longest_greeting = INSTANT
+        }),
+        variant("without the limit on a held greeting", RESTART, |it| {
+            it.flow.longest_greeting = FOR_EVER
+        }),
+        variant("without the limit on a start", None, |it| {
+            it.flow.longest_start = FOR_EVER
+        }),
+        variant("without begun instances first", None, |it| {
+            it.begun_go_first = false
+        }),
+        variant("without sending away", MOVE_IN_BURST, |it| {
+            it.sends_away = false
+        }),
+        variant("without the usual hold", QUIET_BLIP, |it| {
+            it.flow.usual_hold = INSTANT
+        }),
+        variant("without a hold that grows", MOVE, |it| {
+            (it.flow.busy_hold, it.flow.longest_hold) = (it.flow.usual_hold, it.flow.usual_hold);
+        }),
+        variant("without the lower hold for CPU", None, |it| {
+            it.flow.busy_hold = it.flow.longest_hold
+        }),
+        variant("without early deliveries", BLIP, |it| {
+            it.flow.early_deliveries = 1
+        }),
+        variant("without the line for few watches", BLIP, |it| {
+            it.flow.few_watches = 0
+        }),
+        variant("without events on renewals", None, |it| {
+            it.events_ride_on_renewals = false
+        }),
+        variant("without few turns in a pass", None, |it| {
+            (it.flow.usual_turns, it.flow.most_turns) = (ANY_NUMBER, ANY_NUMBER);
+        }),
+        variant("without more turns in a long pass", FULL_CORES, |it| {
+            it.flow.most_turns = it.flow.usual_turns
+        }),
+        variant("without patience", HANDSHAKE_FLOOD, |it| {
+            (it.flow.patience, it.flow.longest_retry) = (FOR_EVER, FOR_EVER)
+        }),
+        variant("without apply's delay", LAGGING_NODE, |it| {
+            it.flow.tolerated_apply = FOR_EVER
+        }),
+        variant("without spaced teardown", QUIET_BLIP, |it| {
+            it.flow.teardown_spacing = Duration::ZERO
+        }),
+        variant("without the cluster's budget", REPLICA_FLOOD, |it| {
+            it.credit.budget = 1 << 40
+        }),
+        variant(
+            "without a credit window that shrinks",
+            REPLICA_FLOOD,
+            |it| it.credit.tolerated = FOR_EVER,
+        ),
+    ]
+}
+
+/// Each of the scheduler's constants at half and at double. Credit's have a test beside them.
+pub fn perturbations() -> Vec<Variant> {
+    macro_rules! each {
+        ($($field:ident: $scenario:expr),*) => {{
+            // A new constant does not compile until it is listed.
+            let Tuning { $($field: _),* } = Tuning::DEFAULT;
+            vec![$(
+                variant(concat!("with ", stringify!($field), " halved"), $scenario, |it| it.flow.$field /= 2),
+                variant(concat!("with ", stringify!($field), " doubled"), $scenario, |it| it.flow.$field *= 2),
+            )*]
+        }};
+    }
+    each!(
+        tick: FULL_LINK,
+        tolerated: BLIP,
+        crowded: BLIP,
+        tolerated_apply: LAGGING_NODE,
+        least_window: FULL_LINK,
+        usual_window: SLOW_COMMITS,
+        quiet: FULL_LINK,
+        longest_start: RESTLESS,
+        longest_greeting: RESTART,
+        patience: QUIET_BLIP,
+        usual_hold: QUIET_BLIP,
+        busy_hold: FULL_CORES,
+        longest_hold: BLIP,
+        early_deliveries: FULL_CORES,
+        few_watches: FULL_CORES,
+        usual_turns: HANDSHAKE_FLOOD,
+        most_turns: FULL_CORES,
+        retry_spacing: MOVE_IN_BURST,
+        longest_retry: SINGLE_FULL_LINK,
+        teardown_spacing: QUIET_BLIP
+    )
+}
