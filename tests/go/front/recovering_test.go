@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -43,6 +44,27 @@ func TestNodeGreetsNoClientUntilItCanServeButAnswersProbes(t *testing.T) {
 	r.Heal()
 	_, err := pb.NewKVClient(conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})
 	r.must(err)
+}
+
+func TestNodeThatStaysBehindLeavesTheRotation(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	slow := followers[0]
+	conn := r.connect(slow)
+	put := func() {
+		_, err := pb.NewKVClient(conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})
+		r.must(err)
+	}
+	put()
+	r.SetLink(leader, slow, cluster.Link{BytesPerSecond: 200_000})
+	other := r.client(leader)
+	for i := range 400 {
+		r.put(other, fmt.Sprint("bulk/", i), mebibyte[:10_000])
+	}
+	r.await("the connection to be sent away", func() bool { return conn.GetState() != connectivity.Ready })
+	r.Heal()
+	r.await("the node to be ready", func() bool { return slow.Ready() == nil })
+	put()
 }
 
 // hangLog makes the node's output, from its next start, a pipe that is full and never read.
