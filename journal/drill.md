@@ -92,3 +92,21 @@ that the check is for: a server that drops a waiter also fails its call, and the
 Each call that was cut off now excuses one withdrawal, and none that was seen before the call was sent. A
 call that was refused, or told that its key had gone, excuses nothing. There is no upper bound in time,
 since a paused node may withdraw a key at any time later.
+
+## Playing Go's client, and slow nodes, links and disks
+
+The drill's one connection for each instance hid the worst case: real Go clients took 21 to 33 s where it reported 6.
+`--go-client` adds what made the difference: every endpoint, calls in turn, waiting for the greeting, 5 s deadlines, gRPC's
+dial backoff and the client's own session clock. It leaves out the bandwidth pings, which `h2` does not let a caller shape.
+
+Faults on one machine had to work without privileges, and against etcd too.
+
+| Fault | Chosen | Not chosen, and why |
+|---|---|---|
+| Slow commits, a bad link | A TCP relay in the coordinator. It learns who dialled from the peer URL in the first bytes | `netem` needs root, and this kernel lacks it. So the drill has delay but no loss |
+| A tenth of the CPU | SIGSTOP for 90 ms in each 100 | A CPU quota needs a control group |
+| An ordinary disk | A control group, or a note in the report that there is none | Nothing outside the kernel slows a page fault's read |
+
+My first version moved a node into its group just after spawning it. That write takes tens of milliseconds, in which the
+node read at full speed: a benchmark showed 0.5 s to serve that way, and 1.6 s once the node joined first. Only version 1
+of control groups was available to try.

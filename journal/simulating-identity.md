@@ -38,3 +38,10 @@ Rule 2 was at none in 1,000 with twins and random partitions. The swap needs the
 - Of two voters, one whose damaged frame also holds an entry that never reached the other waits for it for ever. Nothing is lost, and `backup --from-data-dir` recovers.
 - The identity file follows a change of membership by up to a second. A node that loses data or is copied in that moment may wait for a removed member, or take itself for the only voter.
 - One seed without faults lost a session, because history was sealed twenty times less often than in the real runtime and a value was several segments long.
+
+## A seed that seemed new
+
+While the cold start was being written, seed 2793 broke P1, and passed after the next rebase. That could have been a mere
+reshuffle, so the failing tree was built again. A restored cluster had one voter and two learners that awaited their votes; a
+stale copy of the voter kept its incarnation. With only a2ac4c5 applied to that tree, the same seed passes: it is the stale
+copy in the table above.
