@@ -78,6 +78,12 @@ carried the answer and earned another probe. It now waits for 2 s of silence fro
 **That a hold should integrate.** The old one rose for as long as any queue stood, so a steady 4 ms from any
 source took it past 1 s. It is now in proportion to the queue, and only its speed is limited.
 
+**That a fair lock is harmless.** Once long reads shared bcrypt's pool, a mass expiry on crowded cores took 10 to 16 s
+instead of 6.5 and cost sessions. Apply slept in most samples, so a lock in its way was the first guess, but stacks
+showed it idle. They showed 88 of about 290 shards waiting in `Workers::rank`. The pool woke a worker while it held
+a `parking_lot` mutex, which was then handed to that worker, at a niceness of 12 on a full core. The standard mutex
+goes only to a thread that is running. With it, and the wake-up after the unlock, the expiry took 6.5 s again.
+
 ## Measurements
 
 One machine of 32 cores, five nodes of 3, 40,000 instances and 50,000 data keys, built without whole-program

@@ -1,10 +1,20 @@
 //! Low-priority threads that run jobs in the order of their rank, on the CPU that commits, renewals
 //! and live watches leave. Long reads have one pool and bcrypt another, so neither holds up the other.
+//!
+//! Shards take the queue's lock, so a worker must never hold it while it waits for a core. That rules
+//! out `parking_lot`, which hands a lock to a sleeping thread to be fair: on a crowded core, every
+//! shard would then stand still until that worker ran.
 
-use std::{collections::BTreeMap, io, sync::Arc, thread};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    thread,
+};
 
-use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
+
+const UNPOISONED: &str = "no job runs under the lock";
 
 /// A job's place in the queue: the lowest runs first, and the highest is dropped if it is full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +58,7 @@ impl Pool {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
-        let mut queue = self.shared.queue.lock();
+        let mut queue = self.shared.queue();
         queue.accepted += 1;
         let place = (rank, queue.accepted);
         queue.jobs.insert(
@@ -62,37 +72,46 @@ impl Pool {
         if queue.jobs.len() > self.max_queued {
             queue.jobs.pop_last();
         }
+        drop(queue);
         self.shared.wake.notify_one();
         receiver
     }
 
     /// The rank of the job that runs next.
     pub fn first_rank(&self) -> Option<Rank> {
-        let queue = self.shared.queue.lock();
+        let queue = self.shared.queue();
         queue.jobs.first_key_value().map(|(&(rank, _), _)| rank)
     }
 
     pub fn queued(&self) -> usize {
-        self.shared.queue.lock().jobs.len()
+        self.shared.queue().jobs.len()
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.shared.queue.lock().closed = true;
+        self.shared.queue().closed = true;
         self.shared.wake.notify_all();
     }
 }
 
 impl Shared {
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect(UNPOISONED)
+    }
+
     fn work(&self) {
         tidewater_node::Priority::Background.apply();
-        let mut queue = self.queue.lock();
+        let mut queue = self.queue();
         while !queue.closed {
-            match queue.jobs.pop_first() {
-                Some((_, job)) => parking_lot::MutexGuard::unlocked(&mut queue, job),
-                None => self.wake.wait(&mut queue),
-            }
+            queue = match queue.jobs.pop_first() {
+                Some((_, job)) => {
+                    drop(queue);
+                    job();
+                    self.queue()
+                }
+                None => self.wake.wait(queue).expect(UNPOISONED),
+            };
         }
     }
 }
@@ -118,7 +137,7 @@ mod tests {
             flood.last_mut().unwrap().try_recv(),
             Err(TryRecvError::Closed)
         );
-        let (_, first) = pool.shared.queue.lock().jobs.pop_first().unwrap();
+        let (_, first) = pool.shared.queue().jobs.pop_first().unwrap();
         first();
         assert_eq!(newcomer.try_recv(), Ok(()));
     }

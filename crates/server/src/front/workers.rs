@@ -54,8 +54,9 @@ impl Workers {
             Length::Short => 1,
             Length::Unknown | Length::Long => 2,
         };
+        let front = self.pool.first_rank();
         let mut latest = self.latest.lock();
-        let front = self.pool.first_rank().unwrap_or_else(|| {
+        let front = front.unwrap_or_else(|| {
             *latest = Default::default();
             Rank::default()
         });
