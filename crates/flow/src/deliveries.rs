@@ -35,6 +35,8 @@ pub struct Deliveries<T> {
     /// Connections with few watches, and the rest.
     classes: [Class<T>; 2],
     hold: Duration,
+    /// Deliveries that have shared a renewal's write since the last pass.
+    riders: usize,
 }
 
 #[derive(Debug)]
@@ -54,6 +56,7 @@ impl<T> Deliveries<T> {
                 spent_until: now,
             }),
             hold: Duration::ZERO,
+            riders: 0,
         }
     }
 
@@ -65,7 +68,15 @@ impl<T> Deliveries<T> {
         ticket
     }
 
-    /// For a delivery that can share a write that is being made anyway, such as a renewal's answer.
+    /// Takes out a delivery to share a renewal's write, if the pass has a turn left. That saves a
+    /// packet but not the encoding, which would otherwise lengthen the pass without limit.
+    pub fn ride(&mut self, ticket: Ticket) -> Option<T> {
+        let has_turn = self.riders < self.tuning.most_turns;
+        let delivery = has_turn.then(|| self.leave(ticket)).flatten()?;
+        self.riders += 1;
+        Some(delivery)
+    }
+
     pub fn leave(&mut self, ticket: Ticket) -> Option<T> {
         let mut classes = self.classes.iter_mut();
         classes.find_map(|class| class.line.remove(&ticket))
@@ -101,12 +112,16 @@ impl<T> Deliveries<T> {
 
     /// Enough to serve the whole line in two holds, if passes stay as long as the last. Deliveries
     /// lengthen the pass too, so with more the heavy ones of an expiry would feed on themselves.
-    pub(crate) fn turns(&self, last_pass: Duration) -> usize {
+    /// Riders have had their turns already.
+    pub(crate) fn turns(&mut self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
         let waiting: usize = self.classes.iter().map(|class| class.line.len()).sum();
         let part =
             last_pass.div_duration_f64(tuning.busy_hold.min(2 * self.hold.max(tuning.usual_hold)));
-        ((waiting as f64 * part).ceil() as usize).clamp(tuning.usual_turns, tuning.most_turns)
+        let left = tuning.most_turns - std::mem::take(&mut self.riders);
+        ((waiting as f64 * part).ceil() as usize)
+            .min(left)
+            .max(tuning.usual_turns)
     }
 
     /// When [`Deliveries::next`] will have one.

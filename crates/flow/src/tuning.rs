@@ -46,7 +46,8 @@ pub struct Tuning {
     pub usual_turns: usize,
     /// And no more than this when it does not.
     pub most_turns: usize,
-    /// Between the times given to clients that are asked to come back: about a full link's pace.
+    /// Between the times given to clients that are asked to come back: the pace at which a full shard
+    /// starts them. Any who come faster cost it a handshake, only to be sent away again.
     pub retry_spacing: Duration,
     pub longest_retry: Duration,
     /// Between ended connections. Clearing one away can mean a write, such as a candidate's
@@ -73,7 +74,7 @@ impl Tuning {
         few_watches: 4,
         usual_turns: 3,
         most_turns: 64,
-        retry_spacing: Duration::from_millis(5),
+        retry_spacing: Duration::from_millis(15),
         longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
     }

@@ -57,6 +57,18 @@ fn a_fleet_waits_for_the_hold_and_a_monitor_beside_it_does_not() {
 }
 
 #[test]
+fn events_that_ride_on_renewals_use_up_the_turns_of_the_pass() {
+    let (now, long_pass) = (Instant::now(), 1000 * MS);
+    let deliveries = &mut Deliveries::new(TUNING, now);
+    let fleet: Vec<_> = (0..1000).map(|i| deliveries.join(i, 20, now)).collect();
+    let riders = fleet.iter().filter_map(|&ticket| deliveries.ride(ticket));
+    assert_eq!(riders.count(), TUNING.most_turns);
+    assert_eq!(deliveries.turns(long_pass), TUNING.usual_turns);
+    assert_eq!(deliveries.ride(fleet[999]), Some(999));
+    assert_eq!(deliveries.turns(long_pass), TUNING.most_turns - 1);
+}
+
+#[test]
 fn with_no_hold_all_go_at_once() {
     let now = Instant::now();
     let deliveries = &mut Deliveries::new(TUNING, now);

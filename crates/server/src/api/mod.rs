@@ -13,7 +13,7 @@ mod watch;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
+use futures_util::{FutureExt, future::OptionFuture};
 use prost::Message;
 use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
@@ -40,11 +40,18 @@ const NOT_CURRENT: Status = Status::constant(
     "tidewater: this node has lost touch with the cluster",
 );
 
-/// Runs a call to its end, as a task of its own.
+/// Runs a call to its end.
 pub(crate) fn spawn(call: Call, inbound: Inbound, outbound: Outbound) {
     // Each kind of call has a task of its own type, so that the common, short ones stay small.
     if lasts(call.method) {
         spawn_local(serve(call, inbound, outbound, lasting));
+    } else if call.method == Method::HealthCheck {
+        // Its client is deciding whether to leave. Answered in its connection's own turn, it waits
+        // for one pass of a busy shard and not for three.
+        let mut check = Box::pin(serve(call, inbound, outbound, unary));
+        if check.as_mut().now_or_never().is_none() {
+            spawn_local(check);
+        }
     } else {
         spawn_local(serve(call, inbound, outbound, unary));
     }

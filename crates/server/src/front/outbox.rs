@@ -57,8 +57,8 @@ impl Reader {
 impl Outbox {
     /// Lets events go with a write that is about to be made anyway.
     pub fn release_early(&self, scheduling: &Scheduling) {
-        if let Some(ticket) = self.ticket.take()
-            && let Some(batch) = scheduling.flow().deliveries.leave(ticket)
+        if let Some(ticket) = self.ticket.get()
+            && let Some(batch) = scheduling.flow().deliveries.ride(ticket)
         {
             scheduling::release(&batch);
         }

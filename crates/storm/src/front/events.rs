@@ -66,13 +66,10 @@ impl World {
     /// The bytes of events that leave with a renewal's answer.
     pub(super) fn ride_along(&mut self, id: usize) -> f64 {
         let connection = &self.connections[id];
-        match connection.owed {
-            Some((ticket, _)) if self.policy.events_ride_on_renewals => {
-                (self.shards[connection.shard].scheduler.deliveries).leave(ticket);
-                self.take_events(id)
-            }
-            _ => 0.0,
-        }
+        let deliveries = &mut self.shards[connection.shard].scheduler.deliveries;
+        let owed = (connection.owed).filter(|_| self.policy.events_ride_on_renewals);
+        let rider = owed.and_then(|(ticket, _)| deliveries.ride(ticket));
+        rider.map_or(0.0, |id| self.take_events(id))
     }
 
     /// Returns their bytes.
