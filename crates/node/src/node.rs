@@ -254,6 +254,11 @@ impl Node {
         *report = Some((worst.max(lag), any_clients || has_clients));
     }
 
+    /// Says whether many clients are starting or waiting to, so that loading gives way to them.
+    pub fn report_crowd(&self, is_crowded: bool) {
+        self.shared.is_crowded.store(is_crowded, Relaxed);
+    }
+
     /// How long the oldest committed entry that is not yet applied has waited.
     pub fn apply_lag(&self) -> Duration {
         Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))

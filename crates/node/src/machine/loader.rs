@@ -40,6 +40,8 @@ pub struct Loader {
     /// What the next seal waits for, once history is running out of room.
     previous: Vec<Record>,
     has_reported: bool,
+    /// Whether the last step only read ahead of need.
+    can_wait: bool,
 }
 
 /// Asks for records as they were at a revision.
@@ -74,6 +76,7 @@ struct OfferedValues {
 impl Loader {
     /// Loads or repairs a few blocks. Returns whether to call again at once.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<bool, Fatal> {
+        self.can_wait = false;
         let values = store.history.values();
         let Some(loading) = values.loading() else {
             *self = Self::default();
@@ -97,6 +100,7 @@ impl Loader {
         let _io = Io::Loading.enter();
         if let Some(stubs) = loading.load_next()? {
             store.settle(&stubs);
+            self.can_wait = true;
             return Ok(true);
         }
         if loading.next_damaged().is_none() {
@@ -105,6 +109,11 @@ impl Loader {
             tracing::info!("loaded every value");
         }
         Ok(false)
+    }
+
+    /// Whether nothing waited for the last step, so that the next may give way to other work.
+    pub fn can_wait(&self) -> bool {
+        self.can_wait
     }
 
     fn report_damage(&mut self, store: &Store, loading: &Loading) -> Result<(), Fatal> {

@@ -15,6 +15,9 @@ use crate::{
 
 const HISTORY_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// After each 256 KiB that is loaded while the node or a crowd of clients is starting. That leaves
+/// them most of the disk, and of the core that loading takes. See `journal/power-cut.md`.
+const LOADER_REST: Duration = Duration::from_millis(10);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -72,6 +75,10 @@ pub fn load(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
     while !shared.is_stopping() {
         if !loader.step(&shared.store, peers, shared.now())? {
             shared.pause(IDLE_INTERVAL);
+        } else if loader.can_wait()
+            && (shared.is_crowded.load(Relaxed) || !shared.health.borrow().serving)
+        {
+            shared.pause(LOADER_REST);
         }
     }
     Ok(())

@@ -34,7 +34,7 @@ mod start;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -102,6 +102,8 @@ pub struct Shared {
     pub quota_bytes: AtomicU64,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
+    /// Whether many clients are starting, or waiting to.
+    pub is_crowded: AtomicBool,
     peers: Caller,
     room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,

@@ -153,6 +153,7 @@ fn start_once(
         apply_lag_micros: 0.into(),
         grant: Mutex::default(),
         front_end: Mutex::default(),
+        is_crowded: false.into(),
         peers: caller.clone(),
         room: Default::default(),
         inputs,

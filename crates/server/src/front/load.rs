@@ -9,6 +9,8 @@ use crate::{gauge::Gauge, metrics::Calls};
 
 /// How often each shard shows that it is keeping up.
 pub(super) const BEAT: Duration = Duration::from_millis(50);
+/// With this many clients starting or in line, a fleet is coming up.
+const CROWD: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Load {
@@ -66,6 +68,12 @@ impl Load {
             overdue_ms.max(shard.beat_late_ms.get())
         });
         Duration::from_millis(lags.max().unwrap_or(0))
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        let shards = self.shards.iter().map(|shard| *shard.flow.lock());
+        let clients = shards.map(|flow| flow.starting + flow.waiting + flow.handshakes_waiting);
+        clients.sum::<usize>() >= CROWD
     }
 
     pub(super) fn beat(&self, shard: usize) {

@@ -88,5 +88,6 @@ async fn report_load(server: Arc<Server>) {
         tokio::time::sleep(load::BEAT).await;
         let has_clients = server.connection_limit.taken() > 0;
         server.node.report_front_end(server.load.lag(), has_clients);
+        server.node.report_crowd(server.load.is_crowded());
     }
 }

@@ -228,7 +228,8 @@ impl History {
             self.scrub(upkeep, now);
         }
         self.salvage(upkeep)?;
-        if self.unsealed_weight() < self.options.segment_bytes {
+        // A merge takes a second of a core and of the disk, which a node that has just started needs.
+        if self.unsealed_weight() < self.options.segment_bytes && !self.values.is_loading() {
             self.merge_small_segments(upkeep)?;
         }
         Ok(())
