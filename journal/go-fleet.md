@@ -2,7 +2,12 @@
 
 The drill imitates etcd's Go client with one connection for each instance. The real client connects
 to every endpoint and sends each call to the next node, and it gives a session up by its own clock.
-`tests/go/cmd/gofleet` checks that the imitation hides nothing: 10,000 `clientv3` 3.7.5 clients in 10
+`tests/go/cmd/gofleet` checks that the imitation hides nothing. On one machine it seemed to hide little, and
+[on separate machines](#on-separate-machines) it hid the worst case.
+
+## On one machine
+
+The first runs had 10,000 `clientv3` 3.7.5 clients in 10
 processes, 50,000 connections, against five nodes of 3 cores, with 750 background puts a second and
 no data loaded. The clients have the other 17 cores.
 
@@ -52,3 +57,76 @@ One run each of 10,000 clients, with the nodes' cores to themselves and 11 for t
 | Withheld (`df7a6c5`) | 156 s | 228 s | 13.5 ms | 76 ms | 0 |
 
 I had expected a third. At this size half of the nodes' CPU is rounds of consensus, which do not change.
+
+## On separate machines
+
+Five voters and sixteen machines for the fleet, all of 4 cores, in one sitting, with mutual TLS and
+2,000,000 keys of 1 KiB. A node has 20,000 descriptors, so each of 40,000 clients knows two nodes. The
+machines' network is a tunnel that takes about 1.3 of a loaded voter's cores, and their hosts withheld
+another 0.3 to 0.6. **So every voter was out of CPU for the whole of every start at 40,000**, with about 1.7
+cores for the server. The fleet's machines were 55 to 90% busy, and generator lag had a p99 of 75 ms at most.
+
+Runs are numbered in the order in which they were made, and all are here. The release is `76b6cf1`. A † marks a
+build without link-time optimization. Times are in seconds. No session was lost unless a row says so.
+
+### How the instrument was decided
+
+- **Shares meet in the store,** and have no coordinator. A share that ended by its own clock would kill its
+  instances while others still measured. A fixed length would cost the quick builds a minute a run.
+- **A watch's confirmation has the 5 s deadline too.** Its twenty creations go one after another, so it is the first
+  call to time out when the queue is inside the node and not at its door. Without it run 2 would have shown no timeouts.
+- **Popular data keys are scattered.** With rank as the key's number, a cold node would find them all in a few blocks.
+- **Time to serve is what a client sees,** by a probe that redials every 20 ms. On the release the nodes logged that they
+  were ready 3 to 10 s before the probe got through their line.
+
+### `blip`, 40,000 with two endpoints each
+
+| Run | Build | First fleet: ready p99; timed out | After the blip: ready p50 | p99 | All ready | Timed out | Leadership lag |
+|---|---|---|---|---|---|---|---|
+| 1 | The release | 25.5; 20,434 | 10.6 | 38.0 | 57.5 | 92,452 | 0.75 |
+| 2 | `6cbed2c`†: admission before the greeting | 4.9; 0 | 2.0 | 6.3 | 32.1 | 273 | 0.68 |
+| 4 | That with a wider window and longer holds | 13.0; 8,365 | | | | | |
+| 5 | `652c733`†: a truer signal of a shard's queue | 4.4; 0 | 2.2 | 5.4 | 33.8 | 117 | 1.08 |
+| 6 | The release, **with the drill's client** | | 0.5 | 2.3 | 31.5 | | 0.52 |
+| 9 | The release | 26.1; 25,197 | 5.6 | 29.5 | 48.9 | 46,224 | 4.63 |
+| 10 | `4e5dc39`: greeting within 3 s, no probe for each renewal | 3.8; 0 | 1.3 | 2.9 | 31.7 | 0 | 0.45 |
+| 13 | `f10134c`: greeting within 1.8 s | 3.2; 0 | 1.1 | 2.3 | 31.1 | 0 | 0.64 |
+
+Run 3 had no servers, by a fault of my launch script. In run 4 the store came up 6 s late, so it does not isolate
+the window; but the queue had moved inside, with 2.3 s for the median instance's watches. Run 10 changed the code and the
+optimization together, so neither gain is known by itself.
+
+For the same bytes, a voter sent 17,000 packets a second to the drill's clients and 25,000 to 30,000 to Go's, and the
+server took 1.4 cores against 1.8. Its profile is flat. The global key took 2 to 3 s at p99 in every build.
+
+### `power-cut`
+
+The voters lose power, with their unsynced writes, within half a second of the fleet. Both start 3 s later, not 2,
+since the cut itself takes over a second here. Caches are dropped, the program's too, and disks are held to
+125 MiB/s, with no limit on operations. "Serving" gives the first node and the last.
+
+| Run | Build | First fleet: ready p99; timed out | Serving | Ready p50 | p99 | All ready | Leaders back | Timed out |
+|---|---|---|---|---|---|---|---|---|
+| 7 | `9a33ee2`†: values load behind the first answer | 4.2; 0 | 1.05 to 1.93 | 4.7 | 11.6 | 36.6 | 13.7 | 5,214 |
+| 8 | The release | 14.5; 6,978 | 24.2 to 30.2 | 23.5 | 50.4 | 61.3 | 60.0 | 165,369 |
+| 14 | `f10134c`: a ceiling on loading | 5.1; 16 | 0.81 to 1.98 | 2.9 | 6.2 | 31.8 | 14.6 | 180 |
+| 16 | `f7eaab8`†: gentler loading while a fleet starts | 3.7; 0 | 0.93 to 1.71 | 2.1 | 5.2 | 31.5 | 14.6 | 0 |
+
+In run 7, each second in which a node read at the disk's limit had renewals of 400 to 900 ms, and loading took a seventh of
+the server's CPU.
+
+### `blip` with two followers cut off 6 s in, with the release's drill
+
+| Run | Build | Live sessions lost | Not ready after 60 s | Ready p50 | p99 | Renewal p99 |
+|---|---|---|---|---|---|---|
+| 12 | `4e5dc39` | **687** | 1,283 | 6.1 | 56 | 1.9 |
+| 15 | The release | 0 | 471 | 7.3 | 43 | 0.29 |
+
+Three of these voters cannot start 40,000 in 30 s with either build. In run 12 their shards also lagged by up to 1.8 s, so
+running clients failed their health checks, left, and came back as handshakes.
+
+### Other runs
+
+Run 11, at `4e5dc39`, had 2,000 clients with all five endpoints, and the leader lost 35% of what it sent for 15 s. It gave way after
+2.3 s, and no election followed. **Two clients gave their sessions up,** and 247 calls timed out. With that loss on all five for 25 s,
+none gave way, and a leader twice stepped down for want of a majority.
