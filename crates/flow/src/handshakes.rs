@@ -11,6 +11,9 @@ use crate::{
     line::{self, Line, Tickets},
 };
 
+/// Roughly, in the time that they take.
+const DELIVERIES_PER_HANDSHAKE: usize = 4;
+
 #[derive(Debug)]
 pub struct Handshakes<T> {
     tuning: Tuning,
@@ -41,14 +44,23 @@ impl<T> Handshakes<T> {
         self.line.len()
     }
 
-    /// Long passes get more, so that other work cannot starve them.
-    pub(crate) fn turns(&self, last_pass: Duration) -> usize {
+    /// Long passes get more, so that other work cannot starve them. And a line that is running out
+    /// of patience gets more still, since any who stand in it may be bringing a session.
+    pub(crate) fn turns(&self, last_pass: Duration, now: Instant) -> usize {
         let more = last_pass.div_duration_f64(self.tuning.tolerated) as usize;
-        1 + more.min(self.tuning.usual_turns)
+        let most = match self.longest_wait(now) >= self.tuning.patience / 2 {
+            true => self.tuning.most_turns / DELIVERIES_PER_HANDSHAKE,
+            false => 0,
+        };
+        (1 + more).min(most.max(1 + self.tuning.usual_turns))
+    }
+
+    fn longest_wait(&self, now: Instant) -> Duration {
+        line::first(&self.line).map_or(Duration::ZERO, |first| first.age(now))
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
-        let next = match line::first(&self.line)?.age(now) < self.tuning.patience {
+        let next = match self.longest_wait(now) < self.tuning.patience {
             true => self.line.pop_first(),
             false => self.line.pop_last(),
         };
@@ -67,5 +79,18 @@ mod tests {
         handshakes.leave(gone);
         assert_eq!(handshakes.next(now), Some("a"));
         assert_eq!(handshakes.next(now + Tuning::DEFAULT.patience), Some("c"));
+    }
+
+    #[test]
+    fn a_line_that_is_running_out_of_patience_gets_more_of_a_long_pass_but_not_of_a_short_one() {
+        let (mut handshakes, now) = (Handshakes::new(Tuning::DEFAULT), Instant::now());
+        handshakes.join((), now);
+        let (long, late) = (
+            Duration::from_millis(200),
+            now + Tuning::DEFAULT.patience / 2,
+        );
+        assert_eq!(handshakes.turns(long, now), 4);
+        assert_eq!(handshakes.turns(long, late), 16);
+        assert_eq!(handshakes.turns(Duration::ZERO, late), 1);
     }
 }

@@ -128,7 +128,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         turns.extend(from_fn(|| self.deliveries.next(now).map(Turn::Deliver)).take(count));
         turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(most));
         turns.extend(from_fn(|| self.starts.overdue_greeting(now).map(Turn::Greet)).take(most));
-        let count = self.handshakes.turns(last_pass);
+        let count = self.handshakes.turns(last_pass, now);
         turns.extend(from_fn(|| self.handshakes.next(now).map(Turn::Handshake)).take(count));
 
         self.pass_began = (turns.len() > before).then_some(now);

@@ -74,7 +74,7 @@ impl Tuning {
         few_watches: 4,
         usual_turns: 3,
         most_turns: 64,
-        retry_spacing: Duration::from_millis(15),
+        retry_spacing: Duration::from_millis(20),
         longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
     }
