@@ -18,7 +18,9 @@ use crate::{
 const TTL: Duration = Duration::from_secs(8);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
+const SINGLE_DIAL_TIMEOUT: Duration = Duration::from_millis(2500);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 const WATCHES: u32 = 20;
 /// One instance in so many keeps a single watch.
 const MONITORS: usize = 200;
@@ -56,6 +58,8 @@ pub enum Act {
     Timer,
     Retry,
     Renew,
+    /// Looks at whether a renewal has been answered.
+    RenewalTimer,
 }
 
 #[derive(Default)]
@@ -83,6 +87,9 @@ pub struct Instance {
     renewal_stream: Option<usize>,
     session_ends: Option<Duration>,
     renewing_since: Option<Duration>,
+    has_renewal_timer: bool,
+    /// Since when a health check has been unanswered.
+    checking_since: Option<Duration>,
     has_lost_session: bool,
     pub moving_since: Option<Duration>,
 }
@@ -98,6 +105,11 @@ impl Instance {
     fn endpoint(&mut self, connection: usize) -> Option<(usize, &mut Endpoint)> {
         let mut endpoints = self.endpoints.iter_mut().enumerate();
         endpoints.find(|(_, it)| it.connection == connection)
+    }
+
+    /// The lease clock stops for a while when several nodes fall silent together.
+    pub fn outlast_stopped_clock(&mut self) {
+        self.session_ends = self.session_ends.map(|at| at + 2 * SECOND);
     }
 
     fn is_done(&self) -> bool {
@@ -154,6 +166,7 @@ impl World {
             Act::Answered(call) => self.answered(id, call),
             Act::Repeat(call) => self.send(call),
             Act::Timer => self.look_at_step(id),
+            Act::RenewalTimer => self.look_at_renewal(id),
             Act::Retry => self.attempt(id),
             Act::Renew => {
                 self.later(id, TTL / 3, Act::Renew);
@@ -169,11 +182,15 @@ impl World {
     fn dial(&mut self, id: usize, endpoint: usize) {
         let connection = self.connect(id, self.instances[id].endpoints[endpoint].node);
         self.instances[id].endpoints[endpoint].connection = connection;
-        self.later(id, DIAL_TIMEOUT, Act::DialTimeout(connection));
+        let limit = match self.setting.client {
+            Client::Single => SINGLE_DIAL_TIMEOUT,
+            Client::Go(_) => DIAL_TIMEOUT,
+        };
+        self.later(id, limit, Act::DialTimeout(connection));
     }
 
     fn closed(&mut self, id: usize, connection: usize, hint: Option<Duration>) {
-        let (jitter, hop) = (self.between(0.8, 1.2), self.between(1.0, NODES as f64));
+        let (jitter, hop) = (self.between(0.8, 1.2), 1 + id % (NODES - 1));
         let instance = &mut self.instances[id];
         let (index, endpoint) = instance.endpoint(connection).expect("it closes once");
         let was_usable = std::mem::take(&mut endpoint.is_usable);
@@ -183,10 +200,11 @@ impl World {
             Client::Go(_) if was_usable => Duration::ZERO,
             Client::Go(_) => SECOND.mul_f64(backoff.min(120.0)),
             Client::Single => {
-                endpoint.node = (endpoint.node + hop as usize) % NODES;
+                endpoint.node = (endpoint.node + hop) % NODES;
                 hint.unwrap_or((100 * MS).mul_f64(backoff.min(20.0)))
             }
         };
+        instance.checking_since = None;
         let lost_watches = instance.watch_stream.take_if(|it| *it == connection);
         if lost_watches.is_some() {
             instance.step = FIRST_WATCH;
@@ -256,8 +274,16 @@ impl World {
             return;
         }
         let (waited, attempt) = (self.now - instance.attempted, instance.attempt);
+        let is_usable = instance.endpoints[0].is_usable;
         let open: Vec<_> = instance.endpoints.iter().map(|it| it.connection).collect();
         match self.setting.client {
+            Client::Single
+                if is_usable
+                    && self.is_silent(open[0])
+                    && waited >= HEALTH_INTERVAL + HEALTH_TIMEOUT =>
+            {
+                self.close(open[0], Duration::ZERO, None);
+            }
             Client::Single if waited >= HEALTH_INTERVAL && self.is_holding_calls(open[0]) => {
                 self.send(Call {
                     connection: open[0],
@@ -282,6 +308,29 @@ impl World {
         self.later(id, wait, Act::Timer);
     }
 
+    /// A late renewal is sent again, with a health check.
+    fn look_at_renewal(&mut self, id: usize) {
+        let (now, instance) = (self.now, &mut self.instances[id]);
+        instance.has_renewal_timer = false;
+        let (Some(_), Some(connection)) = (instance.renewing_since, instance.renewal_stream) else {
+            instance.checking_since = None;
+            return;
+        };
+        let since = *instance.checking_since.get_or_insert(now);
+        if now - since >= HEALTH_TIMEOUT {
+            self.outcome.walked_out += usize::from(!self.is_silent(connection));
+            return self.close(connection, Duration::ZERO, None);
+        }
+        if since == now {
+            self.send(Call {
+                connection,
+                kind: Kind::Health,
+                attempt: 0,
+            });
+        }
+        self.renew(id);
+    }
+
     fn answered(&mut self, id: usize, call: Call) {
         let instance = &mut self.instances[id];
         match call.kind {
@@ -293,7 +342,8 @@ impl World {
                 let since = instance.renewing_since.take();
                 return self.renewals.extend(since.map(|since| self.now - since));
             }
-            _ if call.attempt != instance.attempt || call.kind == Kind::Health => return,
+            Kind::Health => return instance.checking_since = None,
+            _ if call.attempt != instance.attempt => return,
             Kind::Lists(count) if instance.step == LISTS => {
                 instance.lists_left -= count;
                 if instance.lists_left > 0 {
@@ -341,6 +391,11 @@ impl World {
         instance.renewing_since.get_or_insert(self.now);
         instance.renewal_stream = (instance.renewal_stream).or_else(|| instance.next_connection());
         if let Some(connection) = instance.renewal_stream {
+            if self.setting.client == Client::Single
+                && !std::mem::replace(&mut instance.has_renewal_timer, true)
+            {
+                self.later(id, HEALTH_INTERVAL, Act::RenewalTimer);
+            }
             self.send(Call {
                 connection,
                 kind: Kind::Renewal,

@@ -18,7 +18,6 @@ use crate::{
 };
 
 const ACCEPT: Duration = Duration::from_micros(40);
-const HANDSHAKE: Duration = Duration::from_micros(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const TEARDOWN: Duration = Duration::from_micros(100);
 /// A socket write, with the task that makes it.
@@ -79,6 +78,10 @@ impl World {
         self.shards[self.connections[connection].shard].node
     }
 
+    pub fn is_silent(&self, connection: usize) -> bool {
+        self.nodes[self.node_of(connection)].is_silent
+    }
+
     pub fn start_shard(&mut self, shard: usize) {
         self.wake(shard);
         if self.policy.entrance {
@@ -116,6 +119,9 @@ impl World {
             shard,
             ..Connection::default()
         });
+        if self.nodes[node].is_silent {
+            return connection;
+        }
         if self.nodes[node].is_dead || self.now < self.setting.store_starts {
             self.close(connection, self.setting.round_trip, None);
         } else {
@@ -232,7 +238,10 @@ impl World {
     }
 
     fn shake_hands(&mut self, shard: usize, client: Option<usize>) {
-        let (done, node) = (self.compute(shard, HANDSHAKE), self.shards[shard].node);
+        let (done, node) = (
+            self.compute(shard, self.setting.handshake),
+            self.shards[shard].node,
+        );
         let trip = self.transmit(node, 2000.0, true) + self.receive(node);
         if let Some(id) = client {
             self.at(done + trip, Event::Handshaken(id));

@@ -1,10 +1,12 @@
-//! Prints every scenario's outcome, for each variant whose name holds the argument.
+//! Prints every scenario's outcome, for each variant whose name holds the first argument. A second
+//! argument chooses among the scenarios in the same way.
 
 use rayon::prelude::*;
 use tidewater_storm::{scenarios, variants};
 
 fn main() {
     let wanted = std::env::args().nth(1).unwrap_or("shipping".into());
+    let load = std::env::args().nth(2).unwrap_or_default();
     let variants: Vec<_> = [variants::shipping(), variants::entrance()]
         .into_iter()
         .chain(variants::ablations())
@@ -13,7 +15,10 @@ fn main() {
         .collect();
     assert!(!variants.is_empty(), "no variant's name holds {wanted:?}");
     let lines = variants.par_iter().flat_map(|variant| {
-        scenarios::ALL.par_iter().map(|scenario| {
+        let chosen = scenarios::ALL
+            .par_iter()
+            .filter(|it| it.name.contains(&load));
+        chosen.map(|scenario| {
             let (verdict, outcome) = match scenario.judge(variant.policy) {
                 Ok(outcome) => ("ok", outcome),
                 Err(outcome) => ("FAILS", *outcome),

@@ -34,6 +34,8 @@ impl Queue {
 pub struct Node {
     speed: f64,
     pub is_dead: bool,
+    /// It is dead, and refuses no dial.
+    pub is_silent: bool,
     link: Queue,
     apply: Queue,
     pub link_delay: StandingDelay,

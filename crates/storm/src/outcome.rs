@@ -14,6 +14,8 @@ pub struct Outcome {
     /// By the client's own clock, which runs out before the store's.
     pub sessions_lost: usize,
     pub renewal_p99: Duration,
+    /// Clients that left a live node because it did not answer a health check.
+    pub walked_out: usize,
     /// Until the watches of a dead node's last client are resumed.
     pub longest_move: Duration,
     pub oldest_event: Duration,
@@ -47,8 +49,8 @@ impl fmt::Display for Outcome {
         }
         write!(
             f,
-            "{} timed out, {} sessions lost, {} never ready",
-            self.calls_timed_out, self.sessions_lost, self.never_ready
+            "{} timed out, {} walked out, {} sessions lost, {} never ready",
+            self.calls_timed_out, self.walked_out, self.sessions_lost, self.never_ready
         )
     }
 }

@@ -185,6 +185,72 @@ pub const MOVE_IN_BURST: Scenario = scenario(
     },
     |it| it.longest_move <= seconds(8),
 );
+/// Handshakes are dear and cores are short, as on real machines with mutual TLS.
+pub const TWO_CUT_OFF: Scenario = scenario(
+    "two nodes cut off in a blip",
+    Setting {
+        client: Client::Single,
+        two_cut_off: Some(seconds(6)),
+        handshake: MS,
+        speeds: [0.55, 0.5, 0.55, 0.45, 0.6],
+        link: (34_000.0, 40e6),
+        ..SEPARATE
+    },
+    |it| it.walked_out == 0 && it.all_ready <= seconds(85),
+);
+pub const TWO_CUT_OFF_LATE: Scenario = scenario(
+    "two nodes cut off late in a blip",
+    Setting {
+        client: Client::Single,
+        two_cut_off: Some(seconds(20)),
+        handshake: MS,
+        ..SEPARATE
+    },
+    TWO_CUT_OFF.bounds,
+);
+pub const NARROW_LINK: Scenario = scenario(
+    "burst on a narrow link",
+    Setting {
+        link: (1700.0, 2e6),
+        instances: 600,
+        ..BURST
+    },
+    |it| it.renewal_p99 <= 1300 * MS,
+);
+pub const BARE_LINK: Scenario = scenario(
+    "a link that barely carries the fleet",
+    Setting {
+        client: Client::Single,
+        link: (1700.0, 20e6),
+        instances: 3000,
+        spread: seconds(45),
+        ..BURST
+    },
+    |it| it.ready_p99 <= seconds(5),
+);
+pub const STALLED: Scenario = scenario(
+    "a fleet on cores that are often taken",
+    Setting {
+        stall: Duration::from_millis(14),
+        instances: 5000,
+        spread: seconds(20),
+        aftermath: seconds(15),
+        ..QUIET
+    },
+    |it| it.oldest_event_at_end <= 1750 * MS,
+);
+/// A key that they all watch changes every 5 s.
+pub const MANY_WATCHERS: Scenario = scenario(
+    "4,000 watchers on a shard",
+    Setting {
+        client: Client::Go(1),
+        instances: 20_000,
+        spread: seconds(20),
+        aftermath: seconds(10),
+        ..QUIET
+    },
+    |it| it.renewal_p99 <= 50 * MS,
+);
 pub const RESTART: Scenario = scenario(
     "a client's only node restarts in a burst",
     Setting {
@@ -196,11 +262,15 @@ pub const RESTART: Scenario = scenario(
     },
     |it| it.longest_move <= seconds(20),
 );
+/// On hosts whose delay keeps the window from growing.
 pub const RESTLESS: Scenario = scenario(
     "clients that never pause",
     Setting {
-        restless: 100,
-        ..BURST
+        restless: 200,
+        contention: Duration::from_millis(60),
+        client: Client::Go(1),
+        instances: 400,
+        ..SMALL
     },
     |it| it.all_ready <= seconds(35),
 );
@@ -231,7 +301,7 @@ pub const REPLICA_FLOOD: Scenario = scenario(
     |it| starts_within(it, 1500 * MS) && it.renewal_p99 <= 600 * MS,
 );
 
-pub const ALL: [Scenario; 18] = [
+pub const ALL: [Scenario; 24] = [
     BLIP,
     SINGLE_BLIP,
     WIDE_BLIP,
@@ -245,6 +315,12 @@ pub const ALL: [Scenario; 18] = [
     SLOW_COMMITS,
     MOVE,
     MOVE_IN_BURST,
+    TWO_CUT_OFF,
+    TWO_CUT_OFF_LATE,
+    NARROW_LINK,
+    BARE_LINK,
+    STALLED,
+    MANY_WATCHERS,
     RESTART,
     RESTLESS,
     HANDSHAKE_FLOOD,

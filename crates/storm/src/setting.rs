@@ -11,7 +11,8 @@ pub(crate) const NODES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Client {
-    /// One connection. It calls without waiting to be greeted, checks health, and obeys hints.
+    /// One connection. It calls without waiting to be greeted, obeys hints, and checks health
+    /// when an answer is late. It leaves a node that does not answer the check.
     Single,
     /// etcd's Go client, given so many endpoints.
     Go(usize),
@@ -24,6 +25,7 @@ pub struct Policy {
     pub credit: credit::Tuning,
     /// Admits at each connection's first call, in place of the shipping window.
     pub entrance: bool,
+    /// They are never sent away, and have a line of their own.
     pub begun_go_first: bool,
     pub events_ride_on_renewals: bool,
     pub sends_away: bool,
@@ -66,6 +68,8 @@ pub struct Setting {
     /// For how long a shard is kept off its core in each 20 ms, on average.
     pub stall: Duration,
     pub sync: Duration,
+    /// The CPU that a connection's handshake takes.
+    pub handshake: Duration,
 
     /// Dials are refused until then.
     pub store_starts: Duration,
@@ -73,6 +77,8 @@ pub struct Setting {
     pub node_dies: Option<Duration>,
     /// It is back at once.
     pub node_restarts: bool,
+    /// When the last two nodes are cut off, so that nothing comes from them.
+    pub two_cut_off: Option<Duration>,
     /// How far the first node's apply stays behind.
     pub apply_lag: Duration,
     /// The first so many instances never stop making calls.
@@ -100,9 +106,11 @@ impl Setting {
         contention: Duration::from_millis(20),
         stall: Duration::from_millis(8),
         sync: Duration::from_millis(2),
+        handshake: Duration::from_micros(500),
         store_starts: Duration::ZERO,
         node_dies: None,
         node_restarts: false,
+        two_cut_off: None,
         apply_lag: Duration::ZERO,
         restless: 0,
         handshake_flood: 0,

@@ -13,26 +13,22 @@ const ANY_NUMBER: usize = 1 << 30;
 pub struct Variant {
     pub name: &'static str,
     pub policy: Policy,
-    /// The scenario that it bears on most. An ablation has none if it fails none.
-    pub scenario: Option<Scenario>,
+    /// The scenario that it bears on most.
+    pub scenario: Scenario,
 }
 
-fn variant(
-    name: &'static str,
-    scenario: impl Into<Option<Scenario>>,
-    change: fn(&mut Policy),
-) -> Variant {
+fn variant(name: &'static str, scenario: Scenario, change: fn(&mut Policy)) -> Variant {
     let mut policy = Policy::SHIPPING;
     change(&mut policy);
     Variant {
         name,
         policy,
-        scenario: scenario.into(),
+        scenario,
     }
 }
 
 pub fn shipping() -> Variant {
-    variant("shipping", None, |_| {})
+    variant("shipping", BLIP, |_| {})
 }
 
 pub fn entrance() -> Variant {
@@ -44,7 +40,7 @@ pub fn ablations() -> Vec<Variant> {
         variant("without the window", MOVE_IN_BURST, |it| {
             (it.flow.least_window, it.flow.usual_window) = (ANY_NUMBER, ANY_NUMBER);
         }),
-        variant("without a window below the usual", None, |it| {
+        variant("without a window below the usual", NARROW_LINK, |it| {
             it.flow.least_window = it.flow.usual_window
         }),
         variant("without the held greeting", LAGGING_NODE, |it| {
@@ -53,11 +49,14 @@ pub fn ablations() -> Vec<Variant> {
         variant("without the limit on a held greeting", RESTART, |it| {
             it.flow.longest_greeting = FOR_EVER
         }),
-        variant("without the limit on a start", None, |it| {
+        variant("without the limit on a start", RESTLESS, |it| {
             it.flow.longest_start = FOR_EVER
         }),
-        variant("without begun instances first", None, |it| {
+        variant("without begun instances first", TWO_CUT_OFF_LATE, |it| {
             it.begun_go_first = false
+        }),
+        variant("without a slow return", TWO_CUT_OFF, |it| {
+            it.flow.retry_spacing /= 4
         }),
         variant("without sending away", MOVE_IN_BURST, |it| {
             it.sends_away = false
@@ -68,7 +67,7 @@ pub fn ablations() -> Vec<Variant> {
         variant("without a hold that grows", MOVE, |it| {
             (it.flow.busy_hold, it.flow.longest_hold) = (it.flow.usual_hold, it.flow.usual_hold);
         }),
-        variant("without the lower hold for CPU", None, |it| {
+        variant("without the lower hold for CPU", STALLED, |it| {
             it.flow.busy_hold = it.flow.longest_hold
         }),
         variant("without early deliveries", BLIP, |it| {
@@ -77,10 +76,10 @@ pub fn ablations() -> Vec<Variant> {
         variant("without the line for few watches", BLIP, |it| {
             it.flow.few_watches = 0
         }),
-        variant("without events on renewals", None, |it| {
+        variant("without events on renewals", BARE_LINK, |it| {
             it.events_ride_on_renewals = false
         }),
-        variant("without few turns in a pass", None, |it| {
+        variant("without few turns in a pass", MANY_WATCHERS, |it| {
             (it.flow.usual_turns, it.flow.most_turns) = (ANY_NUMBER, ANY_NUMBER);
         }),
         variant("without more turns in a long pass", FULL_CORES, |it| {
@@ -123,7 +122,7 @@ pub fn perturbations() -> Vec<Variant> {
         tolerated: BLIP,
         crowded: BLIP,
         tolerated_apply: LAGGING_NODE,
-        least_window: FULL_LINK,
+        least_window: NARROW_LINK,
         usual_window: SLOW_COMMITS,
         quiet: FULL_LINK,
         longest_start: RESTLESS,
@@ -136,7 +135,7 @@ pub fn perturbations() -> Vec<Variant> {
         few_watches: FULL_CORES,
         usual_turns: HANDSHAKE_FLOOD,
         most_turns: FULL_CORES,
-        retry_spacing: MOVE_IN_BURST,
+        retry_spacing: TWO_CUT_OFF,
         longest_retry: SINGLE_FULL_LINK,
         teardown_spacing: QUIET_BLIP
     )

@@ -44,6 +44,7 @@ pub enum Event {
     /// This names a replica.
     FloodApplied(usize),
     NodeDies,
+    TwoCutOff,
 }
 
 pub struct World {
@@ -128,6 +129,9 @@ impl World {
         if let Some(at) = self.setting.node_dies {
             self.at(at, Event::NodeDies);
         }
+        if let Some(at) = self.setting.two_cut_off {
+            self.at(at, Event::TwoCutOff);
+        }
     }
 
     fn handle(&mut self, event: Event) {
@@ -151,6 +155,14 @@ impl World {
             Event::Enter(shard) => self.let_one_enter(shard),
             Event::Teardown(shard) => self.tear_down(shard),
             Event::FloodApplied(replica) => self.repay(replica),
+            Event::TwoCutOff => {
+                for node in &mut self.nodes[NODES - 2..] {
+                    (node.is_dead, node.is_silent) = (true, true);
+                }
+                self.instances
+                    .iter_mut()
+                    .for_each(Instance::outlast_stopped_clock);
+            }
             Event::NodeDies => {
                 self.nodes[0].is_dead = !self.setting.node_restarts;
                 for connection in 0..self.connections.len() {

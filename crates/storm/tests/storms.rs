@@ -17,7 +17,7 @@ const NARROW: [&str; 2] = ["with crowded halved", "with longest_greeting doubled
 /// Describes each variant that meets its scenario, or each that does not.
 fn those_that(meet: bool, variants: Vec<Variant>) -> Vec<String> {
     let described = variants.par_iter().filter_map(|variant| {
-        let verdict = variant.scenario?.judge(variant.policy);
+        let verdict = variant.scenario.judge(variant.policy);
         (verdict.is_ok() == meet).then(|| format!("{}: {verdict:?}", variant.name))
     });
     described.collect()
@@ -39,7 +39,7 @@ fn the_shipping_policies_meet_every_scenario() {
     let each = scenarios::ALL.map(|scenario| Variant {
         name: scenario.name,
         policy: Policy::SHIPPING,
-        scenario: Some(scenario),
+        scenario,
     });
     assert_eq!(those_that(false, each.into()), [""; 0]);
 }
@@ -58,7 +58,7 @@ fn a_slow_node_costs_little_more_than_a_dead_one() {
 }
 
 #[test]
-fn each_mechanism_that_names_a_scenario_fails_it_when_taken_out() {
+fn each_mechanism_fails_a_scenario_when_taken_out() {
     assert_eq!(those_that(true, variants::ablations()), [""; 0]);
 }
 

@@ -59,7 +59,7 @@ impl World {
         let connection = &self.connections[id];
         let (shard, instance) = (connection.shard, connection.instance);
         match stage {
-            _ if connection.is_closed => {}
+            _ if connection.is_closed || self.nodes[node].is_silent => {}
             Stage::Arrived => {
                 let read = self.compute(shard, READ);
                 self.at(read, Event::Call(call, Stage::Read));
@@ -101,6 +101,7 @@ impl World {
             || connection.greeted.is_some_and(|at| {
                 shows_a_start_elsewhere(&self.policy.flow, self.now - at, call.kind == Kind::Grant)
             });
+        connection.has_begun &= self.policy.begun_go_first;
         if call.kind == Kind::Health
             && self.policy.sends_away
             && !(connection.held.is_empty() || connection.has_begun)
@@ -114,7 +115,7 @@ impl World {
         }
         connection.held.push(call);
         if !self.policy.entrance {
-            let line = match connection.has_begun && self.policy.begun_go_first {
+            let line = match connection.has_begun {
                 true => Waiting::Begun,
                 false => Waiting::WithCall,
             };
