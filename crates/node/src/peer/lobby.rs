@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
@@ -24,6 +24,10 @@ const MAX_VISITORS: usize = 32;
 /// How long a member that has stopped dialling is remembered, in case it is only restarting.
 const MEMORY: Duration = Duration::from_secs(20);
 
+/// The lobby listens for two of a member's redials, in so many steps. A pause of this process
+/// stretches one step, and so does not count as time in which nobody dialled.
+const LISTENING_STEPS: u32 = 10;
+
 /// Answers calls, and notes the members that try to open a link, until it is dropped.
 pub struct Lobby {
     desk: Arc<Desk>,
@@ -36,6 +40,7 @@ struct Desk {
     diallers: Mutex<Vec<(Url, Instant)>>,
     /// When each visitor arrived that has yet to say who it is.
     unheard: Mutex<Vec<Instant>>,
+    listened_until: OnceLock<Instant>,
 }
 
 impl Lobby {
@@ -49,12 +54,14 @@ impl Lobby {
             answer: Box::new(answer),
             diallers: Mutex::default(),
             unheard: Mutex::default(),
+            listened_until: OnceLock::new(),
         });
         let runtime = new_runtime()?;
         for Listener { socket, secure } in listeners {
             let _inside = runtime.enter();
             runtime.spawn(desk.clone().attend(TcpListener::from_std(socket)?, secure));
         }
+        runtime.spawn(desk.clone().keep_time());
         let (close, closed) = oneshot::channel();
         let thread = std::thread::Builder::new().name("lobby".into());
         let thread = thread.spawn(move || _ = runtime.block_on(closed))?;
@@ -64,9 +71,10 @@ impl Lobby {
         })
     }
 
-    /// Whether everyone who connected before then has been heard, or has run out of time.
-    pub fn has_heard_all_before(&self, then: Instant) -> bool {
-        self.desk.unheard.lock().iter().all(|at| *at >= then)
+    /// Whether any member has had time to dial, and all who did have been heard or have timed out.
+    pub fn has_listened(&self) -> bool {
+        let until = self.desk.listened_until.get();
+        until.is_some_and(|until| self.desk.unheard.lock().iter().all(|at| at >= until))
     }
 
     /// The URLs of those that have lately expected a member to be listening here.
@@ -88,6 +96,13 @@ impl Drop for Lobby {
 }
 
 impl Desk {
+    async fn keep_time(self: Arc<Self>) {
+        for _ in 0..LISTENING_STEPS {
+            tokio::time::sleep(SLOWEST_REDIAL * 2 / LISTENING_STEPS).await;
+        }
+        self.listened_until.get_or_init(Instant::now);
+    }
+
     async fn attend(self: Arc<Self>, listener: TcpListener, secure: bool) {
         let places = Arc::new(Semaphore::new(MAX_VISITORS));
         while let Ok(place) = places.clone().acquire_owned().await {

@@ -41,9 +41,7 @@ pub fn discover(
     loop {
         // The flags may name only members that have since been replaced, or none at all. If this
         // is a wiped member, its peers are dialling it, and it must not found a second cluster.
-        let listened_until = started + SLOWEST_REDIAL * 2;
-        let has_listened =
-            Instant::now() >= listened_until && lobby.has_heard_all_before(listened_until);
+        let has_listened = lobby.has_listened();
         let mut diallers = lobby.diallers();
         diallers.retain(|url| !contacts.contains(url));
         let mut answers = describe_all(&caller, &[&contacts[..], &diallers].concat());
