@@ -89,6 +89,17 @@ fn start_by_name(cluster: &mut TestCluster, scheme: &str, flags: &[OsString]) {
     }
 }
 
+/// As after a power cut: the nodes know only what is on their disks, and have looked nothing up.
+async fn restart_by_name(cluster: &mut TestCluster, scheme: &str, flags: &[OsString]) {
+    cluster.kill_together(&[0, 1, 2]).unwrap();
+    start_by_name(cluster, scheme, flags);
+    for node in cluster.nodes() {
+        let client = cluster.client_of(&[node]);
+        assert!(client.get("key").await.unwrap().is_some());
+        client.put("key", "after a restart").await.unwrap();
+    }
+}
+
 /// A port that drops every SYN, because its queue of connections is full.
 async fn silence(address: SocketAddr) -> impl Sized {
     let socket = TcpSocket::new_v4().unwrap();
@@ -99,7 +110,7 @@ async fn silence(address: SocketAddr) -> impl Sized {
 
 /// Each look-up takes longer than a connection or a greeting may.
 #[tokio::test]
-async fn a_cluster_forms_however_slow_its_resolver_is() {
+async fn a_cluster_forms_and_restarts_however_slow_its_resolver_is() {
     let mut cluster = shimmed("LOOKUP_MS=3200");
     // Connections come from 127.0.0.1, which a node learns from the certificate only by asking.
     let hosts = cluster
@@ -110,6 +121,7 @@ async fn a_cluster_forms_however_slow_its_resolver_is() {
     let flags = peer_files(&cluster, "peer");
     start_by_name(&mut cluster, "https", &flags);
     cluster.client().put("key", "value").await.unwrap();
+    restart_by_name(&mut cluster, "https", &flags).await;
 }
 
 #[tokio::test]
@@ -127,6 +139,7 @@ async fn nodes_and_commands_pass_a_dead_first_address_and_log_a_failed_dial() {
     }
     start_by_name(&mut cluster, "http", &[]);
     cluster.client_of(&[0]).put("key", "value").await.unwrap();
+    restart_by_name(&mut cluster, "http", &[]).await;
 
     let mut put = cluster.tidewater(&["put", "key", "by name"]);
     put.env("TIDEWATER_ENDPOINTS", by_name(cluster.client_address(0)));
