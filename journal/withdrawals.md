@@ -14,3 +14,14 @@ A Lock or Campaign call puts a key. If the call ends and the key stays, it comes
 | **Deliver the put's reply even when it is late** | Chosen. Apply builds it anyway. A node's batches commit in order, so a later one ends the wait. |
 
 A node that crashes, or gets the put inside a snapshot, has no reply, and a grant can cross a cancellation on the wire. Only the client can settle those, as with etcd.
+
+## What stays in line
+
+In each of these, a node that deleted the key could take a lock from a client that believes it holds it. A key that stays only delays others until its lease ends or its owner asks again, so that is the side to err on.
+
+| Case | Why no node can withdraw it |
+|---|---|
+| The node crashed | Its grant may have left before it died. Logging each grant first would cost every contended handover a commit, and a crash could still fall between the commit and the send. A waiter that calls again would also lose its place. |
+| The put arrived in a snapshot | The key may be this call's or a repeat's on another node. Telling them apart needs the call's identity in every key's record. Deleting it while somebody is ahead would be safe, but would fail a repeat that is waiting in good faith. |
+| The grant crossed the cancellation | gRPC does not say whether a reply was read. A reset that follows a grant also comes from a client that got it. |
+| A repeat at the head of the line | The earlier call may have been granted, and the key is the same. |
