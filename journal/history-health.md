@@ -25,7 +25,9 @@ A node asks each member for two lists, held and lacking. A revision may be in ne
 
 ## Changes of members
 
-The check could be in consensus, with each follower reporting its gaps. That would also close the race of two removals sent at once through different nodes, each counting on the other's copy. But it would add to every heartbeat and tie the automatic replacement of a wiped member to a transfer that takes minutes. So the node that takes the call asks the members, for up to 2 s. If the race is lost, the result is an explicit "compacted".
+The check could be in consensus, with each follower reporting its gaps. But it would add to every heartbeat and tie the automatic replacement of a wiped member to a transfer that takes minutes. So the node that takes the call asks the members, for up to 2 s.
+
+That left a race: two removals sent at once could each count on the other's copy. So a removal names the version of the membership that its check saw, the leader refuses it if that has changed, and the node checks again. Format 1 cannot read that refusal, so in a mixed cluster the version is ignored.
 
 Removal of a dead member that alone may hold a revision is refused too, and the message names the compaction that gives it up. Letting it pass would make an ordinary repair drop history without anyone having chosen to.
 

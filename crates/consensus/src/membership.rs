@@ -59,6 +59,8 @@ pub enum MemberChange {
     },
     Remove {
         id: NodeId,
+        /// The version of the membership in which the caller found that it can be spared.
+        checked: Option<u64>,
     },
     Update {
         id: NodeId,
@@ -87,6 +89,9 @@ pub enum Refusal {
     WouldLoseQuorum = 6,
     #[error("the cluster has {MAX_MEMBERS} members already")]
     TooManyMembers = 7,
+    /// Format 1 cannot read this one.
+    #[error("the members changed meanwhile")]
+    Outdated = 8,
 }
 
 /// What the leader has lately seen of a member.
@@ -199,8 +204,11 @@ impl Membership {
                     return Err(Refusal::WouldLoseQuorum);
                 }
             }
-            MemberChange::Remove { id } => {
+            MemberChange::Remove { id, checked } => {
                 self.check_exists(id)?;
+                if self.is_upgraded() && checked.is_some_and(|version| version != self.version) {
+                    return Err(Refusal::Outdated);
+                }
                 next.members.retain(|_, seat| seat.id != id);
             }
             MemberChange::Update { id, peer_urls } => {

@@ -142,6 +142,8 @@ pub struct Change {
     pub kind: i32,
     #[prost(message, required, tag = "2")]
     pub member: Member,
+    #[prost(uint64, optional, tag = "3")]
+    pub checked: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -499,18 +501,23 @@ impl From<Membership> for crate::Membership {
 impl From<crate::MemberChange> for Change {
     fn from(change: crate::MemberChange) -> Self {
         use crate::MemberChange::{Add, Promote, Remove, Update};
+        let checked = match change {
+            Remove { checked, .. } => checked,
+            _ => None,
+        };
         let (kind, id, peer_urls, learner) = match change {
             Add {
                 id,
                 peer_urls,
                 learner,
             } => (ChangeKind::Add, id, peer_urls, learner),
-            Remove { id } => (ChangeKind::Remove, id, Vec::new(), false),
+            Remove { id, .. } => (ChangeKind::Remove, id, Vec::new(), false),
             Update { id, peer_urls } => (ChangeKind::Update, id, peer_urls, false),
             Promote { id } => (ChangeKind::Promote, id, Vec::new(), false),
         };
         Self {
             kind: kind.into(),
+            checked,
             member: Member {
                 id: id.0,
                 peer_urls,
@@ -537,7 +544,10 @@ impl From<Change> for crate::MemberChange {
                 peer_urls,
                 learner,
             },
-            ChangeKind::Remove => Self::Remove { id },
+            ChangeKind::Remove => Self::Remove {
+                id,
+                checked: change.checked,
+            },
             ChangeKind::Update => Self::Update { id, peer_urls },
             ChangeKind::Promote => Self::Promote { id },
         }

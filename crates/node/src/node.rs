@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     Applied, Backup, Fatal, Health, NodeConfig, NodeStatus, Role, StartError,
-    machine::{Disks, Tuning},
+    machine::{Disks, MEMBERS_CHANGED, Tuning},
     runtime::{self, Answer, Input, Shared, Threads},
 };
 
@@ -301,8 +301,14 @@ impl Node {
     }
 
     pub async fn remove_member(&self, id: NodeId) -> Result<(), Status> {
-        self.shared.check_history_survives(id).await?;
-        self.change(MemberChange::Remove { id }).await
+        // A refusal is applied after the change that caused it, so the next check sees that one.
+        loop {
+            let checked = Some(self.shared.check_history_survives(id).await?);
+            match self.change(MemberChange::Remove { id, checked }).await {
+                Err(refusal) if refusal == MEMBERS_CHANGED => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     pub async fn update_member(&self, id: NodeId, peer_urls: Vec<String>) -> Result<(), Status> {

@@ -106,7 +106,7 @@ impl World {
             // One removal leaves every old disk and every machine's flags naming a live member.
             1 if !operator.removal_requested && self.oracle.membership.voters().count() > 2 => {
                 operator.removal_requested = true;
-                MemberChange::Remove { id }
+                MemberChange::Remove { id, checked: None }
             }
             _ if operator.additions < 3 => {
                 operator.additions += 1;

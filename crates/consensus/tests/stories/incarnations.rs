@@ -126,7 +126,15 @@ fn removing_a_member_removes_all_of_its_incarnations() {
     cluster.restart_with(3, Disk::empty());
     cluster.node(3).disk_stalled = true;
     cluster.within(2 * SECOND, |cluster| sizes(cluster) == [(3, 1)]);
-    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(3) }).unwrap();
+    change(
+        &mut cluster,
+        1,
+        MemberChange::Remove {
+            id: NodeId(3),
+            checked: None,
+        },
+    )
+    .unwrap();
     assert_eq!(sizes(&cluster), [(3, 1), (2, 0)]);
 }
 

@@ -22,6 +22,23 @@ pub fn add(id: u64, learner: bool) -> MemberChange {
 }
 
 #[test]
+fn a_removal_is_refused_if_the_members_changed_since_it_was_checked() {
+    let mut cluster = Cluster::new(5);
+    cluster.write(1, "a");
+    let remove = |id, version| MemberChange::Remove {
+        id: NodeId(id),
+        checked: Some(version),
+    };
+    change(&mut cluster, 2, remove(4, 0)).unwrap();
+    cluster.run(SECOND);
+    assert_eq!(
+        change(&mut cluster, 3, remove(5, 0)),
+        Err(Refusal::Outdated)
+    );
+    change(&mut cluster, 3, remove(5, 1)).unwrap();
+}
+
+#[test]
 fn one_voter_grows_to_three_and_survives_losing_the_first() {
     let mut cluster = Cluster::new(1);
     cluster.write(1, "a");
@@ -63,15 +80,36 @@ fn a_change_that_would_lose_the_quorum_is_refused() {
         Err(Refusal::WouldLoseQuorum)
     );
     assert_eq!(
-        change(&mut cluster, 1, MemberChange::Remove { id: NodeId(2) }),
+        change(
+            &mut cluster,
+            1,
+            MemberChange::Remove {
+                id: NodeId(2),
+                checked: None
+            }
+        ),
         Err(Refusal::WouldLoseQuorum)
     );
-    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(3) }).unwrap();
+    change(
+        &mut cluster,
+        1,
+        MemberChange::Remove {
+            id: NodeId(3),
+            checked: None,
+        },
+    )
+    .unwrap();
 }
 
 #[test]
 fn a_voter_that_stopped_a_moment_ago_does_not_count_towards_the_quorum() {
-    for risky in [MemberChange::Remove { id: NodeId(2) }, add(4, false)] {
+    for risky in [
+        MemberChange::Remove {
+            id: NodeId(2),
+            checked: None,
+        },
+        add(4, false),
+    ] {
         let mut cluster = Cluster::new(3);
         cluster.write(1, "a");
         cluster.stop(3);
@@ -92,7 +130,10 @@ fn a_voter_that_is_still_recovering_does_not_count_towards_the_quorum() {
     cluster.within(SECOND, |cluster| cluster.status(3).leader.is_some());
     cluster.node(3).disk_stalled = true;
     cluster.run(SECOND / 2);
-    let remove = || MemberChange::Remove { id: NodeId(2) };
+    let remove = || MemberChange::Remove {
+        id: NodeId(2),
+        checked: None,
+    };
     assert_eq!(
         change(&mut cluster, 1, remove()),
         Err(Refusal::WouldLoseQuorum)
@@ -120,7 +161,14 @@ fn ids_and_urls_are_unique_and_the_last_voter_stays() {
         Err(Refusal::PeerUrlExists)
     );
     assert_eq!(
-        change(&mut cluster, 1, MemberChange::Remove { id: NodeId(1) }),
+        change(
+            &mut cluster,
+            1,
+            MemberChange::Remove {
+                id: NodeId(1),
+                checked: None
+            }
+        ),
         Err(Refusal::WouldLoseQuorum)
     );
 }
@@ -128,7 +176,15 @@ fn ids_and_urls_are_unique_and_the_last_voter_stays() {
 #[test]
 fn a_leader_that_removes_itself_hands_over() {
     let mut cluster = Cluster::new(3);
-    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(1) }).unwrap();
+    change(
+        &mut cluster,
+        1,
+        MemberChange::Remove {
+            id: NodeId(1),
+            checked: None,
+        },
+    )
+    .unwrap();
     assert!(cluster.write(2, "a") < 100 * MS);
     assert_eq!(cluster.status(1).role, Role::Removed);
 }
@@ -137,7 +193,15 @@ fn a_leader_that_removes_itself_hands_over() {
 fn a_member_removed_while_away_finds_out_and_disturbs_nobody() {
     let mut cluster = Cluster::new(3);
     cluster.separate(&[3], &[1, 2]);
-    change(&mut cluster, 1, MemberChange::Remove { id: NodeId(3) }).unwrap();
+    change(
+        &mut cluster,
+        1,
+        MemberChange::Remove {
+            id: NodeId(3),
+            checked: None,
+        },
+    )
+    .unwrap();
     cluster.cut.clear();
     cluster.within(3 * SECOND, |cluster| {
         cluster.status(3).role == Role::Removed
@@ -193,7 +257,10 @@ fn a_removed_leader_stays_until_the_others_know() {
     let mut cluster = Cluster::new(2);
     cluster
         .core(1)
-        .propose_change(MemberChange::Remove { id: NodeId(1) })
+        .propose_change(MemberChange::Remove {
+            id: NodeId(1),
+            checked: None,
+        })
         .unwrap();
     // One round trip for the roll call, and one for the change.
     cluster.run(5 * MS);
@@ -214,7 +281,15 @@ fn a_removed_leader_stays_until_the_others_know() {
 #[test]
 fn the_commit_of_a_change_is_synced_at_once() {
     let mut cluster = Cluster::new(3);
-    change(&mut cluster, 2, MemberChange::Remove { id: NodeId(3) }).unwrap();
+    change(
+        &mut cluster,
+        2,
+        MemberChange::Remove {
+            id: NodeId(3),
+            checked: None,
+        },
+    )
+    .unwrap();
     cluster.run(2 * MS);
     assert_eq!(
         cluster.disks[&2].state.commit,

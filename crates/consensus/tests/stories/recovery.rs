@@ -294,7 +294,10 @@ fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     let old = write_on_a_bare_majority(&mut cluster);
     cluster
         .core(1)
-        .propose_change(MemberChange::Remove { id: NodeId(2) })
+        .propose_change(MemberChange::Remove {
+            id: NodeId(2),
+            checked: None,
+        })
         .unwrap();
     // Replies from before the cut make nodes 4 and 5 pass for up.
     cluster.run(2 * MS);

@@ -10,7 +10,7 @@ use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
 use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
 use tidewater_storage::{Fill, Loading, StorageError};
-use tidewater_wire::{NodeId, Revision, Status, errors};
+use tidewater_wire::{Code, NodeId, Revision, Status, errors};
 
 use super::{Image, Store, shelf::Loaded};
 use crate::Fatal;
@@ -304,6 +304,10 @@ impl Writer<'_> {
 /// The work that one put of a small value is reckoned at.
 pub(super) const PUT_WORK: u64 = COMMAND_WORK + CHANGE_WORK;
 
+/// A removal must be checked again.
+pub const MEMBERS_CHANGED: Status =
+    Status::constant(Code::Aborted, "tidewater: the members changed meanwhile");
+
 fn explain(refusal: Refusal) -> Status {
     match refusal {
         Refusal::IdExists => errors::MEMBER_EXISTS,
@@ -312,6 +316,7 @@ fn explain(refusal: Refusal) -> Status {
         Refusal::NotLearner => errors::MEMBER_NOT_LEARNER,
         Refusal::LearnerBehind => errors::LEARNER_NOT_READY,
         Refusal::WouldLoseQuorum => errors::MEMBER_NOT_ENOUGH_STARTED,
+        Refusal::Outdated => MEMBERS_CHANGED,
         Refusal::TooManyMembers => Status::new(errors::TOO_MANY_LEARNERS.code, refusal.to_string()),
     }
 }

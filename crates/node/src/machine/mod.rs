@@ -51,7 +51,7 @@ mod waiters;
 mod writing;
 
 pub use announcer::{Announcer, Answers};
-pub use apply::{Applied, Applier, Outcome};
+pub use apply::{Applied, Applier, MEMBERS_CHANGED, Outcome};
 pub use audit::Auditor;
 pub use backfill::Backfiller;
 pub use calls::{Call, Peers, Request, Response, Session, describe};

@@ -21,17 +21,18 @@ const ASK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Shared {
     /// Refuses a removal unless the members that stay hold every retained revision between them.
-    pub async fn check_history_survives(&self, leaving: NodeId) -> Result<(), Status> {
+    /// Returns the version of the membership for which that holds.
+    pub async fn check_history_survives(&self, leaving: NodeId) -> Result<u64, Status> {
         let mut membership = self.store.membership();
         let found = membership.has_member(leaving);
         membership.members.retain(|_, member| member.id != leaving);
         let staying: Vec<_> = membership.members.into_keys().collect();
         // Consensus has its own answers for those.
         if !found || staying.is_empty() {
-            return Ok(());
+            return Ok(membership.version);
         }
         let Some(gap) = self.held_by_none(staying).await else {
-            return Ok(());
+            return Ok(membership.version);
         };
         let (first, last, next) = (gap.after.next(), gap.through, gap.through.next());
         let message = format!(

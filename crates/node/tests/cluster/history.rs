@@ -13,15 +13,27 @@ const CRAMPED_BYTES: u64 = 700 << 10;
 
 /// One node with a long history, and a second that serves but has no room for it.
 async fn with_cramped_newcomer(learner: bool) -> (Cluster, NodeId) {
-    let mut cluster = Cluster::start(1).await;
+    let mut cluster = with_long_history(1).await;
+    let id = add_cramped(&mut cluster, "newcomer", learner).await;
+    (cluster, id)
+}
+
+async fn with_long_history(size: usize) -> Cluster {
+    let cluster = Cluster::start(size).await;
     for _ in 0..100 {
         let puts = proposal((0..100).map(|_| put_op("key")));
         cluster.node(0).write(puts).await.unwrap();
     }
     cluster.fill("last", 5).await;
-    let mut member = Member::new("newcomer");
-    let both = [&cluster.members[0], &member].map(|one| (one.config.name.clone(), one.urls()));
-    member.config.initial_cluster = both.into();
+    cluster
+}
+
+async fn add_cramped(cluster: &mut Cluster, name: &str, learner: bool) -> NodeId {
+    let mut member = Member::new(name);
+    let all = cluster.members.iter().chain([&member]);
+    member.config.initial_cluster = all
+        .map(|one| (one.config.name.clone(), one.urls()))
+        .collect();
     member.config.cluster_state_existing = true;
     member.disk.set_capacity(Some(CRAMPED_BYTES));
     let id = cluster.node(0).add_member(member.urls(), learner).await;
@@ -30,7 +42,7 @@ async fn with_cramped_newcomer(learner: bool) -> (Cluster, NodeId) {
     cluster.members.push(member);
     // Until its vote counts.
     tokio::time::sleep(Duration::from_secs(1)).await;
-    (cluster, id.unwrap())
+    id.unwrap()
 }
 
 fn history_files(member: &Member) -> Vec<(String, u64)> {
@@ -80,6 +92,23 @@ async fn the_only_holder_of_a_revision_is_not_removed() {
     cluster.node(1).remove_member(holder).await.unwrap();
     cluster.members[0].stop().await;
     cluster.assert_holds("last", 5).await;
+}
+
+#[tokio::test]
+async fn two_removals_at_once_do_not_count_on_each_others_history() {
+    let mut cluster = with_long_history(2).await;
+    add_cramped(&mut cluster, "newcomer", false).await;
+    let leader = cluster.leader().await;
+    let (leader, follower) = (cluster.node(leader), cluster.node(1 - leader));
+    // The leader's check waits for nobody, so it goes first. A newcomer that came to lead would
+    // compact for lack of room, and leave no history to protect.
+    let (second, first) = tokio::join!(
+        cluster.node(2).remove_member(leader.id()),
+        leader.remove_member(follower.id()),
+    );
+    first.unwrap();
+    let refusal = second.unwrap_err();
+    assert!(refusal.message.contains("revisions 2 to"), "{refusal}");
 }
 
 #[tokio::test]
