@@ -60,12 +60,25 @@ The step is 10¹², most of a year of etcd at 50,000 writes a second; etcd's cus
 
 The first try hung a wiped member: it fetched history 200,000 revisions at a time, so the empty stretch would have taken five million calls. A node now fills that stretch from its own state. Retention by count had to learn to leave it out too.
 
+## The same command twice
+
+Several members that imported again without `--epoch`, or restored again with an epoch from shell history, still handed out the same revisions and tokens. Only the first leader can tell the two clusters apart, so the lineage's first entry carries its clock, and every member skips ahead on applying it. That proved small, since history can already jump for a snapshot, and the state already has a stretch of skipped revisions. Nothing is served before that entry.
+
+| Skip to | Outcome |
+|---|---|
+| A random revision | No reuse, but tokens could go backwards. |
+| The leader's clock | One clock that is a day fast puts the revision beyond the next restore's epoch, which is then refused. |
+| **Halfway from the revision to that clock** | Chosen. It gains 500,000 revisions for each second between two starts. After a plain import the clock would have to be 57 years fast to pass a true epoch. After an epoch, a clock over 12 hours on is ignored, so a wrong one puts the revision at most 6 hours ahead. |
+
+The price is in that last figure: after a start under a clock that is hours fast, a further restore within half as many hours is refused, or from an older backup goes on from a lower revision.
+
 ## What cannot be prevented
 
 | Limit | Why |
 |---|---|
 | A write to etcd after its snapshot is lost, and a lock taken or released by it is not reported to its session | The file does not hold it. Ending all sessions would tell them, and is what an import exists to avoid. |
-| Several members that import again without `--epoch`, or restore again with the same one, reuse revisions | Folders made apart from the same file and flags must be equal. The first leader could jump to its own clock, but one clock that is years fast would then put the revision beyond every later restore, with no operator to refuse. Lease ids and login tokens differ all the same. |
+| Two restores with one epoch give the restored keys the same revisions | Folders made apart from the same file and flags must be equal. Nobody holds a lock by such a key, unless `--keep-lease-ids` was given. |
+| Two clusters from one file and the same flags can share revisions if their first leaders' clocks are wrong, or if both start over 12 hours after their epoch | Nothing else survives from one to the other. |
 | A lease longer than the hold, granted after the backup, can overlap a new holder in work that is not fenced | Nothing in the backup knows of it. A hold for the longest possible TTL would last 285 years, and capping TTLs would refuse what etcd grants. |
 | A survivor may lack the last writes | With a majority of disks gone they may be on none that is left. One that knows it has lost entries is refused. |
 | Any holder of a peer certificate can attach a replica and read everything | That certificate is the credential. Listing replicas in the log would add no check that revocation and `--peer-cert-allowed-cn` do not give, and would make each replica's start a write. |

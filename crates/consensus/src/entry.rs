@@ -20,9 +20,13 @@ pub struct Committed {
     pub seed: Option<Seed>,
 }
 
-/// Secret randomness that all nodes of a cluster share.
+/// What sets a cluster apart from another that began with the same flags and files.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Seed(pub [u8; 32]);
+pub struct Seed {
+    pub secret: [u8; 32],
+    /// When the first leader started, since 1970.
+    pub time: Duration,
+}
 
 impl std::fmt::Debug for Seed {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -56,7 +60,11 @@ pub enum Content {
 impl Committed {
     pub fn decode(entry: &Entry) -> Result<Self, DecodeError> {
         let body = proto::EntryBody::decode(entry.data.clone())?;
-        let seed = body.seed.map(|seed| seed.try_into().map(Seed)).transpose();
+        let time = Duration::from_micros(body.seed_time_us);
+        let seed = body
+            .seed
+            .map(|seed| seed.try_into().map(|secret| Seed { secret, time }))
+            .transpose();
         let batches = body
             .batches
             .into_iter()

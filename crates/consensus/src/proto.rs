@@ -18,6 +18,8 @@ pub struct EntryBody {
     pub nonce: u64,
     #[prost(bytes = "vec", optional, tag = "4")]
     pub seed: Option<Vec<u8>>,
+    #[prost(uint64, tag = "5")]
+    pub seed_time_us: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -189,7 +189,9 @@ impl Oracle {
     fn apply(&mut self, entry: &Committed, now: Duration) {
         let mut changes = Vec::new();
         if let Some(seed) = entry.seed {
-            self.state.begin_lineage(self.membership.lineage, &seed.0);
+            self.state
+                .begin_lineage(self.membership.lineage, &seed.secret);
+            self.state.skip_towards(seed.time);
         }
         self.state.advance_clock(entry.advance);
         for batch in &entry.batches {

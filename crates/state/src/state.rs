@@ -29,7 +29,7 @@ pub struct State {
     pub(crate) auth: Auth,
     pub(crate) revision: Revision,
     pub(crate) compacted: Revision,
-    /// The revisions that an import passed over. etcd may have used them after its snapshot, for
+    /// The revisions that an import or a restore passed over. Another cluster may have used them for
     /// changes that are lost, so whoever names one must start afresh.
     pub(crate) skipped: Range<Revision>,
     /// Until the lease clock reaches this, no lease or lock is granted. Only a restore sets it.
@@ -75,6 +75,30 @@ impl State {
         if self.auth.enabled() {
             self.auth.settings.token_secret = token_secret.to_vec();
         }
+    }
+
+    /// Moves an imported or restored state halfway from its revision to `time` in microseconds, and
+    /// says whether it did. Call it for a lineage's first entry, with the time that this carries.
+    ///
+    /// One file and the same flags make the same state twice, and the later cluster must start
+    /// beyond all that the earlier one reached. Going only halfway keeps it below the next
+    /// restore's epoch, though this clock be fast. See `journal/import-and-restore.md`.
+    pub fn skip_towards(&mut self, time: std::time::Duration) -> bool {
+        /// In 2001. A revision from here on is an epoch.
+        const EARLIEST_EPOCH: i64 = 1_000_000_000_000_000;
+        /// An epoch was checked against the clock, so a clock much further on is not believed.
+        const LONGEST_WAIT: i64 = 12 * 3600 * 1_000_000;
+        let lag = i64::try_from(time.as_micros()).map_or(0, |time| time - self.revision.0);
+        let is_new = self.revision == Revision(1);
+        if is_new || lag < 4 || (self.revision.0 >= EARLIEST_EPOCH && lag > LONGEST_WAIT) {
+            return false;
+        }
+        if self.skipped.is_empty() {
+            self.skipped.start = self.revision.next();
+        }
+        self.revision.0 += lag / 2;
+        self.skipped.end = self.revision;
+        true
     }
 
     /// For a state that leaves its cluster. No token passes until [`State::begin_lineage`].

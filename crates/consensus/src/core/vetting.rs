@@ -36,9 +36,11 @@ impl Core {
         let members = &self.members.current;
         let begins_lineage =
             members.is_upgraded() && members.version == 0 && self.reigns.is_empty();
+        let seed = begins_lineage.then_some(self.config.seed);
         let body = EntryBody {
             nonce: self.rng.random_range(1..=u64::MAX),
-            seed: begins_lineage.then(|| self.config.seed.0.to_vec()),
+            seed: seed.map(|seed| seed.secret.to_vec()),
+            seed_time_us: seed.map_or(0, |seed| seed.time.as_micros() as u64),
             ..EntryBody::default()
         };
         let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));

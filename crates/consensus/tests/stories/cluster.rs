@@ -213,7 +213,10 @@ impl Cluster {
             id: NodeId(disk.incarnation),
             member: member_of(id),
             boot: self.starts,
-            seed: Seed([self.starts as u8; 32]),
+            seed: Seed {
+                secret: [self.starts as u8; 32],
+                time: Duration::ZERO,
+            },
             heartbeat: 100 * MS,
             election_timeout: SECOND,
             replica: id >= REPLICA,

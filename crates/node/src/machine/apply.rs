@@ -12,7 +12,7 @@ use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
 use tidewater_storage::{Fill, Loading, StorageError};
 use tidewater_wire::{Code, NodeId, Revision, Status, errors};
 
-use super::{Image, Store, shelf::Loaded};
+use super::{Image, Store, backfill::fill_skipped, shelf::Loaded};
 use crate::Fatal;
 
 /// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
@@ -117,8 +117,13 @@ impl Applier {
         if let Some(seed) = entry.seed {
             writer
                 .state
-                .begin_lineage(point.membership.lineage, &seed.0);
+                .begin_lineage(point.membership.lineage, &seed.secret);
             store.auth.store(Arc::new(writer.state.auth().clone()));
+            if writer.state.skip_towards(seed.time) {
+                store.history.jump(writer.state.revision());
+                // So that no gap shows. The backfiller tries again, and reports a failure.
+                let _ = fill_skipped(&store.history, writer.state.skipped());
+            }
         }
         point.reigns.note_next(entry.position, entry.nonce);
         writer.state.advance_clock(entry.advance);

@@ -7,8 +7,8 @@
 
 use std::{io, time::Duration};
 
-use tidewater_storage::{Backfill, Gap, StorageError};
-use tidewater_wire::NodeId;
+use tidewater_storage::{Backfill, Gap, History, StorageError};
+use tidewater_wire::{NodeId, Revision};
 
 use super::{
     Call, Holdings, Peers, Store,
@@ -64,7 +64,8 @@ impl Backfiller {
         if let Some(visit) = self.visit.take() {
             return self.fetch(store, visit, now);
         }
-        match fill_skipped(store) {
+        let skipped = store.state().skipped();
+        match fill_skipped(&store.history, skipped) {
             Err(StorageError::Full(_)) => {
                 self.rest_until = now + FULL_DISK_DELAY;
                 return Ok(false);
@@ -198,12 +199,14 @@ impl Visit {
     }
 }
 
-/// The revisions that an import passed over have no changes, and are too many to ask for.
-fn fill_skipped(store: &Store) -> Result<(), StorageError> {
-    let skipped = store.state().skipped();
+/// The revisions that an import or a restore passed over have no changes, and are too many to ask for.
+pub(super) fn fill_skipped(
+    history: &History,
+    skipped: Option<(Revision, Revision)>,
+) -> Result<(), StorageError> {
     let skipped = skipped.map(|(after, through)| Gap { after, through });
-    let mut empty = common(&store.history.gaps(), skipped.as_slice()).into_iter();
-    empty.try_for_each(|gap| store.history.insert(gap, &[]))
+    let mut empty = common(&history.gaps(), skipped.as_slice()).into_iter();
+    empty.try_for_each(|gap| history.insert(gap, &[]))
 }
 
 fn common(ours: &[Gap], theirs: &[Gap]) -> Vec<Gap> {

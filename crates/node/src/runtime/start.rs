@@ -134,7 +134,10 @@ fn start_once(
         id: store.id,
         member: store.member,
         boot: caller.credentials.boot,
-        seed: Seed(rand::random()),
+        seed: Seed {
+            secret: rand::random(),
+            time: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        },
         heartbeat: config.heartbeat,
         election_timeout: config.election_timeout,
         replica: store.identity().replica,

@@ -98,7 +98,10 @@ impl Process {
             id: store.id,
             member: store.member,
             boot,
-            seed: Seed([boot as u8; 32]),
+            seed: Seed {
+                secret: [boot as u8; 32],
+                time: Duration::ZERO,
+            },
             heartbeat: settings.heartbeat,
             election_timeout: settings.heartbeat * ELECTION_HEARTBEATS,
             replica: store.identity().replica,

@@ -113,7 +113,9 @@ async fn answers_as_etcd_did(version: &str, voters: usize) {
 
     let holder = root.contenders("locks/report").await.unwrap().remove(0);
     assert_eq!(granted_ttl(&root, holder.lease).await, 600);
-    let next = revision_in(&report).next();
+    let first = root.list(prefix("none")).await.unwrap().revision;
+    assert!(first >= revision_in(&report));
+    let next = first.next();
     assert_eq!(root.put("next", "v").await, Ok(next));
     assert_eq!(next_revisions(&mut watch, 1).await, [next]);
 
@@ -150,7 +152,7 @@ async fn an_import_answers_as_etcd_did() {
 async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
     let mut cluster = TestCluster::stopped(spec(3));
     let snapshot = fixture("3.7.db".into());
-    let report = found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    found(&cluster, &["import", snapshot.to_str().unwrap()]);
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
     let (saved, seen) = (Revision(74), Revision(104));
@@ -160,7 +162,7 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
     assert_eq!(next_revisions(&mut exact, 1).await, [put]);
 
     let lost = Error::Compacted {
-        oldest: Some(revision_in(&report)),
+        oldest: Some(put.previous()),
     };
     let page = root.scan(prefix(""), Some(seen)).next_page().await;
     assert_eq!(page.unwrap_err(), lost);
@@ -420,6 +422,44 @@ async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
         ["restore", backup, &epoch, "--hold-grants=0s"],
     );
     tokio::join!(share_nothing(&import), share_nothing(&restore));
+}
+
+#[tokio::test]
+async fn clusters_made_from_one_file_with_the_same_flags_share_no_revision() {
+    let snapshot = fixture("3.7.db".into()).display().to_string();
+    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
+    let epoch = format!("--epoch={}", epoch_now());
+    let twice = async |args: &[&str]| {
+        let mut cluster = TestCluster::stopped(spec(3));
+        let mut earlier: Option<Revision> = None;
+        for _ in 0..2 {
+            found(&cluster, args);
+            cluster.start_all().await;
+            let root = logged_in(&cluster, "root", "secret");
+            let put = root.put("key", "v").await.unwrap();
+            if let Some(earlier) = earlier.replace(put) {
+                assert!(put > earlier, "{put} follows {earlier}");
+                let watch = root.watch(prefix(""), from(earlier.next()));
+                let resumed = soon(async { watch.await?.next().await }).await;
+                let oldest = Some(put.previous());
+                assert_eq!(resumed.unwrap_err(), Error::Compacted { oldest });
+
+                // Every member replays the same jump.
+                cluster.kill_together(&[0, 1, 2]).unwrap();
+                cluster.start_all().await;
+                for node in cluster.nodes() {
+                    let mut config = cluster.config();
+                    config.endpoints = vec![config.endpoints.swap_remove(node)];
+                    let root = with_login(config, "root", "secret");
+                    let mut watch = root.watch(prefix(""), from(put)).await.unwrap();
+                    assert_eq!(next_revisions(&mut watch, 1).await, [put]);
+                }
+            }
+            cluster.nodes().for_each(|node| cluster.wipe(node).unwrap());
+        }
+    };
+    let (import, restore) = (["import", &snapshot], ["restore", backup, &epoch]);
+    tokio::join!(twice(&import), twice(&restore));
 }
 
 #[tokio::test]
