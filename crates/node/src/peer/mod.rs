@@ -13,6 +13,7 @@ mod mesh;
 mod queueing;
 mod same_user;
 mod standing;
+mod tcp;
 
 use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 
