@@ -20,7 +20,8 @@ use crate::machine::{Call, Peers, Request, Response};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a caller may dawdle between requests. A snapshot in progress pins memory and log.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_REQUEST_BYTES: usize = 4096;
+/// The longest request names the keys of a damaged block, or 256 of a missing run.
+const MAX_REQUEST_BYTES: usize = 16 << 20;
 
 /// Places calls to peers.
 #[derive(Clone)]

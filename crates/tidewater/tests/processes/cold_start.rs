@@ -11,7 +11,7 @@ use crate::{damage::*, shortcuts::*, support::*};
 const KEYS: usize = 1500;
 
 fn key(number: usize) -> String {
-    format!("k/{number:04}")
+    format!("k/{number:04}/of-an-ordinary-length")
 }
 
 /// A stopped cluster whose values are in its runs, and no longer in the logs that a start replays.
@@ -96,6 +96,17 @@ async fn nodes_that_are_each_damaged_in_a_different_value_repair_each_other() {
         let folder = cluster.data_dir(node).join("checkpoints");
         eventually(async || find(&folder, 500 * node).is_some()).await;
     }
+}
+
+/// Each question to a peer then names hundreds of keys.
+#[tokio::test]
+async fn a_node_that_has_lost_its_runs_fetches_every_value() {
+    let mut cluster = checkpointed(3).await;
+    for run in with_extension(&cluster, 0, "run") {
+        fs::remove_file(run).unwrap();
+    }
+    cluster.start_all().await;
+    assert_every_node_has_every_value(&cluster).await;
 }
 
 /// With no node able to load a value, loading lasts for as long as the test likes.
