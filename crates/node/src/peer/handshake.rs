@@ -163,7 +163,6 @@ impl Credentials {
     pub async fn dial(&self, url: &Url, to: Option<NodeId>, lane: Lane) -> io::Result<Connection> {
         let socket =
             tidewater_dial::connect(url.bare_host(), url.port, None, CONNECT_TIMEOUT).await?;
-        super::tcp::tune(&socket)?;
         timeout(GREETING_TIMEOUT, async {
             let mut stream = if url.tls {
                 let name =
@@ -267,7 +266,7 @@ impl Credentials {
     }
 
     async fn hear(&self, socket: TcpStream, secure: bool) -> io::Result<(Stream, Hello)> {
-        super::tcp::tune(&socket)?;
+        socket.set_nodelay(true)?;
         let mut stream = if secure {
             self.accept_tls(socket).await?
         } else {

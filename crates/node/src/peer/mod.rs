@@ -13,7 +13,6 @@ mod mesh;
 mod queueing;
 mod same_user;
 mod standing;
-mod tcp;
 
 use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 
