@@ -12,27 +12,27 @@
 // `127-A-B-C.test` leads to 127.A.B.C after LOOKUP_MS, and first to DEAD_ADDRESS if that is set.
 int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints,
                 struct addrinfo **found) {
-  __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
-  const char *delay = getenv("LOOKUP_MS"), *dead = getenv("DEAD_ADDRESS");
-  unsigned a, b, c;
-  char live[48];
-  if (!name || sscanf(name, "127-%u-%u-%u.test", &a, &b, &c) != 3)
-    return real(name, service, hints, found);
-  snprintf(live, sizeof live, "127.%u.%u.%u", a, b, c);
-  if (delay) usleep(1000 * atoi(delay));
-  int error = real(dead ? dead : live, service, hints, found);
-  return error || !dead ? error : real(live, service, hints, &(*found)->ai_next);
+    __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
+    const char *delay = getenv("LOOKUP_MS"), *dead = getenv("DEAD_ADDRESS");
+    unsigned a, b, c;
+    char live[48];
+    if (!name || sscanf(name, "127-%u-%u-%u.test", &a, &b, &c) != 3)
+        return real(name, service, hints, found);
+    snprintf(live, sizeof live, "127.%u.%u.%u", a, b, c);
+    if (delay) usleep(1000 * atoi(delay));
+    int error = real(dead ? dead : live, service, hints, found);
+    return error || !dead ? error : real(live, service, hints, &(*found)->ai_next);
 }
 
 // The wall clock is off by the days that CLOCK_FILE holds at that moment.
 int clock_gettime(clockid_t clock, struct timespec *now) {
-  int error = syscall(SYS_clock_gettime, clock, now);
-  const char *path = clock == CLOCK_REALTIME ? getenv("CLOCK_FILE") : NULL;
-  int file = path ? open(path, O_RDONLY | O_CLOEXEC) : -1;
-  if (file >= 0) {
-    char days[16] = {0};
-    if (read(file, days, sizeof days - 1) > 0) now->tv_sec += 86400 * atol(days);
-    close(file);
-  }
-  return error;
+    int error = syscall(SYS_clock_gettime, clock, now);
+    const char *path = clock == CLOCK_REALTIME ? getenv("CLOCK_FILE") : NULL;
+    int file = path ? open(path, O_RDONLY | O_CLOEXEC) : -1;
+    if (file >= 0) {
+        char days[16] = {0};
+        if (read(file, days, sizeof days - 1) > 0) now->tv_sec += 86400 * atol(days);
+        close(file);
+    }
+    return error;
 }
