@@ -30,6 +30,9 @@ const OVERHEAD_BYTES: usize = 160;
 const MERGE_WIDTH: usize = 4;
 /// A scan beats the index once more than one change in this many matches.
 const SCAN_RATIO: usize = 8;
+/// A thread with other work scans no more unindexed changes than this. The index falls behind just
+/// when cores are short, and each of thousands of watches would scan the same backlog.
+const HURRIED_SCAN: usize = 2048;
 
 pub(super) fn weight(change: &Change) -> u64 {
     (wire_bytes(change) + OVERHEAD_BYTES) as u64
@@ -157,7 +160,7 @@ impl Chunk {
         self.vast.get().map(|vast| vast.lowest.mod_revision())
     }
 
-    pub fn changes_after(&self, after: Revision) -> impl Iterator<Item = &Change> {
+    pub fn changes_after(&self, after: Revision) -> impl ExactSizeIterator<Item = &Change> {
         let mut slots = match self.vast_revision() {
             Some(vast) if vast <= after => &[],
             _ => &self.slots[..self.len.load(Ordering::Acquire)],
@@ -352,7 +355,23 @@ impl Tail {
             }
             run.read(pager);
         }
+        let after = pager.after().max(self.loose[0].after);
+        if self.is_slow_to_scan(after) && !(pager.reach(after.next()) && pager.may_take_long()) {
+            return;
+        }
         scan(&self.loose, pager);
+    }
+
+    /// Leaves out vast revisions, which most ranges skip.
+    fn is_slow_to_scan(&self, after: Revision) -> bool {
+        let mut changes = 0;
+        let chunks = chunks_after(&self.loose, after).iter();
+        chunks
+            .filter(|chunk| chunk.vast_revision().is_none())
+            .any(|chunk| {
+                changes += chunk.changes_after(after).len();
+                changes > HURRIED_SCAN
+            })
     }
 
     /// The runs after one more step of indexing, and how many loose chunks they take in. `None`

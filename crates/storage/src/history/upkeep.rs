@@ -441,7 +441,6 @@ impl History {
                     _ => Ok(()),
                 };
             }
-            self.index_tail();
         }
         let (first, last) = (parts[0], parts[parts.len() - 1]);
         let span = Gap {
@@ -473,6 +472,7 @@ impl History {
             let page = pager.finish();
             changes.extend(page.changes);
             query.after = page.through;
+            self.index_tail();
         }
         Ok(())
     }

@@ -105,6 +105,37 @@ fn every_way_of_reading_agrees_with_the_model() {
 }
 
 #[test]
+fn a_thread_with_other_work_does_not_scan_a_backlog_that_the_index_has_yet_to_reach() {
+    let options = HistoryOptions::default();
+    let (history, mut model) = (open(&MemDisk::new(), options, START), Model::new(0, 300));
+    grow(&history, &mut model, 500);
+    let indexed = model.head;
+    history.append(model.write(5000));
+    let one_key = model.answer(&query(all_keys(), START))[0].record.clone();
+    let since = |after| Query {
+        max_bytes: usize::MAX,
+        ..query(KeyRange::Key(one_key.key().to_vec().into()), after)
+    };
+
+    let page = history.read_recent(&since(START)).unwrap();
+    let through = page.through;
+    assert!(through <= indexed);
+    let expected = model.answer(&Query {
+        through,
+        ..since(START)
+    });
+    assert_eq!(page.changes, expected);
+    assert_eq!(history.read_recent(&since(through)), None);
+    let rest = read_all(&history, since(through)).unwrap();
+    assert_eq!(rest, model.answer(&since(through)));
+    assert!(history.read_recent(&since(model.head.previous())).is_some());
+
+    history.maintain(seconds(0)).unwrap();
+    let page = history.read_recent(&since(through)).unwrap();
+    assert_eq!((page.changes, page.through), (rest, model.head));
+}
+
+#[test]
 fn a_crash_at_any_step_loses_nothing_sealed() {
     for seed in 0..150 {
         let mut model = Model::new(seed, 300);
