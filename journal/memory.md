@@ -41,8 +41,22 @@ Only the chosen options were built, unless a figure is given.
 - h2 cannot widen one stream's window. So the connection's initial window is raised while it has uploads and none waits, and the connection's own window grows by what waiting uploads have sent.
 - I first let a connection's unsent replies fill its whole share, and dropped the limit of 4 MiB. `TestGrantThatWaitedForItsClientHasItsTTL` noticed. The limit stays, since working further ahead of a reader gains nothing.
 
+## Stalled JSON watchers of one revision
+
+Behind 600 that read nothing, a reader was still unserved after 60 s. The waves were far smaller than reckoned: each watcher
+that waits for a grant counts about 330 KiB as events, so 600 borrowed the whole common part and left JSON its own 16 MiB.
+
+| Option | Verdict |
+|---|---|
+| Newest first, or less patience while the line is long | Not built. A reader of the same revision stands anywhere in the line, and slow readers would be cut off |
+| Translate as the client reads | Not built. An HTTP chunk begins with its length, so each message would be translated twice |
+| Keep equal parts of the text once on each shard | Failed. 32 shards' copies were more than 16 MiB, and the line stood as before |
+| Once on the node, with the last part too | Kept. Ten readers among the 600 were served in 1.2 s, and the node grew by 352 MiB (one run of a debug build) |
+
+Each watcher still translates the revision for itself.
+
 ## What is left
 
-- Those that read nothing are cut off in waves of about 130 MiB every 5 s. Behind 200 such JSON watchers, one that needed a grant waited one wave. Behind 600 it had not been served when a run on a very busy machine was stopped at 60 s. Short messages and long shared values need no grant. Stalled uploads hold up other uploads in the same way.
+- Those that read nothing are cut off in waves of about 130 MiB every 5 s. Behind 200 JSON watchers that were each owed a different long revision, one that needed a grant waited one wave. Hundreds more would make the waves small, as above. Short messages and long shared values need no grant. Stalled uploads hold up other uploads in the same way.
 - Every client may hold one chunk however full the node is, so the budget can be overdrawn until the stalled ones are closed.
 - Connections, open streams, watches, the list cache and TLS's buffers are outside it. So are calls that wait for admission, and what a long read uses while it runs. Replaced values that a slow reply keeps alive are estimated, not counted.

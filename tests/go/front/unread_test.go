@@ -178,38 +178,67 @@ func TestPutsOnManyConnectionsAllSucceed(t *testing.T) {
 	})), int64(mostGrowth))
 }
 
-// watchJSON opens a watch on a prefix, on a connection of its own.
+// watchJSON opens a watch on all of a prefix's history, on a connection of its own.
 func (r *rig) watchJSON(web *http.Client, prefix string) *bufio.Reader {
-	request := fmt.Sprintf(`{"create_request":{"key":%q,"range_end":%q}}`, encoded(prefix), encoded(clientv3.GetPrefixRangeEnd(prefix)))
+	request := fmt.Sprintf(`{"create_request":{"key":%q,"range_end":%q,"start_revision":1}}`, encoded(prefix), encoded(clientv3.GetPrefixRangeEnd(prefix)))
 	stream := bufio.NewReader(r.send(web, r.first.ClientURL+"/v3/watch", request).Body)
 	_, err := stream.ReadString('\n')
 	r.must(err)
 	return stream
 }
 
+// putShortValues makes one revision whose JSON takes over 1 MiB, of values too short to be shared.
+func (r *rig) putShortValues(client *clientv3.Client, prefix string) {
+	var puts []clientv3.Op
+	for number := range 128 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint(prefix, number), mebibyte[:7<<10]))
+	}
+	_, err := client.Txn(r.ctx).Then(puts...).Commit()
+	r.must(err)
+}
+
+func (r *rig) assertShortValues(stream *bufio.Reader) {
+	line, err := stream.ReadBytes('\n')
+	assert.NoError(r.t, err)
+	assert.True(r.t, json.Valid(line))
+	assert.Equal(r.t, 128, bytes.Count(line, []byte(`"kv"`)))
+}
+
 func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 1})
 	web, client := r.web(1), r.client(r.first)
-	// Short values are not shared, so each watcher's copy takes over 1 MiB.
-	write := func(prefix string) {
-		var puts []clientv3.Op
-		for number := range 128 {
-			puts = append(puts, clientv3.OpPut(fmt.Sprint(prefix, number), mebibyte[:7<<10]))
-		}
-		_, err := client.Txn(r.ctx).Then(puts...).Commit()
-		r.must(err)
-	}
-	for range 200 {
-		r.watchJSON(web, "unread/")
+	// Each is owed a revision of its own, so they can share nothing.
+	prefixes := make([]string, 200)
+	for number := range prefixes {
+		prefixes[number] = fmt.Sprintf("unread/%d/", number)
+		r.putShortValues(client, prefixes[number])
 	}
 	read := r.watchJSON(web, "read/")
-	require.Less(t, r.growth(func() { write("unread/") }), int64(mostGrowth))
+	require.Less(t, r.growth(func() {
+		for _, prefix := range prefixes {
+			r.watchJSON(web, prefix)
+		}
+	}), int64(mostGrowth))
 	require.Greater(t, r.metric("tidewater_client_memory_bytes"), 100<<20)
-	write("read/")
-	line, err := read.ReadString('\n')
-	r.must(err)
-	require.Equal(t, 128, strings.Count(line, `"kv"`))
+	r.putShortValues(client, "read/")
+	r.assertShortValues(read)
 	require.Positive(t, r.metric("tidewater_slow_clients_closed_total"))
+}
+
+func TestStalledJSONWatchersOfOneRevisionHoldUpNoReader(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	web, client := r.web(1), r.client(r.first)
+	streams := make([]*bufio.Reader, 600)
+	for number := range streams {
+		streams[number] = r.watchJSON(web, "key/")
+	}
+	require.Less(t, r.growth(func() {
+		r.putShortValues(client, "key/")
+		written := time.Now()
+		atOnce(10, func(number int) { r.assertShortValues(streams[60*number]) })()
+		t.Logf("the readers were served in %v", time.Since(written))
+		require.Less(t, time.Since(written), 30*time.Second, "the readers waited for others to be cut off")
+	}), int64(mostGrowth))
 }
 
 func TestJSONWatcherMayPauseWhileThereIsRoom(t *testing.T) {

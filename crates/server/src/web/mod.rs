@@ -1,6 +1,7 @@
 //! What the client port serves beside gRPC, over HTTP/1 or HTTP/2: the JSON gateway, health checks and metrics.
 
 mod browser;
+mod common_text;
 mod gateway;
 pub(crate) mod http2;
 pub(crate) mod json;

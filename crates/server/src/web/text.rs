@@ -1,12 +1,14 @@
 //! A body's bytes, of which long values become base64 only as the client takes them.
 
-use std::{collections::VecDeque, io::IoSlice, mem, rc::Rc};
+use std::{collections::VecDeque, io::IoSlice, mem, rc::Rc, sync::Arc};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use tidewater_flow::memory::{Account, Held, Shared, Use};
 
-/// Encoded at a time. A multiple of three, so that only a value's end is padded.
+use super::common_text::CommonText;
+
+/// Encoded, or taken from a common part, at a time. A multiple of three, so that only a value's end is padded.
 const BASE64_BYTES: usize = 12 << 10;
 /// Text is kept in parts of about this size, each freed once it is sent.
 const PART_BYTES: usize = 64 << 10;
@@ -25,6 +27,8 @@ enum Part {
     Plain(Bytes),
     /// Thousands of watchers may share the value.
     Base64(Bytes, Option<Shared>),
+    /// What is left to send of a part that other clients may be owed too.
+    Common(Bytes, Shared, Arc<CommonText>),
 }
 
 impl Draft {
@@ -51,15 +55,24 @@ impl Draft {
         self.plain_len + self.tail.len()
     }
 
-    /// Counts the text against `memory` until it is sent: on its `grant`, if it has one.
+    /// Counts the text against `memory` until it is sent. One that needed a `grant` is long. Its
+    /// parts take the grant's place, and are shared with any that are the same.
     pub fn held(mut self, memory: &Rc<Account>, purpose: Use, grant: Option<Held>) -> Text {
+        self.seal_tail();
         for part in &mut self.parts {
-            if let Part::Base64(bytes, shared) = part {
-                *shared = Some(memory.hold_shared(purpose, bytes));
+            match part {
+                Part::Base64(bytes, shared) => *shared = Some(memory.hold_shared(purpose, bytes)),
+                Part::Plain(bytes) if grant.is_some() => {
+                    self.plain_len -= bytes.len();
+                    let common = CommonText::of(mem::take(bytes));
+                    let shared = memory.hold_shared(Use::Json, &common.bytes);
+                    *part = Part::Common(common.bytes.clone(), shared, common);
+                }
+                Part::Plain(_) | Part::Common(..) => {}
             }
         }
         let mut text = Text::from(self);
-        text.held = Some(grant.unwrap_or_else(|| memory.hold(purpose, 0)));
+        text.held = Some(memory.hold(purpose, 0));
         text.advance(0);
         text
     }
@@ -116,6 +129,15 @@ impl Text {
                     self.rest.parts.push_front(Part::Base64(bytes, shared));
                 }
                 encoded.into()
+            }
+            Part::Common(mut bytes, shared, common) => {
+                let first = bytes.split_to(bytes.len().min(BASE64_BYTES));
+                if !bytes.is_empty() {
+                    self.rest
+                        .parts
+                        .push_front(Part::Common(bytes, shared, common));
+                }
+                first
             }
         };
         self.rest.len -= part.len();
