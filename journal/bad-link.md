@@ -26,8 +26,30 @@ A flood that fills the leader's uplink looks like a bad link, and would follow t
 once in 30 s. That one election can still come of load, if the leader's pings queue for 200 ms and another voter's
 do not. A second leader whose link goes bad within the 30 s keeps the job until they are over.
 
+It came once on separate machines, 6 s into the restart of 40,000 Go clients after a power cut, while the host withheld up
+to half a core from each node. That build also retransmitted sooner on peer links, which was then reverted. Writes
+paused for 1.2 s and no session was lost. The beats were not recorded, so the threshold was left as it is.
+
 ## Numbers
 
 `TestLeaderWithABadLinkGivesWay`, one run of a debug build: another node led within 2.2 s under delay, and 3.7 s
 under loss. The release still led after 7 s in both. The loss there, and in the stories, is a model of TCP's
 stalls and not lost packets.
+
+## The former leader's own clients
+
+On separate machines, with 2,000 Go clients that knew all five nodes and 35% of the leader's packets lost, it gave way in
+under 2 s, and yet two clients gave up their sessions of 8 s. The node had stayed in every rotation, since loss makes no
+queue. One of the two began after the fault, and lost its session 7.8 s after the grant. The other lost it 1.2 s after the
+node, stalled for 3 s, had ended its streams. The clients did not record which node had their renewals, so the
+cause is inferred from those times. A third of a TTL, 3 s to notice, two of the client's pauses of 0.5 s and one
+stall of TCP add up to 8 s.
+
+| Option | Verdict |
+|---|---|
+| Stop serving | Not built. A client that knows only that node would lose a service that still works |
+| GOAWAY | Not built. It moves no stream, and a handshake over such a link takes seconds |
+| End a stream whose renewal is slow | Not built. Where all are slow, none would ever be answered |
+| Greet late, and end a stream just after an answer | Kept. The probes above already say when, and a false alarm costs no renewal |
+
+Watches stay where they are, and are late. Replicas send no probes, so they do none of this.

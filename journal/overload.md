@@ -122,7 +122,7 @@ watches took 2.3 s at the median, against 0.9.
 - The blip is bound by CPU, and half of a start is its 20 watch creations in a row. A p99 of 2 s needs a cheaper call.
 - A power cut, with the nodes serving after 1 to 2 s, had a p99 of 11.6 s and 5,214 calls that timed out, at `9a33ee2`.
   The release had 50 s and 165,369.
-- A node that loses packets without a queue is not seen as slow, since the least of a few pings is quick.
+- A node that loses packets without a queue is seen as slow only if it is a voter and [loses very many](bad-link.md).
 - `crowded` is near an edge. In the simulated fleet, half of it starves a blip on hosts that idle at 10 ms, and 40 ms
   is quicker and passes at half and double. That has not been tried on real machines with today's signal.
 - No simulated scenario needs the line for instances that have begun, `longest_start` or `busy_hold`. The first keeps

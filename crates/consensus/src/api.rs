@@ -217,6 +217,8 @@ pub struct Status {
     /// This node has not yet shown that its log holds everything it ever acknowledged, or it
     /// awaits its vote. The others cannot yet count on it for a majority.
     pub recovering: bool,
+    /// This voter's messages are often late, and another's are not. Clients are better off there.
+    pub badly_linked: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

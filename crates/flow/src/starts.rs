@@ -51,6 +51,8 @@ pub fn shows_a_start_elsewhere(
 
 #[derive(Debug)]
 pub struct Starts<T> {
+    /// Another node's links are much better. Lost packets make no queue, so no delay shows this.
+    pub is_badly_linked: bool,
     tuning: Tuning,
     tickets: Tickets,
     /// One for each kind of [`Waiting`].
@@ -75,6 +77,7 @@ struct Start<T> {
 impl<T: Clone> Starts<T> {
     pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
+            is_badly_linked: false,
             tuning,
             tickets: Tickets::default(),
             lines: Default::default(),
@@ -125,7 +128,10 @@ impl<T: Clone> Starts<T> {
     }
 
     pub(crate) fn greeting_delay(&self) -> Duration {
-        self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS
+        match self.is_badly_linked {
+            true => self.tuning.longest_greeting,
+            false => self.mean_delay.saturating_sub(self.tuning.crowded) * ROUND_TRIPS,
+        }
     }
 
     pub(crate) fn tick(

@@ -15,6 +15,8 @@ pub struct Health {
     pub serving: bool,
     /// The others cannot yet count on it for a majority, so none of them should be taken away.
     pub recovering: bool,
+    /// Its messages are often late, and another voter's are not. Clients are better off there.
+    pub badly_linked: bool,
 }
 
 /// A node's positions and sizes at one moment.

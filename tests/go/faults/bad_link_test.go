@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"tidewater/tests/internal/check"
 	"tidewater/tests/internal/cluster"
@@ -65,6 +68,31 @@ func TestLeaderWithABadLinkGivesWay(t *testing.T) {
 			require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 		})
 	}
+}
+
+// A node with a bad link may lose touch at any moment, too late for its sessions to move. So it ends
+// their streams while it still can, each just after an answer. A client with no other node loses nothing.
+func TestNodeWithABadLinkSendsItsSessionsAway(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	leader, followers := s.roles()
+	client := s.On(followers[0])
+	s.session(client, sessionTTL)
+	lease := s.insist(func() history.Op { return client.Grant(s.ctx, sessionTTL) }).Lease
+	for _, node := range []*cluster.Node{leader, followers[1]} {
+		s.SetLink(followers[0], node, cluster.Link{Delay: 400 * time.Millisecond})
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
+	defer cancel()
+	stream, err := pb.NewLeaseClient(client.Etcd.ActiveConnection()).LeaseKeepAlive(ctx)
+	for err == nil {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease}) // Recv tells why it failed.
+		_, err = stream.Recv()
+	}
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.ErrorContains(t, err, "network is poor")
+	time.Sleep(sessionTTL + time.Second)
+	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 }
 
 // Where no voter is better placed, an election would only add a pause.

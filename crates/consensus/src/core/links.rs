@@ -14,6 +14,8 @@
 //!
 //! The leader stays if nobody is well linked. It also stays if any voter has lately given way, since
 //! the trouble may come with the job, as when the entries themselves fill the leader's link.
+//!
+//! Any voter in that position, leader or not, also says so in its status, so that its clients move.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,6 +47,8 @@ pub struct Links {
     /// A bit for each recent beat at which this node itself was late.
     late: u32,
     beats_in_office: u32,
+    /// From [`BAD_BEATS`] until they are down to [`GOOD_BEATS`], while another voter is well linked.
+    pub are_bad: bool,
     /// These are for when this node last gave way, and when any did.
     own_rest_ends: Duration,
     rest_ends: Duration,
@@ -82,6 +86,7 @@ impl Core {
         let members = &self.members.current;
         // Format 1 knows no probes.
         let is_probing = members.is_upgraded() && members.is_voter(self.config.id);
+        self.links.are_bad &= is_probing;
         if !(is_probing && self.may_take_part() && self.is_due(self.links.next_beat)) {
             return;
         }
@@ -96,6 +101,13 @@ impl Core {
         for voter in voters {
             self.send(voter, Body::Probe(probe));
         }
+        let least = if self.links.are_bad {
+            GOOD_BEATS + 1
+        } else {
+            BAD_BEATS
+        };
+        self.links.are_bad = self.beats_without_majority(u32::MAX, 0) >= least
+            && self.well_linked_follower().is_some();
         let in_office = !u32::MAX.unbounded_shl(self.links.beats_in_office);
         if self.beats_without_majority(in_office, 0) >= BAD_BEATS
             && self.now >= self.links.rest_ends

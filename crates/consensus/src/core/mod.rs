@@ -369,6 +369,7 @@ impl Core {
             leader: self.leader().and_then(|id| self.members.member_of(id)),
             serving,
             recovering,
+            badly_linked: self.links.are_bad,
         }
     }
 }

@@ -128,6 +128,21 @@ fn bad_links_of_a_minority_of_followers_cause_no_election() {
 }
 
 #[test]
+fn only_a_voter_that_is_worse_linked_than_another_says_so_and_only_while_it_is() {
+    let saying =
+        |cluster: &Cluster| Vec::from_iter((1..=5).filter(|&id| cluster.status(id).badly_linked));
+    for fault in FAULTS {
+        let (mut cluster, mut network) = (settled(5), Network::new(fault, 0));
+        network.run(&mut cluster, 5 * SECOND, |_, from| from == 4);
+        assert_eq!(saying(&cluster), [4], "{fault:?}");
+        network.run(&mut cluster, 8 * SECOND, |_, _| false);
+        assert_eq!(saying(&cluster), [0; 0], "{fault:?}");
+        network.run(&mut cluster, 8 * SECOND, |_, _| true);
+        assert_eq!(saying(&cluster), [0; 0], "{fault:?}");
+    }
+}
+
+#[test]
 fn one_gap_shorter_than_an_election_timeout_causes_no_election() {
     let mut cluster = settled(5);
     cluster.delayed.extend((2..=5).map(|id| (1, id)));

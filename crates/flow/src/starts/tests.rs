@@ -152,3 +152,15 @@ fn only_a_long_line_at_a_full_link_or_a_lagging_node_is_worth_leaving() {
     assert!(!is_worth_leaving(long, none, slow, none));
     assert!(!is_worth_leaving(TUNING.patience / 2, slow, none, none));
 }
+
+#[test]
+fn a_badly_linked_node_greets_last_but_holds_up_no_call() {
+    let mut shard = Shard::new();
+    shard.starts.is_badly_linked = true;
+    shard.join(0, Waiting::ForGreeting);
+    shard.join(1, Waiting::WithCall);
+    assert_eq!(shard.admit(), [1]);
+    let almost = TUNING.longest_greeting - TUNING.tick;
+    assert_eq!(shard.run(almost, link(0), true), 0);
+    assert_eq!(shard.run(TUNING.tick, link(0), true), 1);
+}

@@ -241,11 +241,17 @@ impl ConsensusThread {
             (true, false) => tracing::warn!("cannot stay current: answering no clients"),
             _ => {}
         }
+        if status.badly_linked && !before.badly_linked {
+            tracing::warn!(
+                "this node's links are much worse than another's: sending sessions elsewhere"
+            );
+        }
         self.shared.raise_term(term.0);
         self.shared.set_health(Health {
             leader,
             role: status.role,
             recovering: status.recovering,
+            badly_linked: status.badly_linked,
             serving,
         });
     }

@@ -12,7 +12,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
 use tidewater_state::{Caller, Op, State};
-use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
+use tidewater_wire::{Code, LeaseId, Revision, Status, errors, frame, pb};
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
@@ -24,6 +24,11 @@ use crate::{
 const MAX_PENDING: usize = 16_384;
 /// A renewal that comes later than this after the last answer was sent by a timer.
 const PERIODIC_AFTER: Duration = Duration::from_millis(100);
+
+const BADLY_LINKED: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node's network is poor; renew on another if there is one",
+);
 
 /// A lease's TTL, and the revision to acknowledge it under.
 type Renewed<'a> = (Fresh<i64>, Revision, Counted<'a>);
@@ -114,6 +119,11 @@ pub(super) async fn keep_alive(
                 call.connection.release_events();
                 outbound.send_framed(answers, Bytes::new());
                 answered_at = Instant::now();
+                // Just after an answer, a client has a whole TTL in which to move. One that knows
+                // no other node comes back, and is answered again.
+                if reading && pending.is_empty() && call.node().health().borrow().badly_linked {
+                    return Err(BADLY_LINKED);
+                }
             }
             message = inbound.next(), if reading && !full => match message? {
                 Some(message) => {

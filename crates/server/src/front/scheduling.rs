@@ -102,6 +102,7 @@ impl Scheduling {
             let now = Instant::now();
             if now >= self.flow().tick_due() {
                 let (link, apply_lag) = (node.network_queue(), node.apply_lag());
+                self.flow().starts.is_badly_linked = node.health().borrow().badly_linked;
                 self.flow()
                     .tick(now, link, apply_lag, |client| client.is_busy());
             }
