@@ -53,3 +53,9 @@ stall of TCP add up to 8 s.
 | Greet late, and end a stream just after an answer | Kept. The probes above already say when, and a false alarm costs no renewal |
 
 Watches stay where they are, and are late. Replicas send no probes, so they do none of this.
+
+One run after the change, in which the same loss fell on a follower, so the two do not compare exactly. It said so after
+3.6 s. Starts had a p99 of 0.3 s from the tenth second on, against 3.9 to 7.1 s, and 19 calls timed out, against 247.
+One session was still given up, 8.3 s after the node noticed. So its last answer came just before that, and the next
+most likely never got through: at 35%, one packet in 200 is lost five times running, which takes TCP over 6 s. Ending
+idle streams at once would give that packet up to 2.7 s more, and was not built. Only the client can do better.
