@@ -6,14 +6,20 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 )
 
 const blockBytes = 4096
 
-// Damage spoils one random file in one random way, and says how. The process must be dead.
-func (d *Disk) Damage(random *rand.Rand) (string, error) {
+// Damage spoils one random file in one random way, and says how. It picks among the files whose
+// names end in the suffix, if there are any. The process must be dead.
+func (d *Disk) Damage(random *rand.Rand, suffix string) (string, error) {
 	files, err := d.files()
+	isOther := func(file dataFile) bool { return !strings.HasSuffix(file.path, suffix) }
+	if aimed := slices.DeleteFunc(slices.Clone(files), isOther); len(aimed) > 0 {
+		files = aimed
+	}
 	if err != nil || len(files) == 0 {
 		return "", errors.Join(errors.New("no file to damage"), err)
 	}

@@ -48,6 +48,7 @@ type State struct {
 	Mode               Mode
 	SyncDelayMicros    int64
 	ClockOffsetSeconds int64
+	ReadDelayMicros    int64
 }
 
 // Slow returns the state in which each fsync takes the given time.

@@ -53,6 +53,9 @@ var Catalogue = []Fault{
 	{"all-disks-slow", allDisksSlow},
 	{"risky-change", riskyChange},
 	{"copy-back", strike(copyBack)},
+	{"damage-run", strike(damageRun)},
+	{"cut-loading", cutLoading},
+	{"cut-merging", cutMerging},
 }
 
 // Select returns the named faults.

@@ -179,7 +179,11 @@ func (t *Trial) AwaitHealthy() error {
 	ctx, cancel := Deadline()
 	defer cancel()
 	for _, node := range t.Members() {
-		if err := node.WaitReady(ctx); err != nil {
+		err := node.WaitReady(ctx)
+		if err != nil && t.repairs.askedForRestart(node) {
+			err = errors.Join(node.Start(), node.WaitReady(ctx))
+		}
+		if err != nil {
 			return fmt.Errorf("no recovery: %w", errors.Join(err, t.crashes(node)))
 		}
 	}
@@ -203,9 +207,17 @@ func (t *Trial) AwaitCommit(nodes ...*cluster.Node) error {
 func (t *Trial) crashes(except ...*cluster.Node) error {
 	var errs []error
 	for _, node := range cluster.Except(t.Members(), except...) {
-		errs = append(errs, node.Crashed())
+		errs = append(errs, t.Crashed(node))
 	}
 	return errors.Join(errs...)
+}
+
+// Crashed reports a node that exited unasked, unless it was damaged and asked to be started again.
+func (t *Trial) Crashed(node *cluster.Node) error {
+	if err := node.Crashed(); err != nil && !t.repairs.askedForRestart(node) {
+		return err
+	}
+	return nil
 }
 
 // Mend ends every fault and waits for recovery. It fails if a member has exited unasked, or has
@@ -247,10 +259,13 @@ func (t *Trial) CutPower(nodes ...*cluster.Node) error {
 }
 
 // Damage kills the node and spoils one of its files.
-func (t *Trial) Damage(node *cluster.Node) error {
+func (t *Trial) Damage(node *cluster.Node) error { return t.DamageKind(node, "") }
+
+// DamageKind is like Damage, but prefers a file whose name ends in the suffix.
+func (t *Trial) DamageKind(node *cluster.Node, suffix string) error {
 	node.Kill()
 	t.repairs.provoked = append(t.repairs.provoked, node)
-	how, err := t.disks[node].Damage(rand.New(rand.NewPCG(t.Random.Uint64(), 0)))
+	how, err := t.disks[node].Damage(rand.New(rand.NewPCG(t.Random.Uint64(), 0)), suffix)
 	t.noteStop([]*cluster.Node{node}, "damage %v: %s", node, how)
 	return err
 }

@@ -25,7 +25,7 @@ enum entry_kind { WRITTEN, SYNCED };
 enum { STALL_POLL_MICROS = 2000, MAX_SPOILED_FILES = 64 };
 
 struct control {
-    int64_t mode, sync_delay_micros, clock_offset_seconds;
+    int64_t mode, sync_delay_micros, clock_offset_seconds, read_delay_micros;
 };
 
 /* WRITTEN is followed by `saved` bytes of old content. In SYNCED, `offset` is how long the
@@ -148,6 +148,10 @@ ssize_t writev(int fd, const struct iovec *parts, int count) {
 }
 ssize_t pwritev(int fd, const struct iovec *parts, int count, off_t offset) {
     return faulty_write(fd, parts, count, offset);
+}
+ssize_t pread64(int fd, void *bytes, size_t length, off_t offset) {
+    if (control && control->read_delay_micros) usleep(control->read_delay_micros);
+    return syscall(SYS_pread64, fd, bytes, length, offset);
 }
 int fsync(int fd) { return faulty_sync(fd, SYS_fsync); }
 int fdatasync(int fd) { return faulty_sync(fd, SYS_fdatasync); }
