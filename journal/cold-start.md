@@ -79,6 +79,8 @@ disk. The later build also has some other changes of that day.
 | A warm list of 100 keys | 8.6 to 13.0 µs | 9.0 to 14.5 µs |
 
 The medians of warm work are within the noise. The p99 of single puts was higher in all three runs, for a reason that I did not find.
+That figure is the 31st slowest of a new folder's first 3,000 puts. `strace` counts 45 other syncs among them, for spare log segments and
+the ballast, and none among the next 3,000. So it shows how puts meet those, and says little of a node that has been running.
 
 Writes are not throttled to keep replay short. A bound of 1.5 s would bind a flood of small puts, whose
 index alone takes a good part of a second to write, and would halt writes during a load, when no checkpoint can finish.
@@ -88,7 +90,7 @@ index alone takes a good part of a second to write, and would halt writes during
 One run of `power-cut` with a Go fleet of 40,000 at `9a33ee2`, which also opens the log from its tail: the five
 nodes served after 1.05, 1.56, 1.58, 1.64 and 1.93 s, as the fleet saw them. In the three logs that I read,
 the keys were in 0.6 to 0.7 s after the process began, and it was ready after 1.2 to 1.4 s. The values
-took 38 s, beside a fleet that kept the cores busy, and no checkpoint was written meanwhile. No session was lost.
+took 38 s, beside a fleet that kept the cores busy, and no checkpoint was written meanwhile. No session was lost. [power-cut.md](power-cut.md) goes on from there.
 
 ## Taking turns through a mass expiry
 
@@ -100,7 +102,7 @@ period, which lengthens replay by as much just after such a burst.
 ## What is left
 
 - A comparison of values over a vast range makes every other node's apply wait for those values.
-- A node sends no snapshot or backup until its values are in, which takes 22 to 38 s for 2 GB.
+- A node sends no snapshot or backup until its values are in, which takes 22 s for 2 GB, or about 55 s beside a restarting fleet.
 - Every checkpoint writes the whole index, and in a blip one falls due every few seconds. What that costs a warm blip was not measured by itself.
 - A node that needs a damaged value, which its peers have compacted away, must be started again.
   Installing a snapshot under entries that consensus has already handed to apply was too much risk for so rare a case.
