@@ -73,7 +73,7 @@ fn an_instance_that_has_begun_goes_first_and_a_repeated_call_keeps_its_place() {
 fn slow_starts_with_no_queue_widen_the_window_and_it_narrows_when_unused() {
     let mut shard = Shard::with_line(500);
     assert_eq!(shard.admit().len(), TUNING.usual_window);
-    shard.run(1900 * MS, link(0), true);
+    shard.run(1560 * MS, link(0), true);
     assert_eq!(shard.starts.waiting(), 0);
     shard.run(1000 * MS, link(0), false);
     assert_eq!(shard.starts.window(), TUNING.usual_window);

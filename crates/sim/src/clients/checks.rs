@@ -102,7 +102,10 @@ impl World {
     }
 
     /// The client counts the TTL from now, so an answer that is no longer fresh is not given.
+    /// Given or not, the lease must last for its TTL and slack from when it was asked for.
     fn acknowledge(&mut self, machine: usize, session: usize, lease: LeaseId, round: AckDeadline) {
+        let promise = round.proposed + round.slack + TTL;
+        self.oracle.note_promise(lease, round.proposed, promise);
         if round.is_fresh(self.now) {
             self.oracle
                 .note_promise(lease, round.proposed, self.now + TTL);

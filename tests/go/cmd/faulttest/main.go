@@ -30,7 +30,7 @@ var (
 	voters    = flag.Int("voters", 5, "number of voters, at least 3")
 	replicas  = flag.Int("replicas", 0, "number of non-voting replicas")
 	useTLS    = flag.Bool("tls", false, "encrypt client and peer traffic in a cluster that this command starts")
-	ballast   = flag.Int("ballast", 10, "`MiB` of unchanging data in a cluster that this command starts")
+	ballast   = flag.Int("ballast", 10, "`MiB` of data that is written first, and seldom changes")
 	compact   = flag.Bool("compact", true, "compact the whole cluster's history every few seconds")
 	commands  = flag.String("commands", "", "also run this tidewater `binary`'s put, watch, lock and backup; not with -tls")
 	seed      = flag.Uint64("seed", 1, "fixes the choice of faults")
@@ -91,6 +91,7 @@ func startWorkloads(l *load.Load, dir string) {
 	}
 	l.Mix(*pause, *instances)
 	l.Tree(*pause)
+	l.OldValues(*ballast)
 	if *compact {
 		l.Compactions()
 	}
@@ -131,6 +132,10 @@ func driveEndpoints(dir string) (*history.Record, error) {
 	defer cancel()
 	l, err := load.Start(ctx, strings.Split(*endpoints, ","))
 	if err != nil {
+		return nil, err
+	}
+	if err := l.Ballast(ctx, *ballast); err != nil {
+		l.Close()
 		return nil, err
 	}
 	startWorkloads(l, dir)

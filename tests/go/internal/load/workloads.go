@@ -19,6 +19,7 @@ const (
 	// More and larger blobs, so that logs and checkpoints span many disk blocks.
 	blobCount    = 200
 	maxBlobBytes = 16 << 10
+	ballastBytes = 64 << 10
 	// lookBack is how many revisions into the past reads, watches and compactions reach.
 	lookBack = 3000
 	// The shortest TTL that etcd grants, so that expiries fall inside faults.
@@ -73,13 +74,40 @@ func (l *Load) Statuses() {
 // Ballast stores data that never changes. Beside it the other workloads change little, as in a
 // real store, so a node that saves only changes builds long chains of them.
 func (l *Load) Ballast(ctx context.Context, mebibytes int) error {
-	const valueBytes = 64 << 10
-	for i := range mebibytes << 20 / valueBytes {
-		if _, err := Insist(ctx, func() history.Op { return l.Any().Put(ctx, l.Key("ballast/%d", i), valueBytes, 0) }); err != nil {
+	for i := range mebibytes << 20 / ballastBytes {
+		if _, err := Insist(ctx, func() history.Op { return l.Any().Put(ctx, l.Key("ballast/%d", i), ballastBytes, 0) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// OldValues reads the ballast on every node, and now and then compares, replaces or deletes one of
+// its values. A node that has just started has yet to load most of them.
+func (l *Load) OldValues(mebibytes int) {
+	keys := mebibytes << 20 / ballastBytes
+	if keys <= 0 {
+		return
+	}
+	for position := range l.Endpoints() {
+		l.Go(func(ctx context.Context) {
+			for dawdle(ctx, 200*time.Millisecond) {
+				c, key := l.slot(position), history.Range{Key: l.Key("ballast/%d", rand.IntN(keys))}
+				switch rand.IntN(40) {
+				case 0:
+					c.Delete(ctx, key)
+				case 1, 2, 3:
+					c.Put(ctx, key.Key, ballastBytes, 0)
+				case 4:
+					c.Swap(ctx, key.Key, "a value that it never had")
+				case 5, 6, 7, 8:
+					c.Read(ctx, history.Op{Range: key, At: l.pastRevision()})
+				default:
+					c.Read(ctx, history.Op{Range: key, Serializable: chance(2)})
+				}
+			}
+		})
+	}
 }
 
 // Registers reads and writes on every node. Each kind of call has its own workers, so that a
