@@ -113,7 +113,7 @@ since the cut itself takes over a second here. Caches are dropped, the program's
 | 16 | `f7eaab8`†: gentler loading while a fleet starts | 3.7; 0 | 0.93 to 1.71 | 2.1 | 5.2 | 31.5 | 14.6 | 0 |
 
 In run 7, each second in which a node read at the disk's limit had renewals of 400 to 900 ms, and loading took a seventh of
-the server's CPU.
+the server's CPU. The disk was not the cause: [power-cut.md](power-cut.md) traces those stalls.
 
 ### `blip` with two followers cut off 6 s in, with the release's drill
 

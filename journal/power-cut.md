@@ -2,7 +2,7 @@
 
 [cold-start.md](cold-start.md) and [starting.md](starting.md) made a node serve early. This is the fleet that then starts beside it:
 40,000 Go instances, five voters of 4 cores on separate machines, 2 GB, mutual TLS, disks of 125 MiB/s.
-Each row is one run, and the first two and the warm one had link-time optimization, which the others lacked.
+The outage lasted 3 s. Each row is one run, and the first two and the warm one had link-time optimization, which the others lacked.
 
 | Build | Ready, by the nodes' logs | Ready p99 | Calls timed out | Leaders back | Loader's CPU in 32 s |
 |---|---|---|---|---|---|
@@ -10,6 +10,7 @@ Each row is one run, and the first two and the warm one had link-time optimizati
 | `f10134c`: the disk's speed is a ceiling, and admission is newer | 0.79 to 1.30 s | 6.2 s | 180 | 14.6 s | 3 to 7 s |
 | **Loading gives way** | 0.92 to 1.15 s | 5.2 s | 0 | 14.6 s | 3 s |
 | The same, retransmitting sooner; an election fell into it | 1.01 to 1.57 s | 7.6 s | 389 | 17.3 s | 3 s |
+| Loading gives way, after an outage of 30 s | 1.28 to 2.09 s | 3.9 s | 0 | 10.5 s | |
 | A warm blip | | 2.3 s | | 8.1 s | |
 
 ## Until a node serves
@@ -36,21 +37,24 @@ The two changes were measured together.
 
 ## Stalls of the network
 
-In every run, round trips between *all* peers rose from 15 ms to 100 to 300 ms for one sample, every 2.3 s or so. No log sync was slow.
-A node that is silent for 0.3 s holds the lease clock, and it was held for 3 to 4 s. That is the whole of the leaders' gap: without it they
-would be back at about 10.5 s. The dead instances stay in every list for as long, which is part of the p99.
+In every run with a short outage, round trips between *all* peers rose from 15 ms to 100 to 300 ms for one sample, every 2.3 s or so. No log sync was slow.
+A node that is silent for 0.3 s holds the lease clock, and it was held for 3 to 4 s. That is the whole of the leaders' gap. The dead instances stay in every list for as long, which is part of the p99.
 
 | Guess | Test | Result |
 |---|---|---|
 | Reading at the disk's limit stalls a virtual machine. The stalls did coincide with the fastest reads | The gentle loader, at 17 MB/s | Wrong. Idle cores let the loader read faster, not the reverse |
 | A lost packet waits 200 ms to be sent again | `TCP_RTO_MIN_US` of 20 ms on peers' links, committed and reverted | Wrong. The stalls stayed, and the link dropped nothing |
-| The machine hands freed memory back to its host | See below | |
+| The machine hands freed memory back to its host | An outage of 30 s | It fits: see below |
 
 The stalls ended 17 to 19 s after the start in all four runs, whatever the build did, and a warm blip has none. These machines lose power
 by having their programs killed and their caches dropped, which frees more than 4 GB at once. Linux reports free pages to the host in
-passes 2 s apart, and the host may serve the network from the thread that takes them. If so, the stalls are the test's, and a real
-power cut has none. The control is a run whose outage lasts 30 s, so that the memory has gone before anything starts.
-It has not been run.
+passes 2 s apart, and the host may serve the network from the thread that takes them. So the same binary was run with an outage of 30 s,
+for the memory to be gone before anything starts. There was no stall, the clock was never held by more than 50 ms, and the p99 and the leaders met
+their targets. The stalls are therefore an aftermath of how these machines are cut. I did not watch the reporting itself.
+
+That run served later. The index took 0.8 to 1.1 s instead of 0.4, probably because every page then had to come from the host again,
+as it would after a real boot of such a machine. The two nodes with the longest tails replayed for 0.75 s more. So **serving within 1.5 s is not
+met reliably.** What is left to try is huge pages for the index's stubs, and a shorter tail.
 
 ## Replay's bound
 
