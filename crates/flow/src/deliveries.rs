@@ -12,6 +12,9 @@
 //! a queue of 3 to 20 ms stands         0 to 3 s; for the shard's own queue, 1 s unless clients wait
 //! ```
 //!
+//! The shard's own queue lengthens the hold only for ranges. A delivery that has an event on a single
+//! key, such as a global switch, waits as if the shard had time.
+//!
 //! A few deliveries in each hold need not wait for it. That costs a fleet nothing, since they are
 //! its oldest, and it keeps a small audience current. Connections with few watches have a line of
 //! their own under the same rule, so a monitor is such an audience even beside a fleet.
@@ -35,13 +38,15 @@ pub struct Deliveries<T> {
     /// Connections with few watches, and the rest.
     classes: [Class<T>; 2],
     hold: Duration,
+    key_hold: Duration,
     /// Deliveries that have shared a renewal's write since the last pass.
     riders: usize,
 }
 
 #[derive(Debug)]
 struct Class<T> {
-    line: Line<T>,
+    /// Deliveries with events on ranges only, and those with one on a single key.
+    lines: [Line<T>; 2],
     /// A token bucket, as the time up to which early deliveries have been spent.
     spent_until: Instant,
 }
@@ -52,10 +57,11 @@ impl<T> Deliveries<T> {
             tuning,
             tickets: Tickets::default(),
             classes: [(); 2].map(|()| Class {
-                line: Line::new(),
+                lines: Default::default(),
                 spent_until: now,
             }),
             hold: Duration::ZERO,
+            key_hold: Duration::ZERO,
             riders: 0,
         }
     }
@@ -64,8 +70,19 @@ impl<T> Deliveries<T> {
     pub fn join(&mut self, delivery: T, watches: usize, now: Instant) -> Ticket {
         let ticket = self.tickets.issue(now);
         let class = &mut self.classes[usize::from(watches > self.tuning.few_watches)];
-        class.line.insert(ticket, delivery);
+        class.lines[0].insert(ticket, delivery);
         ticket
+    }
+
+    /// For a delivery that has gained an event on a single key. The time that it has waited counts.
+    pub fn note_single_key(&mut self, ticket: Ticket) {
+        for Class {
+            lines: [ranges, keys],
+            ..
+        } in &mut self.classes
+        {
+            keys.extend(ranges.remove_entry(&ticket));
+        }
     }
 
     /// Takes out a delivery to share a renewal's write, if the pass has a turn left. That saves a
@@ -78,8 +95,8 @@ impl<T> Deliveries<T> {
     }
 
     pub fn leave(&mut self, ticket: Ticket) -> Option<T> {
-        let mut classes = self.classes.iter_mut();
-        classes.find_map(|class| class.line.remove(&ticket))
+        let mut lines = self.classes.iter_mut().flat_map(|class| &mut class.lines);
+        lines.find_map(|line| line.remove(&ticket))
     }
 
     pub(crate) fn hold(&self) -> Duration {
@@ -87,8 +104,8 @@ impl<T> Deliveries<T> {
     }
 
     pub(crate) fn oldest(&self) -> Option<Ticket> {
-        let firsts = self.classes.iter().map(|class| line::first(&class.line));
-        firsts.flatten().min()
+        let lines = self.classes.iter().flat_map(|class| &class.lines);
+        lines.filter_map(line::first).min()
     }
 
     pub(crate) fn tick(&mut self, passed: Duration, delays: Delays, demand: Demand) {
@@ -103,11 +120,14 @@ impl<T> Deliveries<T> {
             Demand::Starting => (tuning.usual_hold, tuning.busy_hold),
             Demand::Waiting => (tuning.usual_hold, tuning.longest_hold),
         };
-        let wanted =
-            in_proportion(delays.link).max(in_proportion(delays.shard).min(most_for_shard));
+        let for_link = in_proportion(delays.link);
+        let for_both = for_link.max(in_proportion(delays.shard).min(most_for_shard));
         // A hold that grows as fast as time passes has already stopped every delivery.
-        let reach = self.hold.saturating_sub(passed / FALL)..=self.hold + passed;
-        self.hold = wanted.clamp(*reach.start(), *reach.end()).max(least);
+        for (hold, wanted) in [(&mut self.hold, for_both), (&mut self.key_hold, for_link)] {
+            *hold = wanted
+                .clamp(hold.saturating_sub(passed / FALL), *hold + passed)
+                .max(least);
+        }
     }
 
     /// Enough to serve the whole line in two holds, if passes stay as long as the last. Deliveries
@@ -115,13 +135,14 @@ impl<T> Deliveries<T> {
     /// Riders have had their turns already.
     pub(crate) fn turns(&mut self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
-        let waiting: usize = self.classes.iter().map(|class| class.line.len()).sum();
-        let part =
-            last_pass.div_duration_f64(tuning.busy_hold.min(2 * self.hold.max(tuning.usual_hold)));
+        let owed = |(line, hold): (&Line<T>, Duration)| {
+            let time = tuning.busy_hold.min(2 * hold.max(tuning.usual_hold));
+            line.len() as f64 * last_pass.div_duration_f64(time)
+        };
+        let lines = self.classes.iter().flat_map(|class| self.with_holds(class));
+        let owed: f64 = lines.map(owed).sum();
         let left = tuning.most_turns - std::mem::take(&mut self.riders);
-        ((waiting as f64 * part).ceil() as usize)
-            .min(left)
-            .max(tuning.usual_turns)
+        (owed.ceil() as usize).min(left).max(tuning.usual_turns)
     }
 
     /// When [`Deliveries::next`] will have one.
@@ -131,18 +152,29 @@ impl<T> Deliveries<T> {
     }
 
     fn due_in(&self, class: &Class<T>) -> Option<Instant> {
-        let first = line::first(&class.line)?;
+        let (held_until, _) = self.first_in(class)?;
         let early = class.spent_until + self.hold / self.tuning.early_deliveries;
-        Some(first.at_age(self.hold).min(early))
+        Some(held_until.min(early))
+    }
+
+    /// When the first of the class's holds ends, and in which line.
+    fn first_in(&self, class: &Class<T>) -> Option<(Instant, usize)> {
+        let ends = |((line, hold), index)| Some((line::first(line)?.at_age(hold), index));
+        self.with_holds(class).zip(0..).filter_map(ends).min()
+    }
+
+    fn with_holds<'a>(&self, class: &'a Class<T>) -> impl Iterator<Item = (&'a Line<T>, Duration)> {
+        class.lines.iter().zip([self.hold, self.key_hold])
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
         let due = |index: usize| Some((self.due_in(&self.classes[index])?, index));
         let (_, index) = (0..2).filter_map(due).min().filter(|&(at, _)| at <= now)?;
+        let (_, line) = self.first_in(&self.classes[index])?;
         let class = &mut self.classes[index];
         let unspent = (now - class.spent_until).min(self.hold);
         class.spent_until = now - unspent.saturating_sub(self.hold / self.tuning.early_deliveries);
-        class.line.pop_first().map(|(_, delivery)| delivery)
+        class.lines[line].pop_first().map(|(_, delivery)| delivery)
     }
 }
 

@@ -199,7 +199,7 @@ impl World {
             .expect("it is serving");
         let (hub, history) = (&mut process.hub, &*process.store.history);
         while hub.follow(history) {}
-        for lane in [Lane::Direct, Lane::FanOut] {
+        for lane in [Lane::Direct, Lane::Key, Lane::FanOut] {
             (0..hub.due_count(lane)).for_each(|_| _ = hub.take_due(lane));
         }
         if wants_progress {

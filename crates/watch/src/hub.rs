@@ -40,7 +40,7 @@ pub struct Hub<T> {
     watches: Slab<Watch>,
     streams: Slab<Stream<T>>,
     /// The streams that are owed something, by [`Lane`].
-    due: [VecDeque<StreamId>; 2],
+    due: [VecDeque<StreamId>; 3],
 }
 
 /// Names an open stream. It may be reused once the stream is closed.

@@ -77,3 +77,20 @@ fn with_no_hold_all_go_at_once() {
     }
     assert_eq!(released(deliveries, now).len(), 1000);
 }
+
+#[test]
+fn a_busy_shard_holds_only_ranges_longer_and_a_full_link_holds_single_keys_too() {
+    for (delays, keys_in_time) in [([0, 50], true), ([50, 0], false)] {
+        let now = Instant::now();
+        let deliveries = &mut Deliveries::new(TUNING, now);
+        assert_eq!(hold_after(deliveries, 200, delays, Demand::Waiting), 3000);
+        let fleet: Vec<_> = (0..2000).map(|i| deliveries.join(i, 20, now)).collect();
+        fleet[1000..]
+            .iter()
+            .for_each(|&ticket| deliveries.note_single_key(ticket));
+        let prompt = released(deliveries, now + TUNING.usual_hold);
+        assert_eq!(prompt == Vec::from_iter(1000..2000), keys_in_time);
+        let rest = released(deliveries, now + TUNING.longest_hold);
+        assert_eq!(prompt.len() + rest.len(), 2000);
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! [`tidewater_flow::deliveries`] decides when each is served.
 
-use std::{rc::Rc, time::Instant};
+use std::{cell::LazyCell, rc::Rc, time::Instant};
 
 use tidewater_watch::Lane;
 use tokio::task::yield_now;
@@ -23,12 +23,14 @@ impl Shard {
         while hub.due_count(Lane::Direct) > 0 {
             hub.take_due(Lane::Direct).inspect(|reader| reader.wake());
         }
-        if let places @ 1.. = hub.due_count(Lane::FanOut) {
-            let now = Instant::now();
-            for _ in 0..places {
-                hub.take_due(Lane::FanOut)
-                    .inspect(|reader| reader.hold(&self.scheduling, now));
-            }
+        let now = LazyCell::new(Instant::now);
+        while hub.due_count(Lane::Key) > 0 {
+            hub.take_due(Lane::Key)
+                .inspect(|reader| reader.hold_briefly(&self.scheduling, *now));
+        }
+        while hub.due_count(Lane::FanOut) > 0 {
+            hub.take_due(Lane::FanOut)
+                .inspect(|reader| reader.hold(&self.scheduling, *now));
         }
     }
 }

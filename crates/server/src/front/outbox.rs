@@ -36,9 +36,17 @@ impl Reader {
         self.due.notify.notify_one();
     }
 
+    /// As [`Reader::hold`], for an event on a single key.
+    pub fn hold_briefly(&self, scheduling: &Scheduling, now: Instant) {
+        self.hold(scheduling, now);
+        if let Some(ticket) = self.due.held.get() {
+            scheduling.to_join().deliveries.note_single_key(ticket);
+        }
+    }
+
     /// Wakes the stream when its connection's turn comes.
     pub fn hold(&self, scheduling: &Scheduling, now: Instant) {
-        if self.due.is_held.replace(true) {
+        if self.due.held.get().is_some() {
             return;
         }
         let (outbox, mut batch) = (&self.outbox, self.outbox.batch.borrow_mut());
@@ -50,6 +58,7 @@ impl Reader {
             let ticket = deliveries.join(Rc::clone(&batch), outbox.watches.get(), now);
             outbox.ticket.set(Some(ticket));
         }
+        self.due.held.set(outbox.ticket.get());
         batch.borrow_mut().push(Rc::clone(&self.due));
     }
 }
@@ -134,6 +143,14 @@ mod tests {
         let ((scheduling, start), client) = (holding(), readers(1));
         (0..1000).for_each(|_| client[0].hold(&scheduling, start));
         assert_eq!(serve(&scheduling, start + HOLD), 1);
+    }
+
+    #[test]
+    fn an_event_on_a_single_key_takes_its_connections_other_events_along() {
+        let ((scheduling, start), client) = (holding(), readers(2));
+        client[0].hold(&scheduling, start);
+        client[1].hold_briefly(&scheduling, start + HOLD / 2);
+        assert_eq!(serve(&scheduling, start + HOLD), 2);
     }
 
     #[test]

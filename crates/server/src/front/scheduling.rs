@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use tidewater_flow::{Gauges, Scheduler, Tuning, Turn};
+use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn};
 use tidewater_node::Node;
 use tokio::{
     sync::Notify,
@@ -52,8 +52,8 @@ pub(super) type Batch = Rc<RefCell<Vec<Rc<Due>>>>;
 #[derive(Default)]
 pub(super) struct Due {
     pub notify: Notify,
-    /// It is in a [`Batch`].
-    pub is_held: Cell<bool>,
+    /// The place of the [`Batch`] that it is in.
+    pub held: Cell<Option<Ticket>>,
 }
 
 impl Progress {
@@ -69,7 +69,7 @@ impl Progress {
 
 pub(super) fn release(batch: &Batch) {
     for due in batch.borrow_mut().drain(..) {
-        due.is_held.set(false);
+        due.held.set(None);
         due.notify.notify_one();
     }
 }

@@ -16,13 +16,15 @@ const MAX_MATCHES: usize = 100_000;
 /// A single key with at most this many watches is [`Lane::Direct`].
 const DIRECT_GROUP_MEMBERS: usize = 2;
 
-/// Why a stream is due, which decides how soon it is served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Why a stream is due, which decides how soon it is served. The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// A change to a key that hardly anyone else watches, such as the release that a lock's next waiter
     /// needs. These cost no more than the writes that cause them, and are not held back.
     Direct,
-    /// A change that goes to many. Waiting lets one socket write carry several.
+    /// A change to a single key that many watch. Waiting lets one socket write carry several.
+    Key,
+    /// A change in a range, or a reminder. These may wait longer still.
     FanOut,
 }
 
@@ -91,12 +93,11 @@ impl<T> Hub<T> {
     /// Queues the group's waiting watches, which have missed nothing up to `current_through`.
     fn mark(&mut self, id: GroupId, current_through: Revision) {
         let group = &mut self.groups[id];
-        let lane =
-            if group.members <= DIRECT_GROUP_MEMBERS && matches!(group.range, KeyRange::Key(_)) {
-                Lane::Direct
-            } else {
-                Lane::FanOut
-            };
+        let lane = match group.range {
+            KeyRange::Key(_) if group.members <= DIRECT_GROUP_MEMBERS => Lane::Direct,
+            KeyRange::Key(_) => Lane::Key,
+            _ => Lane::FanOut,
+        };
         let mut waiting = std::mem::take(&mut group.waiting);
         for slot in waiting.drain(..) {
             self.queue(slot, current_through, lane);
@@ -131,7 +132,7 @@ impl<T> Hub<T> {
         watch.position = Position::Queued;
         let stream = &mut self.streams[watch.stream.0];
         stream.owed.push_back(slot);
-        if stream.due != Some(lane) && stream.due != Some(Lane::Direct) {
+        if stream.due.is_none_or(|due| lane < due) {
             stream.due = Some(lane);
             self.due[lane as usize].push_back(watch.stream);
         }

@@ -114,7 +114,7 @@ fn run(seed: u64, seen: &mut Seen) {
 }
 
 fn wake(rig: &mut Rig, clients: &mut [Client]) {
-    for lane in [Lane::Direct, Lane::FanOut] {
+    for lane in [Lane::Direct, Lane::Key, Lane::FanOut] {
         while rig.hub.due_count(lane) > 0 {
             if let Some(&number) = rig.hub.take_due(lane) {
                 clients[number].due = true;

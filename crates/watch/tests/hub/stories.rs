@@ -215,7 +215,7 @@ fn a_change_that_many_watch_may_be_held_back() {
     rig.write([("popular", 1)]);
     rig.follow();
     assert_eq!(rig.hub.take_due(Lane::Direct), Some(&3));
-    assert_eq!(rig.hub.due_count(Lane::FanOut), 3);
+    assert_eq!(rig.hub.due_count(Lane::Key), 3);
 }
 
 #[test]
