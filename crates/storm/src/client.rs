@@ -107,7 +107,7 @@ impl Instance {
         endpoints.find(|(_, it)| it.connection == connection)
     }
 
-    /// The lease clock stops for a while when several nodes fall silent together.
+    /// The lease clock stops for at least this long when several nodes fall silent together.
     pub fn outlast_stopped_clock(&mut self) {
         self.session_ends = self.session_ends.map(|at| at + 2 * SECOND);
     }

@@ -32,8 +32,8 @@ const LAGGING_STRETCH: f64 = 4.0;
 /// For how many election timeouts a node that has sent its clients away still counts as having them.
 const SHED_TIMEOUTS: u32 = 20;
 /// When several nodes fall silent together, a client may wait for each in turn before it finds a
-/// live one, and gets this many times the grace.
-const LONG_GRACES: u32 = 2;
+/// live one, and gets this many times the grace, which is the whole budget.
+const LONG_GRACES: u32 = 3;
 /// A node that needs more than this many times what most do is sick, and does not set the pace.
 const SPREAD: u32 = 3;
 /// Idle nodes could take a slow one's clients, so they are counted too until there are this many.

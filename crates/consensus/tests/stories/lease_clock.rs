@@ -213,12 +213,12 @@ fn dead_replicas_count_only_while_their_clients_move() {
     lost_in(&mut cluster, SECOND, with_clients);
     nodes.iter().for_each(|&id| cluster.stop(id));
     let lost = lost_in(&mut cluster, 10 * SECOND, with_clients);
-    assert!(lost.abs_diff(2 * SECOND) < 200 * MS, "{lost:?}");
+    assert!(lost.abs_diff(3 * SECOND) < 200 * MS, "{lost:?}");
 }
 
 /// A client of one may try the other before it finds a live node.
 #[test]
-fn two_nodes_that_fall_silent_together_hold_it_twice_as_long() {
+fn two_nodes_that_fall_silent_together_hold_it_for_the_whole_budget() {
     let nodes = [vec![1, 2, 3, 4, 5], replicas(4)].concat();
     for silent in [[4, 5], [REPLICA + 2, REPLICA + 3], [5, REPLICA + 3]] {
         let mut cluster = Cluster::with_two_tiers(4);
@@ -226,7 +226,7 @@ fn two_nodes_that_fall_silent_together_hold_it_twice_as_long() {
         lost_in(&mut cluster, SECOND, with_clients);
         silent.iter().for_each(|&id| cluster.stop(id));
         let lost = lost_in(&mut cluster, 10 * SECOND, with_clients);
-        assert!(lost.abs_diff(2 * SECOND) < 200 * MS, "{silent:?}: {lost:?}");
+        assert!(lost.abs_diff(3 * SECOND) < 200 * MS, "{silent:?}: {lost:?}");
     }
 }
 
