@@ -51,7 +51,22 @@ Each ran against all 18 scenarios, with one seed. The first figure is with the m
 | Events on renewals | **none** | One earlier run of the blip went from 5.4 to 8.2 s |
 | Few turns in a pass | **none** | The model has no real task queue, so it may not be able to tell |
 
-Those six are the candidates for deletion. The window's growth, the late greeting by itself and newest-first by itself cannot be switched off through `Tuning`, and were not tried. Bounds that no target gives were set after seeing the shipping figures, mostly at 1.4 to 2 times them.
+Those six were candidates for deletion, and the next section tries them again. The window's growth, the late greeting by itself and newest-first by itself cannot be switched off through `Tuning`, and were not tried. Bounds that no target gives were set after seeing the shipping figures, mostly at 1.4 to 2 times them.
+
+## The six that no scenario needed
+
+Each was built for a load that the 18 did not have. So I wrote that load, to delete the mechanism if it still made no difference. All six stay.
+
+| Without | Load | How it fails |
+|---|---|---|
+| Begun instances first | Two nodes cut off late in a blip | 0 → 1,873 sessions lost |
+| The limit on a start | 200 clients that never pause, on hosts whose delay keeps the window small | 0 → 55 of 400 never ready |
+| A window below the usual | A burst on a tenth of the link | Renewal p99 0.7 → 1.7 s |
+| The lower hold for CPU | A running fleet on cores that are often taken | Oldest event 1.1 → 2.6 s |
+| Events on renewals | A link that barely carries the fleet | Ready p99 2.4 → 8.8 s. With a tenth more instances, 0 → 2,842 sessions lost |
+| Few turns in a pass | 4,000 watchers of one key on a shard | Renewal p99 21 → 124 ms |
+
+The bounds of the last four were set between the two figures, after seeing them. The first row takes out both things that a begun instance gets: its own line, and never being sent away. **The line alone showed no steady gain** in some twenty settings, because sending away keeps the other line short. It rests on `TestFullLinkAdmitsInOrderAndLosesNothing`, which requires that order.
 
 ## Half and double
 
@@ -59,7 +74,7 @@ All 20 constants, each way, against all 18 scenarios. One fails, and one is on t
 
 | Change | Result | Why it stays |
 |---|---|---|
-| `crowded` at 10 ms | Four fail, and the blip never finishes | These hosts delay by 10 ms however little they admit. At 40 ms both directions pass and the blip takes 3.3 s, but the only real run with a higher value was the 13 s above. 40 ms alone is the next trial |
+| `crowded` at 10 ms | Four fail, and the blip never finishes | These hosts delay by 10 ms however little they admit. At 40 ms the blip takes 3.4 s against 5.0, but both later scenarios with two nodes cut off fail, one with 31 sessions lost. So it is narrow both ways, and stays at 20 ms |
 | `longest_greeting` at 3.6 s | Passes, but lost 80 sessions in a nearly equal run | It must exceed a start, since 0.75 s let a lagging node back into rotation, and leave a session time to renew. Those are about a factor of four apart |
 
 ## What it found

@@ -123,9 +123,6 @@ watches took 2.3 s at the median, against 0.9.
 - A power cut, with the nodes serving after 1 to 2 s, had a p99 of 11.6 s and 5,214 calls that timed out, at `9a33ee2`.
   The release had 50 s and 165,369.
 - A node that loses packets without a queue is seen as slow only if it is a voter and [loses very many](bad-link.md).
-- `crowded` is near an edge. In the simulated fleet, half of it starves a blip on hosts that idle at 10 ms, and 40 ms
-  is quicker and passes at half and double. That has not been tried on real machines with today's signal.
-- No simulated scenario needs the line for instances that have begun, `longest_start` or `busy_hold`. The first keeps
-  a moved session's watches ahead of new clients in `TestFullLinkAdmitsInOrderAndLosesNothing`. The second frees places when the window
-  cannot grow. The third is the bound on events when only CPU is short.
-- That bound of 1 s applies to single keys with many watchers as well as to prefixes.
+- `crowded` is near an edge on both sides: see [ablation.md](ablation.md).
+- A blip with two voters cut off collapsed. [two-cut-off.md](two-cut-off.md) has the causes.
+- The hold of 1 s for a shard that is short of CPU applies to single keys with many watchers as well as to prefixes.
