@@ -7,7 +7,8 @@ The three that were left lost 687 live sessions, and 1,283 instances never got r
 none in the same test, though 471 never got ready.
 
 It looked like one loop: a shard's lag passes the clients' 1 s of patience, running clients leave, and their
-handshakes add lag. The loop was real, but four things fed it, and the largest was not in the overload design.
+handshakes add lag. The loop was real. Four things fed it, and one was not in the overload design. They are
+mended, but **the test does not pass yet**.
 
 ## Causes
 
@@ -56,6 +57,7 @@ Single runs. All but the first two are built without whole-program optimisation.
 | Cause 3, and returns 15 ms apart | 8 | 0 | 7.0 s | 4,026 | 37 s |
 | And more handshakes, and 20 ms | 94 | 990 | 0.6 s | 3,367 | 45 s |
 | And cause 1 | 77 | 0 | 0.3 s | 3,359 | 29 s |
+| And waits of 12 s at most, and a stop of 3 s; another two voters cut | No report | About 5,000 | 1.2 s | No report | Collapsed |
 
 About 3,400 checks go to the two dead voters.
 
@@ -66,6 +68,12 @@ no history, so it could not have shown cause 1. Only a run with the other causes
 
 ## What is left
 
+- **It can still collapse.** The last run was healthy until 34,000 instances were running, 15,000 of them on the
+  leader, whose host withheld 0.6 to 0.7 of a core. That node's passes grew to a second with its window at the floor,
+  its clients left, and their moves overran the other two. Its oldest event was 26 s old, since 64 turns in such
+  passes cannot serve the line. The node had gone on admitting for 12 s while events were already late, so the next
+  thing to try is to count events that are older than the hold as a queue, which would close the window. One run
+  cannot say whether the last row's changes, the other pair of voters or the host made the difference.
 - In the model, a cut at 22 to 25 s, when the two hold most of their clients, still loses a few sessions in 10,000,
   and hundreds on slower cores. The scenario cuts at 20 s. No real run cut that late.
 - In a flood of handshakes, a real client that is passed over still waits out the limit of 10 s.
