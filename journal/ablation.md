@@ -74,7 +74,7 @@ All 20 constants, each way, against all 18 scenarios. One fails, and one is on t
 
 | Change | Result | Why it stays |
 |---|---|---|
-| `crowded` at 10 ms | Four fail, and the blip never finishes | These hosts delay by 10 ms however little they admit. At 40 ms the blip takes 3.4 s against 5.0, but both later scenarios with two nodes cut off fail, one with 31 sessions lost. So it is narrow both ways, and stays at 20 ms |
+| `crowded` at 10 ms | Four fail, and the blip never finishes | These hosts delay by 10 ms however little they admit. At 40 ms the blip takes 3.4 s against 5.0, but both later scenarios with two nodes cut off fail, one with 31 sessions lost. So it is narrow both ways, and stays at 20 ms. 40 ms has had no real run |
 | `longest_greeting` at 3.6 s | Passes, but lost 80 sessions in a nearly equal run | It must exceed a start, since 0.75 s let a lagging node back into rotation, and leave a session time to renew. Those are about a factor of four apart |
 
 ## What it found

@@ -22,7 +22,8 @@ goes to the workers, like any other catch-up, and a merge indexes after every pa
 **2. Clients that were sent away came back too fast.** Their times were 5 ms apart on each shard, so 800 a second on a
 node, which could start about 300. The leader refused 700 to 1,000 a second, each after a handshake, and for 8 s the
 cluster started almost nobody. In the model, 5 ms leaves 30% never ready, and 10 to 40 ms all finish. It is 20 ms.
-That alone made the last clients wait up to 20 s beside idle nodes, so the longest wait is now 12 s.
+The last clients then wait up to 20 s beside idle nodes. A longest wait of 12 s was tried and taken back: both real
+runs with it collapsed, and none of the three before.
 
 **3. Work that nothing bounded stood ahead of health checks.** Events that left with a renewal took no turn, and on a
 node with a hold of 3 s nearly all leave so. They now use the pass's turns. A health check waited for three passes,
@@ -58,8 +59,13 @@ Single runs. All but the first two are built without whole-program optimisation.
 | And more handshakes, and 20 ms | 94 | 990 | 0.6 s | 3,367 | 45 s |
 | And cause 1 | 77 | 0 | 0.3 s | 3,359 | 29 s |
 | And waits of 12 s at most, and a stop of 3 s; another two voters cut | No report | About 5,000 | 1.2 s | No report | Collapsed |
+| The same build, with the usual two cut | No report | About 8,000 | 1.0 s | No report | Collapsed |
 
-About 3,400 checks go to the two dead voters.
+About 3,400 checks go to the two dead voters. What ships is the last build with waits of 20 s again, and has had no
+real run.
+
+With that last build, the Go fleet's blip had a p99 of 3.8 s and no call timed out. Earlier builds had 2.3 and 2.9 s with
+whole-program optimisation. In its first fleet 2,226 calls timed out, all on one client machine that was over 90% busy.
 
 ## Wrong guesses
 
@@ -68,12 +74,12 @@ no history, so it could not have shown cause 1. Only a run with the other causes
 
 ## What is left
 
-- **It can still collapse.** The last run was healthy until 34,000 instances were running, 15,000 of them on the
+- **It can still collapse.** The first of those two runs was healthy until 34,000 instances were running, 15,000 of them on the
   leader, whose host withheld 0.6 to 0.7 of a core. That node's passes grew to a second with its window at the floor,
   its clients left, and their moves overran the other two. Its oldest event was 26 s old, since 64 turns in such
   passes cannot serve the line. The node had gone on admitting for 12 s while events were already late, so the next
-  thing to try is to count events that are older than the hold as a queue, which would close the window. One run
-  cannot say whether the last row's changes, the other pair of voters or the host made the difference.
+  thing to try is to count events that are older than the hold as a queue, which would close the window. The second
+  went the same way from 13,000 on a node. These runs cannot say whether the build or the hosts made the difference.
 - In the model, a cut at 22 to 25 s, when the two hold most of their clients, still loses a few sessions in 10,000,
   and hundreds on slower cores. The scenario cuts at 20 s. No real run cut that late.
 - In a flood of handshakes, a real client that is passed over still waits out the limit of 10 s.

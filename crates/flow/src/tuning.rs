@@ -49,7 +49,6 @@ pub struct Tuning {
     /// Between the times given to clients that are asked to come back: the pace at which a full shard
     /// starts them. Any who come faster cost it a handshake, only to be sent away again.
     pub retry_spacing: Duration,
-    /// A client that stays away for longer leaves nodes idle at the end of a storm.
     pub longest_retry: Duration,
     /// Between ended connections. Clearing one away can mean a write, such as a candidate's
     /// withdrawal, and a dead fleet's would all stand ahead of the new fleet's.
@@ -76,7 +75,7 @@ impl Tuning {
         usual_turns: 3,
         most_turns: 64,
         retry_spacing: Duration::from_millis(20),
-        longest_retry: Duration::from_secs(12),
+        longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
     }
     .checked();
