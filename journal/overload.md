@@ -125,4 +125,7 @@ watches took 2.3 s at the median, against 0.9.
 - A node that loses packets without a queue is seen as slow only if it is a voter and [loses very many](bad-link.md).
 - `crowded` is near an edge on both sides: see [ablation.md](ablation.md).
 - A blip with two voters cut off collapsed. [two-cut-off.md](two-cut-off.md) has the causes.
-- The hold of 1 s for a shard that is short of CPU applies to single keys with many watchers as well as to prefixes.
+- Single keys are not held longer for want of CPU, so a fleet that watches busy config keys saves fewer writes than in
+  the figures above. A timer of their own was not built: it would double the writes when both holds are 160 ms.
+- At 40,000 instances `overload` gave a busy bystander's puts a p99 of 26 s. By arithmetic, not traced: connections
+  past their equal share of memory are not read, so the fair queue never sees that backlog.

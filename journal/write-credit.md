@@ -62,5 +62,14 @@ steal and a peak of only 213,000, and is given in brackets.
 | Useful in the surge, of the peak | 86%, 94% (99%) | 73%, 82%, 75% |
 
 So the target of 90% is missed. The flood's throughput is the same, and renewals and the surge are worse. Every
-node's three cores were full at the peak. I did not find the cause. The first thing to try is a limit on each shard's
-rounds in flight, which the old lane had: without it, rounds may be smaller, and a renewal may wait behind more answers.
+node's three cores were full at the peak. The old lane had let each shard have four rounds of 256 writes out, since a
+renewal waits behind their answers, so that limit came back. Three pairs with 4,000 instances and a flood of 6 s:
+
+| | Without | With |
+|---|---|---|
+| Useful, of the peak | 93.1%, 88.0% | 90.8%, 94.8% (81.4%) |
+| Renewal p99 | 426, 379 ms | 326, 367 ms (561) |
+| Useful in the surge | 94%, 72% | 98%, 106% (72%) |
+
+One run without it passed the benchmark's limit of 55 s, and the host withheld CPU in the bracketed one. The gain is
+likely, but so few runs do not prove it.

@@ -14,7 +14,7 @@
 //! what is left, or a large one would never leave.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -24,6 +24,10 @@ use crate::fair_queue::{FairQueue, Waiter};
 const COMMAND_WEIGHT: u64 = 256;
 /// A short request may compare millions of keys.
 const COMPARED_KEY_WEIGHT: u64 = 4;
+/// Each answer is a task for its shard to run, and a renewal waits several times behind those that
+/// are ready. So a shard has only so many writes out on the window, in rounds of a quarter of that.
+const SHARD_WRITES: usize = 1024;
+const ROUND_WRITES: usize = SHARD_WRITES / 4;
 
 pub fn weight(bytes: usize, keys_compared: usize) -> u64 {
     bytes as u64 + COMMAND_WEIGHT + COMPARED_KEY_WEIGHT * keys_compared as u64
@@ -81,6 +85,8 @@ pub struct Credit {
     window_parts: f64,
     /// The shards that wait for the window. A round is kept for each, ahead of those behind it.
     line: VecDeque<usize>,
+    /// How many writes each shard has out on the window.
+    writes_out: BTreeMap<usize, usize>,
     /// When a write that outweighs any share may next leave. `None` while one is out.
     next_outsize: Option<Instant>,
     /// The trip of a write that stands in no queue of this node's making. It is raised only at the
@@ -103,6 +109,8 @@ struct Account {
 pub struct Loan {
     source: Source,
     weight: u64,
+    shard: usize,
+    writes: usize,
     since: Instant,
 }
 
@@ -136,6 +144,7 @@ impl Credit {
             reserve,
             window_parts: tuning.parts as f64,
             line: VecDeque::new(),
+            writes_out: BTreeMap::new(),
             next_outsize: Some(now),
             baseline: Duration::ZERO,
             period: (now, Duration::MAX),
@@ -160,7 +169,13 @@ impl Credit {
         let (mut source, mut round) = (Source::Window, Vec::new());
         let has_turn = self.window.lent + ahead * part < self.window_size()
             && self.turn_at(ahead).is_none_or(|at| at <= now);
-        if has_turn || queue.is_empty() {
+        if self
+            .writes_out
+            .get(&shard)
+            .is_some_and(|out| out + ROUND_WRITES > SHARD_WRITES)
+        {
+            self.line.retain(|&other| other != shard);
+        } else if has_turn || queue.is_empty() {
             self.line.retain(|&other| other != shard);
             let heaviest = match self.next_outsize {
                 Some(at) if at <= now => u64::MAX,
@@ -186,8 +201,15 @@ impl Credit {
         let weight = COMMAND_WEIGHT + round.iter().map(|write| write.weight).sum::<u64>();
         // Requests that were read together are then answered together, in one socket write.
         round.sort_by_cached_key(|write| write.arrival);
-        let items = round.into_iter().map(|write| write.item).collect();
-        Some((self.lend(source, weight, now), items))
+        let loan = Loan {
+            source,
+            weight,
+            shard,
+            writes: round.len() * usize::from(source == Source::Window),
+            since: now,
+        };
+        self.lend(&loan);
+        Some((loan, round.into_iter().map(|write| write.item).collect()))
     }
 
     /// When time alone may next give the shard credit.
@@ -200,6 +222,7 @@ impl Credit {
 
     pub fn repay(&mut self, loan: Loan, now: Instant) {
         let trip = now - loan.since;
+        *self.writes_out.entry(loan.shard).or_default() -= loan.writes;
         match loan.source {
             Source::Window => self.window.lent -= loan.weight,
             Source::Reserve => self.reserve.lent -= loan.weight,
@@ -244,7 +267,9 @@ impl Credit {
         }
     }
 
-    fn lend(&mut self, source: Source, weight: u64, now: Instant) -> Loan {
+    fn lend(&mut self, loan: &Loan) {
+        let (source, weight, now) = (loan.source, loan.weight, loan.since);
+        *self.writes_out.entry(loan.shard).or_default() += loan.writes;
         let (account, cost) = match source {
             Source::Reserve => {
                 let cost = self.time_for(weight * self.tuning.parts);
@@ -259,11 +284,6 @@ impl Credit {
         // A busy shard comes late for its turn, and that much of the rate is kept for it.
         let unused = (now.saturating_duration_since(account.paid_at)).min(self.tuning.tolerated);
         account.paid_at = now + cost - unused.min(cost);
-        Loan {
-            source,
-            weight,
-            since: now,
-        }
     }
 
     fn part(&self) -> u64 {
@@ -294,10 +314,11 @@ impl Credit {
     }
 }
 
-/// Takes writes until they weigh `enough`.
+/// Takes writes until they weigh `enough`, or fill a round.
 fn gather<T>(enough: u64, mut next: impl FnMut() -> Option<Waiter<T>>) -> Vec<Waiter<T>> {
     let (mut round, mut weight) = (Vec::new(), 0);
     while weight < enough
+        && round.len() < ROUND_WRITES
         && let Some(write) = next()
     {
         weight += write.weight;

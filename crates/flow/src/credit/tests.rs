@@ -276,3 +276,28 @@ fn scans_of_the_whole_store_leave_apply_mostly_idle_and_let_others_by() {
             && outcome.bystander_wait.is_zero()
     });
 }
+
+#[test]
+fn a_shard_has_only_so_many_writes_out_and_then_holds_up_no_other() {
+    let now = Instant::now();
+    let mut credit = Credit::new(Tuning::DEFAULT, now);
+    let mut queues = [(); 2].map(|()| {
+        let (mut queue, flow) = (FairQueue::new(fair_queue::Tuning::DEFAULT), Flow::default());
+        (0..5000).for_each(|_| assert!(queue.push(&flow, (), weight(10, 0), now).is_ok()));
+        queue
+    });
+    let mut take_all = |credit: &mut Credit, shard: usize| {
+        let rounds = std::iter::from_fn(|| credit.take_round(shard, &mut queues[shard], now));
+        let loans = rounds.map(|(loan, _)| loan);
+        Vec::from_iter(loans.filter(|loan| loan.source == Source::Window))
+    };
+    let [mut first, second] = [0, 1].map(|shard| take_all(&mut credit, shard));
+    for loans in [&first, &second] {
+        assert_eq!(
+            Vec::from_iter(loans.iter().map(|loan| loan.writes)),
+            [ROUND_WRITES; 4]
+        );
+    }
+    credit.repay(first.remove(0), now);
+    assert_eq!(take_all(&mut credit, 0).len(), 1);
+}
