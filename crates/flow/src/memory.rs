@@ -5,7 +5,8 @@
 //!
 //! 1. **A client may hold half as much as is still free.** One alone gets a third of what a use can
 //!    have. A hundred greedy ones get equal shares, and leave as much again for a newcomer. A little
-//!    is always allowed, so that a modest client never notices.
+//!    is always allowed, so that a modest client never notices. The last of the room for calls is
+//!    kept for the clients that are furthest behind.
 //! 2. **What must be whole is granted whole,** before it is received or built. Two halves can then
 //!    never wait for each other.
 //! 3. **A client that does not take its bytes is cut off:** soon if others need the room, and at last
@@ -80,6 +81,9 @@ pub struct Tuning {
     pub call_bytes: usize,
     /// The calls that a client may have in progress however full the node is.
     pub least_calls: usize,
+    /// A client with this much waiting in its socket may use half of the room that is kept back, and
+    /// with twice as much two thirds.
+    pub backlog_bytes: usize,
     /// What a client may hold for any other use however full the node is.
     pub least_bytes: usize,
     /// How long a client may take over an upload, or over an eighth of what waits for it, while
@@ -96,6 +100,7 @@ impl Tuning {
         total_bytes: 256 << 20,
         call_bytes: 5 << 10,
         least_calls: 32,
+        backlog_bytes: 64 << 10,
         least_bytes: 16 << 10,
         crowded_patience: Duration::from_secs(4),
         patience: Duration::from_mins(10),
@@ -111,6 +116,11 @@ impl Tuning {
 
     const fn own_bytes(&self) -> usize {
         self.total_bytes / 2 / USES
+    }
+
+    /// More than a flood overshoots by, since a connection is read in turns of many calls.
+    const fn kept_back_bytes(&self) -> usize {
+        self.common_bytes() / 4
     }
 
     const fn common_bytes(&self) -> usize {

@@ -89,6 +89,18 @@ impl Account {
         }
     }
 
+    /// Whether to read more calls from a client with so many bytes `unread`. Equal shares would hold
+    /// a busy service to the rate of one of a thousand flooders, however far behind it fell.
+    #[inline]
+    pub fn has_room_to_read(&self, unread: usize) -> bool {
+        let (budget, held) = (self.budget(), self.held(Use::Calls));
+        let tuning = budget.tuning();
+        held < tuning.least_calls * tuning.call_bytes || {
+            let kept_back = tuning.kept_back_bytes() / (1 + unread / tuning.backlog_bytes);
+            held < budget.free(Use::Calls).saturating_sub(kept_back) / 2
+        }
+    }
+
     /// Whether the node has `bytes` to spare, whoever asks. What could never fit goes alone.
     pub fn node_has_room(&self, purpose: Use, bytes: usize) -> bool {
         let budget = self.budget();

@@ -39,6 +39,27 @@ fn greedy_clients_get_equal_shares_and_leave_as_much_for_a_newcomer() {
 }
 
 #[test]
+fn a_client_that_is_far_behind_passes_a_flood_and_all_stay_within_the_budget() {
+    let read = |clients: &[Rc<Account>], unread| {
+        let round = || -> Vec<_> {
+            let open = clients.iter().filter(|it| it.has_room_to_read(unread));
+            open.map(|it| it.hold(Use::Calls, 10 * TUNING.call_bytes))
+                .collect()
+        };
+        let rounds = iter::repeat_with(round).take_while(|held| !held.is_empty());
+        rounds.flatten().collect::<Vec<_>>()
+    };
+    let all = clients(201);
+    let (busy, flood) = all.split_at(1);
+    let _flooded = read(flood, 32 << 10);
+    let _passed = read(busy, 256 << 10);
+    assert!(busy[0].held(Use::Calls) > 10 * flood[0].held(Use::Calls));
+    let _all_behind = read(&all, 4 * MIB);
+    let held: usize = all.iter().map(|it| it.held(Use::Calls)).sum();
+    assert!(held <= TUNING.own_bytes() + TUNING.common_bytes());
+}
+
+#[test]
 fn every_use_gets_its_part_and_together_they_stay_within_the_budget() {
     let clients = clients(5000);
     let held = Use::ALL.map(|purpose| grab(&clients, purpose, MIB));

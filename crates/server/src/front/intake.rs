@@ -24,6 +24,8 @@ pub(crate) struct Intake {
     memory: Rc<Account>,
     shard_calls: Rc<Cell<usize>>,
     keeps_sessions: Cell<bool>,
+    /// What waited in the socket when the connection was last found to be past its share.
+    unread: Cell<usize>,
     reader: RefCell<Option<Waker>>,
 }
 
@@ -40,6 +42,7 @@ impl Intake {
             memory,
             shard_calls,
             keeps_sessions: Cell::new(false),
+            unread: Cell::new(0),
             reader: RefCell::default(),
         }
     }
@@ -75,7 +78,10 @@ impl Intake {
     }
 
     /// Ready while the connection may be read.
-    pub(super) fn poll_open(&self, cx: &Context<'_>) -> Poll<()> {
+    pub(super) fn poll_open(&self, cx: &Context<'_>, unread: impl FnOnce() -> usize) -> Poll<()> {
+        if !self.is_open_with(0) {
+            self.unread.set(unread());
+        }
         if self.is_open() {
             return Poll::Ready(());
         }
@@ -84,7 +90,11 @@ impl Intake {
     }
 
     pub(super) fn is_open(&self) -> bool {
-        self.keeps_sessions.get() || self.memory.has_room(Use::Calls, 0)
+        self.is_open_with(self.unread.get())
+    }
+
+    fn is_open_with(&self, unread: usize) -> bool {
+        self.keeps_sessions.get() || self.memory.has_room_to_read(unread)
     }
 
     pub(super) fn wake_reader(&self) {

@@ -19,7 +19,11 @@ use futures_util::{
     future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
 use tidewater_flow::memory::{Held, Use};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+use tokio_rustls::server::TlsStream;
 
 use super::{bandwidth_probe::BandwidthProbe, connection::Connection};
 
@@ -36,9 +40,23 @@ thread_local! {
 }
 
 /// A plain or TLS stream.
-pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {}
+pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {
+    /// The bytes that wait in the kernel.
+    fn unread(&self) -> usize;
+}
 
-impl<T: AsyncRead + AsyncWrite + Unpin> Io for T {}
+impl Io for TcpStream {
+    fn unread(&self) -> usize {
+        // If the socket has failed, the next read or write says so.
+        rustix::io::ioctl_fionread(self).unwrap_or(0) as usize
+    }
+}
+
+impl Io for TlsStream<TcpStream> {
+    fn unread(&self) -> usize {
+        self.get_ref().0.unread()
+    }
+}
 
 /// A client's stream, read only while its connection is within its share of the node.
 pub(crate) struct Socket {
@@ -99,7 +117,7 @@ impl AsyncRead for Socket {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        ready!(self.connection.intake.poll_open(cx));
+        ready!(self.connection.intake.poll_open(cx, || self.io.unread()));
         let before = buf.filled().len();
         let outcome = ready!(Pin::new(&mut self.io).poll_read(cx, buf));
         let read = buf.filled().len() - before;
