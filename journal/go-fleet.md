@@ -91,13 +91,14 @@ build without link-time optimization. Times are in seconds. No session was lost 
 | 9 | The release | 26.1; 25,197 | 5.6 | 29.5 | 48.9 | 46,224 | 4.63 |
 | 10 | `4e5dc39`: greeting within 3 s, no probe for each renewal | 3.8; 0 | 1.3 | 2.9 | 31.7 | 0 | 0.45 |
 | 13 | `f10134c`: greeting within 1.8 s | 3.2; 0 | 1.1 | 2.3 | 31.1 | 0 | 0.64 |
+| 24 | `08afdb6`†: single keys not held for want of CPU, and more | **8.7; 2,226** | 1.3 | 3.8 | 32.2 | 0 | 0.74 |
 
 Run 3 had no servers, by a fault of my launch script. In run 4 the store came up 6 s late, so it does not isolate
 the window; but the queue had moved inside, with 2.3 s for the median instance's watches. Run 10 changed the code and the
 optimization together, so neither gain is known by itself.
 
 For the same bytes, a voter sent 17,000 packets a second to the drill's clients and 25,000 to 30,000 to Go's, and the
-server took 1.4 cores against 1.8. Its profile is flat. The global key took 2 to 3 s at p99 in every build.
+server took 1.4 cores against 1.8. Its profile is flat. The timeouts in run 24 were all watches' confirmations, and were not traced. The global key took 2 to 3 s at p99 in every build.
 
 ### `power-cut`
 
@@ -111,6 +112,8 @@ since the cut itself takes over a second here. Caches are dropped, the program's
 | 8 | The release | 14.5; 6,978 | 24.2 to 30.2 | 23.5 | 50.4 | 61.3 | 60.0 | 165,369 |
 | 14 | `f10134c`: a ceiling on loading | 5.1; 16 | 0.81 to 1.98 | 2.9 | 6.2 | 31.8 | 14.6 | 180 |
 | 16 | `f7eaab8`†: gentler loading while a fleet starts | 3.7; 0 | 0.93 to 1.71 | 2.1 | 5.2 | 31.5 | 14.6 | 0 |
+| 18 | `9091910`†: peers retransmit after 20 ms; reverted | 3.3; 0 | 1.07 to 2.08 | 3.6 | 7.6 | 31.7 | 17.3 | 389 |
+| 22 | `f7eaab8`†, **after 30 s without power** | 3.8; 0 | 1.33 to 2.61 | 1.9 | 3.9 | 31.4 | 10.5 | 0 |
 
 In run 7, each second in which a node read at the disk's limit had renewals of 400 to 900 ms, and loading took a seventh of
 the server's CPU. The disk was not the cause: [power-cut.md](power-cut.md) traces those stalls.
@@ -121,12 +124,20 @@ the server's CPU. The disk was not the cause: [power-cut.md](power-cut.md) trace
 |---|---|---|---|---|---|---|
 | 12 | `4e5dc39` | **687** | 1,283 | 6.1 | 56 | 1.9 |
 | 15 | The release | 0 | 471 | 7.3 | 43 | 0.29 |
+| 17 | `333a81a`† | **8** | 0 | 7.1 | 37 | 0.95 |
+| 19 | `ecb0e84`† | **94** | 990 | 7.8 | 45 | 1.8 |
+| 20 | `c462786`†: no scans of history on the shards | **77** | 0 | 4.7 | 29 | 0.77 |
+| 23, 25 | `08afdb6`†: shorter appointments, more time for sessions to move | **Unknown** | Thousands | | | |
 
 Three of these voters cannot start 40,000 in 30 s with either build. In run 12 their shards also lagged by up to 1.8 s, so
-running clients failed their health checks, left, and came back as handshakes.
+running clients failed their health checks, left, and came back as handshakes. In run 17 one shard was stuck for 7 s. Runs 23 and 25
+did not recover, and the drill was stopped before its verdict. Run 23 cut off another pair, and so kept the slowest machine.
 
 ### Other runs
 
 Run 11, at `4e5dc39`, had 2,000 clients with all five endpoints, and the leader lost 35% of what it sent for 15 s. It gave way after
 2.3 s, and no election followed. **Two clients gave their sessions up,** and 247 calls timed out. With that loss on all five for 25 s,
-none gave way, and a leader twice stepped down for want of a majority.
+none gave way, and a leader twice stepped down for want of a majority. In run 21, at `47d90a4`†, the node with the loss was a follower: **one client gave its
+session up,** and 19 calls timed out.
+
+Four more attempts never began, for a missed start time or a mistake on the command line, and have no number.
