@@ -335,3 +335,63 @@ Every change to an existing test since `76b6cf1` was read. These were less stric
 ### Not checked
 
 Authentication, real certificates and the JSON gateway under the recorded load; a backup's values; restores and imports under load; `elect`, `register` and `discover`, which the test of beliefs covers; a disk lost in mid-upgrade; two-voter clusters; P8 at full size. The planted bugs were not run, so nothing here shows that the real power cuts would have caught a missing sync.
+
+## The check at `a0ec98a`
+
+By a tester who wrote none of the code, on separate machines, with the release build. It began on `15edb6c`, to find faults sooner. Each row ran once. **No record showed a lost write, a wrong answer, a gap in a watch or an early expiry.** Five runs failed in other ways, and none of those is fixed.
+
+### What is promised besides
+
+The list at `e7fc3f0` stands. The cold start, overload control, write credit and the memory budget add these:
+
+| Promise | Broken if | Checker |
+|---|---|---|
+| A node that is loading answers as a warm one does | A read, comparison or deletion of an old value differs from the log | **New:** the load asked for no old value until its last read |
+| A cut while loading or merging loses nothing, and a damaged value is never served | As P1 and P3 | The faults `cut-loading`, `cut-merging` and `damage-run`, and real power cuts |
+| Renewals overtake writes | A renewal is applied behind writes that wait for credit | **New** test. It was not tried against a planted bug |
+| A lease lasts its TTL and slack from when its renewal was sent | It expires sooner, even if the answer went stale | The simulator, **restored** |
+| A leader with a bad link gives way; a storm is served a few at a time | | Existed |
+| Clients' buffers keep to one budget | | `tests/go/front`, which did not run here |
+
+### What ran
+
+| Commit | What | Calls | Result |
+|---|---|---|---|
+| `15edb6c` | 11 runs of random faults, 3 of them upgrades, seeds 96001 to 96003 and 96011 to 96018 | 1,386,767 | 10 passed; failure 1 |
+| | 2 real power cuts of all five voters, the second while loading | 97,001 | Passed. A first try ended in its set-up, as the disks were slowed too soon |
+| | 21,000 seeds of the simulator, from 900000 and 910000 | | Failure 2 |
+| `a0ec98a` | 7 runs of 200 or 240 s, with 3, 4 and 5 voters: replicas, TLS, the commands, changes of members, and wiped, copied and damaged folders, seeds 97003 to 97006 and 97008 to 97010 | 1,736,362 | Passed |
+| | 5 upgrades from `76b6cf1` under faults, seeds 97001, 97002, 97007, 97011 and 97012 | 537,745 | Passed |
+| | 11 real power cuts of all five voters in three runs, with 160 to 480 MiB of old values. Eight were on disks of 12 MiB/s, where a start took about 6 s, and three of those came while every node was loading | 633,661 | Passed |
+| | All 78 tests of `tests/go/faults` at the small size, in eight parts on two cores each, seed 97100 | | Passed |
+| | 100,000 seeds of the simulator, from 1000000 | | 99,997 passed; failures 3 to 5 |
+
+### Failures
+
+1. **A damaged node stopped a round later** (`faulttest -seed 96013 -duration 150s -ballast 60 -faults damage-run,cut-loading,cut-merging,damage,wipe,copy-back`). Its truncated run was still unrepaired after 20 s and two blackouts. Then an entry needed a value that its peers had compacted, and it stopped and asked to be started again. Once started, it served within 2 s. So it needs a supervisor, and the test, which excuses that stop only in the round of the damage, can fail this way again. The code did not change before `a0ec98a`.
+2. **Four of five voters waited for ever** (seed 912748 at `15edb6c`). They had separate logs and late data volumes, and trimmed their logs against checkpoints on the bare mount points, which the volumes then hid. The fifth was too far behind. They kept every file. P9 allows the wait, so the simulator is wrong to demand progress there.
+3. **A restored lone voter founded an empty cluster under the same id** (seed 1003567). It had never served. Its data folder was wiped, and its separate log, which it had just refused as damaged, was not. No write had been acknowledged, but the restored data was missing without a word.
+4. **A restored member refused its own log as another cluster's** (seed 1070959). Before it had joined, both its stamp and its log were damaged. `read_stamp` takes such a log for used, and a used log beside an unfounded folder for foreign. It needs an operator, though only a minority failed.
+5. **A healthy voter stopped as foreign** (seed 1089887). The other two of three had each been given another cluster's folder, one after the other. A peer's mark as foreign ends only when that peer is heard again, so two marks made a majority. It kept its files, but its message says to move them away, which there would remove a good copy.
+
+One run passed but was slow. With every read taking 20 ms, the time from a blackout to the next commit was usually a few seconds, but once 17 s and once 37 s (seed 97005). Replay may have been waiting for old values one at a time; that was not confirmed.
+
+### Tests that were changed
+
+| Change | As strict? |
+|---|---|
+| `writes_apply_in_the_order_of_the_calls` has no renewal overtake | No. `TestRenewalOvertakesWaitingWrites` now shows it from outside |
+| The window of starts has 1.9 s, not 1 s, to admit 500 | No. The old limit fails, since the window grows more slowly. It now has the 1.56 s that it needs |
+| The simulator's P7 promised nothing for a stale answer | No. Restored, and with the slack that was asked for |
+| The simulator's bound on late expiry uses that slack; overload's figures come from the real pacing | Yes, as the guarantees state it |
+| A damaged node may stop and ask for a restart | **Looser**, as the product is: see failure 1 |
+| The loader gets 40 to 75% of the disk, not 60 to 95% | Looser for the loader, stricter for the log's syncs |
+| The node's mapping of failed writes to "refused" or "timed out" has no unit test | Looser. The simulator and `RefusedWritesAreNeverApplied` check it |
+| Format 1's delta is built by hand, on a base of one chunk | Yes. Deltas are not merged by chunk |
+| Two silent nodes hold the lease clock for 3 s, not 2 | Yes. The tolerance and the stated bound are the same |
+| An import's first revision is at least the reported one, and "compacted" names the revision before the first write | Yes. The jump is deliberate, and a new test requires that no revision is shared |
+| Longer lines on a full link, 600 seeds for 300, unread watchers with a revision each | Yes, or stricter |
+
+### Not checked
+
+Logins, real certificates and the JSON gateway under the recorded load; only the suite's own tests log in. The Rust process tests and `tests/go/front` on two cores. P8 and the memory budget at full size. Restores and imports under load, a disk lost in mid-upgrade, and two voters. Real power cuts with TLS, or with gigabytes of data. Only the two planted bugs of P7 were run, so nothing here shows that the real power cuts would have caught a missing sync.
