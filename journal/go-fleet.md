@@ -74,7 +74,7 @@ build without link-time optimization. Times are in seconds. No session was lost 
 - **Shares meet in the store,** and have no coordinator. A share that ended by its own clock would kill its
   instances while others still measured. A fixed length would cost the quick builds a minute a run.
 - **A watch's confirmation has the 5 s deadline too.** Its twenty creations go one after another, so it is the first
-  call to time out when the queue is inside the node and not at its door. Without it run 2 would have shown no timeouts.
+  call to time out when the queue is inside the node, or in the client's machine.
 - **Popular data keys are scattered.** With rank as the key's number, a cold node would find them all in a few blocks.
 - **Time to serve is what a client sees,** by a probe that redials every 20 ms. On the release the nodes logged that they
   were ready 3 to 10 s before the probe got through their line.
@@ -92,13 +92,25 @@ build without link-time optimization. Times are in seconds. No session was lost 
 | 10 | `4e5dc39`: greeting within 3 s, no probe for each renewal | 3.8; 0 | 1.3 | 2.9 | 31.7 | 0 | 0.45 |
 | 13 | `f10134c`: greeting within 1.8 s | 3.2; 0 | 1.1 | 2.3 | 31.1 | 0 | 0.64 |
 | 24 | `08afdb6`†: single keys not held for want of CPU, and more | **8.7; 2,226** | 1.3 | 3.8 | 32.2 | 0 | 0.74 |
+| 27 | The release | 21.1; 23,013 | 5.8 | 28.6 | 47.8 | 40,488 | 0.95 |
+| 29 | `a0ec98a`, the last of the sitting | **9.4; 2,098** | 1.5 | 5.0 | 32.5 | 7 | 0.65 |
+| 32 | `a0ec98a` | 3.6; 0 | 1.4 | 3.1 | 31.9 | 0 | 0.65 |
+| 37 | `a0ec98a` | 4.6; 0 | 1.0 | 3.0 | 31.7 | 0 | 1.18 |
 
 Run 3 had no servers, by a fault of my launch script. In run 4 the store came up 6 s late, so it does not isolate
 the window; but the queue had moved inside, with 2.3 s for the median instance's watches. Run 10 changed the code and the
 optimization together, so neither gain is known by itself.
 
 For the same bytes, a voter sent 17,000 packets a second to the drill's clients and 25,000 to 30,000 to Go's, and the
-server took 1.4 cores against 1.8. Its profile is flat. The timeouts in run 24 were all watches' confirmations, and were not traced. The global key took 2 to 3 s at p99 in every build.
+server took 1.4 cores against 1.8. Its profile is flat. The global key took 1.5 to 4 s at p99 in every build.
+
+**The last build misses the target of 2 s, and narrowly misses 1.25 times run 6, which is 2.9 s.** Its runs were not alternated one for one
+with the release's, as the numbers show.
+
+**Generator lag hid a starved generator.** All the timeouts of run 2, of run 29, and of the first fleets of runs 14, 24 and 28 came from one of the
+sixteen machines each time. In run 29 its host withheld 1 to 1.4 of its cores, and the other fifteen had a ready p99 of 3.8 and 3.3 s. Its timers were
+seldom late, so the lag's p99 stayed under 70 ms. That machine was swapped after run 30. `gofleet report` should give the slowest share, and does not yet;
+given one share's file it prints that share's figures.
 
 ### `power-cut`
 
@@ -114,6 +126,10 @@ since the cut itself takes over a second here. Caches are dropped, the program's
 | 16 | `f7eaab8`†: gentler loading while a fleet starts | 3.7; 0 | 0.93 to 1.71 | 2.1 | 5.2 | 31.5 | 14.6 | 0 |
 | 18 | `9091910`†: peers retransmit after 20 ms; reverted | 3.3; 0 | 1.07 to 2.08 | 3.6 | 7.6 | 31.7 | 17.3 | 389 |
 | 22 | `f7eaab8`†, **after 30 s without power** | 3.8; 0 | 1.33 to 2.61 | 1.9 | 3.9 | 31.4 | 10.5 | 0 |
+| 28 | `487e581`, **one machine dark**, after 5 s | 9.1; 2,945 | 3.90 to 4.08 | 5.8 | 16.4 | 38.9 | 16.5 | 13,640 |
+| 30 | `a0ec98a` | 4.4; 0 | 0.88 to 1.99 | 1.8 | 4.1 | 31.7 | 12.2 | 0 |
+
+With one machine dark, the others served within the target of 4.5 s, but four of these voters cannot carry the fleet's start.
 
 In run 7, each second in which a node read at the disk's limit had renewals of 400 to 900 ms, and loading took a seventh of
 the server's CPU. The disk was not the cause: [power-cut.md](power-cut.md) traces those stalls.
@@ -128,16 +144,29 @@ the server's CPU. The disk was not the cause: [power-cut.md](power-cut.md) trace
 | 19 | `ecb0e84`† | **94** | 990 | 7.8 | 45 | 1.8 |
 | 20 | `c462786`†: no scans of history on the shards | **77** | 0 | 4.7 | 29 | 0.77 |
 | 23, 25 | `08afdb6`†: shorter appointments, more time for sessions to move | **Unknown** | Thousands | | | |
+| 31 | `a0ec98a`: appointments as in run 20 | 0 | 111 | 3.1 | 43 | 2.6 |
 
 Three of these voters cannot start 40,000 in 30 s with either build. In run 12 their shards also lagged by up to 1.8 s, so
 running clients failed their health checks, left, and came back as handshakes. In run 17 one shard was stuck for 7 s. Runs 23 and 25
 did not recover, and the drill was stopped before its verdict. Run 23 cut off another pair, and so kept the slowest machine.
+**Run 31 lost no session, but failed two checks:** besides the late instances, 16,256 of 799,620 watches had not reached their last event when the drill
+stopped waiting, which the release's had. The cut was healed during that wait. 23,426 health checks went unanswered, against the release's 3,405. It is one run, and
+run 20 differs little from it.
 
 ### Other runs
+
+| Run | Build | Workload | Result |
+|---|---|---|---|
+| 26 | `08afdb6`† | 18,000 with all five endpoints; the leader killed 15 s into the second fleet | Ready p99 2.6 for the first fleet, and 2.0 for the second. No call timed out |
+| 33 | `a0ec98a` | `late-store`, with warm caches | Serving 0.9 to 1.9 after the nodes' start. **All ready 32.5 after that,** for a target of 25 |
+| 34 | `a0ec98a` | `burst`, with the release's drill | Every check passed. All ready at 38.9. The drill said that a generator may have been the bottleneck |
+| 35, 36 | `a0ec98a` | `slow-node`, first fleet only: a follower loses 5% of what it sends; is switched off | Ready p99 0.84; 0.59. No call timed out |
+
+A follower short of CPU or fetching a snapshot, a leader with 850 ms of delay, and the drill's `power-cut` were not run.
 
 Run 11, at `4e5dc39`, had 2,000 clients with all five endpoints, and the leader lost 35% of what it sent for 15 s. It gave way after
 2.3 s, and no election followed. **Two clients gave their sessions up,** and 247 calls timed out. With that loss on all five for 25 s,
 none gave way, and a leader twice stepped down for want of a majority. In run 21, at `47d90a4`†, the node with the loss was a follower: **one client gave its
 session up,** and 19 calls timed out.
 
-Four more attempts never began, for a missed start time or a mistake on the command line, and have no number.
+Four more attempts never began, for a missed start time, a refused command or a mistake in one, and have no number.
