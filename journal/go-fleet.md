@@ -128,11 +128,15 @@ since the cut itself takes over a second here. Caches are dropped, the program's
 | 22 | `f7eaab8`†, **after 30 s without power** | 3.8; 0 | 1.33 to 2.61 | 1.9 | 3.9 | 31.4 | 10.5 | 0 |
 | 28 | `487e581`, **one machine dark**, after 5 s | 9.1; 2,945 | 3.90 to 4.08 | 5.8 | 16.4 | 38.9 | 16.5 | 13,640 |
 | 30 | `a0ec98a` | 4.4; 0 | 0.88 to 1.99 | 1.8 | 4.1 | 31.7 | 12.2 | 0 |
+| 38 | `a0ec98a`, **after 30 s without power** | 3.8; 0 | 1.41 to 1.76 | 1.6 | 3.3 | 31.5 | 10.1 | 0 |
+| 39 | `a0ec98a` | 3.0; 0 | 1.89 to 2.75 | 1.7 | 4.7 | 31.6 | 12.5 | 0 |
 
-With one machine dark, the others served within the target of 4.5 s, but four of these voters cannot carry the fleet's start.
+The last build meets the targets for ready p99 and all ready in its three runs, and that for leaders only after the long outage. **In none did
+all five serve within 1.5 s.** The release was run once. With one machine dark, the others served within the target of 4.5 s, but four of these voters cannot carry the fleet's start.
 
 In run 7, each second in which a node read at the disk's limit had renewals of 400 to 900 ms, and loading took a seventh of
 the server's CPU. The disk was not the cause: [power-cut.md](power-cut.md) traces those stalls.
+**Run 18 failed a check:** under load alone, the leader took its link for bad and gave way.
 
 ### `blip` with two followers cut off 6 s in, with the release's drill
 
