@@ -45,3 +45,9 @@ While the cold start was being written, seed 2793 broke P1, and passed after the
 reshuffle, so the failing tree was built again. A restored cluster had one voter and two learners that awaited their votes; a
 stale copy of the voter kept its incarnation. With only a2ac4c5 applied to that tree, the same seed passes: it is the stale
 copy in the table above.
+
+## Strangers in turn
+
+Seed 1089887 at `a0ec98a` gave two of three voters another cluster's folder, one after the other. The healthy third never
+forgot the first, counted a majority against itself, and stopped with the advice to move its folder away. A stranger now counts
+only for an election timeout after it was last heard. This came after the independent check of that commit.

@@ -24,8 +24,8 @@ pub struct Members {
     /// Once removed: the voters who are known to have heard of it, and when to tell them again.
     informed: BTreeSet<NodeId>,
     next_farewell: Duration,
-    /// The voters at whose URLs, or in whose names, another lineage last spoke.
-    foreign: BTreeSet<NodeId>,
+    /// The voters at whose URLs, or in whose names, another lineage last spoke, and when.
+    foreign: BTreeMap<NodeId, Duration>,
     /// By member: who last answered at its URL in place of another incarnation, and when.
     pub occupants: BTreeMap<NodeId, (NodeId, Duration)>,
     /// When a node of an older release last reported its load here, or one that feeds such a node.
@@ -50,8 +50,10 @@ impl Members {
         (self.current.member_of(incarnation)).or_else(|| self.previous.member_of(incarnation))
     }
 
-    pub fn is_outnumbered(&self) -> bool {
-        self.foreign.len() >= self.current.majority()
+    /// Only those heard `since` count. Strangers that came and went in turn were never a majority.
+    pub fn is_outnumbered(&self, since: Duration) -> bool {
+        let present = self.foreign.values().filter(|heard_at| **heard_at >= since);
+        present.count() >= self.current.majority()
     }
 
     /// Voters who have not heard that the removal committed may still need this node for a majority.
@@ -82,7 +84,9 @@ impl Core {
     }
 
     fn note_foreign(&mut self, peer: NodeId) {
-        if self.members.current.is_voter(peer) && self.members.foreign.insert(peer) {
+        if self.members.current.is_voter(peer)
+            && self.members.foreign.insert(peer, self.now).is_none()
+        {
             tracing::warn!(%peer, "ignoring a peer that has the data of another cluster");
         }
     }
@@ -236,7 +240,9 @@ impl Core {
 
     pub(super) fn set_members(&mut self, membership: Membership) {
         self.members.removed |= self.is_left_out_of(&membership);
-        self.members.foreign.retain(|id| membership.is_voter(*id));
+        self.members
+            .foreign
+            .retain(|id, _| membership.is_voter(*id));
         // Each was seen against the incarnations of its time.
         self.members.occupants.clear();
         let old = std::mem::replace(&mut self.members.current, membership.clone());

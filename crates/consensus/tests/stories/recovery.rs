@@ -313,3 +313,24 @@ fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     cluster.cut.clear();
     cluster.within(3 * SECOND, |cluster| cluster.payloads(4) == ["a"]);
 }
+
+#[test]
+fn strangers_that_come_and_go_in_turn_outnumber_nobody() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(2);
+    cluster.stop(3);
+    let meet_stranger_at = |cluster: &mut Cluster, voter| {
+        let stranger = tidewater_consensus::Occupant {
+            id: NodeId(99),
+            member: NodeId(voter),
+            lineage: 99,
+        };
+        cluster.core(1).handle_occupant(stranger.member, stranger);
+        cluster.run(5 * MS);
+        cluster.status(1).role == Role::Foreign
+    };
+    assert!(!meet_stranger_at(&mut cluster, 2));
+    cluster.run(3 * SECOND);
+    assert!(!meet_stranger_at(&mut cluster, 3));
+    assert!(meet_stranger_at(&mut cluster, 2), "both are there now");
+}
