@@ -178,7 +178,6 @@ impl Connection {
             self.shard.load().slow_clients_closed.add(1);
             self.give(Order::Close);
         }
-        self.uploads.check();
         // Its share may have grown, which nothing announces.
         self.backlogs.wake();
         self.intake.wake_reader();

@@ -13,6 +13,7 @@ use tidewater_wire::{Code, Method, Status};
 use super::{
     connection::{Connection, HANDSHAKE_TIMEOUT, MAX_STREAMS, Order},
     socket::{Cork, Socket},
+    upload::STREAM_WINDOW,
 };
 use crate::{
     api,
@@ -37,15 +38,15 @@ const SMALL_FRAME_BUDGET: usize = 16 << 20;
 pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
     let cork = Cork::new(socket);
 
-    let mut offered = connection.uploads.windows();
+    let mut offered = connection.uploads.connection_window();
     let max_streams = connection.max_streams();
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(max_streams)
         .max_pending_accept_reset_streams(MAX_STREAMS as usize)
         .max_local_error_reset_streams(Some(MAX_LATE_FRAMES))
         .max_header_list_size(MAX_HEADER_BYTES)
-        .initial_window_size(offered.stream)
-        .initial_connection_window_size(offered.connection)
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(offered)
         .data_frame_budget(SMALL_FRAME_BUDGET)
         .handshake::<_, Chunk>(cork.clone());
     let Ok(Ok(mut h2)) = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await else {
@@ -75,15 +76,10 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
             }
         }
         connection.uploads.register(cx);
-        let wanted = connection.uploads.windows();
-        if wanted.connection != offered.connection {
-            h2.set_target_window_size(wanted.connection);
-            offered.connection = wanted.connection;
-        }
-        // This fails until the client has acknowledged the last change, which brings another turn.
-        if wanted.stream != offered.stream && h2.set_initial_window_size(wanted.stream).is_ok() {
-            offered.stream = wanted.stream;
-            cx.waker().wake_by_ref();
+        let wanted = connection.uploads.connection_window();
+        if wanted != offered {
+            h2.set_target_window_size(wanted);
+            offered = wanted;
         }
         match ready!(cork.poll_uncork(cx)) {
             Ok(()) => Poll::Pending,

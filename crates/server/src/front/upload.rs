@@ -1,8 +1,8 @@
 //! Takes in the bytes of requests, only as fast as the memory budget allows.
 //!
-//! A client may send [`FIRST_WINDOW`] of a request unasked. A longer one is an upload: it is granted
-//! its whole length before its stream's window opens again. So a thousand uploads on a connection
-//! wait at the client, a few at a time arrive and finish, and renewals pass them all.
+//! A request longer than [`SHORT_REQUEST`] is an upload: it is granted its whole length before its
+//! stream's window opens again. So a thousand uploads on a connection wait at the client, a few at
+//! a time arrive and finish, and renewals pass them all.
 
 use std::{
     cell::{Cell, OnceCell},
@@ -24,36 +24,25 @@ use tokio::{
 
 use super::grants::Grants;
 
-/// A stream's window, and the longest request that needs no grant.
-pub(crate) const FIRST_WINDOW: usize = 16 << 10;
-/// HTTP/2 sets one initial window for all of a connection's streams, and h2 cannot widen just one.
-/// So all get this while the connection has uploads and none of them waits.
-const WIDE_WINDOW: usize = 512 << 10;
-/// Several streams' worth, so that one that is not being read cannot stop the renewals beside it.
-const CONNECTION_WINDOW: usize = 8 * WIDE_WINDOW;
+/// The longest request that needs no grant.
+pub(crate) const SHORT_REQUEST: usize = 16 << 10;
+/// HTTP/2's default, and never changed. Go's `net/http` may use window that it had before it
+/// acknowledged a smaller one, and h2 resets such a stream.
+pub(super) const STREAM_WINDOW: u32 = 65_535;
+/// Many streams' worth, so that those that are not being read cannot stop the renewals beside them.
+const CONNECTION_WINDOW: usize = 4 << 20;
 /// How often an unfinished request is checked against the budget's patience.
 const RECHECK: Duration = Duration::from_secs(1);
 
 const RESET: Status = Status::constant(Code::Cancelled, "the client ended the call");
 
-/// The flow-control windows that a connection should offer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Windows {
-    pub stream: u32,
-    pub connection: u32,
-}
-
 /// The uploads of one connection.
 pub(crate) struct Uploads {
     pub grants: Rc<Grants>,
-    /// The task that offers the windows.
+    /// The task that offers the connection's window.
     driver: OnceCell<Waker>,
-    waiting: Cell<usize>,
-    arriving: Cell<usize>,
     /// What the waiting ones have sent. It must not use up the window that the others need.
     parked_bytes: Cell<usize>,
-    /// The checks for which the windows stay wide after an upload, since more are likely.
-    wide_checks: Cell<u8>,
 }
 
 impl Uploads {
@@ -61,14 +50,11 @@ impl Uploads {
         Rc::new(Self {
             grants,
             driver: OnceCell::new(),
-            waiting: Cell::new(0),
-            arriving: Cell::new(0),
             parked_bytes: Cell::new(0),
-            wide_checks: Cell::new(0),
         })
     }
 
-    /// Has this task woken whenever the windows may have changed.
+    /// Has this task woken whenever the window may have changed.
     pub(super) fn register(&self, cx: &Context<'_>) {
         self.driver.get_or_init(|| cx.waker().clone());
     }
@@ -77,25 +63,8 @@ impl Uploads {
         self.driver.get().inspect(|driver| driver.wake_by_ref());
     }
 
-    pub(super) fn windows(&self) -> Windows {
-        let is_wanted = self.arriving.get() > 0 || self.wide_checks.get() > 0;
-        let stream = match is_wanted && self.waiting.get() == 0 {
-            true => WIDE_WINDOW,
-            false => FIRST_WINDOW,
-        };
-        Windows {
-            stream: stream as u32,
-            connection: (CONNECTION_WINDOW + self.parked_bytes.get()) as u32,
-        }
-    }
-
-    /// Call it every second.
-    pub(super) fn check(&self) {
-        let left = self.wide_checks.get();
-        self.wide_checks.set(left.saturating_sub(1));
-        if left == 1 {
-            self.wake_driver();
-        }
+    pub(super) fn connection_window(&self) -> u32 {
+        (CONNECTION_WINDOW + self.parked_bytes.get()) as u32
     }
 }
 
@@ -150,7 +119,7 @@ impl RequestBody {
         cx: &mut Context<'_>,
         len: usize,
     ) -> Poll<Result<Option<Bytes>, Status>> {
-        let is_waiting = len > FIRST_WINDOW && self.unfinished().poll_grant(cx, len).is_pending();
+        let is_waiting = len > SHORT_REQUEST && self.unfinished().poll_grant(cx, len).is_pending();
         if !is_waiting {
             self.release();
         }
@@ -262,23 +231,7 @@ impl Unfinished {
     }
 
     fn enter(&mut self, stage: Stage) {
-        let uploads = &self.uploads;
-        let count = |stage: &Stage| match stage {
-            Stage::Short => None,
-            Stage::Waiting(_) => Some(&uploads.waiting),
-            Stage::Granted => Some(&uploads.arriving),
-        };
-        count(&self.stage).inspect(|it| it.update(|count| count - 1));
-        count(&stage).inspect(|it| it.update(|count| count + 1));
-        if let Stage::Granted = std::mem::replace(&mut self.stage, stage) {
-            let is_short = self
-                .uploads
-                .grants
-                .memory
-                .budget()
-                .is_borrowing(Use::Uploads);
-            uploads.wide_checks.set(if is_short { 0 } else { 2 });
-        }
+        self.stage = stage;
         self.park(0);
     }
 
@@ -292,6 +245,6 @@ impl Unfinished {
 
 impl Drop for Unfinished {
     fn drop(&mut self) {
-        self.enter(Stage::Short);
+        self.park(0);
     }
 }

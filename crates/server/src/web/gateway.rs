@@ -19,7 +19,7 @@ use crate::{
     call::{Call, Inbound, MetadataNames, Outbound, Received},
     front::{
         connection::Connection,
-        upload::{FIRST_WINDOW, RequestBody},
+        upload::{RequestBody, SHORT_REQUEST},
         workers::Length,
     },
     server::Server,
@@ -136,7 +136,7 @@ impl Requests {
                 self.body.end_message(0);
             }
             let len = match self.objects.len() {
-                ..FIRST_WINDOW => 0,
+                ..SHORT_REQUEST => 0,
                 _ => self.longest,
             };
             match poll_fn(|cx| self.body.poll_data(cx, len)).await? {
