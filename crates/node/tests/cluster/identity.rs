@@ -4,7 +4,8 @@ use tidewater_node::{
     Fatal, NodeConfig, StartError,
     machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, recover},
 };
-use tidewater_storage::{Log, MemDisk};
+use tidewater_storage::{Entry, Log, MemDisk};
+use tidewater_wire::{LogIndex, Term};
 
 use crate::support::*;
 
@@ -114,6 +115,98 @@ fn restored_founders_that_have_lost_their_checkpoints_do_not_pass_for_an_empty_s
         let log = Log::open(Disks::new(disk.disk()).unwrap().log, Tuning::default().log);
         assert_eq!(log.unwrap().base().index.0, 1);
     }
+}
+
+/// Opens the folders of the first founder, as the only one, and takes a step.
+fn enrol_alone(data: &MemDisk, log: &MemDisk) -> (Disks, Result<Step, StartError>) {
+    let disks = Disks {
+        data: data.disk(),
+        log: log.disk(),
+    };
+    let heard = Heard {
+        complete: true,
+        ..Heard::default()
+    };
+    let opened = Enrolment::open(disks.clone(), &lone_config(), &Tuning::default(), 1);
+    (disks, opened.and_then(|mut it| it.step(&heard, 2)))
+}
+
+fn lone_config() -> NodeConfig {
+    let mut config = Founders::config(0);
+    config.initial_cluster.retain(|(name, _)| name == "0");
+    config
+}
+
+fn restored_folder(config: &NodeConfig) -> MemDisk {
+    let (data, restored) = (MemDisk::new(), Identity::founder(config, 1).unwrap());
+    restored.save(&data.disk()).unwrap();
+    data
+}
+
+#[test]
+fn a_lone_founder_that_loses_its_folder_half_way_goes_on_only_if_it_was_not_restored() {
+    for (data, goes_on) in [
+        (MemDisk::new(), true),
+        (restored_folder(&lone_config()), false),
+    ] {
+        let log = MemDisk::new();
+        assert!(matches!(enrol_alone(&data, &log).1, Ok(Step::Ready(_))));
+        // Nothing but the record is left to show what the cluster began with.
+        let frames = log.files().into_iter().map(|(path, _)| path);
+        for path in frames.filter(|path| !["stamp", "birthmark"].contains(&path.as_str())) {
+            log.disk().remove(&path).unwrap();
+        }
+        let (disks, Ok(Step::Ready(enrolled))) = enrol_alone(&MemDisk::new(), &log) else {
+            panic!("it has its record");
+        };
+        match recover(disks, Tuning::default(), *enrolled) {
+            Ok(_) => assert!(goes_on, "it offers an empty store"),
+            Err(StartError::Fatal(Fatal::NoPeerToRepair(_))) => assert!(!goes_on),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+/// Removes the log's stamp and spoils the frame that holds `text`, or else every frame.
+fn spoil(log: &MemDisk, text: Option<&str>) {
+    log.disk().remove("stamp").unwrap();
+    match text.map(|text| find(log, "", text).unwrap()) {
+        Some((path, at)) => log.damage(&path, at, 1),
+        None => {
+            let segments = log.files().into_iter().map(|(path, _)| path);
+            for path in segments.filter(|path| path.ends_with(".log")) {
+                log.disk().remove(&path).unwrap();
+            }
+        }
+    }
+    assert!(Log::open(log.image().disk(), Tuning::default().log).is_err());
+}
+
+#[test]
+fn a_restored_folder_refuses_a_damaged_log_without_a_stamp_only_if_it_shows_use() {
+    let (config, log) = (lone_config(), MemDisk::new());
+    let (disks, Ok(Step::Ready(enrolled))) = enrol_alone(&MemDisk::new(), &log) else {
+        panic!("a lone founder waits for nobody");
+    };
+    let unused = log.image();
+    spoil(&unused, None);
+    let step = enrol_alone(&restored_folder(&config), &unused).1;
+    assert!(matches!(step, Ok(Step::Ready(_))));
+
+    let mut used = recover(disks, Tuning::default(), *enrolled).unwrap().log;
+    for (index, data) in [(1, "first write"), (2, "second write")] {
+        used.append(Entry {
+            index: LogIndex(index),
+            term: Term(1),
+            data: data.into(),
+        });
+        used.sync().unwrap();
+    }
+    spoil(&log, Some("first write"));
+    let before = log.files();
+    let step = enrol_alone(&restored_folder(&config), &log).1;
+    assert!(matches!(step, Err(StartError::Fatal(Fatal::ForeignLog(_)))));
+    assert_eq!(log.files(), before);
 }
 
 /// Whether a copy of the first founder waits, when the second says that `learner` awaits its vote

@@ -9,7 +9,7 @@
 //! So a second cluster takes a new folder for every founder. Where some founders were restored or
 //! imported, the empty ones begin as learners: they would otherwise elect a log without the data.
 
-use tidewater_consensus::Member;
+use tidewater_consensus::{Member, Membership};
 use tidewater_storage::{Log, Position, StorageError};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
@@ -146,11 +146,10 @@ impl Enrolment {
             };
             members.insert(founder.incarnation, member);
         }
-        if members.len() == 1 && !restored {
-            // The default flags would give every lone node the same id.
-            record.cluster = ClusterId(entropy.rotate_left(32).max(1));
-        }
         record.membership.lineage = entropy.max(1);
+        if !restored {
+            record.cluster = id_without_data(&record.membership, record.cluster);
+        }
         record
     }
 
@@ -173,7 +172,8 @@ impl Enrolment {
     fn begin(&mut self, flags: u64, has_data: bool, entropy: u64) -> Result<Step, StartError> {
         let record = self.stamp.record.clone().expect("it has agreed");
         let members = &record.membership;
-        let is_restored = has_data || (members.members.len() > 1 && record.cluster.0 != flags);
+        // The record tells, since the restored folder may have been lost after it was drawn.
+        let is_restored = has_data || record.cluster != id_without_data(members, ClusterId(flags));
         if is_restored && members.is_voter(self.stamp.names.incarnation) {
             // Should the restored checkpoint be lost, an empty log would stand for an empty store.
             let mut log = Log::salvage(self.disks.log.clone(), self.log_options)?;
@@ -187,6 +187,15 @@ impl Enrolment {
         tracing::info!(cluster = %record.cluster, "every founder has agreed");
         (self.goal, self.identity) = (Goal::Resume, record.clone());
         Ok(self.ready(record, Tenure::Kept, entropy))
+    }
+}
+
+/// The id of a cluster that these founders begin empty. A restore or an import gives another.
+fn id_without_data(founders: &Membership, of_flags: ClusterId) -> ClusterId {
+    match founders.members.len() {
+        // The default flags would give every lone node the same id.
+        1 => ClusterId(founders.lineage.rotate_left(32)),
+        _ => of_flags,
     }
 }
 

@@ -10,7 +10,7 @@
 
 mod founding;
 
-use tidewater_storage::{HardState, Log, LogOptions, StorageError};
+use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
 use tidewater_wire::NodeId;
 
 use super::{
@@ -118,14 +118,14 @@ impl Enrolment {
             }
             loaded => (loaded?, false),
         };
-        let (stamp, log_used) = read_stamp(&disks, tuning)?;
+        let (stamp, usage) = read_stamp(&disks, tuning)?;
         let names = stamp.names;
         if let Some(saved) = &saved {
             saved.check_owner(config)?;
             if saved.diverged {
                 return Err(Fatal::Diverged.into());
             }
-            if names.is_foreign_to(saved) || (log_used && !saved.is_founded()) {
+            if names.is_foreign_to(saved) || (usage == Usage::Used && !saved.is_founded()) {
                 return Err(Fatal::ForeignLog("cluster").into());
             }
             // A replica draws a new id whenever it starts without its data folder.
@@ -138,7 +138,7 @@ impl Enrolment {
             Some(saved) if saved.is_founded() => (Goal::Resume, saved),
             Some(restored) => (founding::goal(&restored, true), restored),
             None => {
-                let used = log_used || identity_damaged || holds_data(&disks)?;
+                let used = usage != Usage::Unused || identity_damaged || holds_data(&disks)?;
                 match config.must_join() {
                     true => (Goal::Join { used }, Identity::default()),
                     false => {
@@ -335,27 +335,38 @@ impl Enrolment {
     }
 }
 
-/// The log's stamp, and whether any cluster has used the log.
-fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, bool), Fatal> {
+/// Whether any cluster has used a log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Usage {
+    Unused,
+    /// What can be read shows no use, but the rest might.
+    Unknown,
+    Used,
+}
+
+fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage), Fatal> {
+    let usage = |is_used, otherwise| if is_used { Usage::Used } else { otherwise };
     if let Some(stamp) = Stamp::load(&disks.log)? {
-        let used = stamp.names.is_enrolled();
-        return Ok((stamp, used));
+        let usage = usage(stamp.names.is_enrolled(), Usage::Unused);
+        return Ok((stamp, usage));
     }
+    let shows_use = |state: &HardState| {
+        Names::in_state(state).map_or(*state != HardState::default(), Names::is_enrolled)
+    };
     let log = match Log::open(disks.log.clone(), tuning.log) {
-        Err(StorageError::Damaged { .. }) => return Ok((Stamp::default(), true)),
+        Err(StorageError::Damaged { .. }) => {
+            let remains = DamagedLog::open(disks.log.clone(), tuning.log)?;
+            let usage = usage(shows_use(remains.hard_state()), Usage::Unknown);
+            return Ok((Stamp::default(), usage));
+        }
         opened => opened?,
     };
-    let names = Names::in_frames(&log);
-    let used = names.map_or(
-        *log.hard_state() != HardState::default(),
-        Names::is_enrolled,
-    );
     // With no birthmark to compare, it passes for a copy.
     let stamp = Stamp {
-        names: names.unwrap_or_default(),
+        names: Names::in_frames(&log).unwrap_or_default(),
         ..Stamp::default()
     };
-    Ok((stamp, used))
+    Ok((stamp, usage(shows_use(log.hard_state()), Usage::Unused)))
 }
 
 fn holds_data(disks: &Disks) -> Result<bool, StorageError> {
