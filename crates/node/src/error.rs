@@ -47,11 +47,6 @@ pub enum Fatal {
          with a backup or with what `tidewater backup --from-data-dir` can still save"
     )]
     NoPeerToRepair(String),
-    #[error(
-        "an entry needs a value that is damaged here, and the peers have compacted it away. Start \
-         this node again: it will fetch a snapshot"
-    )]
-    ValueIsGone,
     #[error("cannot read {what}: {reason}. A newer Tidewater may have written it")]
     Unreadable { what: String, reason: String },
     #[error(

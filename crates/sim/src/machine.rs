@@ -272,7 +272,6 @@ impl World {
             Fatal::NoPeerToRepair(_) if self.nemesis.reckless && machine.loss.is_some() => {
                 self.count("node: stopped with no peer to repair it");
             }
-            Fatal::ValueIsGone if machine.damaged => self.count("node: stopped for a snapshot"),
             Fatal::Removed(_) if machine.retired => {
                 machine.departed = true;
                 self.count("node: stopped once removed");

@@ -4,13 +4,13 @@
 //! revision R can watch from R + 1. The write lock is given up between slices of a long entry:
 //! each command is atomic, so a reader sees a state that some prefix of the log produced.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
 use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
 use tidewater_storage::{Fill, Loading, StorageError};
-use tidewater_wire::{Code, NodeId, Revision, Status, errors};
+use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
 use super::{Image, Store, backfill::fill_skipped, shelf::Loaded};
 use crate::Fatal;
@@ -44,15 +44,22 @@ pub type Outcome = (Seq, Result<Applied, Status>);
 pub struct Applier {
     store: Arc<Store>,
     origin: Origin,
+    /// Where the last snapshot ended.
+    installed: Cell<LogIndex>,
 }
 
 impl Applier {
     pub fn new(store: Arc<Store>, origin: Origin) -> Self {
-        Self { store, origin }
+        Self {
+            store,
+            origin,
+            installed: Cell::default(),
+        }
     }
 
     /// Loads the few values that these entries may compare or keep. They must not be applied until
-    /// it returns true. False means that one is damaged, and a peer is being asked for it.
+    /// it returns true. False means that one is damaged, and a peer is being asked for it, or for a
+    /// snapshot. Such a snapshot is installed here, and the entries that it covers then do nothing.
     pub fn prefetch<'a>(
         &self,
         entries: impl IntoIterator<Item = &'a Committed>,
@@ -61,7 +68,10 @@ impl Applier {
         if !values.is_loading() {
             return Ok(true);
         }
-        let batches = entries.into_iter().flat_map(|entry| &entry.batches);
+        let applied = store.applied();
+        let batches = (entries.into_iter())
+            .filter(|entry| entry.position.index > applied)
+            .flat_map(|entry| &entry.batches);
         // Applying reports a proposal that cannot be read.
         let proposals = batches.filter_map(|batch| match &batch.content {
             Content::Payload(payload) => Proposal::decode(payload.clone()).ok(),
@@ -77,6 +87,13 @@ impl Applier {
         }
         let is_ready = awaited.is_none();
         store.notes().apply_awaits = awaited;
+        if !is_ready {
+            let shortcut = store.shortcut.lock();
+            if let Some(position) = shortcut.filter(|position| position.index > applied) {
+                tracing::warn!(index = %position.index, "skipping to a snapshot, for lack of a value");
+                self.install(position)?;
+            }
+        }
         Ok(is_ready)
     }
 
@@ -91,6 +108,10 @@ impl Applier {
         let store = &*self.store;
         let mut point = store.point.lock();
         let index = entry.position.index;
+        if index <= self.installed.get() {
+            // Whoever waits for one of its batches is told that the outcome is unknown.
+            return Ok(Duration::ZERO);
+        }
         assert_eq!(
             index,
             point.position.index.next(),
@@ -183,6 +204,9 @@ impl Applier {
     /// values come, so memory does not double.
     pub fn install(&self, position: Position) -> Result<(), Fatal> {
         let store = &*self.store;
+        if position.index <= self.installed.get() {
+            return Ok(());
+        }
         let is_newest = store
             .shelf
             .point()?
@@ -191,11 +215,17 @@ impl Applier {
         let missing = || StorageError::NotFound(format!("the snapshot at {}", position.index));
         let Loaded { image, loading, .. } = loaded.filter(|_| is_newest).ok_or_else(missing)?;
         store.replace_state(image, loading);
+        self.installed.set(position.index);
         Ok(())
     }
 }
 
 impl Store {
+    /// Consensus has seen the snapshot that was just fetched, so apply may use it if it is held up.
+    pub fn allow_skip_to(&self, snapshot: Position) {
+        *self.shortcut.lock() = Some(snapshot);
+    }
+
     /// Call from the thread that applies, or before there is one.
     pub(super) fn replace_state(&self, image: Image, loading: Option<Loading>) {
         let mut point = self.point.lock();
@@ -210,6 +240,7 @@ impl Store {
         let mut notes = self.notes();
         (notes.applied, notes.work) = (point.position.index, point.work);
         notes.hashes = [state.hash()].into();
+        (notes.apply_awaits, notes.needs_snapshot) = (None, false);
         drop((notes, state, point));
         drop(old);
     }

@@ -1,4 +1,5 @@
-//! Writes checkpoints: of our own state when one is due, of a peer's when consensus asks for one.
+//! Writes checkpoints: of our own state when one is due, of a peer's when consensus or
+//! apply needs one.
 //!
 //! [`Cadence`] says when one is due. Most write the index and a run of what has changed, and a
 //! [`Merger`] works between them. One that must replace damaged runs, or free a full disk, writes
@@ -41,6 +42,8 @@ pub struct Checkpointer {
     job: Option<Job>,
     /// A snapshot that consensus wants: from whom, and what it must include.
     wanted: Option<(NodeId, LogIndex)>,
+    /// How many snapshots apply has needed, so that the peers are asked in turn.
+    turn: usize,
     cadence: Cadence,
     /// In a flood, each checkpoint is followed by a rest as long as its index took, or indexes would
     /// take a whole core. Its run earns none: the next would only be larger by as much.
@@ -121,6 +124,7 @@ impl Checkpointer {
             store,
             job: None,
             wanted: None,
+            turn: 0,
             cadence: Cadence::new(work),
             rest_until: Duration::ZERO,
             retry_at: Duration::ZERO,
@@ -145,6 +149,24 @@ impl Checkpointer {
         );
         if !fetching && at_least > self.store.applied() {
             self.wanted = Some((from, at_least));
+        }
+    }
+
+    /// Wants a snapshot if apply is held up by a value that no peer has any more.
+    fn unblock_apply(&mut self, now: Duration) {
+        if now < self.retry_at || self.wanted.is_some() || !self.store.notes().needs_snapshot {
+            return;
+        }
+        // Waits out an install, which ends the need.
+        let shortcut = *self.store.shortcut.lock();
+        let is_needed = std::mem::take(&mut self.store.notes().needs_snapshot);
+        let (applied, peers) = (self.store.applied(), self.store.other_voters());
+        if is_needed
+            && shortcut.is_none_or(|position| position.index <= applied)
+            && let Some(peer) = peers.get(self.turn % peers.len().max(1))
+        {
+            self.turn += 1;
+            self.want_snapshot(*peer, applied.next());
         }
     }
 
@@ -182,6 +204,7 @@ impl Checkpointer {
 
     fn try_step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, Failure> {
         let _io = Io::Checkpoint.enter();
+        self.unblock_apply(now);
         if let Some((from, at_least)) = self.wanted.take() {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
@@ -377,6 +400,7 @@ impl Checkpointer {
         let head = ask(&mut *call, Question::NextChunk(()))?;
         let chunk = decode_whole(&head)?;
         let revision = (chunk.revision()).ok_or(io::Error::other("the snapshot has no head"))?;
+        *self.store.shortcut.lock() = None;
         (self.merger, self.merged) = (None, None);
         self.make_room(0)?;
         let folder = &self.store.shelf.checkpoints;

@@ -149,10 +149,9 @@ impl<W, R> Driver<W, R> {
     /// A peer's checkpoint is durable. Returns what to install, unless it is no longer wanted.
     pub fn offer_snapshot(&mut self, point: Point) -> Option<Position> {
         let position = point.position;
-        (self
-            .core
-            .handle_snapshot(position, point.membership, point.reigns))
-        .then_some(position)
+        let is_wanted = (self.core).handle_snapshot(position, point.membership, point.reigns);
+        self.store.allow_skip_to(position);
+        is_wanted.then_some(position)
     }
 
     /// When [`Driver::round`] is next due, if no input comes first.

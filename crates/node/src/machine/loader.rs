@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Any peer has it, live or in history | Fetches it, checks its digest, and writes its runs anew |
 //! | Peers have compacted it away, and it is not live here | Forgets it: that history is compacted here too |
-//! | The same, and an entry needs it | Sets its checkpoint aside and stops. It then starts from a snapshot |
+//! | The same, and an entry needs it | Fetches a snapshot, and applies on from there |
 //! | No peer has it | Asks again, and keeps its files. Only reads of that value fail |
 //! | The node is the only voter | Stops |
 
@@ -89,7 +89,7 @@ impl Loader {
         if now >= self.retry_at
             && let Some(stubs) = loading.next_damaged()
         {
-            if self.repair(store, &loading, stubs, peers)? {
+            if self.repair(store, &loading, stubs, peers) {
                 return Ok(true);
             }
             self.failed_at = Some(now);
@@ -166,7 +166,7 @@ impl Loader {
         loading: &Loading,
         mut stubs: Vec<Record>,
         peers: &dyn Peers,
-    ) -> Result<bool, Fatal> {
+    ) -> bool {
         let others = store
             .other_voters()
             .into_iter()
@@ -199,10 +199,9 @@ impl Loader {
         }
         let awaited = store.notes().apply_awaits.clone();
         if awaited.is_some_and(|stub| stubs.contains(&stub) && is_among(&compacted, &stub)) {
-            store.shelf.set_aside()?;
-            return Err(Fatal::ValueIsGone);
+            store.notes().needs_snapshot = true;
         }
-        Ok(stubs.len() < count)
+        stubs.len() < count
     }
 }
 

@@ -192,6 +192,7 @@ fn open(
         member: identity.id,
         cluster: identity.cluster,
         tuning,
+        shortcut: Mutex::default(),
         point: Mutex::new(point),
         auth: Arc::new(state.auth().clone()).into(),
         state: RwLock::new(state),

@@ -10,7 +10,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
-use tidewater_consensus::{Entry, Membership};
+use tidewater_consensus::{Entry, Membership, Position};
 use tidewater_state::{Auth, Record, State};
 use tidewater_storage::{History, HistoryOptions, LogOptions, LogReader, StorageError};
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
@@ -28,6 +28,9 @@ pub struct Store {
     pub member: NodeId,
     pub cluster: ClusterId,
     pub tuning: Tuning,
+    /// A peer's checkpoint that is the newest on the shelf, and that consensus has delivered or
+    /// passed. Apply may skip to it, and holds this meanwhile so that no other takes its place.
+    pub(super) shortcut: Mutex<Option<Position>>,
     /// Held for the whole of an entry, so that whoever holds it sees the state between two.
     pub(super) point: Mutex<Point>,
     pub(super) state: RwLock<State>,
@@ -60,6 +63,8 @@ pub(crate) struct Notes {
     pub checkpoint_is_damaged: bool,
     /// A damaged value that apply cannot go on without.
     pub apply_awaits: Option<Record>,
+    /// Peers have compacted that value away, so only a snapshot gets apply past it.
+    pub needs_snapshot: bool,
     /// The oldest snapshot of which a chunk was sent since the trimmer last looked.
     pub snapshot_served: Option<LogIndex>,
     /// Whether a caller is fetching history.

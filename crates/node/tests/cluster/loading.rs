@@ -8,8 +8,8 @@ use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
 use tidewater_node::{
     Fatal,
     machine::{
-        self, Applier, Call, Checkpointer, Disks, Enrolled, Identity, Loader, Peers, Progress,
-        Request, Response, Session, Store, Tuning,
+        self, Applier, Call, Checkpointer, Disks, Enrolled, Identity, Loader, Peers, Point,
+        Progress, Request, Response, Session, Store, Tuning,
     },
 };
 use tidewater_state::{Op, Past, Record};
@@ -148,6 +148,14 @@ impl Manual {
             }
         }
         Ok(written)
+    }
+
+    fn fetch_snapshot(&mut self, peer: &Peer) -> Point {
+        let fetched = (0..100).find_map(|_| match self.checkpointer.step(peer, self.now) {
+            Ok(Progress::Fetched(point)) => Some(point),
+            _ => None,
+        });
+        fetched.expect("it wants a snapshot")
     }
 
     /// Returns whether every value is then in.
@@ -360,18 +368,21 @@ async fn a_value_that_peers_have_compacted_is_forgotten_unless_an_entry_needs_it
     overwrites.apply([put_value(10, 1), put_value(11, 1)]);
     assert!(overwrites.load(&peer.peer()).unwrap());
 
-    assert!(
-        !needs
-            .applier
-            .prefetch([&needs.entry([keep_value(10)])])
-            .unwrap()
-    );
-    assert!(matches!(needs.load(&peer.peer()), Err(Fatal::ValueIsGone)));
-    assert_eq!(
-        needs.restarted(0).store.applied().0,
-        0,
-        "it asks for a snapshot"
-    );
+    // It has an unsealed change, too, whose previous value it cannot read.
+    needs.apply([put_value(11, 1)]);
+    let entry = needs.entry([keep_value(10)]);
+    assert!(!needs.applier.prefetch([&entry]).unwrap());
+    assert!(!needs.load(&peer.peer()).unwrap());
+    let point = needs.fetch_snapshot(&peer.peer());
+    needs.store.allow_skip_to(point.position);
+    assert!((0..2).any(|_| needs.applier.prefetch([&entry]).unwrap()));
+    let mut outcomes = Vec::new();
+    (needs.applier.apply(entry, &mut outcomes, Duration::default)).unwrap();
+    assert!(outcomes.is_empty(), "the snapshot covers the entry");
+    for mut node in [needs.restarted(0), needs] {
+        assert_eq!(node.store.state().hash(), peer.store.state().hash());
+        node.assert_holds(|number| usize::from(matches!(number, 10 | 11)));
+    }
 }
 
 #[tokio::test]

@@ -234,11 +234,14 @@ impl World {
         let (used, cost) = (Cell::new(Duration::ZERO), self.cost_of_applying(machine));
         let clock = || used.replace(used.get() + cost);
         for _ in 0..self.dice.size(2..=64) {
-            let process = self.process(machine);
+            let (process, applied) = (self.process(machine), store.applied());
             if let Some(ApplyJob::Entry(entry)) = process.apply_jobs.front()
                 && !process.applier.prefetch([entry])?
             {
-                self.count("node: apply waited for a damaged value");
+                self.count(match store.applied() > applied {
+                    true => "node: apply skipped to a snapshot",
+                    false => "node: apply waited for a damaged value",
+                });
                 break;
             }
             match process

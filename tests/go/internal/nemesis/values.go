@@ -27,7 +27,7 @@ func startSlowly(t *trial.Trial, nodes ...*cluster.Node) error {
 func cutAgain(t *trial.Trial, nodes ...*cluster.Node) error {
 	var errs []error
 	for _, node := range nodes {
-		errs = append(errs, t.Crashed(node))
+		errs = append(errs, node.Crashed())
 	}
 	return errors.Join(append(errs, t.CutPower(nodes...))...)
 }

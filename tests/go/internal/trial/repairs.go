@@ -6,16 +6,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"tidewater/tests/internal/cluster"
 )
 
 // repairNotice is what a node logs when it finds its own files unusable.
 const repairNotice = "repairing this node"
-
-// restartNotice is what a node says as it stops for a damaged value that its peers have compacted.
-const restartNotice = "Start this node again: it will fetch a snapshot"
 
 // repairs reads the nodes' logs for the one fault that clients cannot see. A node that spoils its
 // own files fetches them again from its peers, and all looks well until a majority does so at once.
@@ -24,13 +20,6 @@ type repairs struct {
 	read map[*cluster.Node]int
 	// provoked holds the nodes that the test has damaged since then.
 	provoked []*cluster.Node
-}
-
-// askedForRestart says whether a node that the test damaged has stopped with restartNotice.
-func (r *repairs) askedForRestart(node *cluster.Node) bool {
-	tail := node.LogTail()
-	lastLife := tail[max(0, strings.LastIndex(tail, "=== started")):]
-	return slices.Contains(r.provoked, node) && node.Crashed() != nil && strings.Contains(lastLife, restartNotice)
 }
 
 // unprovoked reports the repairs, since the last call, of nodes that the test did not damage.

@@ -179,11 +179,7 @@ func (t *Trial) AwaitHealthy() error {
 	ctx, cancel := Deadline()
 	defer cancel()
 	for _, node := range t.Members() {
-		err := node.WaitReady(ctx)
-		if err != nil && t.repairs.askedForRestart(node) {
-			err = errors.Join(node.Start(), node.WaitReady(ctx))
-		}
-		if err != nil {
+		if err := node.WaitReady(ctx); err != nil {
 			return fmt.Errorf("no recovery: %w", errors.Join(err, t.crashes(node)))
 		}
 	}
@@ -207,17 +203,9 @@ func (t *Trial) AwaitCommit(nodes ...*cluster.Node) error {
 func (t *Trial) crashes(except ...*cluster.Node) error {
 	var errs []error
 	for _, node := range cluster.Except(t.Members(), except...) {
-		errs = append(errs, t.Crashed(node))
+		errs = append(errs, node.Crashed())
 	}
 	return errors.Join(errs...)
-}
-
-// Crashed reports a node that exited unasked, unless it was damaged and asked to be started again.
-func (t *Trial) Crashed(node *cluster.Node) error {
-	if err := node.Crashed(); err != nil && !t.repairs.askedForRestart(node) {
-		return err
-	}
-	return nil
 }
 
 // Mend ends every fault and waits for recovery. It fails if a member has exited unasked, or has
