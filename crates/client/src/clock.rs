@@ -5,13 +5,8 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use tidewater_host::uptime;
 use tokio::time::{Instant, sleep};
-
-#[cfg(any(target_os = "linux", target_os = "android"))]
-const COUNTS_SUSPEND: ClockId = ClockId::Boottime;
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
-const COUNTS_SUSPEND: ClockId = ClockId::Monotonic;
 
 /// A wait notices a suspend within this long of waking.
 const LONGEST_NAP: Duration = Duration::from_millis(250);
@@ -27,9 +22,8 @@ pub(crate) struct Moment {
 
 impl Moment {
     pub fn now() -> Self {
-        let since_boot = clock_gettime(COUNTS_SUSPEND).try_into();
         Self {
-            since_boot: since_boot.expect("the clock is not negative"),
+            since_boot: uptime(),
             awake: Instant::now(),
         }
     }

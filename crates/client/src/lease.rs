@@ -95,8 +95,12 @@ impl Lease {
         self.standing.subscribe()
     }
 
+    pub fn warning(&self) -> Duration {
+        self.ttl / WARNING_DIVISOR
+    }
+
     fn time_to_doubt(&self) -> Duration {
-        self.ttl - self.ttl / WARNING_DIVISOR
+        self.ttl - self.warning()
     }
 
     pub fn expiry_after(&self, renewal: Renewal) -> Instant {

@@ -82,6 +82,11 @@ impl Session {
         self.lease().ttl
     }
 
+    /// How long before [`valid_until`](Self::valid_until) an unrenewed session comes into doubt.
+    pub fn warning(&self) -> Duration {
+        self.lease().warning()
+    }
+
     /// The lease cannot expire before this moment. `None` once the session is lost.
     /// A suspend of the machine brings it forward, so ask again rather than keep it.
     pub fn valid_until(&self) -> Option<Instant> {

@@ -4,13 +4,14 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process,
     set_parent_process_death_signal, waitid,
 };
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tidewater_host::ProcessStat;
 
 /// A child that is killed when this value is dropped or this process dies.
 pub struct Process {
@@ -131,27 +132,10 @@ pub struct Usage {
 
 impl Usage {
     pub fn of(pid: u32) -> io::Result<Self> {
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        Self::parse(&stat)
-            .ok_or_else(|| io::Error::other(format!("cannot understand /proc/{pid}/stat")))
-    }
-
-    fn parse(stat: &str) -> Option<Self> {
-        // Field 2 is the program's name in brackets, and may itself hold spaces and brackets.
-        let (_, from_third) = stat.rsplit_once(')')?;
-        let field = |number: usize| {
-            from_third
-                .split_whitespace()
-                .nth(number - 3)?
-                .parse::<u64>()
-                .ok()
-        };
-        let (user_ticks, system_ticks, resident_pages) = (field(14)?, field(15)?, field(24)?);
-        Some(Self {
-            cpu: Duration::from_millis(
-                (user_ticks + system_ticks) * 1000 / rustix::param::clock_ticks_per_second(),
-            ),
-            resident_bytes: resident_pages * rustix::param::page_size() as u64,
+        let stat = ProcessStat::of(pid)?;
+        Ok(Self {
+            cpu: stat.cpu,
+            resident_bytes: stat.resident_bytes,
         })
     }
 }

@@ -205,7 +205,7 @@ impl LockArgs {
         variables.push(("TIDEWATER_TOKEN", token.to_string().into()));
         variables.push(("TIDEWATER_FENCE", fence));
 
-        let warning = grant.session().ttl() / 5;
+        let warning = grant.session().warning();
         let deadline = || Some(Deadline::new(grant.valid_until()?, warning));
         let Some(first) = deadline() else {
             return Ok(End::Code(self.report_loss(grant)));

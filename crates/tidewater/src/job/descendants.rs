@@ -11,6 +11,7 @@ use nix::{
     },
     unistd::{Pid, getpid},
 };
+use tidewater_host::ProcessStat;
 use tokio::time::sleep;
 
 pub struct Descendant {
@@ -86,11 +87,7 @@ fn list(spared: &[Pid]) -> Vec<Descendant> {
 
 /// The process, and its parent.
 fn read_stat(id: Pid) -> Option<(Pid, Descendant)> {
-    let stat = fs::read(format!("/proc/{id}/stat")).ok()?;
-    // The program's name is in brackets, and may hold any bytes. Then come state, parent and group.
-    let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
-    let mut fields = after_name.split_whitespace().skip(1);
-    let mut next = || fields.next()?.parse().ok().map(Pid::from_raw);
-    let (parent, group) = (next()?, next()?);
-    Some((parent, Descendant { id, group }))
+    let stat = ProcessStat::of(id.as_raw().cast_unsigned()).ok()?;
+    let group = Pid::from_raw(stat.group);
+    Some((Pid::from_raw(stat.parent), Descendant { id, group }))
 }

@@ -30,11 +30,9 @@ use std::{
 };
 
 use nix::unistd::Pid;
-use rustix::{
-    io::{FdFlags, fcntl_setfd},
-    time::{ClockId, clock_gettime},
-};
+use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewater_host::uptime;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
     net::{
@@ -123,7 +121,7 @@ impl Job {
     /// Asks the job to stop, and waits for that as long as the lease allows.
     pub async fn stop(&mut self) {
         self.set_deadline(self.deadline.brought_forward()).await;
-        let grace = self.deadline.kill.saturating_sub(since_boot());
+        let grace = self.deadline.kill.saturating_sub(uptime());
         let _ = timeout(grace, self.outcome()).await;
     }
 
@@ -137,7 +135,7 @@ impl Deadline {
     /// For a lease that cannot expire before `valid_until`, and is in doubt from `warning` earlier.
     pub fn new(valid_until: Instant, warning: Duration) -> Self {
         // The clocks are read in this order, so that a pause between them errs on the early side.
-        let expiry = since_boot() + valid_until.saturating_duration_since(Instant::now());
+        let expiry = uptime() + valid_until.saturating_duration_since(Instant::now());
         Self {
             terminate: expiry.saturating_sub(warning.min(LONGEST_GRACE + KILL_MARGIN)),
             kill: expiry.saturating_sub(KILL_MARGIN),
@@ -152,7 +150,7 @@ impl Deadline {
     fn brought_forward(self) -> Self {
         Self {
             terminate: Duration::ZERO,
-            kill: self.kill.min(since_boot() + LONGEST_GRACE),
+            kill: self.kill.min(uptime() + LONGEST_GRACE),
         }
     }
 }
@@ -162,11 +160,6 @@ pub fn this_program() -> Command {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("tidewater");
     command
-}
-
-fn since_boot() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    time.try_into().expect("boot is in the past")
 }
 
 /// One end of the socket between holder and supervisor. Each line is a message in JSON.

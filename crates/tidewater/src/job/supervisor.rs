@@ -18,12 +18,13 @@ use nix::{
 };
 use rustix::io::{FdFlags, fcntl_setfd};
 use tidewater_cluster::die_with_parent;
+use tidewater_host::uptime;
 use tokio::{
     signal::unix::{self, SignalKind},
     time::sleep,
 };
 
-use super::{Channel, Deadline, Order, Outcome, descendants, since_boot};
+use super::{Channel, Deadline, Order, Outcome, descendants};
 use crate::interrupt::Interrupts;
 
 /// Timers stop in a suspend, so the deadline is looked at this often.
@@ -61,7 +62,7 @@ async fn supervise(
 ) -> anyhow::Result<Outcome> {
     descendants::adopt_orphans()?;
     let mut child_changed = unix::signal(SignalKind::child())?;
-    if since_boot() >= deadline.terminate {
+    if uptime() >= deadline.terminate {
         return Ok(Outcome::Stopped);
     }
     let first = match spawn(command) {
@@ -79,7 +80,7 @@ async fn supervise(
         WaitStatus::Signaled(_, by, _) if id == first => outcome = Outcome::Signalled(by as i32),
         _ => {}
     };
-    while since_boot() < deadline.terminate {
+    while uptime() < deadline.terminate {
         if !descendants::reap(&mut note) {
             return Ok(outcome);
         }
@@ -98,7 +99,7 @@ async fn supervise(
     }
 
     descendants::signal(Signal::SIGTERM, |_| true);
-    while descendants::reap(|_, _| {}) && since_boot() < deadline.kill {
+    while descendants::reap(|_, _| {}) && uptime() < deadline.kill {
         tokio::select! {
             _ = child_changed.recv() => {}
             () = sleep_towards(deadline.kill) => {}
@@ -116,5 +117,5 @@ fn spawn(words: &[OsString]) -> io::Result<Pid> {
 }
 
 async fn sleep_towards(time: Duration) {
-    sleep(time.saturating_sub(since_boot()).min(LONGEST_SLEEP)).await;
+    sleep(time.saturating_sub(uptime()).min(LONGEST_SLEEP)).await;
 }
