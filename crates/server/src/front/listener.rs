@@ -54,10 +54,15 @@ impl Listener {
             None,
         )?;
         socket.set_reuse_address(true)?;
-        // Accepted sockets inherit these, which saves six system calls on each.
+        // Accepted sockets inherit these, which saves eight system calls on each.
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         socket.set_tcp_keepalive(&KEEPALIVE)?;
+        // A renewal's answer is one packet. If TCP doubled its wait each time that it was lost, five
+        // losses would cost the session. Linux keeps the wait even only once slow start is over, which
+        // under BBR it never is for a quiet connection. Reno is the one algorithm that is always allowed.
+        socket.set_tcp_thin_linear_timeouts(true)?;
+        socket.set_tcp_congestion(b"reno")?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         Ok(Self {
@@ -111,5 +116,20 @@ impl Listener {
                 server.load.turned_away.add(1);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_accepted_socket_repeats_a_lost_packet_without_backing_off() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let address = listener.socket.get_ref().local_addr().unwrap();
+        let _client = std::net::TcpStream::connect(address.as_socket().unwrap()).unwrap();
+        let accepted = Socket::from(listener.next().await.0);
+        assert!(accepted.tcp_thin_linear_timeouts().unwrap());
+        assert!(accepted.tcp_congestion().unwrap().starts_with(b"reno"));
     }
 }
