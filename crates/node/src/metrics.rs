@@ -30,6 +30,8 @@ pub(crate) struct Metrics {
     pub apply: Histogram,
     pub checkpoint: Histogram,
     pub queueing: Queueing,
+    /// To peers and clients alike, so that consensus can tell a full link from a bad one.
+    pub all_sent_bytes: Counter,
     sent_bytes: ByPeer<Counter>,
     received_bytes: ByPeer<Counter>,
     sent_failures: ByPeer<Counter>,
@@ -41,7 +43,7 @@ pub(crate) struct Metrics {
 /// One peer's share of [`Metrics`], held by each connection and by whatever dials a member. The
 /// series go with the last holder, since every empty replica brings a new id.
 pub(crate) struct PeerMetrics {
-    pub sent_bytes: Counter,
+    sent_bytes: Counter,
     pub received_bytes: Counter,
     pub sent_failures: Counter,
     pub round_trip: Histogram,
@@ -65,6 +67,7 @@ impl Default for Metrics {
             apply: seconds(),
             checkpoint: seconds(),
             queueing: Queueing::default(),
+            all_sent_bytes: Counter::default(),
             sent_bytes: Family::default(),
             received_bytes: Family::default(),
             sent_failures: Family::default(),
@@ -76,6 +79,13 @@ impl Default for Metrics {
 
 fn labels(peer: NodeId) -> [[(&'static str, String); 1]; 2] {
     ["To", "From"].map(|name| [(name, peer.to_string())])
+}
+
+impl PeerMetrics {
+    pub fn count_sent(&self, bytes: usize) {
+        self.sent_bytes.inc_by(bytes as u64);
+        self.all.all_sent_bytes.inc_by(bytes as u64);
+    }
 }
 
 impl Drop for PeerMetrics {

@@ -254,6 +254,11 @@ impl Node {
         *report = Some((worst.max(lag), any_clients || has_clients));
     }
 
+    /// Counts bytes written to clients. A leader whose own traffic fills its link does not give way.
+    pub fn report_sent(&self, bytes: u64) {
+        self.shared.metrics.all_sent_bytes.inc_by(bytes);
+    }
+
     /// Says whether many clients are starting or waiting to, so that loading gives way to them.
     pub fn report_crowd(&self, is_crowded: bool) {
         self.shared.is_crowded.store(is_crowded, Relaxed);

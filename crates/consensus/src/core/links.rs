@@ -12,12 +12,16 @@
 //! a follower      0   0   1  22                  0    is well linked
 //! ```
 //!
+//! A link that the leader's own traffic has filled is late too, and load must cause no election. So
+//! the nearer it sends to the most that its link has carried promptly, the more overdue beats it takes,
+//! and from nine tenths of that no number is enough.
+//!
 //! The leader stays if nobody is well linked. It also stays if any voter has lately given way, since
-//! the trouble may come with the job, as when the entries themselves fill the leader's link.
+//! the trouble may come with the job.
 //!
 //! Any voter in that position, leader or not, also says so in its status, so that its clients move.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_wire::NodeId;
@@ -31,6 +35,10 @@ const OVERDUE_PROBES: u64 = 2;
 /// More than one gap can account for, unless it is long enough to cause an election anyway.
 const BAD_BEATS: u32 = 12;
 const GOOD_BEATS: u32 = BAD_BEATS / 4;
+/// The bytes a second, 100 Mbit, that a link is taken to carry until it has been seen to carry more.
+const LEAST_CAPACITY: f64 = 12.5e6;
+/// A full link may deliver less than its best, since it drops packets.
+const FULL_USE: f64 = 0.9;
 /// Leadership moves for this reason at most once in so many election timeouts.
 const REST_TIMEOUTS: u32 = 30;
 /// For how many election timeouts a leader that has given way does not stand.
@@ -47,6 +55,7 @@ pub struct Links {
     /// A bit for each recent beat at which this node itself was late.
     late: u32,
     beats_in_office: u32,
+    traffic: Traffic,
     /// From [`BAD_BEATS`] until they are down to [`GOOD_BEATS`], while another voter is well linked.
     pub are_bad: bool,
     /// These are for when this node last gave way, and when any did.
@@ -62,7 +71,49 @@ struct Link {
     well_linked_until: Duration,
 }
 
+/// What this node sends, to peers and clients alike.
+#[derive(Default)]
+struct Traffic {
+    bytes: u64,
+    /// The caller's clock and `bytes` at each remembered beat, and at the one before.
+    beats: VecDeque<(Duration, u64)>,
+    /// The highest rate over remembered beats of which hardly any was overdue.
+    capacity: f64,
+}
+
+impl Traffic {
+    fn note_beat(&mut self, now: Duration, is_prompt: bool) {
+        self.beats.push_back((now, self.bytes));
+        if self.beats.len() > u32::BITS as usize + 1 {
+            self.beats.pop_front();
+            if is_prompt {
+                self.capacity = self.capacity.max(self.rate());
+            }
+        }
+    }
+
+    fn rate(&self) -> f64 {
+        match (self.beats.front(), self.beats.back()) {
+            (Some(first), Some(last)) if first.0 < last.0 => {
+                (last.1 - first.1) as f64 / (last.0 - first.0).as_secs_f64()
+            }
+            _ => 0.0,
+        }
+    }
+
+    /// How many overdue beats this traffic cannot account for.
+    fn telling_beats(&self) -> u32 {
+        let fullness = self.rate() / (FULL_USE * self.capacity.max(LEAST_CAPACITY));
+        (f64::from(BAD_BEATS) + fullness * f64::from(u32::BITS + 1 - BAD_BEATS)) as u32
+    }
+}
+
 impl Core {
+    /// Takes the bytes that this node has written to all its sockets since it started.
+    pub fn report_sent(&mut self, bytes: u64) {
+        self.links.traffic.bytes = self.links.traffic.bytes.max(bytes);
+    }
+
     pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
         self.send(from, Body::Echo(probe));
         let lapses_at = self.now + self.config.election_timeout;
@@ -92,10 +143,11 @@ impl Core {
         }
         let voters = self.other_voters();
         self.note_beat(&voters);
+        let is_prompt = self.beats_without_majority(u32::MAX, self.links.late) <= GOOD_BEATS;
+        self.links.traffic.note_beat(self.callers_now, is_prompt);
         let probe = Probe {
             number: self.links.sent,
-            is_well_linked: self.recovery.is_none()
-                && self.beats_without_majority(u32::MAX, self.links.late) <= GOOD_BEATS,
+            is_well_linked: self.recovery.is_none() && is_prompt,
             has_given_way: self.now < self.links.own_rest_ends,
         };
         for voter in voters {
@@ -109,7 +161,7 @@ impl Core {
         self.links.are_bad = self.beats_without_majority(u32::MAX, 0) >= least
             && self.well_linked_follower().is_some();
         let in_office = !u32::MAX.unbounded_shl(self.links.beats_in_office);
-        if self.beats_without_majority(in_office, 0) >= BAD_BEATS
+        if self.beats_without_majority(in_office, 0) >= self.links.traffic.telling_beats()
             && self.now >= self.links.rest_ends
             && let Some(successor) = self.well_linked_follower()
         {

@@ -118,6 +118,51 @@ fn trouble_that_comes_with_the_job_moves_it_only_once_in_half_a_minute() {
     assert_eq!(times_given_way(&cluster), 1);
 }
 
+/// Node 1 leads and sends `rate` bytes a second, while all its messages are `delay` late.
+fn run_sending(cluster: &mut Cluster, sent: &mut u64, rate: u64, delay: Duration, time: Duration) {
+    let mut network = Network::new(Fault::Delay(delay), 0);
+    for _ in 0..time.as_millis() / 50 {
+        *sent += rate / 20;
+        cluster.core(1).report_sent(*sent);
+        network.run(cluster, 50 * MS, |_, from| from == 1);
+    }
+    let late = network.on_the_way.into_values().flatten();
+    cluster.in_flight.extend(late);
+}
+
+#[test]
+fn a_leader_whose_own_traffic_fills_its_link_stays() {
+    for capacity in [12_500_000, 70_000_000, 1_250_000_000] {
+        for share_before in [0.0, 0.5, 1.0] {
+            let (mut cluster, sent) = (settled(5), &mut 0);
+            let before = (capacity as f64 * share_before) as u64;
+            run_sending(&mut cluster, sent, before, Duration::ZERO, 4 * SECOND);
+            run_sending(&mut cluster, sent, capacity, 400 * MS, 8 * SECOND);
+            assert_eq!(cluster.status(2).term.0, 1, "{before}, then {capacity}");
+        }
+    }
+}
+
+/// As in a storm on a crowded host, whose link carries less at some moments than at its best.
+#[test]
+fn a_busy_leader_whose_link_is_late_half_of_the_time_stays() {
+    let (mut cluster, sent) = (settled(5), &mut 0);
+    run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
+    for _ in 0..5 {
+        run_sending(&mut cluster, sent, 40_000_000, 500 * MS, 1200 * MS);
+        run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 800 * MS);
+    }
+    assert_eq!(cluster.status(2).term.0, 1);
+}
+
+#[test]
+fn a_busy_leader_gives_way_if_its_link_is_late_with_less_than_it_has_carried() {
+    let (mut cluster, sent) = (settled(5), &mut 0);
+    run_sending(&mut cluster, sent, 90_000_000, Duration::ZERO, 4 * SECOND);
+    run_sending(&mut cluster, sent, 65_000_000, 850 * MS, 4 * SECOND);
+    assert_eq!(times_given_way(&cluster), 1);
+}
+
 #[test]
 fn bad_links_of_a_minority_of_followers_cause_no_election() {
     for fault in FAULTS {

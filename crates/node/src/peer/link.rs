@@ -110,7 +110,7 @@ impl Link {
             }
             writer.write_all(&writing).await?;
             writer.flush().await?;
-            self.metrics.sent_bytes.inc_by(writing.len() as u64);
+            self.metrics.count_sent(writing.len());
             writing.clear();
             if writing.capacity() > MAX_IDLE_BUFFER_BYTES {
                 writing = BytesMut::new();

@@ -167,6 +167,7 @@ impl ConsensusThread {
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
         }
+        (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         self.share_room(now);
         let mut effects = std::mem::take(&mut self.effects);
         let standing = self.driver.round(now, &mut effects);

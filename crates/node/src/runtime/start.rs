@@ -304,7 +304,12 @@ fn call_answerer(
         };
         let answering = spawn(&shared, "peer-call", Priority::Background, move |shared| {
             let mut session = Session::new(shared.store.clone());
-            let answer = |request| session.answer(request);
+            let answer = |request| {
+                let response = session.answer(request);
+                let bytes = prost::Message::encoded_len(&response);
+                shared.metrics.all_sent_bytes.inc_by(bytes as u64);
+                response
+            };
             if let Err(error) = peer::answer_calls(connection, answer, || shared.is_stopping()) {
                 tracing::trace!(%error, "a caller left");
             }

@@ -84,8 +84,11 @@ impl Front {
 
 /// Keeps the node told, so that the front end's own slowness does not expire a live session.
 async fn report_load(server: Arc<Server>) {
+    let mut reported = 0;
     loop {
         tokio::time::sleep(load::BEAT).await;
+        let sent = server.load.sum(|shard| &shard.bytes_sent);
+        (server.node).report_sent(sent - std::mem::replace(&mut reported, sent));
         let has_clients = server.connection_limit.taken() > 0;
         server.node.report_front_end(server.load.lag(), has_clients);
         server.node.report_crowd(server.load.is_crowded());
