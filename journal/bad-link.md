@@ -28,7 +28,22 @@ do not. A second leader whose link goes bad within the 30 s keeps the job until 
 
 It came once on separate machines, 6 s into the restart of 40,000 Go clients after a power cut, while the host withheld up
 to half a core from each node. That build also retransmitted sooner on peer links, which was then reverted. Writes
-paused for 1.2 s and no session was lost. The beats were not recorded, so the threshold was left as it is.
+paused for 1.2 s and no session was lost. The leader was sending 38 to 90 MB/s, and the kernel sent up to 3% of its
+packets again. In the two runs with real loss it sent 2 to 5 MB/s.
+
+## Telling load from a bad link
+
+| Option | Verdict |
+|---|---|
+| A higher threshold for everyone | Not built. A full link can be late at every beat |
+| Fall silent, and see whether the delay goes | Not built. It is the only sure test, but it stops all clients, and the kernel already holds their bytes |
+| Count the kernel's retransmissions | Not built. It sees no delay, and a full link drops packets too |
+| Stay while sending over half of the best rate | Not built. With 35% loss the leader's bytes fell by less than half |
+| Ask for more overdue beats the fuller the link may be | Kept |
+
+Three stories hold it: a link filled at three capacities, a storm whose link is late half of the time, and a bad link at 72%
+of the best rate. The first two fail without the rule. The storm's rates are from the run above, but its beats are a guess.
+A link that is limited by packets, and has once carried a snapshot much faster, looks emptier than it is.
 
 ## Numbers
 
@@ -58,4 +73,22 @@ One run after the change, in which the same loss fell on a follower, so the two 
 3.6 s. Starts had a p99 of 0.3 s from the tenth second on, against 3.9 to 7.1 s, and 19 calls timed out, against 247.
 One session was still given up, 8.3 s after the node noticed. So its last answer came just before that, and the next
 most likely never got through: at 35%, one packet in 200 is lost five times running, which takes TCP over 6 s. Ending
-idle streams at once would give that packet up to 2.7 s more, and was not built. Only the client can do better.
+idle streams at once would give that packet up to 2.7 s more, and was not built.
+
+I concluded that only the client could do better. That was wrong: the 6 s are TCP doubling its wait, and Linux has an option
+not to. I tried it on 3,000 connections through a TUN device that dropped 35% of the server's packets, one answer of 60 bytes
+on each, three runs for each row. A session of 8 s has 5.3 s for the answer.
+
+| The server's sockets | p99 | Later than 5.3 s, of 9,000 |
+|---|---|---|
+| BBR, this kernel's default | 1.7 s | 9 |
+| BBR and `TCP_THIN_LINEAR_TIMEOUTS` | 1.7 s | 10 |
+| BBR and `TCP_RTO_MAX_MS` of 1 s, which needs Linux 6.15 | 1.7 s | 1 |
+| CUBIC | 1.7 s | 14 |
+| CUBIC and linear timeouts | 0.8 s | 0 |
+| Reno and linear timeouts; kept | 0.8 s | 0 |
+
+The first row matches the sessions lost. The option did nothing at first because Linux ignores it during the first slow start,
+which a quiet connection under BBR never leaves. CUBIC may be closed to a process without privileges, and Reno never is.
+A write also costs 3 to 5% less CPU under Reno than under BBR. The price is up to six more packets to each dead host, and a
+slower recovery from loss for a large transfer over a long path.

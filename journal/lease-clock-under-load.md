@@ -124,6 +124,9 @@ A window of a quarter that size did not shorten the time behind. It made an expi
 0.19 s late, and waiting for all 131 s late. A window says that a node is at its limit, but not how much the others
 have to spare, and that is what tells load from sickness. The pace alone fails the sudden expiry above. So both stay.
 
+Each was later switched off alone. Without the pace, the mass expiry's story and the story of the reserve fail. Without the
+runway only its own story does, since the stories have no starved threads; the table of the sudden expiry is its evidence.
+
 ## A slow leader, and a blackout
 
 Dead leases outlasted the documented figure by up to 1.6 s under a slow leader. By arithmetic, not by a trace, the
