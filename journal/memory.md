@@ -53,10 +53,24 @@ that waits for a grant counts about 330 KiB as events, so 600 borrowed the whole
 | Keep equal parts of the text once on each shard | Failed. 32 shards' copies were more than 16 MiB, and the line stood as before |
 | Once on the node, with the last part too | Kept. Ten readers among the 600 were served in 1.2 s, and the node grew by 352 MiB (one run of a debug build) |
 
-Each watcher still translates the revision for itself.
+Each watcher still translated the revision for itself, and watchers of different revisions shared nothing.
+
+## Stalled JSON watchers of different revisions
+
+So the option that had been passed over replaced all of that: a long message is translated twice, once for its length and
+again as the client reads. The gateway is handed the events before they are encoded, which makes a second pass possible
+without a copy. Nothing is granted, so nobody waits. The use `Json`, its lines, its excuse and the table of common texts are gone.
+
+| Debug build, one run | Granted whole | Translated twice |
+|---|---|---|
+| A reader behind 600 stalled watchers of different texts | 32 s | 9 ms |
+| Ten readers among 600 stalled watchers of one revision; growth | 1.2 s; 352 MiB | 0.15 s; under 210 MiB |
+
+The price is twice the translation for a message over 16 KiB. A stalled watcher's records count as events, up to 4 MiB, and
+once for all who are owed the same ones.
 
 ## What is left
 
-- Those that read nothing are cut off in waves of about 130 MiB every 5 s. Behind 200 JSON watchers that were each owed a different long revision, one that needed a grant waited one wave. Hundreds more would make the waves small, as above. Short messages and long shared values need no grant. Stalled uploads hold up other uploads in the same way.
+- Those that read nothing are cut off in waves of about 130 MiB every 5 s. Stalled uploads hold up other uploads for a wave or more.
 - Every client may hold one chunk however full the node is, so the budget can be overdrawn until the stalled ones are closed.
 - Connections, open streams, watches, the list cache and TLS's buffers are outside it. So are calls that wait for admission, and what a long read uses while it runs. Replaced values that a slow reply keeps alive are estimated, not counted.

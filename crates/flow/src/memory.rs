@@ -43,8 +43,6 @@ pub enum Use {
     Replies,
     Renewals,
     Events,
-    /// A stream's long messages as JSON. Granted whole.
-    Json,
     /// Bytes that a full socket has not taken.
     Sockets,
 }
@@ -52,19 +50,18 @@ pub enum Use {
 const USES: usize = Use::ALL.len();
 
 impl Use {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 7] = [
         Self::Calls,
         Self::Arriving,
         Self::Uploads,
         Self::Replies,
         Self::Renewals,
         Self::Events,
-        Self::Json,
         Self::Sockets,
     ];
 
     fn is_granted_whole(self) -> bool {
-        matches!(self, Self::Uploads | Self::Json)
+        self == Self::Uploads
     }
 
     /// Whether only the client can free it, by reading.
@@ -75,7 +72,7 @@ impl Use {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Each use has a sixteenth to itself, which leaves half to borrow.
+    /// Half is divided among the uses, and half is there to borrow.
     pub total_bytes: usize,
     /// What a call in progress takes beside its request: its task, stream and headers.
     pub call_bytes: usize,

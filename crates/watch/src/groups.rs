@@ -9,10 +9,6 @@ use tidewater_wire::{KeyRange, Revision};
 
 use crate::index::RangeIndex;
 
-/// What all groups of a hub may keep together. The oldest change goes first. At the peak of a
-/// restart of 40,000 instances this is several seconds' worth, and a cursor further back reads
-/// history instead.
-const KEPT_BYTES: usize = 16 << 20;
 /// The cost of keeping a change, beyond its records.
 const KEPT_OVERHEAD_BYTES: usize = 128;
 
@@ -32,16 +28,28 @@ pub(crate) struct Group {
     pub members: usize,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Groups {
     groups: Slab<Group>,
     index: RangeIndex,
     /// The owner and the size of each kept change, oldest first.
     kept: VecDeque<(GroupId, usize)>,
     kept_bytes: usize,
+    max_bytes: usize,
 }
 
 impl Groups {
+    /// All groups together keep `max_bytes` of changes. The oldest goes first.
+    pub fn new(max_bytes: usize) -> Self {
+        Self {
+            groups: Slab::new(),
+            index: RangeIndex::default(),
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            max_bytes,
+        }
+    }
+
     /// Adds a member to the group of `range`, which starts at `head` if it is new.
     pub fn join(&mut self, range: &KeyRange, head: Revision) -> GroupId {
         let create = || {
@@ -85,7 +93,7 @@ impl Groups {
         self.groups[id].latest.push_back((revision, change.clone()));
         self.kept.push_back((id, bytes));
         self.kept_bytes += bytes;
-        while self.kept_bytes > KEPT_BYTES && self.drop_oldest() {}
+        while self.kept_bytes > self.max_bytes && self.drop_oldest() {}
     }
 
     /// Forgets every kept change, because those up to `head` were not all seen. Returns the groups.

@@ -25,6 +25,9 @@ use crate::{
 /// A watch weighs one more for each this many bytes of its range, of which it may keep two copies.
 const RANGE_BYTES_PER_WEIGHT: usize = 256;
 
+/// At the peak of a restart of 40,000 instances, several seconds' worth of changes.
+const USUAL_KEPT_BYTES: usize = 16 << 20;
+
 const EMPTY_RANGE: &str = "mvcc: watcher range is empty";
 const DUPLICATE_ID: &str = "mvcc: duplicate watch ID provided on the WatchStream";
 
@@ -96,10 +99,16 @@ enum Position {
 impl<T> Hub<T> {
     /// A hub that will deliver the changes after `head`.
     pub fn new(head: Revision) -> Self {
+        Self::keeping(head, USUAL_KEPT_BYTES)
+    }
+
+    /// One that keeps `kept_bytes` of the latest changes. A cursor that is further back reads
+    /// history, which costs several times as much.
+    pub fn keeping(head: Revision, kept_bytes: usize) -> Self {
         Self {
             head,
             horizon: Revision(0),
-            groups: Groups::default(),
+            groups: Groups::new(kept_bytes),
             large_records: LargeRecords::default(),
             watches: Slab::new(),
             streams: Slab::new(),
@@ -218,6 +227,26 @@ impl<T> Hub<T> {
         stream.by_id.insert(id, slot);
         stream.extra_weight += extra_weight(&spec.range);
         stream.owed.push_back(slot);
+    }
+
+    /// Spares the stream's newest watch a read of history, if it is on one key that has not changed
+    /// since. `unchanged` gives the revisions `(after, through]` in which a key did not change.
+    pub fn skip_unchanged(
+        &mut self,
+        stream: StreamId,
+        unchanged: impl FnOnce(&[u8]) -> Option<(Revision, Revision)>,
+    ) {
+        let newest = self.streams[stream.0].owed.back();
+        if let Some(watch) = newest.map(|&slot| &self.watches[slot])
+            && watch.position == Position::Queued
+            && let group = &mut self.groups[watch.group]
+            && watch.sent < group.floor
+            && let KeyRange::Key(key) = &group.range
+            && let Some((after, through)) = unchanged(key)
+            && (after..=through).contains(&group.floor)
+        {
+            group.floor = after;
+        }
     }
 
     /// Answers a request for a watch with a refusal.

@@ -4,7 +4,7 @@
 //! size goes in one message, so the events of a long one are encoded only as the client takes them.
 //! A large record is not copied at all: thousands of streams may be owed it at once.
 
-use std::{collections::VecDeque, mem, vec};
+use std::{collections::VecDeque, mem, sync::Arc};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use prost::{Message, encoding};
@@ -38,7 +38,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = (2 << 30) - (1 << 20);
 
 /// Messages for one stream.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Output {
     /// What comes before `bytes`. Usually nothing.
     pieces: VecDeque<Piece>,
@@ -49,18 +49,19 @@ pub struct Output {
     events: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Piece {
     Encoded(BytesMut),
     Events(Events),
 }
 
 /// Events that are still to be encoded.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Events {
     /// The `prev_kv` that ends an event whose `kv` has been taken.
     prev: Option<Record>,
-    changes: vec::IntoIter<Change>,
+    changes: Arc<[Change]>,
+    taken: usize,
     options: Options,
 }
 
@@ -71,10 +72,11 @@ impl Events {
             let (field, record) = match self.prev.take() {
                 Some(prev) => (PREV_KV, prev),
                 None => {
-                    let change = self.changes.next()?;
-                    open_event(&change, self.options, out);
-                    self.prev = wanted_prev(&change, self.options).cloned();
-                    (KV, change.record)
+                    let change = self.changes.get(self.taken)?;
+                    self.taken += 1;
+                    open_event(change, self.options, out);
+                    self.prev = wanted_prev(change, self.options).cloned();
+                    (KV, change.record.clone())
                 }
             };
             if record.wire().len() >= LARGE_RECORD_BYTES {
@@ -114,6 +116,15 @@ impl Output {
         self.events
     }
 
+    /// Where the first record lies that is still to be encoded. Streams that are owed the same
+    /// records have the same address.
+    pub fn unencoded_address(&self) -> Option<usize> {
+        self.pieces.iter().find_map(|piece| match piece {
+            Piece::Events(events) => Some(events.changes[0].record.wire().as_ptr().addr()),
+            Piece::Encoded(_) => None,
+        })
+    }
+
     /// Takes the next bytes to send, which need not end where a message does: some that were
     /// written for this stream, then some that it shares with others.
     pub fn take_chunk(&mut self) -> (BytesMut, Bytes) {
@@ -130,7 +141,7 @@ impl Output {
             if let Some(large) = events.encode_some(&mut own) {
                 shared = large.into_wire();
             }
-            if events.prev.is_none() && events.changes.len() == 0 {
+            if events.prev.is_none() && events.taken == events.changes.len() {
                 self.pieces.pop_front();
             }
         }
@@ -225,7 +236,8 @@ impl Output {
                     Piece::Encoded(mem::take(&mut self.bytes)),
                     Piece::Events(Events {
                         prev: None,
-                        changes: Vec::from_iter(events.cloned()).into_iter(),
+                        changes: events.cloned().collect(),
+                        taken: 0,
                         options,
                     }),
                 ]);

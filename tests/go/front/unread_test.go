@@ -222,7 +222,37 @@ func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
 	require.Greater(t, r.metric("tidewater_client_memory_bytes"), 100<<20)
 	r.putShortValues(client, "read/")
 	r.assertShortValues(read)
-	require.Positive(t, r.metric("tidewater_slow_clients_closed_total"))
+	// The reader does not wait for it, but they hold more than the node can spare.
+	for r.metric("tidewater_slow_clients_closed_total") == 0 {
+		r.must(r.ctx.Err())
+		time.Sleep(poll)
+	}
+}
+
+func TestStalledJSONWatchersOfManyRevisionsHoldUpNoReader(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	web, client := r.web(1), r.client(r.first)
+	// No two watchers are owed the same text: they start at different keys, or different revisions.
+	var puts []clientv3.Op
+	for number := range 128 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprintf("key/%03d", number), mebibyte[:7<<10]))
+	}
+	const revisions = 12
+	for range revisions {
+		_, err := client.Txn(r.ctx).Then(puts...).Commit()
+		r.must(err)
+	}
+	for number := range 50 * revisions {
+		request := fmt.Sprintf(`{"create_request":{"key":%q,"range_end":%q,"start_revision":%d}}`,
+			encoded(fmt.Sprintf("key/%03d", number/revisions)), encoded("key0"), 2+number%revisions)
+		r.send(web, r.first.ClientURL+"/v3/watch", request)
+	}
+	read := r.watchJSON(web, "read/")
+	r.putShortValues(client, "read/")
+	written := time.Now()
+	r.assertShortValues(read)
+	t.Logf("the reader was served in %v", time.Since(written))
+	require.Less(t, time.Since(written), 30*time.Second, "the reader waited for others to be cut off")
 }
 
 func TestStalledJSONWatchersOfOneRevisionHoldUpNoReader(t *testing.T) {

@@ -41,7 +41,6 @@ impl Purse {
 pub struct Account {
     purse: Rc<Purse>,
     books: [Book; USES],
-    excuses: Cell<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -57,7 +56,6 @@ impl Account {
         Rc::new(Self {
             purse: Rc::clone(purse),
             books: Default::default(),
-            excuses: Cell::new(0),
         })
     }
 
@@ -131,9 +129,13 @@ impl Account {
 
     /// Counts bytes that other clients may hold too. Keep them alive for as long as the result.
     pub fn hold_shared(self: &Rc<Self>, purpose: Use, bytes: &[u8]) -> Shared {
-        let block = (bytes.as_ptr().addr(), bytes.len());
+        self.hold_shared_at(purpose, (bytes.as_ptr().addr(), bytes.len()))
+    }
+
+    /// The same for bytes that are not in one piece, by the first one's address and their length.
+    pub fn hold_shared_at(self: &Rc<Self>, purpose: Use, block: (usize, usize)) -> Shared {
         self.budget().share(block, purpose);
-        self.book(purpose, 0, bytes.len());
+        self.book(purpose, 0, block.1);
         Shared {
             account: Rc::clone(self),
             purpose,
@@ -150,11 +152,6 @@ impl Account {
         }
     }
 
-    /// The number of its streams that wait for the node, with bytes that the client cannot yet take.
-    pub fn excuses(&self) -> &Cell<usize> {
-        &self.excuses
-    }
-
     /// Whether the client has sat on memory for too long, and must be cut off. Ask every second or so.
     pub fn has_overstayed(&self, now: Instant) -> bool {
         let budget = self.budget();
@@ -162,11 +159,7 @@ impl Account {
         for purpose in Use::ALL.into_iter().filter(|it| it.waits_for_client()) {
             let book = &self.books[purpose as usize];
             let held = book.held.get();
-            let is_excused = self.excuses.get() > 0 && self.held(Use::Json) == 0;
-            if held < budget.tuning().least_bytes
-                || book.returned.get() >= held / PROGRESS_PARTS
-                || is_excused
-            {
+            if held < budget.tuning().least_bytes || book.returned.get() >= held / PROGRESS_PARTS {
                 book.returned.set(0);
                 book.stalled_at.set(None);
                 continue;

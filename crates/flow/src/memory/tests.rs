@@ -78,7 +78,7 @@ fn every_use_gets_its_part_and_together_they_stay_within_the_budget() {
 #[test]
 fn what_could_never_fit_goes_alone() {
     let clients = clients(2);
-    let vast = |client: usize| clients[client].try_hold(Use::Json, TUNING.total_bytes);
+    let vast = |client: usize| clients[client].try_hold(Use::Uploads, TUNING.total_bytes);
     let first = vast(0);
     assert!(first.is_some() && vast(1).is_none());
     drop(first);

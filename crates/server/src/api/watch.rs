@@ -71,12 +71,15 @@ pub(super) async fn watch(
         }
         stream.subscription.require_no_withdrawal()?;
         call.shard().load().events_sent.add(out.event_count());
-        send_chunk(&mut out, outbound);
-        while !out.is_empty() {
-            let _held = (call.connection.memory).hold(Use::Events, out.len().min(UNENCODED_BYTES));
-            tokio::task::yield_now().await;
-            outbound.room().await;
+        if let Some(mut out) = outbound.pass_unencoded(out) {
             send_chunk(&mut out, outbound);
+            while !out.is_empty() {
+                let counted = out.len().min(UNENCODED_BYTES);
+                let _held = call.connection.memory.hold(Use::Events, counted);
+                tokio::task::yield_now().await;
+                outbound.room().await;
+                send_chunk(&mut out, outbound);
+            }
         }
         if handled == REQUESTS_PER_TURN {
             tokio::task::yield_now().await;

@@ -144,6 +144,15 @@ impl Chunk {
             backlogs,
         }
     }
+
+    /// Leaves its stream no room, however short it is.
+    pub(super) fn filling_its_stream(mut self) -> Self {
+        self.charged += STREAM_BYTES;
+        for backlog in self.backlogs.iter().flatten() {
+            backlog.bytes.update(|queued| queued + STREAM_BYTES);
+        }
+        self
+    }
 }
 
 impl Buf for Chunk {

@@ -7,11 +7,12 @@ use h2::{SendStream, server::SendResponse};
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use prost::{Message, encoding};
 use tidewater_state::Body;
+use tidewater_watch::Output;
 use tidewater_wire::{Code, Status, frame, pb};
 use tokio::sync::mpsc;
 
 use super::{
-    Call,
+    Call, Piped, Unencoded,
     backlog::{Backlog, Chunk},
 };
 
@@ -88,7 +89,7 @@ enum Sink {
     /// The channel has no bound of its own: its chunks count against the stream's backlog. Not
     /// against the connection's, or replies that wait for their turn to be translated could keep
     /// the one whose turn it is from ever being whole.
-    Pipe(mpsc::UnboundedSender<Result<Chunk, Status>>),
+    Pipe(mpsc::UnboundedSender<Result<Piped, Status>>),
 }
 
 enum GrpcStream {
@@ -104,7 +105,7 @@ impl Outbound {
 
     /// The receiver gets gRPC-framed bytes, then an error or, after success, the channel's end.
     /// Dropping it cancels the call.
-    pub fn pipe(call: &Call) -> (Self, mpsc::UnboundedReceiver<Result<Chunk, Status>>) {
+    pub fn pipe(call: &Call) -> (Self, mpsc::UnboundedReceiver<Result<Piped, Status>>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self::new(call, Sink::Pipe(sender)), receiver)
     }
@@ -211,12 +212,22 @@ impl Outbound {
         }
     }
 
+    /// A pipe takes events that are still to be encoded as they are. All else is handed back.
+    pub fn pass_unencoded(&self, output: Output) -> Option<Output> {
+        let (Sink::Pipe(sender), Some(_)) = (&self.sink, output.unencoded_address()) else {
+            return Some(output);
+        };
+        let events = Unencoded::new(output, &self.backlogs[0]);
+        drop(sender.send(Ok(Piped::Events(Box::new(events)))));
+        None
+    }
+
     fn queue(&self, own: BytesMut, shared: Bytes) {
         let [of_stream, of_connection] = &self.backlogs;
         let chunk = |of_connection| Chunk::new(own, shared, of_stream, of_connection);
         match &self.sink {
             Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk(Some(of_connection)))),
-            Sink::Pipe(sender) => drop(sender.send(Ok(chunk(None)))),
+            Sink::Pipe(sender) => drop(sender.send(Ok(Piped::Chunk(chunk(None))))),
         }
     }
 

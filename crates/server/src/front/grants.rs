@@ -12,35 +12,22 @@ use tokio::{
 /// How often the first in a line looks for room, which any thread may have made.
 const RETRY: Duration = Duration::from_millis(2);
 
-/// A connection has these and so has its shard. Only the first in a connection's line stands in
+/// A connection has one and so has its shard. Only the first in a connection's line stands in
 /// the shard's, so connections take turns.
-#[derive(Default)]
-pub(crate) struct Lines {
-    uploads: Mutex<()>,
-    json: Mutex<()>,
-}
-
-impl Lines {
-    fn of(&self, purpose: Use) -> &Mutex<()> {
-        match purpose {
-            Use::Json => &self.json,
-            _ => &self.uploads,
-        }
-    }
-}
+pub(crate) type Line = Mutex<()>;
 
 /// One connection's way into the lines.
 pub(crate) struct Grants {
     pub(super) memory: Rc<Account>,
-    own: Lines,
-    shard: Rc<Lines>,
+    own: Line,
+    shard: Rc<Line>,
 }
 
 impl Grants {
-    pub(super) fn new(memory: &Rc<Account>, shard: &Rc<Lines>) -> Rc<Self> {
+    pub(super) fn new(memory: &Rc<Account>, shard: &Rc<Line>) -> Rc<Self> {
         Rc::new(Self {
             memory: Rc::clone(memory),
-            own: Lines::default(),
+            own: Line::default(),
             shard: Rc::clone(shard),
         })
     }
@@ -50,7 +37,7 @@ impl Grants {
     pub fn request(self: &Rc<Self>, purpose: Use, bytes: usize) -> oneshot::Receiver<Held> {
         let (mut grant, granted) = oneshot::channel();
         let lines = [&self.own, &*self.shard];
-        if lines.iter().all(|it| it.of(purpose).try_lock().is_ok())
+        if lines.iter().all(|it| it.try_lock().is_ok())
             && let Some(held) = self.memory.try_hold(purpose, bytes)
         {
             drop(grant.send(held));
@@ -67,11 +54,11 @@ impl Grants {
     }
 
     async fn wait(&self, purpose: Use, bytes: usize) -> Held {
-        let _first_on_connection = self.own.of(purpose).lock().await;
+        let _first_on_connection = self.own.lock().await;
         while !self.memory.has_room(purpose, bytes) {
             sleep(RETRY).await;
         }
-        let _first_on_shard = self.shard.of(purpose).lock().await;
+        let _first_on_shard = self.shard.lock().await;
         let _waiting = self.memory.wait(purpose);
         while !self.memory.node_has_room(purpose, bytes) {
             sleep(RETRY).await;

@@ -15,12 +15,15 @@ use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
 
 use super::{
-    grants::Lines, load::ShardLoad, outbox::Reader, rounds::Rounds, scheduling::Scheduling,
+    grants::Line, load::ShardLoad, outbox::Reader, rounds::Rounds, scheduling::Scheduling,
 };
 use crate::server::Server;
 
 /// For the whole node. Listing 800 services of 100 instances takes 24 MB on each shard.
 const LIST_CACHE_BYTES: usize = 96 << 20;
+/// For the whole node, though its shards keep mostly the same records. All the changes that are
+/// watched in a restart of 40,000 instances count as 36 MB.
+const KEPT_CHANGES_BYTES: usize = 256 << 20;
 /// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
 pub(crate) const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);
 
@@ -28,7 +31,7 @@ pub(crate) struct Shard {
     pub server: Arc<Server>,
     pub rounds: Rc<Rounds>,
     pub(super) purse: Rc<Purse>,
-    pub(super) lines: Rc<Lines>,
+    pub(super) lines: Rc<Line>,
     pub lists: RefCell<ListCache>,
     pub(super) hub: RefCell<Hub<Reader>>,
     pub(super) scheduling: Rc<Scheduling>,
@@ -59,12 +62,14 @@ impl Shard {
         let note_delay = move |delay: Duration| {
             (shared.load.shards[index].renewal_delay_ms).set(delay.as_millis() as u64)
         };
+        let kept_bytes =
+            (KEPT_CHANGES_BYTES / server.load.shards.len()).min(KEPT_CHANGES_BYTES / 4);
         Self {
             rounds: Rounds::start(node, credit, index, note_delay),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
             lists: RefCell::new(ListCache::new(LIST_CACHE_BYTES / server.load.shards.len())),
-            hub: RefCell::new(Hub::new(server.node.history().head())),
+            hub: RefCell::new(Hub::keeping(server.node.history().head(), kept_bytes)),
             scheduling: Rc::new(Scheduling::new()),
             calls_in_progress: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),

@@ -24,6 +24,8 @@ use super::{
 const MAX_WATCHES: usize = 131_072;
 /// Watches ended between two passes over the shard's other work, when a stream closes.
 const CLOSE_SLICE: usize = 2048;
+/// History this near its head is in memory, unless the values are large.
+const RECENT_REVISIONS: i64 = 10_000;
 /// How long a cursor waits for history that this node is still getting from its peers, before its
 /// client is sent to another node.
 const GAP_PATIENCE: Duration = Duration::from_secs(2);
@@ -115,10 +117,18 @@ impl Subscription {
             let message = format!("tidewater: a connection may have at most {MAX_WATCHES} watches");
             return Err(Status::new(Code::ResourceExhausted, message));
         }
-        self.shard()
-            .hub
-            .borrow_mut()
-            .create(self.id, spec, oldest, out);
+        let mut hub = self.shard().hub.borrow_mut();
+        let head = hub.head();
+        hub.create(self.id, spec, oldest, out);
+        hub.skip_unchanged(self.id, |key| {
+            // To wait for apply is cheaper than the disk, but not than the newest history.
+            let is_old = spec
+                .start
+                .is_some_and(|start| head.0 - start.0 > RECENT_REVISIONS);
+            let state = node.try_state().or_else(|| is_old.then(|| node.state()))?;
+            Some((state.get(key)?.mod_revision(), state.revision()))
+        });
+        drop(hub);
         self.recount();
         Ok(())
     }

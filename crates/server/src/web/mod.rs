@@ -1,7 +1,6 @@
 //! What the client port serves beside gRPC, over HTTP/1 or HTTP/2: the JSON gateway, health checks and metrics.
 
 mod browser;
-mod common_text;
 mod gateway;
 pub(crate) mod http2;
 pub(crate) mod json;

@@ -1,14 +1,12 @@
-//! A body's bytes, of which long values become base64 only as the client takes them.
+//! A body's bytes, of which long values and long messages are written only as the client takes them.
 
-use std::{collections::VecDeque, io::IoSlice, mem, rc::Rc, sync::Arc};
+use std::{collections::VecDeque, io::IoSlice, mem, rc::Rc};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use tidewater_flow::memory::{Account, Held, Shared, Use};
 
-use super::common_text::CommonText;
-
-/// Encoded, or taken from a common part, at a time. A multiple of three, so that only a value's end is padded.
+/// Encoded at a time. A multiple of three, so that only a value's end is padded.
 const BASE64_BYTES: usize = 12 << 10;
 /// Text is kept in parts of about this size, each freed once it is sent.
 const PART_BYTES: usize = 64 << 10;
@@ -27,8 +25,8 @@ enum Part {
     Plain(Bytes),
     /// Thousands of watchers may share the value.
     Base64(Bytes, Option<Shared>),
-    /// What is left to send of a part that other clients may be owed too.
-    Common(Bytes, Shared, Arc<CommonText>),
+    /// Text that is written a draft at a time.
+    Later(Box<dyn Iterator<Item = Draft>>),
 }
 
 impl Draft {
@@ -46,6 +44,13 @@ impl Draft {
         self.parts.push_back(Part::Base64(bytes, None));
     }
 
+    /// `drafts` must come to exactly `len` bytes, and have no such parts themselves.
+    pub fn push_later(&mut self, len: usize, drafts: impl Iterator<Item = Draft> + 'static) {
+        self.seal_tail();
+        self.len += len;
+        self.parts.push_back(Part::Later(Box::new(drafts)));
+    }
+
     pub fn len(&self) -> usize {
         self.len + self.tail.len()
     }
@@ -55,20 +60,11 @@ impl Draft {
         self.plain_len + self.tail.len()
     }
 
-    /// Counts the text against `memory` until it is sent. One that needed a `grant` is long. Its
-    /// parts take the grant's place, and are shared with any that are the same.
-    pub fn held(mut self, memory: &Rc<Account>, purpose: Use, grant: Option<Held>) -> Text {
-        self.seal_tail();
+    /// Counts the text against `memory` until it is sent.
+    pub fn held(mut self, memory: &Rc<Account>, purpose: Use) -> Text {
         for part in &mut self.parts {
-            match part {
-                Part::Base64(bytes, shared) => *shared = Some(memory.hold_shared(purpose, bytes)),
-                Part::Plain(bytes) if grant.is_some() => {
-                    self.plain_len -= bytes.len();
-                    let common = CommonText::of(mem::take(bytes));
-                    let shared = memory.hold_shared(Use::Json, &common.bytes);
-                    *part = Part::Common(common.bytes.clone(), shared, common);
-                }
-                Part::Plain(_) | Part::Common(..) => {}
+            if let Part::Base64(bytes, shared) = part {
+                *shared = Some(memory.hold_shared(purpose, bytes));
             }
         }
         let mut text = Text::from(self);
@@ -130,14 +126,15 @@ impl Text {
                 }
                 encoded.into()
             }
-            Part::Common(mut bytes, shared, common) => {
-                let first = bytes.split_to(bytes.len().min(BASE64_BYTES));
-                if !bytes.is_empty() {
-                    self.rest
-                        .parts
-                        .push_front(Part::Common(bytes, shared, common));
+            Part::Later(mut drafts) => {
+                if let Some(mut draft) = drafts.next() {
+                    draft.seal_tail();
+                    self.rest.plain_len += draft.plain_len;
+                    draft.parts.push_back(Part::Later(drafts));
+                    draft.parts.append(&mut self.rest.parts);
+                    self.rest.parts = draft.parts;
                 }
-                first
+                return self.next_part();
             }
         };
         self.rest.len -= part.len();

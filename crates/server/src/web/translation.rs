@@ -22,13 +22,17 @@ const HEAD_BYTES: usize = 15;
 pub(super) const MALFORMED: Status = Status::constant(Code::Internal, "the reply is malformed");
 
 /// Bytes that have come and are not yet translated.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Input {
     parts: VecDeque<Bytes>,
     len: usize,
 }
 
 impl Input {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn push(&mut self, part: Bytes) {
         self.len += part.len();
         self.parts.extend(Some(part).filter(|it| !it.is_empty()));

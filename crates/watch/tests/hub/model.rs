@@ -53,7 +53,8 @@ fn every_watch_gets_each_change_once_and_in_order() {
 }
 
 fn run(seed: u64, seen: &mut Seen) {
-    let (mut rig, mut rng) = (Rig::new(), StdRng::seed_from_u64(seed));
+    let kept_bytes = [16 << 20, 16 << 10][seed as usize % 2];
+    let (mut rig, mut rng) = (Rig::keeping(kept_bytes), StdRng::seed_from_u64(seed));
     let mut clients: Vec<_> = (0..4)
         .map(|number| Client::open(&mut rig, number))
         .collect();
@@ -144,6 +145,7 @@ impl Client {
             ..watch(key, end, start)
         };
         let answers = rig.create(self.stream, &request);
+        rig.skip_unchanged(self.stream);
         if start == 0 {
             request.start_revision = answers[0].header.unwrap().revision + 1;
         }

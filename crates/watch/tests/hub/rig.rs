@@ -22,6 +22,10 @@ pub type StreamNumber = usize;
 
 impl Rig {
     pub fn new() -> Self {
+        Self::keeping(16 << 20)
+    }
+
+    pub fn keeping(kept_bytes: usize) -> Self {
         let options = HistoryOptions {
             segment_bytes: 16 << 10,
             recent_bytes: 8 << 10,
@@ -32,7 +36,7 @@ impl Rig {
         let history = History::open(MemDisk::new().disk(), options, Revision(1), Revision(-1));
         Self {
             history: history.unwrap(),
-            hub: Hub::new(Revision(1)),
+            hub: Hub::keeping(Revision(1), kept_bytes),
             log: Vec::new(),
             live: BTreeMap::new(),
             now: Duration::from_secs(1),
@@ -86,6 +90,14 @@ impl Rig {
     ) -> Vec<pb::WatchResponse> {
         let oldest = self.history.oldest();
         responses(|out| self.hub.create(stream, &request.into(), oldest, out))
+    }
+
+    /// Tells the hub what the live keys say of the stream's newest watch.
+    pub fn skip_unchanged(&mut self, stream: StreamId) {
+        self.hub.skip_unchanged(stream, |key| {
+            let live = self.live.get(str::from_utf8(key).unwrap())?;
+            Some((live.mod_revision(), self.history.head()))
+        });
     }
 
     /// Fills the stream, with every read from the disk, until it is owed nothing.

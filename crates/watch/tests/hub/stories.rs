@@ -305,3 +305,23 @@ fn a_stream_closed_in_slices_leaves_nothing_and_disturbs_no_other() {
     assert_eq!(rig.hub.total_watches(), 1);
     assert_eq!(revisions(&rig.drain(staying)), [2]);
 }
+
+#[test]
+fn a_watch_that_resumes_on_a_quiet_key_needs_no_disk() {
+    let mut rig = Rig::new();
+    let written = rig.write([("quiet", 10)]);
+    for _ in 0..200 {
+        rig.write([("busy", 1000)]);
+    }
+    rig.maintain();
+    rig.follow();
+    let mut needs_disk = |start: Revision| {
+        let stream = rig.hub.open(0);
+        rig.create(stream, &watch("quiet", "", start.0));
+        rig.skip_unchanged(stream);
+        responses(|out| _ = rig.hub.fill(stream, &rig.history, out));
+        rig.hub.next_fetch(stream).is_some()
+    };
+    assert!(!needs_disk(written.next()));
+    assert!(needs_disk(written));
+}
