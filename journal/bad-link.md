@@ -43,6 +43,8 @@ packets again. In the two runs with real loss it sent 2 to 5 MB/s.
 
 Three stories hold it: a link filled at three capacities, a storm whose link is late half of the time, and a bad link at 72%
 of the best rate. The first two fail without the rule. The storm's rates are from the run above, but its beats are a guess.
+With that in place an idle leader needs only 9 beats, one more than the longest gap that causes no election. By a model of the
+fault test's stalls, 12 beats took over 5 s in 5.6% of 10,000 runs, which also made that test fail now and then; 9 beats did in 0.13%.
 A link that is limited by packets, and has once carried a snapshot much faster, looks emptier than it is.
 
 ## Numbers

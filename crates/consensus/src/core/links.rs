@@ -33,8 +33,8 @@ use crate::proto::{Body, Probe};
 /// An answer is overdue once this many probes wait. TCP takes as long to send a packet again.
 const OVERDUE_PROBES: u64 = 2;
 /// More than one gap can account for, unless it is long enough to cause an election anyway.
-const BAD_BEATS: u32 = 12;
-const GOOD_BEATS: u32 = BAD_BEATS / 4;
+const BAD_BEATS: u32 = 9;
+const GOOD_BEATS: u32 = BAD_BEATS / 3;
 /// The bytes a second, 100 Mbit, that a link is taken to carry until it has been seen to carry more.
 const LEAST_CAPACITY: f64 = 12.5e6;
 /// A full link may deliver less than its best, since it drops packets.
