@@ -1,14 +1,3 @@
-//! A clock that goes on while the machine is suspended.
-//!
-//! `Instant` stands still then, though the rest of the cluster does not. After a suspend it would
-//! pass an old acknowledgement for a fresh one.
+//! The clock by which acknowledgements age, which goes on while the machine is suspended.
 
-use std::time::Duration;
-
-use rustix::time::{ClockId, clock_gettime};
-
-/// The time since the machine booted.
-pub(super) fn uptime() -> Duration {
-    let since_boot = clock_gettime(ClockId::Boottime).try_into();
-    since_boot.expect("uptime is not negative")
-}
+pub(super) use tidewater_host::uptime;
