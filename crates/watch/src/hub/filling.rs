@@ -178,7 +178,16 @@ impl<T> Hub<T> {
             .iter()
             .take(page.changes.len().saturating_sub(dropped.into()));
         watch.note_events(out.events(watch.id, watch.options, changes));
-        watch.sent = page.through;
+        let after = std::mem::replace(&mut watch.sent, page.through);
+        // Most who resume were current, so the next one on this range need not read the quiet stretch.
+        let floor = &mut self.groups[watch.group].floor;
+        if (after..=page.through).contains(floor) {
+            let revisions = page.changes.iter().map(|it| it.record.mod_revision());
+            *floor = revisions
+                .take_while(|it| it <= floor)
+                .last()
+                .unwrap_or(after);
+        }
     }
 
     fn query(&self, slot: usize, max_bytes: usize) -> Query {

@@ -325,3 +325,23 @@ fn a_watch_that_resumes_on_a_quiet_key_needs_no_disk() {
     assert!(!needs_disk(written.next()));
     assert!(needs_disk(written));
 }
+
+#[test]
+fn of_the_watches_that_resume_on_a_quiet_range_only_the_first_needs_the_disk() {
+    let mut rig = Rig::new();
+    let written = rig.write([("quiet/1", 10)]);
+    for _ in 0..200 {
+        rig.write([("busy", 1000)]);
+    }
+    rig.maintain();
+    rig.follow();
+    let [first, second] = [0, 1].map(|number| rig.hub.open(number));
+    rig.create(first, &watch("quiet/", "quiet0", written.0));
+    assert_eq!(revisions(&rig.drain(first)), [written.0]);
+
+    rig.create(second, &watch("quiet/", "quiet0", written.next().0));
+    responses(|out| _ = rig.hub.fill(second, &rig.history, out));
+    assert!(rig.hub.next_fetch(second).is_none());
+    rig.create(second, &watch("quiet/", "quiet0", written.0));
+    assert_eq!(revisions(&rig.drain(second)), [written.0]);
+}
