@@ -83,7 +83,7 @@ impl World {
         panic!("P8: the nodes that went back did not commit");
     }
 
-    fn await_whole(&mut self, nodes: &[usize]) {
+    pub fn await_whole(&mut self, nodes: &[usize]) {
         self.demand("P9: a node did not catch up", |world| {
             let revision = world.oracle.revision();
             (nodes.iter()).all(|index| world.machines[*index].is_whole_at(revision))

@@ -32,17 +32,18 @@ impl World {
         }
     }
 
-    /// Every machine must be healed and serving, and no lease alive.
+    /// Every machine must be healed, and no lease alive.
     pub fn check_a_slow_minority_is_bounded(&mut self) {
         let mut nodes: Vec<_> = (0..self.machines.len())
             .filter(|index| !self.machines[*index].retired)
             .collect();
+        // A sync that was made to fail earlier may have stopped a node just now, or may yet.
+        self.await_whole(&nodes);
         self.dice.shuffle(&mut nodes);
         let (slow, healthy) = nodes.split_at((nodes.len() / 2).min(2));
         for &index in slow {
             self.machines[index].ailments.overloaded_until = Duration::MAX;
         }
-        // A sync that was made to fail earlier may yet stop a node.
         let upsets = |world: &Self| {
             let stops: u32 = world.machines.iter().map(|machine| machine.stops).sum();
             (world.oracle.elections(), stops)
