@@ -94,3 +94,7 @@ The first row matches the sessions lost. The option did nothing at first because
 which a quiet connection under BBR never leaves. CUBIC may be closed to a process without privileges, and Reno never is.
 A write also costs 3 to 5% less CPU under Reno than under BBR. The price is up to six more packets to each dead host, and a
 slower recovery from loss for a large transfer over a long path.
+
+The drill's `bad-link` had a ready p99 of 6.6 s, which is a whole start over the late link. A stream was ended only when no
+renewal was pending, and the drill repeats one every 500 ms until all are answered, so with answers 850 ms late it was never
+sent away. Repeats of the renewal that was just answered now do not count.

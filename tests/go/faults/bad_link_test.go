@@ -84,13 +84,20 @@ func TestNodeWithABadLinkSendsItsSessionsAway(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
 	defer cancel()
-	stream, err := pb.NewLeaseClient(client.Etcd.ActiveConnection()).LeaseKeepAlive(ctx)
-	for err == nil {
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease}) // Recv tells why it failed.
-		_, err = stream.Recv()
+	// The second client repeats its renewal while it waits, and so always has one unanswered.
+	for _, ahead := range []int{0, 1} {
+		stream, err := pb.NewLeaseClient(client.Etcd.ActiveConnection()).LeaseKeepAlive(ctx)
+		for sent := 0; err == nil; sent++ {
+			_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease}) // Recv tells why it failed.
+			if sent < ahead {
+				time.Sleep(200 * time.Millisecond)
+			} else {
+				_, err = stream.Recv()
+			}
+		}
+		require.Equal(t, codes.Unavailable, status.Code(err))
+		require.ErrorContains(t, err, "network is poor")
 	}
-	require.Equal(t, codes.Unavailable, status.Code(err))
-	require.ErrorContains(t, err, "network is poor")
 	time.Sleep(sessionTTL + time.Second)
 	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
 }

@@ -104,7 +104,7 @@ pub(super) async fn keep_alive(
             biased;
             next = next_outcome, if waiting => {
                 let mut next: Option<Result<Renewed, Status>> = next;
-                let mut answers = BytesMut::new();
+                let (mut answers, mut answered) = (BytesMut::new(), None);
                 while let Some(outcome) = next {
                     let (ttl, revision, _counted) = outcome?;
                     if !call.shard().rounds.is_fresh(ttl.window) {
@@ -114,14 +114,17 @@ pub(super) async fn keep_alive(
                     }
                     let lease = unanswered.pop_front().expect("it was pending");
                     acknowledge(call, lease, ttl.value, revision, &mut answers);
+                    answered = Some(lease);
                     next = pending.next().now_or_never().flatten();
                 }
                 call.connection.release_events();
                 outbound.send_framed(answers, Bytes::new());
                 answered_at = Instant::now();
                 // Just after an answer, a client has a whole TTL in which to move. One that knows
-                // no other node comes back, and is answered again.
-                if reading && pending.is_empty() && call.node().health().borrow().badly_linked {
+                // no other node comes back, and is answered again. One that repeats a renewal while it
+                // waits would never have none pending.
+                let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
+                if reading && is_answered && call.node().health().borrow().badly_linked {
                     return Err(BADLY_LINKED);
                 }
             }
