@@ -82,6 +82,24 @@ func TestReportNamesWhatWentWrong(t *testing.T) {
 	}
 }
 
+func TestReportNamesTheSlowestShare(t *testing.T) {
+	r := newRecord(plan{Instances: 6, Shares: 3}, 1, 2, 3)
+	for instance, millis := range []time.Duration{10, 900, 40, 10, 900, 40} {
+		r.note(report{Kind: ready, Instance: instance, After: millis * time.Millisecond})
+	}
+	var text strings.Builder
+	r.print(&text)
+	require.Contains(t, text.String(), "2/3, with a ready p99 of 900 ms against the median share's 40")
+}
+
+func TestOneFailureOnManySocketsIsOneRow(t *testing.T) {
+	r := newRecord(plan{}, 1)
+	for _, ends := range []string{"192.0.2.6:24746->192.0.2.1:2379", "[2001:db8::7]:171->[2001:db8::1]:2379"} {
+		r.note(report{Kind: retried, Error: "put: read tcp " + ends + ": connection reset by peer"})
+	}
+	require.Equal(t, map[string]int{"put: read tcp: connection reset by peer": 2}, r.Counts[retried])
+}
+
 func TestViewNoticesGapsAndRepeats(t *testing.T) {
 	event := func(revision, version int64) *clientv3.Event {
 		return &clientv3.Event{Kv: &mvccpb.KeyValue{ModRevision: revision, Version: version}}

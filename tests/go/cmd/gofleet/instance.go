@@ -59,7 +59,7 @@ func (i *instance) persist(ctx context.Context, name string, call func() error) 
 		case errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "DeadlineExceeded"):
 			i.tell(timedOut, name)
 		default:
-			i.tell(retried, fmt.Sprintf("%s: %.120v", name, err))
+			i.tell(retried, fmt.Sprintf("%s: %v", name, err))
 		}
 		time.Sleep(rand.N(maxBackoff))
 	}

@@ -3,10 +3,14 @@ package main
 import (
 	"errors"
 	"maps"
+	"regexp"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
+
+// socketAddresses matches what would make each client's copy of one network error differ.
+var socketAddresses = regexp.MustCompile(` \S+:\d+->\S+:\d+`)
 
 // record is what some shares of one fleet saw.
 type record struct {
@@ -42,7 +46,7 @@ func newRecord(p plan, shares ...int) *record {
 
 func (r *record) note(news report) {
 	if counts, isCounted := r.Counts[news.Kind]; isCounted {
-		counts[news.Error]++
+		counts[socketAddresses.ReplaceAllString(news.Error, "")]++
 	} else if news.Kind == heard {
 		r.Heard = append(r.Heard, news.After)
 	} else if _, known := r.Reached[news.Kind][news.Instance]; !known {

@@ -57,6 +57,9 @@ func (r *record) print(out io.Writer) {
 	fmt.Fprintf(out, "%s: %d instances with %d endpoints each, from Unix time %.1f\n",
 		r.title(), p.Instances, p.EndpointsEach, float64(p.Start.UnixMilli())/1000)
 	row("Ready", "%d of %d; %s", len(r.Reached[ready]), p.Instances, r.sinceDue(ready))
+	if p.Shares > 1 {
+		row("Slowest share", "%s", r.slowestShare())
+	}
 	row("p99 for each 2 s", "%s ms", r.readyByWindow())
 	if len(r.Reached[ready]) == p.Instances {
 		row("All ready", "%.2f s after the start", latest(r.Reached[ready]).Seconds())
@@ -95,6 +98,22 @@ func (r *record) since(step kind, origin func(instance int) time.Duration) *timi
 		samples.Add(after - origin(instance))
 	}
 	return &samples
+}
+
+// slowestShare sets one machine against the rest. The nodes treat all alike, so a share that stands
+// out was starved, even if its timers were on time.
+func (r *record) slowestShare() string {
+	shares := make([]timing.Samples, r.Plan.Shares)
+	for instance, after := range r.Reached[ready] {
+		shares[instance%len(shares)].Add(after - r.Plan.due(instance))
+	}
+	tails := make([]time.Duration, len(shares))
+	for i := range shares {
+		tails[i] = shares[i].Percentile(99)
+	}
+	slowest, median := slices.Max(tails), slices.Sorted(slices.Values(tails))[(len(tails)-1)/2]
+	return fmt.Sprintf("%d/%d, with a ready p99 of %.0f ms against the median share's %.0f",
+		slices.Index(tails, slowest)+1, len(tails), timing.Millis(slowest), timing.Millis(median))
 }
 
 // readyByWindow groups the instances by when they were due.
