@@ -26,6 +26,8 @@ mod generator;
 mod keys;
 mod latency;
 mod meeting;
+#[doc(hidden)]
+pub mod parts;
 mod report;
 mod requests;
 mod scan;

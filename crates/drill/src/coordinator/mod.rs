@@ -16,6 +16,8 @@ mod site;
 pub(crate) mod slow_disk;
 mod upkeep;
 
+pub use security::require_certificates;
+
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
