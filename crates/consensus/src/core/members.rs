@@ -4,6 +4,7 @@
 //! proves that the first is committed, which keeps a candidate from standing two changes behind.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use raft::StateRole;
@@ -24,8 +25,9 @@ pub struct Members {
     /// Once removed: the voters who are known to have heard of it, and when to tell them again.
     informed: BTreeSet<NodeId>,
     next_farewell: Duration,
-    /// The voters at whose URLs, or in whose names, another lineage last spoke, and when.
-    foreign: BTreeMap<NodeId, Duration>,
+    /// The voters at whose URLs, or in whose names, another lineage last spoke, and from when
+    /// until when it was heard.
+    foreign: BTreeMap<NodeId, RangeInclusive<Duration>>,
     /// By member: who last answered at its URL in place of another incarnation, and when.
     pub occupants: BTreeMap<NodeId, (NodeId, Duration)>,
     /// When a node of an older release last reported its load here, or one that feeds such a node.
@@ -50,10 +52,12 @@ impl Members {
         (self.current.member_of(incarnation)).or_else(|| self.previous.member_of(incarnation))
     }
 
-    /// Only those heard `since` count. Strangers that came and went in turn were never a majority.
+    /// Only those heard `since` count, and only if they were there at one moment. Strangers that
+    /// came and went in turn were never a majority.
     pub fn is_outnumbered(&self, since: Duration) -> bool {
-        let present = self.foreign.values().filter(|heard_at| **heard_at >= since);
-        present.count() >= self.current.majority()
+        let recent = || self.foreign.values().filter(|heard| *heard.end() >= since);
+        let present_at = |moment| recent().filter(|heard| heard.contains(moment)).count();
+        recent().any(|heard| present_at(heard.start()) >= self.current.majority())
     }
 
     /// Voters who have not heard that the removal committed may still need this node for a majority.
@@ -84,11 +88,14 @@ impl Core {
     }
 
     fn note_foreign(&mut self, peer: NodeId) {
-        if self.members.current.is_voter(peer)
-            && self.members.foreign.insert(peer, self.now).is_none()
-        {
-            tracing::warn!(%peer, "ignoring a peer that has the data of another cluster");
+        if !self.members.current.is_voter(peer) {
+            return;
         }
+        let heard = self.members.foreign.entry(peer).or_insert_with(|| {
+            tracing::warn!(%peer, "ignoring a peer that has the data of another cluster");
+            self.now..=self.now
+        });
+        *heard = *heard.start()..=self.now;
     }
 
     /// For reports of load, which carry it to the leader.

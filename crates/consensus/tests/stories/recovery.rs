@@ -314,23 +314,35 @@ fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     cluster.within(3 * SECOND, |cluster| cluster.payloads(4) == ["a"]);
 }
 
+/// Returns whether the first node then takes itself for the stranger.
+fn meet_stranger_at(cluster: &mut Cluster, voter: u64) -> bool {
+    let stranger = tidewater_consensus::Occupant {
+        id: NodeId(99),
+        member: NodeId(voter),
+        lineage: 99,
+    };
+    cluster.core(1).handle_occupant(stranger.member, stranger);
+    cluster.run(5 * MS);
+    cluster.status(1).role == Role::Foreign
+}
+
 #[test]
 fn strangers_that_come_and_go_in_turn_outnumber_nobody() {
     let mut cluster = Cluster::new(3);
     cluster.stop(2);
     cluster.stop(3);
-    let meet_stranger_at = |cluster: &mut Cluster, voter| {
-        let stranger = tidewater_consensus::Occupant {
-            id: NodeId(99),
-            member: NodeId(voter),
-            lineage: 99,
-        };
-        cluster.core(1).handle_occupant(stranger.member, stranger);
-        cluster.run(5 * MS);
-        cluster.status(1).role == Role::Foreign
-    };
     assert!(!meet_stranger_at(&mut cluster, 2));
     cluster.run(3 * SECOND);
+    assert!(!meet_stranger_at(&mut cluster, 3));
+    assert!(meet_stranger_at(&mut cluster, 2), "both are there now");
+}
+
+#[test]
+fn a_stranger_that_is_not_heard_again_after_the_next_came_outnumbers_nobody() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(2);
+    cluster.stop(3);
+    assert!(!meet_stranger_at(&mut cluster, 2));
     assert!(!meet_stranger_at(&mut cluster, 3));
     assert!(meet_stranger_at(&mut cluster, 2), "both are there now");
 }
