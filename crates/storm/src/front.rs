@@ -6,6 +6,7 @@ mod events;
 use std::time::{Duration, Instant};
 
 pub use calls::{Call, Kind, Stage};
+pub use events::Topic;
 use rand::RngExt;
 use tidewater_flow::{Scheduler, Ticket, Tuning, Turn, freshness::Slack, starts::Waiting};
 
@@ -68,7 +69,8 @@ pub struct Connection {
     unanswered: u32,
     held: Vec<Call>,
     watches: usize,
-    awaits_event: bool,
+    /// For each [`Topic`], whether its next event is on the agenda.
+    awaits: [bool; 2],
     /// Its place among the deliveries, and since when it has been owed an event.
     owed: Option<(Ticket, Duration)>,
 }

@@ -208,6 +208,17 @@ pub const TWO_CUT_OFF_LATE: Scenario = scenario(
     },
     TWO_CUT_OFF.bounds,
 );
+/// Renewals alone take half of what is left, so a few late ones, repeated, take the rest.
+pub const TWO_CUT_OFF_FULL: Scenario = scenario(
+    "two nodes cut off, and the rest nearly full",
+    Setting {
+        speeds: [0.22, 0.25, 0.25, 0.25, 0.25],
+        contention: Duration::from_millis(4),
+        handshake: Duration::from_micros(500),
+        ..TWO_CUT_OFF.setting
+    },
+    |it| it.walked_out == 0,
+);
 pub const NARROW_LINK: Scenario = scenario(
     "burst on a narrow link",
     Setting {
@@ -301,7 +312,7 @@ pub const REPLICA_FLOOD: Scenario = scenario(
     |it| starts_within(it, 1500 * MS) && it.renewal_p99 <= 600 * MS,
 );
 
-pub const ALL: [Scenario; 24] = [
+pub const ALL: [Scenario; 25] = [
     BLIP,
     SINGLE_BLIP,
     WIDE_BLIP,
@@ -317,6 +328,7 @@ pub const ALL: [Scenario; 24] = [
     MOVE_IN_BURST,
     TWO_CUT_OFF,
     TWO_CUT_OFF_LATE,
+    TWO_CUT_OFF_FULL,
     NARROW_LINK,
     BARE_LINK,
     STALLED,

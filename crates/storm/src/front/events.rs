@@ -8,53 +8,71 @@ use crate::{
     world::{Event, World},
 };
 
-/// For a connection with 20 watches: from configuration, and for each start that a shard's share
-/// of the fleet makes in a second. A blip then gives it 22 a second.
-const BACKGROUND_RATE: f64 = 4.0;
-const RATE_PER_START: f64 = 0.054;
+/// For a connection with 20 watches: on configuration keys, and on prefixes for each start that a
+/// shard's share of the fleet makes in a second. A blip then gives it 21 a second.
+const KEY_RATE: f64 = 2.5;
+const RANGE_RATE: f64 = 0.5;
+const RANGE_RATE_PER_START: f64 = 0.054;
 const GLOBAL_KEY_INTERVAL: Duration = Duration::from_secs(5);
 const EVENT: Duration = Duration::from_micros(2);
 const EVENT_BYTES: f64 = 240.0;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Topic {
+    Range,
+    Key,
+}
+
 impl World {
     pub fn watch(&mut self, id: usize, watches: usize) {
         if std::mem::replace(&mut self.connections[id].watches, watches) == 0 {
-            self.await_event(id);
+            self.await_events(id);
         }
     }
 
-    fn event_rate(&self) -> f64 {
-        BACKGROUND_RATE + RATE_PER_START * self.recent_starts / self.setting.shards as f64
-    }
-
-    fn await_event(&mut self, id: usize) {
-        if std::mem::replace(&mut self.connections[id].awaits_event, true) {
-            return;
+    fn event_rate(&self, topic: Topic) -> f64 {
+        let starts = self.recent_starts / self.setting.shards as f64;
+        match topic {
+            Topic::Range => RANGE_RATE + RANGE_RATE_PER_START * starts,
+            Topic::Key => KEY_RATE,
         }
-        let wait = self.between(0.0, 2.0) / self.event_rate();
-        self.at(self.now + SECOND.mul_f64(wait), Event::Owed(id));
     }
 
-    pub fn event_came(&mut self, id: usize) {
-        self.connections[id].awaits_event = false;
-        self.owe_event(id);
+    /// Only the first of each kind is played. The others are counted when they are sent.
+    fn await_events(&mut self, id: usize) {
+        for topic in [Topic::Range, Topic::Key] {
+            if !std::mem::replace(&mut self.connections[id].awaits[topic as usize], true) {
+                let wait = self.between(0.0, 2.0) / self.event_rate(topic);
+                self.at(self.now + SECOND.mul_f64(wait), Event::Owed(id, topic));
+            }
+        }
+    }
+
+    pub fn event_came(&mut self, id: usize, topic: Topic) {
+        self.connections[id].awaits[topic as usize] = false;
+        self.owe_event(id, topic);
     }
 
     /// Every watcher is owed it at once.
     pub fn change_global_key(&mut self) {
-        (0..self.connections.len()).for_each(|id| self.owe_event(id));
+        (0..self.connections.len()).for_each(|id| self.owe_event(id, Topic::Key));
         self.at(self.now + GLOBAL_KEY_INTERVAL, Event::GlobalKey);
     }
 
-    fn owe_event(&mut self, id: usize) {
+    fn owe_event(&mut self, id: usize, topic: Topic) {
         let now = self.instant();
         let connection = &mut self.connections[id];
-        if !connection.is_closed && connection.watches > 0 && connection.owed.is_none() {
-            let shard = connection.shard;
-            let deliveries = &mut self.shards[shard].scheduler.deliveries;
-            connection.owed = Some((deliveries.join(id, connection.watches, now), self.now));
-            self.wake(shard);
+        if connection.is_closed || connection.watches == 0 {
+            return;
         }
+        let (shard, watches) = (connection.shard, connection.watches);
+        let deliveries = &mut self.shards[shard].scheduler.deliveries;
+        let join = || (deliveries.join(id, watches, now), self.now);
+        let &mut (ticket, _) = connection.owed.get_or_insert_with(join);
+        if topic == Topic::Key {
+            deliveries.note_single_key(ticket);
+        }
+        self.wake(shard);
     }
 
     pub(super) fn deliver(&mut self, id: usize) {
@@ -77,11 +95,12 @@ impl World {
         let connection = &mut self.connections[id];
         let (_, since) = connection.owed.take().expect("it stood in line");
         let (shard, is_monitor) = (connection.shard, connection.watches == 1);
-        let count = 1.0 + (self.now - since).as_secs_f64() * self.event_rate();
+        let rate = self.event_rate(Topic::Range) + self.event_rate(Topic::Key);
+        let count = 1.0 + (self.now - since).as_secs_f64() * rate;
         let age = self.compute(shard, EVENT.mul_f64(count)) - since;
         self.note_event_age(age);
         self.monitor_events.extend(is_monitor.then_some(age));
-        self.await_event(id);
+        self.await_events(id);
         count * EVENT_BYTES
     }
 
