@@ -37,6 +37,7 @@ pub struct Deliveries<T> {
     tickets: Tickets,
     /// Connections with few watches, and the rest.
     classes: [Class<T>; 2],
+    last_class: usize,
     hold: Duration,
     key_hold: Duration,
     /// Deliveries that have shared a renewal's write since the last pass.
@@ -60,6 +61,7 @@ impl<T> Deliveries<T> {
                 lines: Default::default(),
                 spent_until: now,
             }),
+            last_class: 0,
             hold: Duration::ZERO,
             key_hold: Duration::ZERO,
             riders: 0,
@@ -130,19 +132,13 @@ impl<T> Deliveries<T> {
         }
     }
 
-    /// Enough to serve the whole line in two holds, if passes stay as long as the last. Deliveries
-    /// lengthen the pass too, so with more the heavy ones of an expiry would feed on themselves.
-    /// Riders have had their turns already.
+    /// A few, and in a long pass enough for the slowest pace, toward which riders count. The length
+    /// of the line has no say: more turns would only make each pass longer.
     pub(crate) fn turns(&mut self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
-        let owed = |(line, hold): (&Line<T>, Duration)| {
-            let time = tuning.busy_hold.min(2 * hold.max(tuning.usual_hold));
-            line.len() as f64 * last_pass.div_duration_f64(time)
-        };
-        let lines = self.classes.iter().flat_map(|class| self.with_holds(class));
-        let owed: f64 = lines.map(owed).sum();
-        let left = tuning.most_turns - std::mem::take(&mut self.riders);
-        (owed.ceil() as usize).min(left).max(tuning.usual_turns)
+        let owed = last_pass.div_duration_f64(tuning.slowest_delivery) as usize;
+        let riders = std::mem::take(&mut self.riders);
+        (owed.min(tuning.most_turns).saturating_sub(riders)).max(tuning.usual_turns)
     }
 
     /// When [`Deliveries::next`] will have one.
@@ -168,8 +164,15 @@ impl<T> Deliveries<T> {
     }
 
     pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
-        let due = |index: usize| Some((self.due_in(&self.classes[index])?, index));
-        let (_, index) = (0..2).filter_map(due).min().filter(|&(at, _)| at <= now)?;
+        // The classes take turns, so that a monitor does not stand behind a fleet that is late.
+        let is_due = |&index: &usize| {
+            self.due_in(&self.classes[index])
+                .is_some_and(|at| at <= now)
+        };
+        let index = [1 - self.last_class, self.last_class]
+            .into_iter()
+            .find(is_due)?;
+        self.last_class = index;
         let (_, line) = self.first_in(&self.classes[index])?;
         let class = &mut self.classes[index];
         let unspent = (now - class.spent_until).min(self.hold);

@@ -11,9 +11,6 @@ use crate::{
     line::{self, Line, Tickets},
 };
 
-/// Roughly, in the time that they take.
-const DELIVERIES_PER_HANDSHAKE: usize = 4;
-
 #[derive(Debug)]
 pub struct Handshakes<T> {
     tuning: Tuning,
@@ -44,15 +41,13 @@ impl<T> Handshakes<T> {
         self.line.len()
     }
 
-    /// Long passes get more, so that other work cannot starve them. And a line that is running out
-    /// of patience gets more still, since any who stand in it may be bringing a session.
-    pub(crate) fn turns(&self, last_pass: Duration, now: Instant) -> usize {
-        let more = last_pass.div_duration_f64(self.tuning.tolerated) as usize;
-        let most = match self.longest_wait(now) >= self.tuning.patience / 2 {
-            true => self.tuning.most_turns / DELIVERIES_PER_HANDSHAKE,
-            false => 0,
-        };
-        (1 + more).min(most.max(1 + self.tuning.usual_turns))
+    /// A line that is running out of patience gets more, since any who stand in it may be bringing a
+    /// session.
+    pub(crate) fn turns(&self, now: Instant) -> usize {
+        match self.longest_wait(now) >= self.tuning.crowded {
+            true => 2 * self.tuning.usual_turns,
+            false => 1,
+        }
     }
 
     fn longest_wait(&self, now: Instant) -> Duration {

@@ -121,17 +121,19 @@ impl<C: Clone, D> Scheduler<C, D> {
     pub fn pass(&mut self, now: Instant, turns: &mut Vec<Turn<C, D>>) -> Option<Instant> {
         use std::iter::from_fn;
         let last_pass = self.pass_began.map_or(Duration::ZERO, |began| now - began);
-        let (before, most) = (turns.len(), self.tuning.most_turns);
+        let (before, tuning) = (turns.len(), self.tuning);
+        let is_crowded = last_pass > tuning.crowded;
 
         turns.extend(self.starts.lapsed().map(Turn::Greet));
         let count = self.deliveries.turns(last_pass);
         turns.extend(from_fn(|| self.deliveries.next(now).map(Turn::Deliver)).take(count));
-        turns.extend(from_fn(|| self.starts.admit(now).map(Turn::Admit)).take(most));
-        turns.extend(from_fn(|| self.starts.overdue_greeting(now).map(Turn::Greet)).take(most));
-        let count = self.handshakes.turns(last_pass, now);
+        turns.extend(self.starts.admit(now, is_crowded).map(Turn::Admit));
+        let greetings = from_fn(|| self.starts.overdue_greeting(now).map(Turn::Greet));
+        turns.extend(greetings.take(tuning.usual_turns));
+        let count = self.handshakes.turns(now);
         turns.extend(from_fn(|| self.handshakes.next(now).map(Turn::Handshake)).take(count));
 
-        self.pass_began = (turns.len() > before).then_some(now);
+        self.pass_began = (turns.len() > before || is_crowded).then_some(now);
         let tick = self.tick_due();
         let rest_until = self.deliveries.due().map_or(tick, |due| due.min(tick));
         self.pass_began.is_none().then_some(rest_until)

@@ -112,7 +112,8 @@ impl<T: Clone> Starts<T> {
     pub fn is_worth_leaving(&self, now: Instant) -> bool {
         let first = line::first(&self.lines[Waiting::WithCall as usize]);
         first.is_some_and(|first| first.age(now) > self.tuning.patience)
-            && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
+            && (self.delays.link.max(self.delays.apply) > self.tuning.tolerated
+                || self.delays.shard > self.tuning.crowded)
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -181,8 +182,12 @@ impl<T: Clone> Starts<T> {
     }
 
     /// The next client that may start, if there is room.
-    pub(crate) fn admit(&mut self, now: Instant) -> Option<T> {
-        if self.starting.len() >= self.window {
+    pub(crate) fn admit(&mut self, now: Instant, is_crowded: bool) -> Option<T> {
+        let window = match is_crowded {
+            true => self.tuning.least_window,
+            false => self.window,
+        };
+        if self.starting.len() >= window {
             return None;
         }
         let delay = self.greeting_delay();

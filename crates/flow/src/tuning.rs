@@ -46,6 +46,8 @@ pub struct Tuning {
     pub usual_turns: usize,
     /// And no more than this when it does not.
     pub most_turns: usize,
+    /// However long a pass is, it earns a delivery for each of these.
+    pub slowest_delivery: Duration,
     /// Between the times given to clients that are asked to come back: the pace at which a full shard
     /// starts them. Any who come faster cost it a handshake, only to be sent away again.
     pub retry_spacing: Duration,
@@ -74,6 +76,7 @@ impl Tuning {
         few_watches: 4,
         usual_turns: 3,
         most_turns: 64,
+        slowest_delivery: Duration::from_millis(1),
         retry_spacing: Duration::from_millis(20),
         longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),

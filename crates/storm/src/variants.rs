@@ -135,6 +135,7 @@ pub fn perturbations() -> Vec<Variant> {
         few_watches: FULL_CORES,
         usual_turns: HANDSHAKE_FLOOD,
         most_turns: FULL_CORES,
+        slowest_delivery: FULL_CORES,
         retry_spacing: TWO_CUT_OFF,
         longest_retry: SINGLE_FULL_LINK,
         teardown_spacing: QUIET_BLIP
