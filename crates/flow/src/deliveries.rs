@@ -136,7 +136,7 @@ impl<T> Deliveries<T> {
     /// of the line has no say: more turns would only make each pass longer.
     pub(crate) fn turns(&mut self, last_pass: Duration) -> usize {
         let tuning = &self.tuning;
-        let owed = last_pass.div_duration_f64(tuning.slowest_delivery) as usize;
+        let owed = last_pass.div_duration_f64(tuning.slowest_delivery).ceil() as usize;
         let riders = std::mem::take(&mut self.riders);
         (owed.min(tuning.most_turns).saturating_sub(riders)).max(tuning.usual_turns)
     }

@@ -41,8 +41,7 @@ impl<T> Handshakes<T> {
         self.line.len()
     }
 
-    /// A line that is running out of patience gets more, since any who stand in it may be bringing a
-    /// session.
+    /// A line that stands gets most of the pass, since any who are in it may be bringing a session.
     pub(crate) fn turns(&self, now: Instant) -> usize {
         match self.longest_wait(now) >= self.tuning.crowded {
             true => 2 * self.tuning.usual_turns,
@@ -77,15 +76,10 @@ mod tests {
     }
 
     #[test]
-    fn a_line_that_is_running_out_of_patience_gets_more_of_a_long_pass_but_not_of_a_short_one() {
+    fn a_line_that_stands_gets_more_turns() {
         let (mut handshakes, now) = (Handshakes::new(Tuning::DEFAULT), Instant::now());
         handshakes.join((), now);
-        let (long, late) = (
-            Duration::from_millis(200),
-            now + Tuning::DEFAULT.patience / 2,
-        );
-        assert_eq!(handshakes.turns(long, now), 4);
-        assert_eq!(handshakes.turns(long, late), 16);
-        assert_eq!(handshakes.turns(Duration::ZERO, late), 1);
+        assert_eq!(handshakes.turns(now), 1);
+        assert_eq!(handshakes.turns(now + Tuning::DEFAULT.crowded), 6);
     }
 }

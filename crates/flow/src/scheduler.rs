@@ -1,8 +1,10 @@
 //! Deals out a shard's work that can wait, a little for each pass over the work that cannot.
 //!
-//! A *pass* is the time until everything that was ready to run has run once. A renewal waits for a
-//! few passes, so the scheduler keeps them short by giving few turns in each. It assumes no cost for
-//! a turn: dear ones lengthen the pass, which is the shard's standing delay, which moves the loops.
+//! A *pass* is the time until everything that was ready to run has run once, and a renewal waits for
+//! several. More turns in a pass would get no more done, since the next pass follows at once. They
+//! would only make renewals late, and clients repeat a late renewal, which can fill a shard by itself.
+//! So a pass has one admission and a few turns of each other kind, however many wait. Those numbers
+//! are the kinds' shares of the time that running clients leave.
 
 use std::time::{Duration, Instant};
 
@@ -133,6 +135,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         let count = self.handshakes.turns(now);
         turns.extend(from_fn(|| self.handshakes.next(now).map(Turn::Handshake)).take(count));
 
+        // After a long pass, only a short one can show that there is room again.
         self.pass_began = (turns.len() > before || is_crowded).then_some(now);
         let tick = self.tick_due();
         let rest_until = self.deliveries.due().map_or(tick, |due| due.min(tick));
@@ -142,6 +145,7 @@ impl<C: Clone, D> Scheduler<C, D> {
     /// When a new client that checks health as it waits should come back, if it had better leave.
     pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
         let is_worth_leaving = self.starts.is_worth_leaving(now);
+        self.retries.spacing = self.starts.pace().min(self.tuning.retry_spacing);
         is_worth_leaving.then(|| self.tuning.patience + self.retries.book(now))
     }
 

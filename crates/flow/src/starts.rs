@@ -63,6 +63,8 @@ pub struct Starts<T> {
     delays: Delays,
     /// Steadier than the worst of `delays`, so that one good tick does not put a slow node back.
     mean_delay: Duration,
+    /// Admissions, each fading away over a `patience`.
+    recent: f64,
 }
 
 #[derive(Debug)]
@@ -86,6 +88,7 @@ impl<T: Clone> Starts<T> {
             window: tuning.usual_window,
             delays: Delays::default(),
             mean_delay: Duration::ZERO,
+            recent: 0.0,
         }
     }
 
@@ -112,8 +115,12 @@ impl<T: Clone> Starts<T> {
     pub fn is_worth_leaving(&self, now: Instant) -> bool {
         let first = line::first(&self.lines[Waiting::WithCall as usize]);
         first.is_some_and(|first| first.age(now) > self.tuning.patience)
-            && (self.delays.link.max(self.delays.apply) > self.tuning.tolerated
-                || self.delays.shard > self.tuning.crowded)
+            && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
+    }
+
+    /// The time between admissions, of late.
+    pub(crate) fn pace(&self) -> Duration {
+        self.tuning.patience.div_f64(self.recent.max(1.0))
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -173,6 +180,7 @@ impl<T: Clone> Starts<T> {
         let telling = tuning.crowded + tuning.longest_greeting / ROUND_TRIPS;
         self.mean_delay = (self.mean_delay * (STEPS - 1) + delays.worst().min(telling)) / STEPS;
         self.delays = delays;
+        self.recent *= (-passed.div_duration_f64(tuning.patience)).exp();
     }
 
     /// Those that were admitted and made no call. If they kept their admission, a fleet that dials
@@ -181,7 +189,8 @@ impl<T: Clone> Starts<T> {
         self.lapsed.drain(..)
     }
 
-    /// The next client that may start, if there is room.
+    /// The next client that may start, if there is room. The window moves too slowly to keep passes
+    /// short, so one that `is_crowded` closes it to its least at once.
     pub(crate) fn admit(&mut self, now: Instant, is_crowded: bool) -> Option<T> {
         let window = match is_crowded {
             true => self.tuning.least_window,
@@ -200,6 +209,7 @@ impl<T: Clone> Starts<T> {
             _ => with_call,
         };
         let (_, client) = line.pop_first()?;
+        self.recent += 1.0;
         self.starting.push(Start {
             client: client.clone(),
             admitted: now,

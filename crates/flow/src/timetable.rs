@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 /// Hands out waits that end a spacing apart.
 #[derive(Debug)]
 pub struct Timetable {
-    spacing: Duration,
+    pub(crate) spacing: Duration,
     longest: Duration,
     next: Option<Instant>,
     overflow: u32,

@@ -41,10 +41,9 @@ pub struct Tuning {
     /// A connection with no more than this is likely a monitor or a controller, not one of a fleet.
     pub few_watches: usize,
 
-    /// A starting client waits for a pass on each of its 27 round trips, so a pass is given few
-    /// turns of one kind while the shard keeps up.
+    /// The deliveries in a pass, beside its one admission.
     pub usual_turns: usize,
-    /// And no more than this when it does not.
+    /// And no more than this, however long it is.
     pub most_turns: usize,
     /// However long a pass is, it earns a delivery for each of these.
     pub slowest_delivery: Duration,

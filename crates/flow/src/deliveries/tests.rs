@@ -69,6 +69,18 @@ fn events_that_ride_on_renewals_use_up_the_turns_of_the_pass() {
 }
 
 #[test]
+fn a_monitor_does_not_stand_behind_a_fleet_that_is_late() {
+    let now = Instant::now();
+    let deliveries = &mut Deliveries::new(TUNING, now);
+    for i in 0..1000 {
+        deliveries.join(i, 20, now);
+    }
+    let later = now + 1000 * MS;
+    deliveries.join(5000, 1, later);
+    assert!(released(deliveries, later)[..2].contains(&5000));
+}
+
+#[test]
 fn with_no_hold_all_go_at_once() {
     let now = Instant::now();
     let deliveries = &mut Deliveries::new(TUNING, now);

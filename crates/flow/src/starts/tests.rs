@@ -23,7 +23,7 @@ impl Shard {
     }
 
     fn admit(&mut self) -> Vec<usize> {
-        std::iter::from_fn(|| self.starts.admit(self.now)).collect()
+        std::iter::from_fn(|| self.starts.admit(self.now, false)).collect()
     }
 
     /// Returns how many were admitted.
@@ -87,6 +87,13 @@ fn a_standing_queue_narrows_the_window_but_shuts_nobody_out() {
     assert_eq!(never_quiet, 5 * TUNING.least_window);
     let quick = shard.run(5 * (TUNING.quiet + 1000 * MS), link(500), false);
     assert_eq!(quick, 5 * TUNING.least_window);
+}
+
+#[test]
+fn after_a_long_pass_only_the_least_window_is_open() {
+    let Shard { mut starts, now } = Shard::with_line(500);
+    let admitted = std::iter::from_fn(|| starts.admit(now, true));
+    assert_eq!(admitted.count(), TUNING.least_window);
 }
 
 #[test]

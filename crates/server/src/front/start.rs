@@ -162,10 +162,11 @@ mod tests {
 
     use super::*;
 
-    /// Which of `starts` one pass admits, in order.
+    /// Which of `starts` are admitted, in order.
     fn admitted(starts: &[Start]) -> Vec<usize> {
         let mut turns = Vec::new();
-        starts[0].scheduling.flow().pass(Instant::now(), &mut turns);
+        let (mut flow, now) = (starts[0].scheduling.flow(), Instant::now());
+        while flow.pass(now, &mut turns).is_none() {}
         let position = |turn| match turn {
             Turn::Admit(client) => starts.iter().position(|s| Rc::ptr_eq(&s.progress, &client)),
             _ => None,
