@@ -21,6 +21,7 @@ mod listener;
 pub(crate) mod load;
 mod outbox;
 mod pinning;
+mod read_line;
 mod reminders;
 pub(crate) mod rounds;
 mod scheduling;

@@ -15,11 +15,14 @@ use tokio::{
     time::{Duration, sleep},
 };
 
+use super::read_line::ReadLine;
+
 type Flow = Scheduler<Rc<Progress>, Batch>;
 
 pub(crate) struct Scheduling {
     flow: RefCell<Flow>,
     changed: Notify,
+    pub(super) reads: ReadLine,
 }
 
 /// How far a connection has come, as the scheduler and the connection's tasks share it.
@@ -79,6 +82,7 @@ impl Scheduling {
         Self {
             flow: RefCell::new(Flow::new(Tuning::DEFAULT, Instant::now())),
             changed: Notify::new(),
+            reads: ReadLine::default(),
         }
     }
 
@@ -99,6 +103,7 @@ impl Scheduling {
     pub(super) async fn run(&self, node: &Node) {
         let (mut turns, mut rest) = (Vec::new(), pin!(sleep(Duration::ZERO)));
         loop {
+            self.reads.backlog().await;
             let now = Instant::now();
             if now >= self.flow().tick_due() {
                 let (link, apply_lag) = (node.network_queue(), node.apply_lag());

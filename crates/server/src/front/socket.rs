@@ -25,7 +25,7 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{bandwidth_probe::BandwidthProbe, connection::Connection};
+use super::{bandwidth_probe::BandwidthProbe, connection::Connection, read_line::Place};
 
 /// The cork is drawn early at this size.
 const CORK_BYTES: usize = 128 << 10;
@@ -41,20 +41,24 @@ thread_local! {
 
 /// A plain or TLS stream.
 pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {
+    fn tcp(&self) -> &TcpStream;
+
     /// The bytes that wait in the kernel.
-    fn unread(&self) -> usize;
+    fn unread(&self) -> usize {
+        // If the socket has failed, the next read or write says so.
+        rustix::io::ioctl_fionread(self.tcp()).unwrap_or(0) as usize
+    }
 }
 
 impl Io for TcpStream {
-    fn unread(&self) -> usize {
-        // If the socket has failed, the next read or write says so.
-        rustix::io::ioctl_fionread(self).unwrap_or(0) as usize
+    fn tcp(&self) -> &TcpStream {
+        self
     }
 }
 
 impl Io for TlsStream<TcpStream> {
-    fn unread(&self) -> usize {
-        self.get_ref().0.unread()
+    fn tcp(&self) -> &TcpStream {
+        self.get_ref().0
     }
 }
 
@@ -63,6 +67,7 @@ pub(crate) struct Socket {
     io: Box<dyn Io>,
     /// What was read to tell the protocols apart.
     start: Bytes,
+    place: Place,
     /// The client has hung up, and the connection waits for its turn to hear of it.
     leaving: Option<MaybeDone<LocalBoxFuture<'static, io::Result<()>>>>,
     connection: Rc<Connection>,
@@ -73,6 +78,7 @@ impl Socket {
         Self {
             io,
             start,
+            place: Place::default(),
             leaving: None,
             connection,
         }
@@ -118,6 +124,12 @@ impl AsyncRead for Socket {
             return Poll::Pending;
         }
         ready!(self.connection.intake.poll_open(cx, || self.io.unread()));
+        if read_in_turn == 0 && self.io.tcp().poll_read_ready(cx).is_ready() {
+            let Self {
+                connection, place, ..
+            } = &mut *self;
+            ready!(connection.shard.scheduling.reads.poll_turn(place, cx));
+        }
         let before = buf.filled().len();
         let outcome = ready!(Pin::new(&mut self.io).poll_read(cx, buf));
         let read = buf.filled().len() - before;

@@ -43,6 +43,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             let shard = Rc::new(Shard::new(server, index));
             let connections = Connections::default();
             spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
+            spawn_local(read(Rc::clone(&shard)));
             spawn_local(schedule(Rc::clone(&shard)));
             spawn_local(serve::accept_all(
                 Rc::clone(&shard),
@@ -66,6 +67,10 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
     Ok(accepted)
 }
 
+async fn read(shard: Rc<Shard>) {
+    shard.scheduling.reads.run().await;
+}
+
 async fn schedule(shard: Rc<Shard>) {
     shard.scheduling.run(shard.node()).await;
 }
@@ -81,6 +86,7 @@ async fn beat(shard: Rc<Shard>) {
         load.calls_in_progress
             .set(shard.calls_in_progress.get() as u64);
         tokio::time::sleep(BEAT).await;
+        shard.scheduling.reads.backlog().await;
     }
 }
 
