@@ -6,14 +6,15 @@
 //! quiet shard has no hold.
 //!
 //! ```text
-//!                                      hold
-//! nothing starts, no queue stands      none
-//! clients are starting                 160 ms at least
-//! a queue of 3 to 20 ms stands         0 to 3 s; for the shard's own queue, 1 s unless clients wait
+//!                                          hold
+//! nothing starts, and there is room        none
+//! clients are starting                     160 ms at least, or less for just a few
+//! the shard is busy 75 to 100% of the time 0 to 1 s, except for single keys
+//! a queue stands on the link               0 to 3 s
 //! ```
 //!
-//! The shard's own queue lengthens the hold only for ranges. A delivery that has an event on a single
-//! key, such as a global switch, waits as if the shard had time.
+//! A delivery that has an event on a single key, such as a global switch, waits as if the shard had
+//! time. Past that, a full shard's line just grows, and each write carries more.
 //!
 //! A few deliveries in each hold need not wait for it. That costs a fleet nothing, since they are
 //! its oldest, and it keeps a small audience current. Connections with few watches have a line of
@@ -23,7 +24,6 @@ use std::time::{Duration, Instant};
 
 use crate::{
     Ticket, Tuning,
-    delay::Delays,
     line::{self, Line, Tickets},
 };
 
@@ -110,20 +110,20 @@ impl<T> Deliveries<T> {
         lines.filter_map(line::first).min()
     }
 
-    pub(crate) fn tick(&mut self, passed: Duration, delays: Delays, demand: Demand) {
+    /// The shard has been `busy` for that part of its time, and has just admitted so many `starts`.
+    pub(crate) fn tick(&mut self, passed: Duration, link: Duration, busy: f64, starts: f64) {
         let tuning = &self.tuning;
-        let in_proportion = |delay: Duration| {
-            let excess = delay.min(tuning.crowded).saturating_sub(tuning.tolerated);
-            let part = excess.div_duration_f64(tuning.crowded - tuning.tolerated);
-            tuning.longest_hold.mul_f64(part)
-        };
-        let (least, most_for_shard) = match demand {
-            Demand::None => (Duration::ZERO, tuning.busy_hold),
-            Demand::Starting => (tuning.usual_hold, tuning.busy_hold),
-            Demand::Waiting => (tuning.usual_hold, tuning.longest_hold),
-        };
-        let for_link = in_proportion(delays.link);
-        let for_both = for_link.max(in_proportion(delays.shard).min(most_for_shard));
+        let part_of = |hold: Duration, part: f64| hold.mul_f64(part.clamp(0.0, 1.0));
+        // Their registrations are about to go to everyone.
+        let least = part_of(
+            tuning.usual_hold,
+            starts.floor() / tuning.least_window as f64,
+        );
+        let excess = link.saturating_sub(tuning.tolerated);
+        let queue = excess.div_duration_f64(tuning.crowded - tuning.tolerated);
+        let for_link = part_of(tuning.longest_hold, queue);
+        let shortage = 1.0 - 100.0 * (1.0 - busy) / f64::from(tuning.spare_percent);
+        let for_both = for_link.max(part_of(tuning.busy_hold, shortage));
         // A hold that grows as fast as time passes has already stopped every delivery.
         for (hold, wanted) in [(&mut self.hold, for_both), (&mut self.key_hold, for_link)] {
             *hold = wanted
@@ -179,16 +179,6 @@ impl<T> Deliveries<T> {
         class.spent_until = now - unspent.saturating_sub(self.hold / self.tuning.early_deliveries);
         class.lines[line].pop_first().map(|(_, delivery)| delivery)
     }
-}
-
-/// What new clients want of the shard.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Demand {
-    None,
-    /// Their registrations are about to go to everyone.
-    Starting,
-    /// They need the store more than a late event does.
-    Waiting,
 }
 
 #[cfg(test)]

@@ -1,10 +1,14 @@
 //! TLS handshakes, each of which takes as long as a hundred renewals.
 //!
-//! They go a few to a pass, oldest first. But a client gives up on a handshake, and in a long line
-//! the first is always about to, so serving each in turn would serve nobody. Once the first has run
-//! out of patience, the newest goes ahead.
+//! Addresses take turns, so a host that floods the node waits behind itself. But a client gives up on
+//! a handshake, and in a long line the first is always about to, so serving each in turn would serve
+//! nobody. Once the first has run out of patience, the newest goes ahead.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 use crate::{
     Ticket, Tuning,
@@ -15,7 +19,10 @@ use crate::{
 pub struct Handshakes<T> {
     tuning: Tuning,
     tickets: Tickets,
-    line: Line<T>,
+    addresses: Line<IpAddr>,
+    /// Each address's place in `addresses`, and its clients. It has at least one.
+    clients: BTreeMap<IpAddr, (Ticket, Line<T>)>,
+    waiting: usize,
 }
 
 impl<T> Handshakes<T> {
@@ -23,63 +30,101 @@ impl<T> Handshakes<T> {
         Self {
             tuning,
             tickets: Tickets::default(),
-            line: Line::new(),
+            addresses: Line::new(),
+            clients: BTreeMap::new(),
+            waiting: 0,
         }
     }
 
-    pub fn join(&mut self, client: T, now: Instant) -> Ticket {
+    pub fn join(&mut self, address: IpAddr, client: T, now: Instant) -> Ticket {
         let ticket = self.tickets.issue(now);
-        self.line.insert(ticket, client);
+        let (_, clients) = self.clients.entry(address).or_insert_with(|| {
+            self.addresses.insert(ticket, address);
+            (ticket, Line::new())
+        });
+        clients.insert(ticket, client);
+        self.waiting += 1;
         ticket
     }
 
-    pub fn leave(&mut self, ticket: Ticket) {
-        self.line.remove(&ticket);
+    pub fn leave(&mut self, address: IpAddr, ticket: Ticket) -> Option<T> {
+        let (place, clients) = self.clients.get_mut(&address)?;
+        let client = clients.remove(&ticket)?;
+        self.waiting -= 1;
+        if clients.is_empty() {
+            self.addresses.remove(place);
+            self.clients.remove(&address);
+        }
+        Some(client)
     }
 
     pub(crate) fn waiting(&self) -> usize {
-        self.line.len()
+        self.waiting
     }
 
-    /// A line that stands gets most of the pass, since any who are in it may be bringing a session.
-    pub(crate) fn turns(&self, now: Instant) -> usize {
-        match self.longest_wait(now) >= self.tuning.crowded {
-            true => 2 * self.tuning.usual_turns,
-            false => 1,
+    /// Gives one pass's turns, and no two to one address.
+    pub(crate) fn serve(&mut self, now: Instant, mut give: impl FnMut(T)) {
+        let patience = self.tuning.patience;
+        let chosen = std::iter::from_fn(|| {
+            self.addresses
+                .remove(&next(&self.addresses, patience, now)?)
+        });
+        for address in Vec::from_iter(chosen.take(self.tuning.handshake_turns)) {
+            let (place, clients) = self.clients.get_mut(&address).expect("it was in line");
+            *place = self.tickets.issue(now);
+            self.addresses.insert(*place, address);
+            let ticket = next(clients, patience, now).expect("it has a client");
+            give(self.leave(address, ticket).expect("it was in line"));
         }
     }
+}
 
-    fn longest_wait(&self, now: Instant) -> Duration {
-        line::first(&self.line).map_or(Duration::ZERO, |first| first.age(now))
-    }
-
-    pub(crate) fn next(&mut self, now: Instant) -> Option<T> {
-        let next = match self.longest_wait(now) < self.tuning.patience {
-            true => self.line.pop_first(),
-            false => self.line.pop_last(),
-        };
-        next.map(|(_, client)| client)
-    }
+fn next<T>(line: &Line<T>, patience: Duration, now: Instant) -> Option<Ticket> {
+    let first = line::first(line).filter(|first| first.age(now) < patience);
+    first.or_else(|| line.keys().next_back().copied())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_oldest_goes_first_until_it_is_out_of_patience() {
-        let (mut handshakes, now) = (Handshakes::new(Tuning::DEFAULT), Instant::now());
-        let [gone, ..] = ["gone", "a", "b", "c"].map(|client| handshakes.join(client, now));
-        handshakes.leave(gone);
-        assert_eq!(handshakes.next(now), Some("a"));
-        assert_eq!(handshakes.next(now + Tuning::DEFAULT.patience), Some("c"));
+    const TUNING: Tuning = Tuning::DEFAULT;
+
+    fn host(number: u8) -> IpAddr {
+        [10, 0, 0, number].into()
+    }
+
+    fn served<T>(handshakes: &mut Handshakes<T>, now: Instant) -> Vec<T> {
+        let mut served = Vec::new();
+        handshakes.serve(now, |client| served.push(client));
+        served
     }
 
     #[test]
-    fn a_line_that_stands_gets_more_turns() {
-        let (mut handshakes, now) = (Handshakes::new(Tuning::DEFAULT), Instant::now());
-        handshakes.join((), now);
-        assert_eq!(handshakes.turns(now), 1);
-        assert_eq!(handshakes.turns(now + Tuning::DEFAULT.crowded), 6);
+    fn the_oldest_goes_first_until_it_is_out_of_patience() {
+        let (mut handshakes, now) = (Handshakes::new(TUNING), Instant::now());
+        let [gone, ..] = ["gone", "a", "b", "c"].map(|it| handshakes.join(host(0), it, now));
+        handshakes.leave(host(0), gone);
+        assert_eq!(served(&mut handshakes, now), ["a"]);
+        assert_eq!(served(&mut handshakes, now + TUNING.patience), ["c"]);
+
+        let mut handshakes = Handshakes::new(TUNING);
+        for number in 0..100 {
+            handshakes.join(host(number), number, now);
+        }
+        assert_eq!(served(&mut handshakes, now), [0, 1, 2, 3, 4, 5]);
+        assert_eq!(served(&mut handshakes, now + TUNING.patience)[0], 99);
+    }
+
+    #[test]
+    fn a_flood_from_one_address_has_one_turn_in_a_pass() {
+        let (mut handshakes, now) = (Handshakes::new(TUNING), Instant::now());
+        for _ in 0..1000 {
+            handshakes.join(host(0), "flood", now);
+        }
+        handshakes.join(host(1), "real", now);
+        assert_eq!(served(&mut handshakes, now), ["flood", "real"]);
+        assert_eq!(served(&mut handshakes, now), ["flood"]);
+        assert_eq!(handshakes.waiting(), 998);
     }
 }

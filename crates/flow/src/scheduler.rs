@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use crate::{
     Timetable, Tuning,
     delay::{Delays, StandingDelay},
-    deliveries::{Deliveries, Demand},
+    deliveries::Deliveries,
     handshakes::Handshakes,
     starts::Starts,
 };
@@ -40,6 +40,8 @@ pub struct Scheduler<C, D> {
     /// The ticks of the present trip, and how late they were in all.
     trip: (u32, Duration),
     ticked: Instant,
+    /// The part of its time in which the shard has lately had work.
+    busy: f64,
     /// When the last turns were given, unless the scheduler has rested since.
     pass_began: Option<Instant>,
 }
@@ -58,6 +60,7 @@ pub enum Turn<C, D> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gauges {
     pub shard_delay: Duration,
+    pub busy: f64,
     pub hold: Duration,
     /// How long the first connection in line has been owed an event.
     pub delivery_lag: Duration,
@@ -80,6 +83,7 @@ impl<C: Clone, D> Scheduler<C, D> {
             lateness: StandingDelay::default(),
             trip: Default::default(),
             ticked: now,
+            busy: 0.0,
             pass_began: None,
         }
     }
@@ -89,13 +93,14 @@ impl<C: Clone, D> Scheduler<C, D> {
     }
 
     /// Moves the loops. `link` is the network's standing delay, and `apply_lag` how long committed
-    /// entries wait. A client `is_busy` once it has made a call, if it has been heard since the last
-    /// tick or awaits a reply.
+    /// entries wait. Since the last tick, the shard has had work for `busy`. A client `is_busy` once it
+    /// has made a call, if it has been heard in that time or awaits a reply.
     pub fn tick(
         &mut self,
         now: Instant,
         link: Duration,
         apply_lag: Duration,
+        busy: Duration,
         is_busy: impl Fn(&C) -> bool,
     ) {
         let late = (now - self.tick_due()).saturating_sub(TIMER_SLACK);
@@ -110,12 +115,10 @@ impl<C: Clone, D> Scheduler<C, D> {
         };
         let passed = now - std::mem::replace(&mut self.ticked, now);
         self.starts.tick(now, passed, delays, is_busy);
-        let demand = match (self.starts.waiting(), self.starts.starting()) {
-            (0, 0) => Demand::None,
-            (0, _) => Demand::Starting,
-            _ => Demand::Waiting,
-        };
-        self.deliveries.tick(passed, delays, demand);
+        let fading = self.tuning.fading(passed);
+        let busy = busy.div_duration_f64(passed).min(1.0);
+        self.busy = self.busy * fading + busy * (1.0 - fading);
+        (self.deliveries).tick(passed, link, self.busy, self.starts.recent());
     }
 
     /// Adds this pass's turns to `turns`, in the order of service. Returns when to call again, or
@@ -132,8 +135,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         turns.extend(self.starts.admit(now, is_crowded).map(Turn::Admit));
         let greetings = from_fn(|| self.starts.overdue_greeting(now).map(Turn::Greet));
         turns.extend(greetings.take(tuning.usual_turns));
-        let count = self.handshakes.turns(now);
-        turns.extend(from_fn(|| self.handshakes.next(now).map(Turn::Handshake)).take(count));
+        (self.handshakes).serve(now, |client| turns.push(Turn::Handshake(client)));
 
         // After a long pass, only a short one can show that there is room again.
         self.pass_began = (turns.len() > before || is_crowded).then_some(now);
@@ -145,7 +147,8 @@ impl<C: Clone, D> Scheduler<C, D> {
     /// When a new client that checks health as it waits should come back, if it had better leave.
     pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
         let is_worth_leaving = self.starts.is_worth_leaving(now);
-        self.retries.spacing = self.starts.pace().min(self.tuning.retry_spacing);
+        let pace = self.tuning.memory.div_f64(self.starts.recent().max(1.0));
+        self.retries.spacing = pace.min(self.tuning.retry_spacing);
         is_worth_leaving.then(|| self.tuning.patience + self.retries.book(now))
     }
 
@@ -153,6 +156,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         let oldest = self.deliveries.oldest();
         Gauges {
             shard_delay: self.lateness.get(now),
+            busy: self.busy,
             hold: self.deliveries.hold(),
             delivery_lag: oldest.map_or(Duration::ZERO, |oldest| oldest.age(now)),
             window: self.starts.window(),
@@ -182,7 +186,8 @@ mod tests {
         let (mut longest, mut passes) = (Duration::ZERO, 0);
         while now < start + 2 * half {
             if now >= scheduler.tick_due() {
-                scheduler.tick(now, Duration::ZERO, Duration::ZERO, |()| false);
+                let (none, busy) = (Duration::ZERO, Duration::MAX);
+                scheduler.tick(now, none, none, busy, |()| false);
             }
             scheduler.pass(now, &mut turns);
             let counts = now >= start + half;

@@ -26,8 +26,6 @@ use crate::{
 
 /// What a stock client's start multiplies a delay by.
 const ROUND_TRIPS: u32 = 27;
-/// Each tick moves the window, and the mean delay, by one part in this many.
-const STEPS: u32 = 32;
 
 /// Why a connection stands in line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +61,7 @@ pub struct Starts<T> {
     delays: Delays,
     /// Steadier than the worst of `delays`, so that one good tick does not put a slow node back.
     mean_delay: Duration,
-    /// Admissions, each fading away over a `patience`.
+    /// Admissions, each fading away over [`Tuning::memory`].
     recent: f64,
 }
 
@@ -118,9 +116,8 @@ impl<T: Clone> Starts<T> {
             && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
     }
 
-    /// The time between admissions, of late.
-    pub(crate) fn pace(&self) -> Duration {
-        self.tuning.patience.div_f64(self.recent.max(1.0))
+    pub(crate) fn recent(&self) -> f64 {
+        self.recent
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -164,10 +161,10 @@ impl<T: Clone> Starts<T> {
             }
             goes_on
         });
-        let step = self.window.div_ceil(STEPS as usize);
+        // It takes as long to grow by a part as to lose one, but a late tick earns no growth.
+        let part = |time| (self.window as f64 * (1.0 - tuning.fading(time))).ceil() as usize;
         self.window = if delays.worst() > tuning.crowded {
-            let steps = passed.div_duration_f64(tuning.tick) as usize;
-            (self.window.saturating_sub(step * steps)).max(tuning.least_window)
+            (self.window - part(passed)).max(tuning.least_window)
         } else {
             // A window that is not used proves nothing, and would let the next storm in at once.
             let used = self
@@ -175,12 +172,14 @@ impl<T: Clone> Starts<T> {
                 .iter()
                 .filter(|start| start.has_called)
                 .count();
-            (self.window + step).min(tuning.usual_window.max(2 * used))
+            (self.window + part(tuning.tick)).min(tuning.usual_window.max(2 * used))
         };
         let telling = tuning.crowded + tuning.longest_greeting / ROUND_TRIPS;
-        self.mean_delay = (self.mean_delay * (STEPS - 1) + delays.worst().min(telling)) / STEPS;
+        let kept = tuning.fading(tuning.tick);
+        self.mean_delay =
+            self.mean_delay.mul_f64(kept) + delays.worst().min(telling).mul_f64(1.0 - kept);
         self.delays = delays;
-        self.recent *= (-passed.div_duration_f64(tuning.patience)).exp();
+        self.recent *= tuning.fading(passed);
     }
 
     /// Those that were admitted and made no call. If they kept their admission, a fleet that dials

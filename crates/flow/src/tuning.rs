@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Tuning {
     /// How often the signals are read and the loops move.
     pub tick: Duration,
+    /// Averages reach this far back, and the window changes by a factor of e in this time.
+    pub memory: Duration,
     /// A busy network or host delays everything by this much without being full.
     pub tolerated: Duration,
     /// Past this standing delay, starting more clients only makes each start slower.
@@ -31,6 +33,8 @@ pub struct Tuning {
 
     /// The hold while clients start.
     pub usual_hold: Duration,
+    /// The part of its time that a shard tries to keep idle, by holding events longer.
+    pub spare_percent: u32,
     /// The most that a shortage of CPU alone makes of it.
     pub busy_hold: Duration,
     /// Sessions of the usual length renew within this, and events that leave with the answer cost
@@ -47,8 +51,10 @@ pub struct Tuning {
     pub most_turns: usize,
     /// However long a pass is, it earns a delivery for each of these.
     pub slowest_delivery: Duration,
-    /// Between the times given to clients that are asked to come back: the pace at which a full shard
-    /// starts them. Any who come faster cost it a handshake, only to be sent away again.
+    /// They get most of a pass, since any of them may be bringing a session.
+    pub handshake_turns: usize,
+    /// Clients that are asked to come back are given times as far apart as admissions have been, and
+    /// at most this. Any who come faster cost a handshake, only to be sent away again.
     pub retry_spacing: Duration,
     pub longest_retry: Duration,
     /// Between ended connections. Clearing one away can mean a write, such as a candidate's
@@ -59,6 +65,7 @@ pub struct Tuning {
 impl Tuning {
     pub const DEFAULT: Self = Self {
         tick: Duration::from_millis(20),
+        memory: Duration::from_millis(640),
         tolerated: Duration::from_millis(3),
         crowded: Duration::from_millis(20),
         tolerated_apply: Duration::from_millis(250),
@@ -69,6 +76,7 @@ impl Tuning {
         longest_greeting: Duration::from_millis(1800),
         patience: Duration::from_secs(1),
         usual_hold: Duration::from_millis(160),
+        spare_percent: 25,
         busy_hold: Duration::from_secs(1),
         longest_hold: Duration::from_secs(3),
         early_deliveries: 128,
@@ -76,11 +84,17 @@ impl Tuning {
         usual_turns: 3,
         most_turns: 64,
         slowest_delivery: Duration::from_millis(1),
+        handshake_turns: 6,
         retry_spacing: Duration::from_millis(20),
         longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
     }
     .checked();
+
+    /// What is left of an average's past once this long has `passed`.
+    pub(crate) fn fading(&self, passed: Duration) -> f64 {
+        (-passed.div_duration_f64(self.memory)).exp()
+    }
 
     /// Panics if the values contradict each other, which for a constant is at compile time.
     pub const fn checked(self) -> Self {

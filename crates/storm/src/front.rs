@@ -3,7 +3,10 @@
 mod calls;
 mod events;
 
-use std::time::{Duration, Instant};
+use std::{
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 pub use calls::{Call, Kind, Stage};
 pub use events::Topic;
@@ -20,6 +23,7 @@ use crate::{
 
 const ACCEPT: Duration = Duration::from_micros(40);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const INSTANCES_PER_HOST: u32 = 3;
 const TEARDOWN: Duration = Duration::from_micros(100);
 /// A socket write, with the task that makes it.
 const WRITE: Duration = Duration::from_micros(27);
@@ -75,6 +79,16 @@ pub struct Connection {
     owed: Option<(Ticket, Duration)>,
 }
 
+impl Connection {
+    fn address(&self) -> IpAddr {
+        host(self.instance as u32 / INSTANCES_PER_HOST)
+    }
+}
+
+fn host(number: u32) -> IpAddr {
+    number.to_be_bytes().into()
+}
+
 impl World {
     pub fn node_of(&self, connection: usize) -> usize {
         self.shards[self.connections[connection].shard].node
@@ -104,10 +118,13 @@ impl World {
         let now = self.instant();
         for _ in 0..(self.setting.handshake_flood * BEAT).div_duration_f64(SECOND) as u32 {
             self.compute(shard, ACCEPT);
-            let ticket = self.shards[shard].scheduler.handshakes.join(None, now);
+            let stranger = self.random.random_range(0..self.setting.flooding_hosts);
+            let address = host(!stranger);
+            let handshakes = &mut self.shards[shard].scheduler.handshakes;
+            let ticket = handshakes.join(address, None, now);
             self.at(
                 self.now + HANDSHAKE_TIMEOUT,
-                Event::StrangerTimeout(shard, ticket),
+                Event::StrangerTimeout(shard, address, ticket),
             );
             self.wake(shard);
         }
@@ -136,14 +153,18 @@ impl World {
     pub fn accept(&mut self, id: usize) {
         let (now, shard) = (self.instant(), self.connections[id].shard);
         self.compute(shard, ACCEPT);
-        let ticket = self.shards[shard].scheduler.handshakes.join(Some(id), now);
+        let handshakes = &mut self.shards[shard].scheduler.handshakes;
+        let ticket = handshakes.join(self.connections[id].address(), Some(id), now);
         self.connections[id].handshake = Some(ticket);
         self.at(self.now + HANDSHAKE_TIMEOUT, Event::HandshakeTimeout(id));
         self.wake(shard);
     }
 
-    pub fn drop_stranger(&mut self, shard: usize, ticket: Ticket) {
-        self.shards[shard].scheduler.handshakes.leave(ticket);
+    pub fn drop_stranger(&mut self, shard: usize, address: IpAddr, ticket: Ticket) {
+        self.shards[shard]
+            .scheduler
+            .handshakes
+            .leave(address, ticket);
     }
 
     pub fn end_handshake(&mut self, id: usize) {
@@ -179,7 +200,9 @@ impl World {
             return;
         }
         let scheduler = &mut self.shards[connection.shard].scheduler;
-        (connection.handshake).inspect(|&ticket| scheduler.handshakes.leave(ticket));
+        if let Some(ticket) = connection.handshake {
+            scheduler.handshakes.leave(connection.address(), ticket);
+        }
         (connection.place).inspect(|&ticket| scheduler.starts.leave(ticket));
         if let Some((ticket, _)) = connection.owed.take() {
             scheduler.deliveries.leave(ticket);
@@ -214,7 +237,9 @@ impl World {
                 })
             };
             let link = node.link_delay.get(now);
-            (shard.scheduler).tick(now, link, apply_lag, is_busy);
+            // A timer that finds the shard at work waits for it, so what is queued has been done.
+            let busy = std::mem::take(&mut shard.cpu.worked);
+            (shard.scheduler).tick(now, link, apply_lag, busy, is_busy);
             shard.entrance.observe(link);
             shard.ticked = self.now;
         }

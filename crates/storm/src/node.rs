@@ -16,11 +16,14 @@ const PACKET_BYTES: f64 = 16_000.0;
 #[derive(Default)]
 pub struct Queue {
     free_at: Duration,
+    /// Since its owner last looked.
+    pub worked: Duration,
 }
 
 impl Queue {
     /// Returns when the work is done.
     pub fn serve(&mut self, now: Duration, work: Duration) -> Duration {
+        self.worked += work;
         self.free_at = self.free_at.max(now) + work;
         self.free_at
     }
@@ -62,6 +65,7 @@ impl World {
         let node = &mut self.nodes[shard.node];
         let work = work.div_f64(node.speed);
         node.worked += work;
+        self.outcome.cpu += work;
         shard.cpu.serve(self.now, work)
     }
 

@@ -23,6 +23,8 @@ pub struct Outcome {
     pub monitor_event_p99: Duration,
     /// In the last second of the aftermath.
     pub oldest_event_at_end: Duration,
+    /// Of all shards together.
+    pub cpu: Duration,
 }
 
 pub(crate) fn percentile(times: &mut [Duration], percent: usize) -> Duration {
@@ -43,6 +45,7 @@ impl fmt::Display for Outcome {
             ("oldest event", self.oldest_event),
             ("monitor p99", self.monitor_event_p99),
             ("at end", self.oldest_event_at_end),
+            ("CPU", self.cpu),
         ];
         for (name, time) in seconds.into_iter().filter(|(_, time)| !time.is_zero()) {
             write!(f, "{name} {:.3} s, ", time.as_secs_f64())?;

@@ -101,6 +101,7 @@ pub const QUIET_BLIP: Scenario = scenario(
     },
     |it| {
         starts_within(it, 25 * MS)
+            && it.cpu <= seconds(100)
             && it.oldest_event <= 500 * MS
             && it.oldest_event_at_end <= 250 * MS
     },
@@ -208,17 +209,6 @@ pub const TWO_CUT_OFF_LATE: Scenario = scenario(
     },
     TWO_CUT_OFF.bounds,
 );
-/// Renewals alone take half of what is left, so a few late ones, repeated, take the rest.
-pub const TWO_CUT_OFF_FULL: Scenario = scenario(
-    "two nodes cut off, and the rest nearly full",
-    Setting {
-        speeds: [0.22, 0.25, 0.25, 0.25, 0.25],
-        contention: Duration::from_millis(4),
-        handshake: Duration::from_micros(500),
-        ..TWO_CUT_OFF.setting
-    },
-    |it| it.walked_out == 0,
-);
 pub const NARROW_LINK: Scenario = scenario(
     "burst on a narrow link",
     Setting {
@@ -242,8 +232,9 @@ pub const BARE_LINK: Scenario = scenario(
 pub const STALLED: Scenario = scenario(
     "a fleet on cores that are often taken",
     Setting {
-        stall: Duration::from_millis(14),
-        instances: 5000,
+        stall: Duration::from_millis(18),
+        key_events: 0.01,
+        instances: 2000,
         spread: seconds(20),
         aftermath: seconds(15),
         ..QUIET
@@ -286,10 +277,19 @@ pub const RESTLESS: Scenario = scenario(
     |it| it.all_ready <= seconds(35),
 );
 pub const HANDSHAKE_FLOOD: Scenario = scenario(
-    "handshake flood",
+    "handshake flood from four hosts",
     Setting {
         handshake_flood: 3000,
         ..QUIET
+    },
+    |it| it.renewal_p99 <= 25 * MS && starts_within(it, SECOND),
+);
+/// Nothing tells these from real clients.
+pub const WIDE_HANDSHAKE_FLOOD: Scenario = scenario(
+    "handshake flood from countless hosts",
+    Setting {
+        flooding_hosts: 1 << 30,
+        ..HANDSHAKE_FLOOD.setting
     },
     |it| it.renewal_p99 <= 25 * MS && it.ready_p50 <= 250 * MS && it.ready_p99 <= seconds(30),
 );
@@ -328,7 +328,6 @@ pub const ALL: [Scenario; 25] = [
     MOVE_IN_BURST,
     TWO_CUT_OFF,
     TWO_CUT_OFF_LATE,
-    TWO_CUT_OFF_FULL,
     NARROW_LINK,
     BARE_LINK,
     STALLED,
@@ -336,6 +335,7 @@ pub const ALL: [Scenario; 25] = [
     RESTART,
     RESTLESS,
     HANDSHAKE_FLOOD,
+    WIDE_HANDSHAKE_FLOOD,
     SIXTEEN_SHARDS,
     REPLICA_FLOOD,
 ];

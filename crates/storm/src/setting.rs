@@ -85,6 +85,9 @@ pub struct Setting {
     pub restless: usize,
     /// Strangers' handshakes a second, at each shard.
     pub handshake_flood: u32,
+    pub flooding_hosts: u32,
+    /// Events a second on single keys, for each connection.
+    pub key_events: f64,
     /// Replicas that write as fast as their credit allows.
     pub flooding_replicas: usize,
 }
@@ -114,6 +117,8 @@ impl Setting {
         apply_lag: Duration::ZERO,
         restless: 0,
         handshake_flood: 0,
+        flooding_hosts: 4,
+        key_events: 2.5,
         flooding_replicas: 0,
     };
 

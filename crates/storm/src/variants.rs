@@ -64,7 +64,7 @@ pub fn ablations() -> Vec<Variant> {
         variant("without the usual hold", QUIET_BLIP, |it| {
             it.flow.usual_hold = INSTANT
         }),
-        variant("without a hold that grows", MOVE, |it| {
+        variant("without a hold that grows", BLIP, |it| {
             (it.flow.busy_hold, it.flow.longest_hold) = (it.flow.usual_hold, it.flow.usual_hold);
         }),
         variant("without the lower hold for CPU", STALLED, |it| {
@@ -82,10 +82,10 @@ pub fn ablations() -> Vec<Variant> {
         variant("without few turns in a pass", MANY_WATCHERS, |it| {
             (it.flow.usual_turns, it.flow.most_turns) = (ANY_NUMBER, ANY_NUMBER);
         }),
-        variant("without more turns in a long pass", FULL_CORES, |it| {
+        variant("without more turns in a long pass", TWO_CUT_OFF, |it| {
             it.flow.most_turns = it.flow.usual_turns
         }),
-        variant("without patience", HANDSHAKE_FLOOD, |it| {
+        variant("without patience", WIDE_HANDSHAKE_FLOOD, |it| {
             (it.flow.patience, it.flow.longest_retry) = (FOR_EVER, FOR_EVER)
         }),
         variant("without apply's delay", LAGGING_NODE, |it| {
@@ -119,6 +119,7 @@ pub fn perturbations() -> Vec<Variant> {
     }
     each!(
         tick: FULL_LINK,
+        memory: QUIET_BLIP,
         tolerated: BLIP,
         crowded: BLIP,
         tolerated_apply: LAGGING_NODE,
@@ -129,6 +130,7 @@ pub fn perturbations() -> Vec<Variant> {
         longest_greeting: RESTART,
         patience: QUIET_BLIP,
         usual_hold: QUIET_BLIP,
+        spare_percent: QUIET_BLIP,
         busy_hold: FULL_CORES,
         longest_hold: BLIP,
         early_deliveries: FULL_CORES,
@@ -136,6 +138,7 @@ pub fn perturbations() -> Vec<Variant> {
         usual_turns: HANDSHAKE_FLOOD,
         most_turns: FULL_CORES,
         slowest_delivery: FULL_CORES,
+        handshake_turns: TWO_CUT_OFF_LATE,
         retry_spacing: TWO_CUT_OFF,
         longest_retry: SINGLE_FULL_LINK,
         teardown_spacing: QUIET_BLIP

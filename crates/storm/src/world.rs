@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
+    net::IpAddr,
     time::{Duration, Instant},
 };
 
@@ -40,7 +41,7 @@ pub enum Event {
     Pass(usize),
     Enter(usize),
     Teardown(usize),
-    StrangerTimeout(usize, Ticket),
+    StrangerTimeout(usize, IpAddr, Ticket),
     /// This names a replica.
     FloodApplied(usize),
     NodeDies,
@@ -147,7 +148,9 @@ impl World {
             Event::Accept(connection) => self.accept(connection),
             Event::Handshaken(connection) => self.handshaken(connection),
             Event::HandshakeTimeout(connection) => self.end_handshake(connection),
-            Event::StrangerTimeout(shard, ticket) => self.drop_stranger(shard, ticket),
+            Event::StrangerTimeout(shard, address, ticket) => {
+                self.drop_stranger(shard, address, ticket)
+            }
             Event::Owed(connection, topic) => self.event_came(connection, topic),
             Event::GlobalKey => self.change_global_key(),
             Event::Wake(shard) => self.timer_fired(shard),

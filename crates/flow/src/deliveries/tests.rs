@@ -3,18 +3,11 @@ use super::*;
 const TUNING: Tuning = Tuning::DEFAULT;
 const MS: Duration = Duration::from_millis(1);
 
-fn hold_after(
-    deliveries: &mut Deliveries<usize>,
-    ticks: u32,
-    [link, shard]: [u32; 2],
-    demand: Demand,
-) -> u128 {
-    let delays = Delays {
-        link: link * MS,
-        shard: shard * MS,
-        ..Delays::default()
-    };
-    (0..ticks).for_each(|_| deliveries.tick(TUNING.tick, delays, demand));
+/// With a queue of so many milliseconds on the link, a shard so many percent busy, and so many starts.
+fn hold_after(deliveries: &mut Deliveries<usize>, ticks: u32, load: [u32; 3]) -> u128 {
+    let [link, busy, starts] = load;
+    let busy = f64::from(busy) / 100.0;
+    (0..ticks).for_each(|_| deliveries.tick(TUNING.tick, link * MS, busy, starts.into()));
     deliveries.hold().as_millis()
 }
 
@@ -25,23 +18,23 @@ fn released(deliveries: &mut Deliveries<usize>, now: Instant) -> Vec<usize> {
 #[test]
 fn the_hold_follows_the_queue_up_quickly_and_down_slowly() {
     let deliveries = &mut Deliveries::new(TUNING, Instant::now());
-    assert_eq!(hold_after(deliveries, 100, [3, 3], Demand::None), 0);
-    assert_eq!(hold_after(deliveries, 1, [5000, 0], Demand::None), 20);
-    assert_eq!(hold_after(deliveries, 1, [0, 0], Demand::Starting), 160);
-    let slight = hold_after(deliveries, 10_000, [4, 0], Demand::None);
+    assert_eq!(hold_after(deliveries, 100, [3, 75, 0]), 0);
+    assert_eq!(hold_after(deliveries, 1, [5000, 0, 0]), 20);
+    assert_eq!(hold_after(deliveries, 1, [0, 0, 50]), 160);
+    let slight = hold_after(deliveries, 10_000, [4, 0, 0]);
     assert!(slight < 200, "a slight queue wound the hold up: {slight}");
-    assert_eq!(hold_after(deliveries, 200, [0, 50], Demand::Starting), 1000);
-    assert_eq!(hold_after(deliveries, 200, [0, 50], Demand::Waiting), 3000);
-    assert_eq!(hold_after(deliveries, 200, [50, 0], Demand::None), 3000);
-    assert_eq!(hold_after(deliveries, 200, [0, 0], Demand::None), 2000);
-    assert_eq!(hold_after(deliveries, 400, [0, 0], Demand::None), 0);
+    assert_eq!(hold_after(deliveries, 200, [0, 100, 50]), 1000);
+    assert_eq!(hold_after(deliveries, 200, [50, 0, 0]), 3000);
+    assert_eq!(hold_after(deliveries, 200, [0, 0, 0]), 2000);
+    assert_eq!(hold_after(deliveries, 400, [0, 0, 0]), 0);
+    assert_eq!(hold_after(deliveries, 1, [0, 0, 1]), 20, "a lone start");
 }
 
 #[test]
 fn a_fleet_waits_for_the_hold_and_a_monitor_beside_it_does_not() {
     let start = Instant::now();
     let deliveries = &mut Deliveries::new(TUNING, start);
-    hold_after(deliveries, 1, [0, 0], Demand::Starting);
+    hold_after(deliveries, 1, [0, 0, 50]);
     let (now, early) = (start + 1000 * MS, TUNING.early_deliveries as usize);
     let fleet: Vec<_> = (0..1000).map(|i| deliveries.join(i, 20, now)).collect();
     assert_eq!(released(deliveries, now), Vec::from_iter(0..early));
@@ -92,10 +85,10 @@ fn with_no_hold_all_go_at_once() {
 
 #[test]
 fn a_busy_shard_holds_only_ranges_longer_and_a_full_link_holds_single_keys_too() {
-    for (delays, keys_in_time) in [([0, 50], true), ([50, 0], false)] {
+    for (load, hold, keys_in_time) in [([0, 100, 50], 1000, true), ([50, 0, 50], 3000, false)] {
         let now = Instant::now();
         let deliveries = &mut Deliveries::new(TUNING, now);
-        assert_eq!(hold_after(deliveries, 200, delays, Demand::Waiting), 3000);
+        assert_eq!(hold_after(deliveries, 200, load), hold);
         let fleet: Vec<_> = (0..2000).map(|i| deliveries.join(i, 20, now)).collect();
         fleet[1000..]
             .iter()

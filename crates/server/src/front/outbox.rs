@@ -90,9 +90,13 @@ mod tests {
         let scheduling = Scheduling::new();
         let mut flow = scheduling.flow();
         let now = flow.tick_due();
-        let ticket = flow.starts.ticket(now);
-        flow.starts.join(ticket, Waiting::WithCall, Rc::default());
-        flow.tick(now, Duration::ZERO, Duration::ZERO, |_| true);
+        for _ in 0..Tuning::DEFAULT.usual_window {
+            let ticket = flow.starts.ticket(now);
+            flow.starts.join(ticket, Waiting::WithCall, Rc::default());
+            flow.pass(now, &mut Vec::new());
+        }
+        let none = Duration::ZERO;
+        flow.tick(now, none, none, none, |_| true);
         assert_eq!(flow.gauges(now).hold, HOLD);
         drop(flow);
         (scheduling, now)

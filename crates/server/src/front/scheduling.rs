@@ -10,6 +10,7 @@ use std::{
 use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn};
 use tidewater_node::Node;
 use tokio::{
+    runtime::Handle,
     sync::Notify,
     task::yield_now,
     time::{Duration, sleep},
@@ -102,14 +103,17 @@ impl Scheduling {
 
     pub(super) async fn run(&self, node: &Node) {
         let (mut turns, mut rest) = (Vec::new(), pin!(sleep(Duration::ZERO)));
+        let (runtime, mut was_busy) = (Handle::current().metrics(), Duration::ZERO);
         loop {
             self.reads.backlog().await;
             let now = Instant::now();
             if now >= self.flow().tick_due() {
                 let (link, apply_lag) = (node.network_queue(), node.apply_lag());
                 self.flow().starts.is_badly_linked = node.health().borrow().badly_linked;
+                let busy = runtime.worker_total_busy_duration(0);
+                let busy = busy - std::mem::replace(&mut was_busy, busy);
                 self.flow()
-                    .tick(now, link, apply_lag, |client| client.is_busy());
+                    .tick(now, link, apply_lag, busy, |client| client.is_busy());
             }
             let rest_until = self.flow().pass(now, &mut turns);
             for turn in turns.drain(..) {

@@ -59,7 +59,7 @@ async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocke
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
                 stream.readable().await?;
-                start.turn_for_handshake().await;
+                start.turn_for_handshake(address.ip()).await;
                 if stream.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, OnceCell},
+    net::IpAddr,
     rc::Rc,
     time::{Duration, Instant},
 };
@@ -47,10 +48,10 @@ impl Start {
         }
     }
 
-    pub(super) async fn turn_for_handshake(&self) {
+    pub(super) async fn turn_for_handshake(&self, address: IpAddr) {
         let client = Rc::clone(&self.progress);
-        let ticket = (self.scheduling.to_join().handshakes).join(client, Instant::now());
-        let _leave = OnDrop(|| self.scheduling.flow().handshakes.leave(ticket));
+        let ticket = (self.scheduling.to_join().handshakes).join(address, client, Instant::now());
+        let _leave = OnDrop(|| drop(self.scheduling.flow().handshakes.leave(address, ticket)));
         self.progress.changed.notified().await;
     }
 

@@ -8,9 +8,8 @@ use crate::{
     world::{Event, World},
 };
 
-/// For a connection with 20 watches: on configuration keys, and on prefixes for each start that a
-/// shard's share of the fleet makes in a second. A blip then gives it 21 a second.
-const KEY_RATE: f64 = 2.5;
+/// On the prefixes of a connection with 20 watches, and more for each start that a shard's share of the
+/// fleet makes in a second. A blip then gives it 18 a second.
 const RANGE_RATE: f64 = 0.5;
 const RANGE_RATE_PER_START: f64 = 0.054;
 const GLOBAL_KEY_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,7 +33,7 @@ impl World {
         let starts = self.recent_starts / self.setting.shards as f64;
         match topic {
             Topic::Range => RANGE_RATE + RANGE_RATE_PER_START * starts,
-            Topic::Key => KEY_RATE,
+            Topic::Key => self.setting.key_events,
         }
     }
 
