@@ -162,9 +162,13 @@ impl<T: Clone> Starts<T> {
             goes_on
         });
         // It takes as long to grow by a part as to lose one, but a late tick earns no growth.
-        let part = |time| (self.window as f64 * (1.0 - tuning.fading(time))).ceil() as usize;
+        let part = |time: Duration| {
+            (self.window as f64 * time.div_duration_f64(tuning.memory)).ceil() as usize
+        };
         self.window = if delays.worst() > tuning.crowded {
-            (self.window - part(passed)).max(tuning.least_window)
+            self.window
+                .saturating_sub(part(passed))
+                .max(tuning.least_window)
         } else {
             // A window that is not used proves nothing, and would let the next storm in at once.
             let used = self

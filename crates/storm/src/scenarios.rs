@@ -232,9 +232,8 @@ pub const BARE_LINK: Scenario = scenario(
 pub const STALLED: Scenario = scenario(
     "a fleet on cores that are often taken",
     Setting {
-        stall: Duration::from_millis(18),
-        key_events: 0.01,
-        instances: 2000,
+        stall: Duration::from_millis(14),
+        instances: 5000,
         spread: seconds(20),
         aftermath: seconds(15),
         ..QUIET
@@ -251,7 +250,7 @@ pub const MANY_WATCHERS: Scenario = scenario(
         aftermath: seconds(10),
         ..QUIET
     },
-    |it| it.renewal_p99 <= 50 * MS,
+    |it| it.renewal_p99 <= 50 * MS && it.monitor_event_p99 <= 350 * MS,
 );
 pub const RESTART: Scenario = scenario(
     "a client's only node restarts in a burst",

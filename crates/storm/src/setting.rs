@@ -86,8 +86,6 @@ pub struct Setting {
     /// Strangers' handshakes a second, at each shard.
     pub handshake_flood: u32,
     pub flooding_hosts: u32,
-    /// Events a second on single keys, for each connection.
-    pub key_events: f64,
     /// Replicas that write as fast as their credit allows.
     pub flooding_replicas: usize,
 }
@@ -118,7 +116,6 @@ impl Setting {
         restless: 0,
         handshake_flood: 0,
         flooding_hosts: 4,
-        key_events: 2.5,
         flooding_replicas: 0,
     };
 

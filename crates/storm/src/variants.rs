@@ -67,7 +67,7 @@ pub fn ablations() -> Vec<Variant> {
         variant("without a hold that grows", BLIP, |it| {
             (it.flow.busy_hold, it.flow.longest_hold) = (it.flow.usual_hold, it.flow.usual_hold);
         }),
-        variant("without the lower hold for CPU", STALLED, |it| {
+        variant("without the lower hold for CPU", MANY_WATCHERS, |it| {
             it.flow.busy_hold = it.flow.longest_hold
         }),
         variant("without early deliveries", BLIP, |it| {

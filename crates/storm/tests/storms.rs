@@ -12,7 +12,11 @@ use tidewater_storm::{
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Constants with less room than a factor of two. `journal/ablation.md` says why.
-const NARROW: [&str; 2] = ["with crowded halved", "with longest_greeting doubled"];
+const NARROW: [&str; 3] = [
+    "with handshake_turns halved",
+    "with crowded halved",
+    "with longest_greeting doubled",
+];
 
 /// Describes each variant that meets its scenario, or each that does not.
 fn those_that(meet: bool, variants: Vec<Variant>) -> Vec<String> {

@@ -12,6 +12,8 @@ use crate::{
 /// fleet makes in a second. A blip then gives it 18 a second.
 const RANGE_RATE: f64 = 0.5;
 const RANGE_RATE_PER_START: f64 = 0.054;
+/// On its single keys.
+const KEY_RATE: f64 = 2.5;
 const GLOBAL_KEY_INTERVAL: Duration = Duration::from_secs(5);
 const EVENT: Duration = Duration::from_micros(2);
 const EVENT_BYTES: f64 = 240.0;
@@ -33,7 +35,7 @@ impl World {
         let starts = self.recent_starts / self.setting.shards as f64;
         match topic {
             Topic::Range => RANGE_RATE + RANGE_RATE_PER_START * starts,
-            Topic::Key => self.setting.key_events,
+            Topic::Key => KEY_RATE,
         }
     }
 
