@@ -11,7 +11,7 @@ use clap::{Args, value_parser};
 use serde::{Deserialize, Serialize};
 
 use crate::access::Access;
-use crate::fleet::{Campaign, FULL_SIZE, Shape};
+use crate::fleet::{Campaign, FULL_SIZE, Shape, Start};
 use crate::generator::Assignment;
 use crate::keys::KeyStyle;
 use crate::workload::Workload;
@@ -95,6 +95,8 @@ pub(crate) struct FleetArgs {
     /// Lengthen every key by this much
     #[arg(long, value_name = "BYTES", default_value_t = 0, value_parser = value_parser!(u32).range(..=4096))]
     key_padding: u32,
+    #[arg(long, value_enum, default_value = "stock")]
+    start: Start,
     #[arg(long, value_enum, default_value = "recipe")]
     campaign: Campaign,
     /// Open a stream for each watch, as jetcd does
@@ -323,6 +325,12 @@ impl DrillArgs {
             fleet.go_client.is_none() || workload != Workload::BlipSilent,
             "blip-silent cannot be played with --go-client"
         );
+        let plays_other_client =
+            fleet.go_client.is_some() || fleet.stream_per_watch || fleet.campaign == Campaign::Call;
+        ensure!(
+            fleet.start == Start::Stock || !plays_other_client,
+            "--start quick cannot be played with --go-client, --stream-per-watch or --campaign call"
+        );
         let usual_ramp = if workload == Workload::Burst {
             Duration::from_secs(1)
         } else {
@@ -345,6 +353,7 @@ impl DrillArgs {
             service_skew: fleet.service_skew,
             key_style: fleet.key_style,
             key_padding: fleet.key_padding,
+            start: fleet.start,
             campaign: fleet.campaign,
             stream_per_watch: fleet.stream_per_watch,
             go_endpoints: fleet.go_client,

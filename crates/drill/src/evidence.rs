@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_wire::Status;
 
 use crate::clock::Moment;
-use crate::fleet::Generation;
+use crate::fleet::{Generation, Start};
 use crate::keys::Topic;
 use crate::latency::Series;
 use crate::scan::Entry;
@@ -95,7 +95,7 @@ impl Failures {
     }
 }
 
-/// The steps of an instance's start, in order.
+/// The steps of an instance's start, in the order of the stock start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Started,
@@ -108,15 +108,28 @@ pub enum Stage {
 }
 
 impl Stage {
-    pub const NAMES: [&str; 7] = [
-        "generator",
-        "connect",
-        "grant",
-        "3 puts",
-        "lists",
-        "watches",
-        "campaign",
-    ];
+    pub const COUNT: usize = Self::Entered as usize + 1;
+
+    /// The stages that follow one another in such a start, by name.
+    pub fn sequence(start: Start) -> &'static [(Self, &'static str)] {
+        match start {
+            Start::Stock => &[
+                (Self::Started, "generator"),
+                (Self::Connected, "connect"),
+                (Self::Granted, "grant"),
+                (Self::Registered, "3 puts"),
+                (Self::Listed, "lists"),
+                (Self::Watching, "watches"),
+                (Self::Entered, "campaign"),
+            ],
+            Start::Quick => &[
+                (Self::Started, "generator"),
+                (Self::Connected, "connect"),
+                (Self::Listed, "grant, lists"),
+                (Self::Entered, "txn, watches"),
+            ],
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,7 +139,7 @@ pub struct InstanceEvidence {
     pub service: u32,
     pub due: Moment,
     /// When it first finished each [`Stage`].
-    pub stages: [Option<Moment>; Stage::NAMES.len()],
+    pub stages: [Option<Moment>; Stage::COUNT],
     /// When it died in the blip, or gave its evidence.
     pub alive_until: Moment,
     pub killed: bool,

@@ -33,6 +33,7 @@ pub struct Shape {
     pub service_skew: f64,
     pub key_style: KeyStyle,
     pub key_padding: u32,
+    pub start: Start,
     pub campaign: Campaign,
     pub stream_per_watch: bool,
     /// If instances behave as etcd's Go client does, the most endpoints that each is given.
@@ -75,6 +76,15 @@ mod seconds {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
         Duration::try_from_secs_f64(f64::deserialize(deserializer)?).map_err(D::Error::custom)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Start {
+    /// One call after another, as programs on etcd's clients do
+    Stock,
+    /// In three round trips, as `join` does
+    Quick,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]

@@ -116,6 +116,17 @@ pub fn revision_of(header: Option<pb::ResponseHeader>) -> i64 {
     header.map_or(0, |header| header.revision)
 }
 
+/// The result of the first transaction within a transaction.
+pub fn nested(reply: pb::TxnResponse) -> Option<pb::TxnResponse> {
+    reply
+        .responses
+        .into_iter()
+        .find_map(|operation| match operation.response {
+            Some(pb::response_op::Response::ResponseTxn(nested)) => Some(nested),
+            _ => None,
+        })
+}
+
 /// The results of the reads in a transaction.
 pub fn reads_of(reply: pb::TxnResponse) -> impl Iterator<Item = pb::RangeResponse> {
     reply

@@ -79,6 +79,25 @@ pub fn list<'a>(message: &'a [u8], mut visit: impl FnMut(Entry<'a>)) -> Result<i
     Ok(revision)
 }
 
+/// The revision of a `TxnResponse`, and each `RangeResponse` in it.
+pub fn lists(message: &[u8]) -> Result<(i64, Vec<&[u8]>), Status> {
+    let (mut revision, mut lists) = (0, Vec::new());
+    for_each_field(message, |tag, field| {
+        match (tag, field) {
+            (1, Field::Bytes(header)) => revision = header_revision(header)?,
+            (3, Field::Bytes(result)) => for_each_field(result, |tag, field| {
+                if let (1, Field::Bytes(list)) = (tag, field) {
+                    lists.push(list);
+                }
+                Ok(())
+            })?,
+            _ => {}
+        }
+        Ok(())
+    })?;
+    Ok((revision, lists))
+}
+
 /// A `WatchResponse`.
 #[derive(Debug, Default)]
 pub struct WatchReply<'a> {

@@ -17,34 +17,67 @@ use crate::requests::{self, revision_of};
 const NO_CANDIDATE: Status =
     Status::constant(Code::DataLoss, "a candidate's key both exists and does not");
 
+/// Where a candidate stood at a revision.
+pub(super) struct Place {
+    token: i64,
+    revision: i64,
+    predecessor: Option<Bytes>,
+}
+
+impl Place {
+    pub fn new(token: i64, revision: i64, ahead: pb::RangeResponse) -> Self {
+        // A copy, since a slice would hold on to the connection's read buffer for the whole wait.
+        let predecessor = ahead
+            .kvs
+            .first()
+            .map(|older| Bytes::copy_from_slice(&older.key));
+        Self {
+            token,
+            revision,
+            predecessor,
+        }
+    }
+}
+
 impl Instance {
+    /// The prefix of the candidates' keys.
+    pub fn election(&self) -> Bytes {
+        self.world
+            .fleet
+            .keys
+            .start_of(Topic::Election(self.role.service))
+    }
+
+    /// The put of this candidate's key.
+    pub fn claim(&self, lease: i64) -> pb::PutRequest {
+        let key = [&self.election(), format!("{lease:x}").as_bytes()].concat();
+        requests::put(key.into(), format!("{:016x}", self.role.id).into(), lease)
+    }
+
     /// Returns once the instance leads. Repeating it keeps the instance's place in line.
     pub async fn campaign(
         &self,
         channel: &Channel,
         streams: &Streams,
         lease: i64,
+        known: Option<Place>,
     ) -> Result<(), Status> {
         if self.session().is_some_and(|session| session.win.is_some()) {
             return Ok(());
         }
-        let prefix = self
-            .world
-            .fleet
-            .keys
-            .start_of(Topic::Election(self.role.service));
-        let value = Bytes::from(format!("{:016x}", self.role.id));
+        let prefix = self.election();
         let (token, revision) = match self.world.fleet.shape.campaign {
             Campaign::Recipe => {
-                let key = [&prefix, format!("{lease:x}").as_bytes()].concat();
-                let token = self
-                    .enter(channel, requests::put(key.into(), value, lease))
-                    .await?;
-                self.reach(Stage::Entered);
-                (
-                    token,
-                    Some(wait_for_turn(channel, streams, prefix, token).await?),
-                )
+                let place = match known {
+                    Some(place) => place,
+                    None => {
+                        let token = self.enter(channel, self.claim(lease)).await?;
+                        self.reach(Stage::Entered);
+                        look(channel, &prefix, token).await?
+                    }
+                };
+                let first = wait_for_turn(channel, streams, &prefix, place).await?;
+                (first.token, Some(first.revision))
             }
             Campaign::Call => {
                 // The call is silent until it wins. The coordinator moves this stage to when the
@@ -53,7 +86,7 @@ impl Instance {
                 let request = electionpb::CampaignRequest {
                     name: prefix.slice(..prefix.len() - 1),
                     lease,
-                    value,
+                    value: self.claim(lease).value,
                 };
                 (self.call_campaign(channel, &request).await?, None)
             }
@@ -90,17 +123,7 @@ impl Instance {
 
     /// Puts the candidate's key unless it is there, and returns the revision that created it.
     async fn enter(&self, channel: &Channel, put: pb::PutRequest) -> Result<i64, Status> {
-        let transaction = pb::TxnRequest {
-            compare: vec![requests::equals(
-                put.key.clone(),
-                CompareTarget::Create,
-                TargetUnion::CreateRevision(0),
-            )],
-            success: requests::operations([Request::RequestPut(put.clone())]),
-            failure: requests::operations([Request::RequestRange(requests::get(KeyRange::Key(
-                put.key.clone(),
-            )))]),
-        };
+        let transaction = unless_entered(None, put.clone());
         let reply: pb::TxnResponse = channel.call(Method::Txn, &transaction).await?;
         if reply.succeeded {
             let revision = revision_of(reply.header);
@@ -112,32 +135,48 @@ impl Instance {
     }
 }
 
-/// Waits for each older candidate in turn, youngest first. Returns the revision that had none.
-async fn wait_for_turn(
-    channel: &Channel,
-    streams: &Streams,
-    prefix: Bytes,
-    token: i64,
-) -> Result<i64, Status> {
-    let predecessor = pb::RangeRequest {
+/// Does `first` and puts the candidate's key, or reads that key if it is there.
+pub(super) fn unless_entered(first: Option<Request>, claim: pb::PutRequest) -> pb::TxnRequest {
+    let key = claim.key.clone();
+    pb::TxnRequest {
+        compare: vec![requests::equals(
+            key.clone(),
+            CompareTarget::Create,
+            TargetUnion::CreateRevision(0),
+        )],
+        success: requests::operations(first.into_iter().chain([Request::RequestPut(claim)])),
+        failure: requests::operations([Request::RequestRange(requests::get(KeyRange::Key(key)))]),
+    }
+}
+
+pub(super) fn youngest(prefix: Bytes) -> pb::RangeRequest {
+    pb::RangeRequest {
         sort_target: SortTarget::Create.into(),
         sort_order: SortOrder::Descend.into(),
         limit: 1,
-        max_create_revision: token - 1,
         ..requests::get(KeyRange::prefix(prefix))
-    };
-    loop {
-        let reply: pb::RangeResponse = channel.call(Method::Range, &predecessor).await?;
-        let revision = revision_of(reply.header);
-        // A copy, since a slice would hold on to the connection's read buffer for the whole wait.
-        let Some(key) = reply
-            .kvs
-            .into_iter()
-            .next()
-            .map(|older| Bytes::copy_from_slice(&older.key))
-        else {
-            return Ok(revision);
-        };
-        streams.wait_for_deletion(key, revision).await?;
     }
+}
+
+async fn look(channel: &Channel, prefix: &Bytes, token: i64) -> Result<Place, Status> {
+    let predecessor = pb::RangeRequest {
+        max_create_revision: token - 1,
+        ..youngest(prefix.clone())
+    };
+    let reply: pb::RangeResponse = channel.call(Method::Range, &predecessor).await?;
+    Ok(Place::new(token, revision_of(reply.header), reply))
+}
+
+/// Waits for each older candidate in turn, youngest first.
+async fn wait_for_turn(
+    channel: &Channel,
+    streams: &Streams,
+    prefix: &Bytes,
+    mut place: Place,
+) -> Result<Place, Status> {
+    while let Some(key) = place.predecessor {
+        streams.wait_for_deletion(key, place.revision).await?;
+        place = look(channel, prefix, place.token).await?;
+    }
+    Ok(place)
 }

@@ -8,6 +8,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures_util::future::{FusedFuture, FutureExt};
 use socket2::{SockFilter, SockRef, Socket};
 use tidewater_wire::{Method, Status, errors, pb};
 use tokio::task::JoinSet;
@@ -20,7 +21,7 @@ use super::watches::Streams;
 use crate::access::{Backoff, Dialer};
 use crate::clock::Moment;
 use crate::evidence::{InstanceEvidence, Stage, Write};
-use crate::fleet::Role;
+use crate::fleet::{Role, Start};
 use crate::keys::{self, Topic};
 use crate::meeting::Progress;
 use crate::requests::{self, revision_of};
@@ -122,6 +123,10 @@ impl Instance {
         }
     }
 
+    pub fn starts_quickly(&self) -> bool {
+        self.world.fleet.shape.start == Start::Quick
+    }
+
     fn dialer(&self) -> &Dialer {
         match self.role.stalls {
             true => &self.world.narrow_dialer,
@@ -150,10 +155,17 @@ impl Instance {
             None => Box::pin(self.connect(endpoint)).await?,
         };
         self.channel.replace(Rc::downgrade(&channel));
+        let has_session = self.session().is_some();
+        // The session must be renewed even while the lists are awaited.
+        let mut listed = Box::pin(self.list_together(&channel)).fuse();
         let open_session = async {
             channel.open().await?;
             self.reach(Stage::Connected);
-            self.ensure_session(&channel).await
+            tokio::select! {
+                biased;
+                lease = self.ensure_session(&channel) => lease,
+                Err(failure) = &mut listed, if self.starts_quickly() => Err(failure),
+            }
         };
         let lease = tokio::select! {
             biased;
@@ -166,11 +178,31 @@ impl Instance {
         let mut tasks = JoinSet::new();
         let streams = Streams::new(self, &channel, &mut tasks);
         let (instance, renewing) = (self.clone(), channel.clone());
-        tasks.spawn_local(async move { instance.keep_alive(&renewing, lease).await });
+        tasks.spawn_local(async move {
+            if instance.starts_quickly() && !has_session {
+                instance.wait_for_first_renewal().await;
+            }
+            instance.keep_alive(&renewing, lease).await
+        });
         let start_up = async {
-            Box::pin(self.register(&channel, lease)).await?;
-            Box::pin(self.open_watches(&channel, &streams)).await?;
-            Box::pin(self.campaign(&channel, &streams, lease)).await?;
+            let place = if self.starts_quickly() {
+                let announce = async {
+                    if !listed.is_terminated() {
+                        listed.await?;
+                    }
+                    self.announce(&channel, &streams, lease).await
+                };
+                tokio::select! {
+                    biased;
+                    place = Box::pin(announce) => place?,
+                    Err(failure) = self.keep_probing(&channel) => return Err(failure),
+                }
+            } else {
+                Box::pin(self.register(&channel, lease)).await?;
+                Box::pin(self.open_watches(&channel, &streams)).await?;
+                None
+            };
+            Box::pin(self.campaign(&channel, &streams, lease, place)).await?;
             std::future::pending().await
         };
         tokio::select! {
@@ -188,17 +220,23 @@ impl Instance {
         }
     }
 
-    async fn register(&self, channel: &Channel, lease: i64) -> Result<(), Status> {
+    /// The puts that the present session has yet to make, each stamped when it is taken.
+    pub fn keys_to_put(&self, lease: i64) -> impl Iterator<Item = pb::PutRequest> {
         let fleet = &self.world.fleet;
         let leased = fleet
             .keys
             .leased(self.role.service, self.role.host, self.role.id);
-        for key in leased.into_iter().skip(self.keys_put.get()) {
-            let put = requests::put(
-                key,
-                keys::value(self.world.clock.now(), fleet.shape.value_bytes),
-                lease,
-            );
+        leased
+            .into_iter()
+            .skip(self.keys_put.get())
+            .map(move |key| {
+                let value = keys::value(self.world.clock.now(), fleet.shape.value_bytes);
+                requests::put(key, value, lease)
+            })
+    }
+
+    async fn register(&self, channel: &Channel, lease: i64) -> Result<(), Status> {
+        for put in self.keys_to_put(lease) {
             let reply: pb::PutResponse = channel.call(Method::Put, &put).await?;
             self.acknowledge(&put, revision_of(reply.header));
             self.keys_put.update(|count| count + 1);

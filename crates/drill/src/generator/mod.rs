@@ -3,6 +3,7 @@
 mod campaign;
 mod channel;
 mod instance;
+mod quick;
 mod session;
 mod watches;
 

@@ -1,5 +1,5 @@
 //! An instance's lease, renewed as etcd's Go client does it: at once, then every third of the TTL,
-//! and again every 500 ms while an answer is overdue.
+//! and again every 500 ms while an answer is overdue. The quick start leaves out the first of those.
 
 use std::cell::RefMut;
 use std::collections::VecDeque;
@@ -69,6 +69,17 @@ impl Instance {
             progress.sessions_lost += 1;
             progress.leaders -= u32::from(session.win.is_some());
         });
+    }
+
+    pub async fn wait_for_first_renewal(&self) {
+        let ttl = self.world.fleet.shape.ttl;
+        let granted = self.session().map(|session| session.safe_until - ttl);
+        if let Some(granted) = granted {
+            self.world
+                .clock
+                .sleep_until(self.next_renewal(granted))
+                .await;
+        }
     }
 
     /// Renews until the lease is gone, or the node has failed while there is time to try another.

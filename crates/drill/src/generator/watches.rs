@@ -1,14 +1,15 @@
-//! An instance's watches, run as etcd's Go client runs them: on one stream, with one creation
-//! outstanding, and resumed after the last event.
+//! An instance's watches, on one stream and resumed after the last event. The stock start has one
+//! creation outstanding, as etcd's Go client does. The quick start sends them all together.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures_util::future::try_join_all;
 use tidewater_client::transport::Sender;
-use tidewater_wire::{Code, KeyRange, Method, Status};
+use tidewater_wire::{Code, KeyRange, Method, Status, frame, pb};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -98,16 +99,29 @@ impl Instance {
         Ok(())
     }
 
+    pub fn list_request(&self, slot: usize) -> pb::RangeRequest {
+        requests::get(self.world.fleet.keys.range(self.role.topics[slot]))
+    }
+
     async fn list(&self, channel: &Channel, slot: usize) -> Result<(), Status> {
-        let (topic, acknowledged) = (self.role.topics[slot], self.world.acknowledged.get());
+        let acknowledged = self.world.acknowledged.get();
         let reply = channel
-            .call_raw(
-                Method::Range,
-                &requests::get(self.world.fleet.keys.range(topic)),
-            )
+            .call_raw(Method::Range, &self.list_request(slot))
             .await?;
-        let mut digest = 0u32;
-        let read_at = scan::list(&reply, |entry| digest = digest.wrapping_add(entry.digest()))?;
+        self.note_list(slot, &reply, None, acknowledged)
+    }
+
+    /// Starts a view. A list within a transaction is as of the revision in the outer header.
+    pub fn note_list(
+        &self,
+        slot: usize,
+        reply: &[u8],
+        outer_revision: Option<i64>,
+        acknowledged: i64,
+    ) -> Result<(), Status> {
+        let (topic, mut digest) = (self.role.topics[slot], 0u32);
+        let revision = scan::list(reply, |entry| digest = digest.wrapping_add(entry.digest()))?;
+        let read_at = outer_revision.unwrap_or(revision);
         self.world.measures.borrow_mut().list_bytes += reply.len() as u64;
         let mut evidence = self.evidence.borrow_mut();
         evidence.views[slot] = Some(View::listed(topic, read_at, digest));
@@ -130,10 +144,10 @@ impl Instance {
         let mut stream = Stream {
             instance: self,
             requests,
-            creating: None,
+            creating: VecDeque::new(),
             open: Vec::new(),
         };
-        stream.create(first);
+        stream.create(first, &mut orders);
         loop {
             tokio::select! {
                 biased;
@@ -144,7 +158,7 @@ impl Instance {
                     }
                     stream.handle(&WatchReply::parse(&reply)?)?;
                 }
-                Some(order) = orders.recv(), if stream.creating.is_none() => stream.create(order),
+                Some(order) = orders.recv(), if stream.creating.is_empty() => stream.create(order, &mut orders),
             }
         }
     }
@@ -172,14 +186,28 @@ impl Instance {
 struct Stream<'a> {
     instance: &'a Instance,
     requests: Sender,
-    creating: Option<Order>,
+    creating: VecDeque<Order>,
     /// By the id that the server gave.
     open: Vec<(i64, Order)>,
 }
 
 impl Stream<'_> {
-    fn create(&mut self, order: Order) {
-        self.requests.send(&match &order.purpose {
+    fn create(&mut self, first: Order, waiting: &mut mpsc::Receiver<Order>) {
+        self.creating.push_back(first);
+        while self.instance.starts_quickly()
+            && let Ok(order) = waiting.try_recv()
+        {
+            self.creating.push_back(order);
+        }
+        let mut framed = BytesMut::new();
+        for order in &self.creating {
+            framed.extend_from_slice(&frame::encode(&self.request(order)));
+        }
+        self.requests.send_raw(framed.freeze());
+    }
+
+    fn request(&self, order: &Order) -> pb::WatchRequest {
+        match &order.purpose {
             Purpose::View { slot } => {
                 let view = self.instance.evidence.borrow().views[*slot]
                     .expect("a view is listed before it is watched");
@@ -191,13 +219,12 @@ impl Stream<'_> {
             Purpose::Predecessor { key, from } => {
                 requests::watch(KeyRange::Key(key.clone()), *from)
             }
-        });
-        self.creating = Some(order);
+        }
     }
 
     fn handle(&mut self, reply: &WatchReply<'_>) -> Result<(), Status> {
         if reply.created {
-            let mut order = self.creating.take().ok_or(UNASKED)?;
+            let mut order = self.creating.pop_front().ok_or(UNASKED)?;
             if matches!(order.purpose, Purpose::View { .. }) && !reply.canceled {
                 order.finish();
             }

@@ -399,12 +399,13 @@ impl Observations<'_> {
     }
 
     fn stages(&self) -> Vec<StageTimes> {
+        let sequence = Stage::sequence(self.fleet.shape.start);
         let stage = |(stage, name): (usize, &'static str)| {
             let took = |instance: &InstanceEvidence| {
-                let began = stage
-                    .checked_sub(1)
-                    .map_or(Some(instance.due), |previous| instance.stages[previous]);
-                Some(instance.stages[stage]? - began?)
+                let began = stage.checked_sub(1).map_or(Some(instance.due), |previous| {
+                    instance.stages[sequence[previous].0 as usize]
+                });
+                Some(instance.stages[sequence[stage].0 as usize]? - began?)
             };
             let times: Latencies = self.measured().filter_map(took).collect();
             StageTimes {
@@ -414,7 +415,12 @@ impl Observations<'_> {
                 max_ms: times.quantile_ms(1.0),
             }
         };
-        Stage::NAMES.into_iter().enumerate().map(stage).collect()
+        sequence
+            .iter()
+            .map(|&(_, name)| name)
+            .enumerate()
+            .map(stage)
+            .collect()
     }
 
     fn timeline(&self, puts: &Series) -> Vec<Second> {

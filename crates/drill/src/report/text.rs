@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::{Figure, Report, Target, Unit};
 use crate::check::Check;
+use crate::fleet::Start;
 use crate::workload::Workload;
 
 impl Display for Report {
@@ -74,6 +75,10 @@ impl Report {
             String::new()
         } else {
             format!(" of {} instances", self.fleet.instances)
+        };
+        let size = match self.fleet.start {
+            Start::Stock => size,
+            Start::Quick => format!("{size} with the quick start"),
         };
         match self.checks.iter().filter(|check| !check.passed()).count() {
             0 => format!("PASSED {workload}{size}, seed {seed}: all {checks} checks"),

@@ -61,6 +61,19 @@ async fn a_nodes_log_is_structured_and_a_blip_adds_no_line_for_each_client() {
 }
 
 #[test]
+fn the_quick_start_passes_the_same_checks_through_a_blip_and_a_failover() {
+    let report = succeed(&mut drill(
+        "blip failover --nodes 3 --start quick --fault-at 0.2",
+    ));
+    let verdict = "of 20 instances with the quick start";
+    assert_eq!(report.matches(verdict).count(), 2, "{report}");
+    assert!(report.contains("txn, watches"), "{report}");
+
+    let complaint = fail(&mut drill("--start quick --campaign call --nodes 1"), 1);
+    assert!(complaint.contains("--start quick cannot"), "{complaint}");
+}
+
+#[test]
 fn an_unusual_fleet_survives_a_silent_blip() {
     let shape = "--campaign call --stream-per-watch --key-style deep --service-skew 1 --waves 2";
     assert_eq!(passes(&format!("blip-silent --nodes 1 {shape}")), 1);
