@@ -145,10 +145,6 @@ impl World {
             self.close(connection, self.setting.round_trip, None);
         } else {
             let trips = self.receive(node) + self.transmit(node, 1.0, true) + self.receive(node);
-            let flow = self.shards[shard].scheduler.gauges(self.instant());
-            let is_busy = flow.waiting + flow.handshakes_waiting > 0;
-            let rank = (instance / INSTANCES_PER_HOST as usize + node) % NODES;
-            let trips = trips + self.policy.hash_delay * rank as u32 * u32::from(is_busy);
             self.at(self.now + trips, Event::Accept(connection));
         }
         connection

@@ -10,7 +10,6 @@ fn main() {
     let seeds = (std::env::args().nth(3)).map_or(1, |it| it.parse().expect("a count of seeds"));
     let variants: Vec<_> = [variants::shipping(), variants::entrance()]
         .into_iter()
-        .chain(variants::by_hash())
         .chain(variants::ablations())
         .chain(variants::perturbations())
         .filter(|variant| variant.name.contains(&wanted))

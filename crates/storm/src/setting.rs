@@ -29,8 +29,6 @@ pub struct Policy {
     pub begun_go_first: bool,
     pub events_ride_on_renewals: bool,
     pub sends_away: bool,
-    /// A busy node puts a handshake off by this, for each node that ranks before it for the address.
-    pub hash_delay: Duration,
 }
 
 impl Policy {
@@ -41,7 +39,6 @@ impl Policy {
         begun_go_first: true,
         events_ride_on_renewals: true,
         sends_away: true,
-        hash_delay: Duration::ZERO,
     };
 }
 

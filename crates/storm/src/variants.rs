@@ -31,17 +31,6 @@ pub fn shipping() -> Variant {
     variant("shipping", BLIP, |_| {})
 }
 
-pub fn by_hash() -> [Variant; 2] {
-    [
-        variant("by hash, 100 ms", BLIP, |it| {
-            it.hash_delay = Duration::from_millis(100)
-        }),
-        variant("by hash, 450 ms", BLIP, |it| {
-            it.hash_delay = Duration::from_millis(450)
-        }),
-    ]
-}
-
 pub fn entrance() -> Variant {
     variant("entrance", BLIP, |it| it.entrance = true)
 }
