@@ -10,11 +10,12 @@
 //! |---|---|---|
 //! | Events | Others to share their socket write | [`deliveries`]: the hold |
 //! | A new client | A place among those that are starting | [`starts`]: the window |
-//! | A TLS handshake | The end of a pass over the shard's other work | [`handshakes`] |
+//! | A TLS handshake | Its address's turn | [`handshakes`] |
 //! | A connection that has ended | Its time in a [`Timetable`] | |
 //!
-//! Both loops read one kind of signal, the standing [`delay`] of a queue. As it rises, events give
-//! way first, and new clients only when events have no more to give:
+//! When CPU is short, each kind has a few turns in a pass, and its line takes up the rest. Nothing
+//! takes turns on a link, so the hold and the window follow the standing [`delay`] of a queue. As it
+//! rises, events give way first, and new clients only when events have no more to give:
 //!
 //! ```text
 //! standing delay    0 ........ tolerated ............. crowded .............
