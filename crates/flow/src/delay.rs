@@ -13,17 +13,15 @@
 
 use std::time::{Duration, Instant};
 
-/// A figure covers at least this long, and this many waits.
-const WINDOW: Duration = Duration::from_millis(50);
-const WINDOW_WAITS: u32 = 3;
-/// A node whose peers have gone must not go on believing its last figure.
-const STALE_AFTER: Duration = Duration::from_secs(2);
+use crate::Tuning;
+
 /// A path that has become longer passes for a queue for up to twice this long.
 const BASELINE_MEMORY: Duration = Duration::from_secs(60);
 
 /// The least of a queue's recent waits.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct StandingDelay {
+    tuning: Tuning,
     open: Option<Window>,
     last: Option<(Duration, Instant)>,
 }
@@ -35,9 +33,25 @@ struct Window {
     least: Duration,
 }
 
+impl Default for StandingDelay {
+    fn default() -> Self {
+        Self::new(Tuning::DEFAULT)
+    }
+}
+
 impl StandingDelay {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            open: None,
+            last: None,
+        }
+    }
+
     pub fn get(&self, now: Instant) -> Duration {
-        let fresh = self.last.filter(|&(_, at)| now < at + STALE_AFTER);
+        let fresh = self
+            .last
+            .filter(|&(_, at)| now < at + self.tuning.stale_after);
         fresh.map_or(Duration::ZERO, |(wait, _)| wait)
     }
 
@@ -49,7 +63,8 @@ impl StandingDelay {
         });
         window.waits += 1;
         window.least = window.least.min(wait);
-        if window.waits >= WINDOW_WAITS && now >= window.since + WINDOW {
+        if window.waits >= self.tuning.standing_waits && now >= window.since + self.tuning.standing
+        {
             self.last = Some((window.least, now));
             self.open = None;
         }
@@ -109,14 +124,14 @@ mod tests {
         let (mut delay, mut now) = (StandingDelay::default(), Instant::now());
         let mut standing_after = |waits: [u32; 3]| {
             for wait in waits {
-                now += WINDOW / 2;
+                now += Tuning::DEFAULT.standing / 2;
                 delay.observe(wait * MS, now);
             }
             delay.get(now)
         };
         assert_eq!(standing_after([7, 0, 28]), Duration::ZERO);
         assert_eq!(standing_after([7, 6, 28]), 6 * MS);
-        assert_eq!(delay.get(now + STALE_AFTER), Duration::ZERO);
+        assert_eq!(delay.get(now + Tuning::DEFAULT.stale_after), Duration::ZERO);
     }
 
     #[test]

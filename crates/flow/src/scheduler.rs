@@ -80,7 +80,7 @@ impl<C: Clone, D> Scheduler<C, D> {
             teardown: Timetable::new(tuning.teardown_spacing, 4 * tuning.patience),
             retries: Timetable::new(tuning.retry_spacing, tuning.longest_retry - tuning.patience),
             tuning,
-            lateness: StandingDelay::default(),
+            lateness: StandingDelay::new(tuning),
             trip: Default::default(),
             ticked: now,
             busy: 0.0,

@@ -9,6 +9,11 @@ pub struct Tuning {
     pub tick: Duration,
     /// Averages reach this far back, and the window changes by a factor of e in this time.
     pub memory: Duration,
+    /// A queue stands if every wait has shown it for this long, and there have been so many.
+    pub standing: Duration,
+    pub standing_waits: u32,
+    /// A node whose peers have gone must not go on believing its last figure.
+    pub stale_after: Duration,
     /// A busy network or host delays everything by this much without being full.
     pub tolerated: Duration,
     /// Past this standing delay, starting more clients only makes each start slower.
@@ -66,6 +71,9 @@ impl Tuning {
     pub const DEFAULT: Self = Self {
         tick: Duration::from_millis(20),
         memory: Duration::from_millis(640),
+        standing: Duration::from_millis(50),
+        standing_waits: 3,
+        stale_after: Duration::from_secs(2),
         tolerated: Duration::from_millis(3),
         crowded: Duration::from_millis(20),
         tolerated_apply: Duration::from_millis(250),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_flow::delay::StandingDelay;
+use tidewater_flow::{Tuning, delay::StandingDelay};
 
 use crate::world::{BEAT, World};
 
@@ -50,9 +50,10 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(speed: f64) -> Self {
+    pub fn new(speed: f64, tuning: Tuning) -> Self {
         Self {
             speed,
+            link_delay: StandingDelay::new(tuning),
             ..Self::default()
         }
     }

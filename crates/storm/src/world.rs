@@ -107,7 +107,10 @@ impl World {
             shards: (0..NODES * setting.shards)
                 .map(|shard| Shard::new(shard / setting.shards, policy.flow, epoch))
                 .collect(),
-            nodes: setting.speeds.map(Node::new).into(),
+            nodes: setting
+                .speeds
+                .map(|speed| Node::new(speed, policy.flow))
+                .into(),
             replicas: (0..setting.flooding_replicas)
                 .map(|_| Replica::new(&setting, policy.credit, epoch))
                 .collect(),
