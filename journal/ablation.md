@@ -83,3 +83,36 @@ All 20 constants, each way, against all 18 scenarios. One fails, and one is on t
 - **A greeting held for 3 s** left a moving session 1 s to spare, and six small changes each lost 4 to 196. It is 1.8 s.
 - **Teardown within one `patience`** bunched a dead fleet's connections. With that halved, the quiet blip's p99 was 160 ms. It has four.
 - **Not mended:** in a handshake flood at 1.5 times a shard's capacity, a real client that is passed over waits out the 10 s limit, so ready p99 is 11 s. And a node that starts to lag stays in rotation for some tenths of a second, which gave a p99 of 2.8 s when the fleet began at that moment. The scenario has it lag for 3 s first.
+
+## With short passes
+
+[two-cut-off.md](two-cut-off.md#the-root) says why a pass now has few turns however long the lines are. The model also gained events
+on single keys, 2.5 a second for each connection. It had none, though they cut most holds short.
+
+| Change, by itself | In the model |
+|---|---|
+| Few turns | Burst on full cores: all ready 8.2 → 7.4 s, renewal p99 42 → 9 ms. 4,000 watchers on a shard: ready p99 0.68 → 0.06 s |
+| Six handshakes in a pass, only once the line is 0.5 s late | Two nodes cut off late: sessions lost with 2 of 6 seeds |
+| The same, and a late line closes the window | With 2 of 8; and a flood of handshakes takes ready p50 to 11 s |
+| **Six from the start** | With none of 8 |
+| Addresses take turns | A flood from four hosts: ready p99 11 → 0.25 s. From countless hosts it stays 11 s |
+| Clients are asked back at the pace of admission | Burst on a full link: 23.3 → 22.6 s. No change with two cut off |
+
+Four things went: turns by the length of the line, two rules for more handshakes, and the longer hold while clients wait. A shard's
+delay no longer moves the hold either, since short passes hide it. How busy the shard is does.
+
+**Greeting by address hash lost.** A busy node put a handshake off for each node that ranked before it for that address
+(the commit "Try taking handshakes first on the node that an address hashes to", and its revert).
+
+| Put off, for each rank | Blip: ready p99 | Five endpoints | Late store: all ready | Two cut off late: sessions lost |
+|---|---|---|---|---|
+| Not at all | 5.1 s | 1.46 s | 31.7 s | 0 |
+| 100 ms | 4.7 s | 1.49 s | 31.9 s | 1 |
+| 450 ms | 5.7 s | 1.37 s | 32.1 s | 6 |
+
+Every handshake is still made, and one that may bring a session can wait 2 s at most, in a storm of 30.
+
+**Three constants have less room than a factor of two:** `crowded` halved and `longest_greeting` doubled as above, the second now
+with 10 sessions lost, and `handshake_turns` halved, with 65. Eight handshakes have that room, but take ready p50 in the wide flood
+from 0.23 to 0.30 s. The memory of a path's baseline and the figures of `freshness.rs` are not varied. The model has no path that
+changes, and the slack's limits are part of the stated guarantee.

@@ -7,8 +7,8 @@ The three that were left lost 687 live sessions, and 1,283 instances never got r
 none in the same test, though 471 never got ready.
 
 It looked like one loop: a shard's lag passes the clients' 1 s of patience, running clients leave, and their
-handshakes add lag. The loop was real. Four things fed it, and one was not in the overload design. They are
-mended, but **the test does not pass yet**.
+handshakes add lag. The loop was real. Four things fed it, and one was not in the overload design. Mending
+them was not enough: [the root](#the-root) lay under them all.
 
 ## Causes
 
@@ -61,8 +61,7 @@ Single runs. All but the first two are built without whole-program optimisation.
 | And waits of 12 s at most, and a stop of 3 s; another two voters cut | No report | About 5,000 | 1.2 s | No report | Collapsed |
 | The same build, with the usual two cut | No report | About 8,000 | 1.0 s | No report | Collapsed |
 
-About 3,400 checks go to the two dead voters. What ships is the last build with waits of 20 s again, and has had no
-real run.
+About 3,400 checks go to the two dead voters. The last build, with waits of 20 s again, is run 31 below.
 
 With that last build, the Go fleet's blip had a p99 of 3.8 s and no call timed out. Earlier builds had 2.3 and 2.9 s with
 whole-program optimisation. In its first fleet 2,226 calls timed out, all on one client machine that was over 90% busy.
@@ -72,14 +71,46 @@ whole-program optimisation. In its first fleet 2,226 calls timed out, all on one
 I took a lag of 1.3 s for many small tasks, though it rose by a second in a second, which means one pass. The model has
 no history, so it could not have shown cause 1. Only a run with the other causes eased made it stand out.
 
+## The root
+
+Run 31 of [go-fleet.md](go-fleet.md) lost no session, but 16,256 views were incomplete. I expected a starved line of events. The
+trace shows something else: three collapses in a row, one on each node, and the drill stopped waiting while its clients were
+still moving. Each began with a shard about 100 ms late. Within two seconds the node received twice the packets and sent a tenth
+of the events, with its window at the floor. A later run counted 200 health checks a second before such a fall, and 12,000 in it.
+
+**A renewal crossed the shard's one queue five times,** so a pass of 100 ms made it 500 ms late. The drill's client, like ours, then
+repeats it and checks health, twice a second instead of one renewal in 2.7 s. That is some eight times the load, which keeps the
+pass long with no new client at all. Closing the window could not end it. Only the clients' leaving did.
+
+**And the scheduler made passes long.** It gave more turns to a longer line and a longer pass, up to 64 admissions, 64 deliveries and
+16 handshakes. But the next pass follows at once, so more turns get nothing more done. A pass lasts as long as its turns, divided by
+the part of the time that running clients leave. The release gave one admission and about three deliveries, and that is why it held.
+The table of handshake turns above measured their *share* of a pass, and I had read it as their number.
+
+| Build | Sessions lost | Views incomplete | Never ready | Health checks unanswered | Renewal p99 | Delivery p99 | Collapses |
+|---|---|---|---|---|---|---|---|
+| Release | 0 | 0 | 471 | 3,405 | 0.29 s | 7.2 s | 0 |
+| Run 31 | 0 | 16,256 | 111 | 23,426 | 2.6 s | 9.8 s | 3 |
+| Few turns in every pass | 0 | 0 | 332 | 9,848 | 2.5 s | 8.3 s | 1 |
+| And sockets read in a line; clients asked back at the pace of admission | 0 | 0 | 1,167 | 3,453 | 0.48 s | 3.2 s | 0 |
+
+These are single runs, and the last two are from another sitting than the first two.
+
+| For reading in a line | Verdict |
+|---|---|
+| Let tokio take few events from the kernel at a time | Not built. Tasks that yield, such as catch-ups, would come round for every few sockets and starve them, and no timer would see the backlog |
+| Give starting connections a lower priority | Not built. In a collapse nearly all the load is from running ones |
+| **A line in front of each read, 32 at a time, with at least an eighth of the time** | Kept |
+
+Sending clients away from a crowded *shard* was tried too. On cores that other programs took in bursts, nodes then stood idle for
+25 s while their clients waited for their times. It was taken out.
+
+The model never showed this collapse, for a reason that is now plain: its renewal waits for the shard twice, which is nearly what
+the line gives. So no scenario guards the line. Two unit tests do.
+
 ## What is left
 
-- **It can still collapse.** The first of those two runs was healthy until 34,000 instances were running, 15,000 of them on the
-  leader, whose host withheld 0.6 to 0.7 of a core. That node's passes grew to a second with its window at the floor,
-  its clients left, and their moves overran the other two. Its oldest event was 26 s old, since 64 turns in such
-  passes cannot serve the line. The node had gone on admitting for 12 s while events were already late, so the next
-  thing to try is to count events that are older than the hold as a queue, which would close the window. The second
-  went the same way from 13,000 on a node. These runs cannot say whether the build or the hosts made the difference.
-- In the model, a cut at 22 to 25 s, when the two hold most of their clients, still loses a few sessions in 10,000,
-  and hundreds on slower cores. The scenario cuts at 20 s. No real run cut that late.
-- In a flood of handshakes, a real client that is passed over still waits out the limit of 10 s.
+- Three such voters start about 620 instances a second, so the last are ready just after the drill's 60 s. A node that sends
+  clients away can then be idle while they wait. A longest wait of 10 s is worse in the model, 87 s against 70, since each return
+  costs a handshake.
+- A node never stops admitting. A fleet whose renewals alone fill it would still lose sessions.
