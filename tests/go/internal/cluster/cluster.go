@@ -314,13 +314,17 @@ func Dial(endpoints ...string) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: TLS(endpoints[0]), Logger: zap.NewNop()})
 }
 
-// TLS returns a client's settings for an endpoint, or nil for a plain one. The nodes' certificates
-// are self-signed and new at each start, so there is nothing to verify them against.
+// TLS returns a client's settings for an endpoint, or nil for a plain one. It verifies nothing,
+// since most nodes' certificates are self-signed and new at each start.
 func TLS(endpoint string) *tls.Config {
 	if !strings.HasPrefix(endpoint, "https://") {
 		return nil
 	}
-	return &tls.Config{InsecureSkipVerify: true}
+	config := &tls.Config{InsecureSkipVerify: true}
+	if pair, found := presented.Load(endpoint); found {
+		config.Certificates = []tls.Certificate{pair.(tls.Certificate)}
+	}
+	return config
 }
 
 // Address returns an endpoint's host and port.
