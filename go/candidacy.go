@@ -1,0 +1,102 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"tidewater/internal/wake"
+)
+
+// Candidacy is an instance's part in one election.
+type Candidacy struct {
+	instance    *Instance
+	name, value string
+	// entered is the place that the instance took as it registered, until Lead takes it over.
+	entered atomic.Pointer[claim]
+	// turn is full while Lead runs.
+	turn chan struct{}
+}
+
+// Lead calls work each time that the instance becomes the leader, and never twice at once.
+//
+// The context of work ends when the grant does, and work must then return. Lead ignores its result,
+// and waits to lead again: with the same token if the grant was only in doubt, and otherwise from
+// the back of the queue.
+//
+// If work returns by itself, Lead resigns and returns its result. If ctx ends, or the instance
+// leaves, it waits for work to return, resigns, and returns the cause of ctx or [ErrClosed]. The
+// instance then does not stand until Lead is called again.
+func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant) error) error {
+	ctx, cancel := wake.Either(ctx, c.instance.standing)
+	defer cancel()
+	if !c.takeTurn(ctx) {
+		return context.Cause(ctx)
+	}
+	defer c.endTurn()
+	for {
+		claim, err := c.enter(ctx)
+		if err == nil {
+			var isOver bool
+			if isOver, err = c.leadBy(ctx, claim, work); !isOver {
+				continue
+			}
+		} else if errors.Is(err, ErrSessionLost) && ctx.Err() == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return err
+	}
+}
+
+func (c *Candidacy) enter(ctx context.Context) (*claim, error) {
+	session, err := c.instance.Session(ctx)
+	if claim := c.entered.Swap(nil); claim != nil {
+		return claim, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := wake.Either(ctx, session.ctx)
+	defer cancel()
+	claim, err := session.enter(ctx, c.name, c.value)
+	return claim, session.explain(err)
+}
+
+// leadBy leads for as long as one claim lasts, and gives it up. Unless isOver, Lead stands again.
+func (c *Candidacy) leadBy(ctx context.Context, claim *claim, work func(context.Context, *Grant) error) (isOver bool, err error) {
+	defer claim.withdraw()
+	for at := claim.first; ctx.Err() == nil; at = nil {
+		grant, err := claim.await(ctx, at, true)
+		if err != nil {
+			return !errors.Is(err, ErrFenced), err
+		}
+		working, cancel := wake.Either(ctx, grant.ctx)
+		err = work(working, grant)
+		cancel()
+		if grant.Err() == nil {
+			return true, err
+		}
+		claim.session.log.Warn("no longer the leader", "election", c.name, "cause", grant.Err())
+	}
+	return true, nil
+}
+
+// takeTurn fails only if ctx ends while Lead is running.
+func (c *Candidacy) takeTurn(ctx context.Context) bool {
+	select {
+	case c.turn <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case c.turn <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (c *Candidacy) endTurn() { <-c.turn }

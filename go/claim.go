@@ -1,0 +1,191 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/internal/conn"
+	"tidewater/internal/feed"
+	"tidewater/internal/wake"
+)
+
+// freshFor is how long a read that found a claim first may stand in for a new one.
+const freshFor = time.Second
+
+var errReleased = fmt.Errorf("%w: it was released", ErrFenced)
+
+// claim is a place in the queue behind a lock or an election.
+//
+// Each contender puts a leased key under "<name>/". The oldest key holds the name, and the revision
+// that created it is the fencing token. This is the layout of etcd's own recipes, so their clients
+// and this one exclude each other. But here a contender learns in one step that nobody is ahead and
+// that its own key still exists, so one whose lease has ended is never told that it won.
+type claim struct {
+	session           *Session
+	queue, key, value string
+	// ctx ends when the place is given up, or known to be gone.
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	withdraw func() *wake.Outcome
+
+	// These are set when the key is created. That may not have shown its place.
+	token     int64
+	first     *place
+	mayReturn bool
+}
+
+// place is what one read showed of a claim.
+type place struct {
+	// ahead has the nearest first.
+	ahead []*mvccpb.KeyValue
+	from  feed.Origin
+	// run had begun before the read was sent.
+	run *run
+}
+
+// newClaim picks a key that no other claim has, so two goroutines of one session queue like strangers.
+func (s *Session) newClaim(name, value string) *claim {
+	c := &claim{session: s, queue: name + "/", key: fmt.Sprintf("%s/%x-%d", name, int64(s.id), s.claims.Add(1)-1), value: value}
+	c.ctx, c.end = context.WithCancelCause(s.ctx)
+	c.withdraw = sync.OnceValue(func() *wake.Outcome {
+		c.end(errReleased)
+		return s.remove([]string{c.key}, c.mayReturn)
+	})
+	return c
+}
+
+// creation creates the key once, however often it is sent, and reads those ahead of it: the nearest,
+// or all of them if one has no lease.
+func (c *claim) creation() clientv3.Op {
+	newestFirst := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend)
+	look := clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(c.queue), "!=", clientv3.NoLease).WithPrefix()},
+		[]clientv3.Op{clientv3.OpGet(c.queue, clientv3.WithLastCreate()...)},
+		[]clientv3.Op{clientv3.OpGet(c.queue, clientv3.WithPrefix(), newestFirst)},
+	)
+	return clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(c.key), "=", 0)},
+		[]clientv3.Op{look, clientv3.OpPut(c.key, c.value, clientv3.WithLease(c.session.id))},
+		[]clientv3.Op{clientv3.OpGet(c.key)},
+	)
+}
+
+func (c *claim) created(call *conn.Call, answer answer, before *run) {
+	c.mayReturn = call.Unanswered
+	if answer.GetResponseTxn().GetSucceeded() {
+		c.token, c.first = answer.from.Revision, &place{keysIn(answer.ResponseOp), answer.from, before}
+	} else {
+		c.token = keysIn(answer.ResponseOp)[0].CreateRevision
+	}
+}
+
+// enter joins a queue. If ctx ends, nothing more is sent, but an attempt in flight is still heard
+// out. Otherwise every cancellation would leave a key that may turn up at any time.
+func (s *Session) enter(ctx context.Context, name, value string) (*claim, error) {
+	select {
+	case s.roomForClaim <- struct{}{}:
+	case <-ctx.Done():
+		return nil, s.client.router.GaveUp(ctx)
+	}
+	c, outcome := s.newClaim(name, value), make(chan error)
+	go func() {
+		defer func() { <-s.roomForClaim }()
+		call, before := s.client.router.Insist(), s.run.Load()
+		call.HearOut = s.ctx
+		answers, err := transact(ctx, call, 1, func(int, int64) clientv3.Op { return c.creation() })
+		if err == nil {
+			c.created(call, answers[0], before)
+		} else if c.mayReturn = call.Unanswered; c.mayReturn {
+			c.withdraw()
+		} else {
+			c.end(err)
+		}
+		select {
+		case outcome <- err:
+		case <-ctx.Done():
+			if err == nil {
+				c.withdraw()
+			}
+		}
+	}()
+	select {
+	case err := <-outcome:
+		if err != nil {
+			return nil, s.explain(err)
+		}
+		return c, nil
+	case <-ctx.Done():
+		return nil, s.explain(s.client.router.GaveUp(ctx))
+	}
+}
+
+// look fails with ErrFenced if the key is gone.
+func (c *claim) look(ctx context.Context) (*place, error) {
+	before, err := c.session.soundRun(ctx)
+	if err != nil {
+		return nil, err
+	}
+	call := c.session.client.router.Insist()
+	reply, err := conn.KV(call).Txn(ctx).
+		If(c.fence().Cmp(), clientv3.Compare(clientv3.LeaseValue(c.key), "=", c.session.id)).
+		Then(clientv3.OpGet(c.queue, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(c.token-1))...)).
+		Commit()
+	if err != nil {
+		return nil, err
+	}
+	if !reply.Succeeded {
+		c.end(ErrFenced)
+		return nil, ErrFenced
+	}
+	return &place{keysIn(reply.Responses[0]), feed.OriginOf(call, reply.Header), before}, nil
+}
+
+// await waits for the claim's turn, starting from a known place if there is one. It fails with
+// ErrFenced if the claim ends first, and with ErrLocked if somebody is ahead and it may not queue.
+func (c *claim) await(ctx context.Context, at *place, mayQueue bool) (grant *Grant, err error) {
+	waiting, cancel := wake.Either(ctx, c.ctx)
+	defer cancel()
+	for ; c.ctx.Err() == nil; at = nil {
+		if at == nil || len(at.ahead) == 0 && at.from.Sent.Elapsed() > freshFor {
+			if at, err = c.look(waiting); err != nil {
+				break
+			}
+		}
+		for _, kv := range at.ahead {
+			if kv.Lease == 0 {
+				return nil, fmt.Errorf("%w: delete %q", ErrPlainKey, kv.Key)
+			}
+		}
+		switch {
+		case len(at.ahead) > 0 && !mayQueue:
+			return nil, ErrLocked
+		case len(at.ahead) > 0:
+			c.session.client.awaitEvent(waiting, at.from, []string{string(at.ahead[0].Key)}, isDeletion)
+			if ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
+		// Otherwise the answer was so long on its way that the lease may have ended since.
+		case !at.run.inDoubt():
+			return newGrant(c, at), nil
+		}
+	}
+	if c.ctx.Err() != nil {
+		return nil, fenced(context.Cause(c.ctx))
+	}
+	return nil, err
+}
+
+func (c *claim) fence() Fence { return Fence{Key: c.key, Token: c.token} }
+
+func fenced(cause error) error {
+	if errors.Is(cause, ErrFenced) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrFenced, cause)
+}

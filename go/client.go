@@ -1,0 +1,97 @@
+package tidewater
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"tidewater/internal/conn"
+	"tidewater/internal/feed"
+)
+
+// pauseAfterRejection paces background work that the cluster rejects, until someone mends the cause.
+const pauseAfterRejection = time.Second
+
+// Client is one connection to a cluster, which moves to another node when it must.
+//
+// A read through its KV is repeated until its context ends. A write is sent again only if it is
+// known not to have been applied, and otherwise fails with [ErrOutcomeUnknown].
+type Client struct {
+	clientv3.KV
+
+	ctx        context.Context
+	close      context.CancelCauseFunc
+	router     *conn.Router
+	feed       *feed.Feed
+	staleAfter time.Duration
+	log        *slog.Logger
+}
+
+// New checks the configuration and reads its files. The client connects on first use.
+func New(config Config) (*Client, error) {
+	options, err := config.options()
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	c := &Client{staleAfter: cmp.Or(config.StaleAfter, defaultStaleAfter), log: options.Log}
+	c.ctx, c.close = context.WithCancelCause(context.Background())
+	c.router = conn.NewRouter(c.ctx, options)
+	c.feed = c.newFeed(c.ctx)
+	c.KV = conn.KV(c.Conn())
+	return c, nil
+}
+
+func (c *Client) newFeed(ctx context.Context) *feed.Feed {
+	return feed.New(ctx, c.router, c.staleAfter/2)
+}
+
+// Close ends all of the client's work at once, and leaves its sessions to expire. To hand locks
+// over sooner, call [Instance.Leave] or [Session.Close] first.
+func (c *Client) Close() error {
+	c.close(ErrClosed)
+	return nil
+}
+
+// Node returns the address that the client is connected to, or why there is none.
+func (c *Client) Node() (address string, err error) { return c.router.State() }
+
+// Conn is for the rest of etcd's API, as in pb.NewAuthClient(client.Conn()). Only the KV service's
+// reads are repeated after an unknown outcome, and streams are not resumed.
+func (c *Client) Conn() grpc.ClientConnInterface { return routed{c.router} }
+
+type routed struct{ router *conn.Router }
+
+func (r routed) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	call := r.router.Write()
+	txn, isTxn := request.(*pb.TxnRequest)
+	if method == pb.KV_Range_FullMethodName || isTxn && find(txn, isWrite) == nil {
+		call = r.router.Read()
+	}
+	return call.Invoke(ctx, method, request, reply, options...)
+}
+
+func (r routed) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	return r.router.Read().NewStream(ctx, desc, method, options...)
+}
+
+func isWrite(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }
+
+// find returns the first operation that matches, in any branch and at any depth.
+func find(txn *pb.TxnRequest, matches func(*pb.RequestOp) bool) *pb.RequestOp {
+	for _, op := range slices.Concat(txn.Success, txn.Failure) {
+		if nested := op.GetRequestTxn(); nested != nil {
+			if op = find(nested, matches); op != nil {
+				return op
+			}
+		} else if matches(op) {
+			return op
+		}
+	}
+	return nil
+}

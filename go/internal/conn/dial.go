@@ -1,0 +1,169 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"tidewater/internal/clock"
+)
+
+const (
+	// A node gets a head start before the next is dialled beside it. A node that serves greets
+	// within 1.8 s however long its line, so a storm costs a client two handshakes, not one for each node.
+	firstHeadStart   = 900 * time.Millisecond
+	laterHeadStart   = 1600 * time.Millisecond
+	maxDialsInFlight = 3
+	// The kernel's own retries of a SYN soon come too seldom to notice a machine that is back.
+	socketTimeout   = 2500 * time.Millisecond
+	greetingTimeout = 10 * time.Second
+	// Fixed windows also spare the node gRPC's ping after each burst of data.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 16 << 20
+)
+
+var (
+	errHungUp     = errors.New("the connection was closed")
+	errNoGreeting = errors.New("the node did not greet")
+)
+
+// connect returns nil if ctx ends first.
+func (r *Router) connect(ctx context.Context) *Link {
+	for failures := 0; ctx.Err() == nil; failures++ {
+		if link := r.dialAny(ctx); link != nil {
+			return link
+		}
+		if _, cause := r.current(); ctx.Err() == nil && r.Unreachable.Set(cause) {
+			r.Log.Warn("cannot reach the store", "cause", cause)
+		}
+		clock.Sleep(ctx, pauseAfter(failures+2))
+	}
+	return nil
+}
+
+// dialAny returns the first node to greet, or nil once all have failed.
+func (r *Router) dialAny(ctx context.Context) *Link {
+	type result struct {
+		address string
+		link    *Link
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	dial := func(address string) {
+		link, err := r.dial(ctx, address)
+		select {
+		case results <- result{address, link, err}:
+		case <-ctx.Done():
+			if link != nil {
+				link.leave(errHungUp)
+			}
+		}
+	}
+	var failed []string
+	for untried, inFlight := r.nodes.welcoming(), 0; inFlight+len(untried) > 0; {
+		if len(untried) > 0 && inFlight < maxDialsInFlight {
+			go dial(untried[0])
+			untried, inFlight = untried[1:], inFlight+1
+		}
+		headStart := firstHeadStart
+		if inFlight > 1 && len(untried) > 0 {
+			headStart = laterHeadStart
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return result.link
+			}
+			r.Log.Debug("cannot connect", "node", result.address, "cause", result.err)
+			r.note(fmt.Errorf("%s: %w", result.address, result.err))
+			failed, inFlight = append(failed, result.address), inFlight-1
+		case <-time.After(clock.Jitter(headStart)):
+			// A node that is starting must not wait for a silent one to time out.
+			untried, failed = append(untried, failed...), nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// dial returns once the node has sent its HTTP/2 settings. The kernel accepts connections for a
+// paused process too, and a write sent there would have an unknown outcome.
+func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	socket, err := (&net.Dialer{Timeout: socketTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	link := newLink(r, address, socket)
+	if link.conn, err = grpc.NewClient("passthrough:///"+address, r.dialOptions(link.socket)...); err != nil {
+		link.leave(err)
+		return nil, errors.Join(err, socket.Close())
+	}
+	context.AfterFunc(link.ctx, link.close)
+	err = link.awaitGreeting(ctx)
+	if err == nil && !slices.Contains(r.Addresses, address) {
+		err = link.checkCluster(ctx, r.nodes.learntFrom())
+	}
+	if err != nil {
+		link.leave(err)
+		return nil, err
+	}
+	go func() {
+		link.conn.WaitForStateChange(link.ctx, connectivity.Ready)
+		link.leave(errHungUp)
+	}()
+	return link, nil
+}
+
+// dialOptions give gRPC the one socket, and leave it no decisions.
+func (r *Router) dialOptions(socket net.Conn) []grpc.DialOption {
+	security := insecure.NewCredentials()
+	if r.TLS != nil {
+		security = credentials.NewTLS(r.TLS())
+	}
+	unused := make(chan net.Conn, 1)
+	unused <- socket
+	return []grpc.DialOption{
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			select {
+			case socket := <-unused:
+				return socket, nil
+			default:
+				return nil, errHungUp
+			}
+		}),
+		grpc.WithTransportCredentials(security),
+		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	}
+}
+
+func (l *Link) awaitGreeting(ctx context.Context) error {
+	l.conn.Connect()
+	for state := l.conn.GetState(); state != connectivity.Ready; state = l.conn.GetState() {
+		if state == connectivity.TransientFailure {
+			// gRPC names the cause, such as a bad certificate, only to a call.
+			return fmt.Errorf("%w: %v", errNoGreeting, l.checkHealth(ctx))
+		}
+		if !l.conn.WaitForStateChange(ctx, state) {
+			return errNoGreeting
+		}
+	}
+	return nil
+}

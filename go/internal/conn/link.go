@@ -1,0 +1,89 @@
+package conn
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"tidewater/internal/clock"
+)
+
+// writeGrace lets a write finish on a node that the client has left, so that its outcome is known.
+const writeGrace = 2 * time.Second
+
+// Link is one connection to one node.
+type Link struct {
+	*liveness
+	router  *Router
+	address string
+	socket  net.Conn
+	conn    *grpc.ClientConn
+	// ctx ends when the client leaves the node.
+	ctx    context.Context
+	leave  context.CancelCauseFunc
+	writes atomic.Int64
+	login  login
+	// complaints ask the router to look for a better node.
+	complaints chan complaint
+}
+
+func newLink(r *Router, address string, socket net.Conn) *Link {
+	l := &Link{liveness: newLiveness(), router: r, address: address, complaints: make(chan complaint, 1)}
+	l.socket = listeningSocket{socket, l.liveness}
+	l.ctx, l.leave = context.WithCancelCause(r.ctx)
+	return l
+}
+
+// Usable reports whether the client is still on this link.
+func (l *Link) Usable() bool { return l.ctx.Err() == nil }
+
+// Left is closed once it is not.
+func (l *Link) Left() <-chan struct{} { return l.ctx.Done() }
+
+func (l *Link) close() {
+	for began := clock.Now(); l.writes.Load() > 0 && !l.isSilentFor(firstProbe) && began.Elapsed() < writeGrace; {
+		clock.Sleep(context.Background(), firstPause)
+	}
+	// The socket goes first, since gRPC would wait to say goodbye to a node that does not read.
+	_ = l.socket.Close()
+	_ = l.conn.Close()
+}
+
+func (l *Link) checkHealth(ctx context.Context) error {
+	_, err := grpc_health_v1.NewHealthClient(l.conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}
+
+// invoke makes one attempt, after a login if one is due. Its error is a *failure.
+func (l *Link) invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	ctx, token, err := l.authorize(ctx)
+	if err != nil {
+		return err
+	}
+	if f := l.send(ctx, method, request, reply, options...); f != nil {
+		f.token = token
+		return f
+	}
+	return nil
+}
+
+func (l *Link) send(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) *failure {
+	var trailer metadata.MD
+	var reached peer.Peer
+	answered := l.Expect()
+	err := l.conn.Invoke(ctx, method, request, reply, append([]grpc.CallOption{grpc.Trailer(&trailer), grpc.Peer(&reached)}, options...)...)
+	answered()
+	if err == nil {
+		return nil
+	}
+	f := classify(err, trailer)
+	// gRPC names a peer only once it has opened a stream to it.
+	f.unsent = reached.Addr == nil
+	return f
+}

@@ -1,0 +1,128 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/wake"
+)
+
+const (
+	// The wait for a probe's answer doubles with each search for another node, so a cluster that is
+	// slow all over gets one wave of handshakes and not a loop of them.
+	firstProbeWait   = 500 * time.Millisecond
+	longestProbeWait = 3 * time.Second
+	// So does the least time between two searches for a node that refuses less.
+	firstRest    = time.Second
+	maxDoublings = 4
+	calmAfter    = 30 * time.Second
+	// A search for a node that is merely better is given up after this long.
+	searchTimeout = 3 * time.Second
+	// A silent node's connection is closed after this long, even if there is no other.
+	longestSilence = 10 * time.Second
+)
+
+var errSilent = errors.New("the node stopped answering")
+
+// complaint is about a node that answers, but does not serve.
+type complaint struct {
+	cause  error
+	urgent bool
+}
+
+// SeekOther has the client move, if another node will have it.
+func (l *Link) SeekOther(cause error) { wake.Offer(l.complaints, complaint{cause, true}) }
+
+// moves counts the recent searches for another node.
+type moves struct {
+	count int
+	last  time.Time
+}
+
+func (m *moves) double(span time.Duration) time.Duration {
+	if time.Since(m.last) > calmAfter {
+		m.count = 0
+	}
+	return span << min(m.count, maxDoublings)
+}
+
+func (m *moves) add() { m.count, m.last = m.count+1, time.Now() }
+
+// tend returns once the client has left the link, with its successor if it has one.
+func (r *Router) tend(link *Link) (next *Link) {
+	for link.Usable() {
+		silence, probeInterval := link.silence()
+		if silence >= probeInterval {
+			next = r.probe(link)
+			continue
+		}
+		asked, due := link.asked, (<-chan time.Time)(nil)
+		if silence > 0 {
+			asked, due = nil, time.After(min(probeInterval-silence, firstProbe))
+		}
+		select {
+		case <-asked:
+		case <-due:
+		case <-link.Left():
+		case complaint := <-link.complaints:
+			next = r.heed(link, complaint)
+		}
+	}
+	if r.ctx.Err() == nil {
+		r.Log.Warn("disconnected", "node", link.address, "cause", context.Cause(link.ctx))
+	}
+	r.show(nil, context.Cause(link.ctx))
+	return next
+}
+
+// probe asks the node whether it is alive, and dials others for as long as it does not say.
+func (r *Router) probe(link *Link) *Link {
+	waiting, stop := context.WithCancel(r.ctx)
+	defer stop()
+	began := clock.Now()
+	go func() {
+		// Any answer will do. A node that cannot serve says so to the calls themselves.
+		_ = link.checkHealth(waiting)
+		if link.Usable() {
+			stop()
+		}
+	}()
+	select {
+	case <-time.After(clock.Jitter(min(r.moves.double(firstProbeWait), longestProbeWait))):
+	case <-waiting.Done():
+	case <-link.Left():
+	}
+	if link.heardSince(began) || !link.Usable() {
+		link.probeLessOften()
+		return nil
+	}
+	r.moves.add()
+	r.show(nil, errSilent)
+	defer time.AfterFunc(longestSilence, func() { link.leave(errSilent) }).Stop()
+	next := r.connect(waiting)
+	if link.heardSince(began) && link.Usable() {
+		if next != nil {
+			next.leave(errHungUp)
+		}
+		r.show(link, nil)
+		return nil
+	}
+	link.leave(errSilent)
+	return next
+}
+
+func (r *Router) heed(link *Link, complaint complaint) *Link {
+	if !complaint.urgent && time.Since(r.moves.last) < r.moves.double(firstRest) {
+		return nil
+	}
+	r.moves.add()
+	ctx, cancel := context.WithTimeout(r.ctx, searchTimeout)
+	defer cancel()
+	next := r.dialAny(ctx)
+	if next != nil {
+		link.leave(complaint.cause)
+	}
+	return next
+}

@@ -1,0 +1,77 @@
+package conn
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// replicasPerRound keeps replicas that have gone from hiding the members for long.
+const replicasPerRound = 3
+
+// nodes are the addresses that a client knows. Those that it has learnt are only fallbacks, since
+// an operator who lists replicas alone means to keep the fleet off the voters.
+type nodes struct {
+	given []string
+
+	mu                sync.Mutex
+	replicas, members []string
+	// cluster is the one that named the replicas and members.
+	cluster   uint64
+	last      string
+	notBefore map[string]time.Time
+}
+
+func newNodes(given []string) *nodes {
+	return &nodes{given: given, notBefore: map[string]time.Time{}}
+}
+
+// welcoming returns the nodes to dial, in order, without those that have asked to be left alone.
+func (n *nodes) welcoming() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	replicas := shuffled(n.replicas)
+	all := slices.Concat(shuffled(n.given), replicas[:min(len(replicas), replicasPerRound)], shuffled(n.members))
+	if at := slices.Index(all, n.last); at >= 0 {
+		all = append(slices.Delete(all, at, at+1), n.last)
+	}
+	return slices.DeleteFunc(all, func(address string) bool { return time.Now().Before(n.notBefore[address]) })
+}
+
+func (n *nodes) hasOtherThan(address string) bool {
+	return slices.ContainsFunc(n.welcoming(), func(other string) bool { return other != address })
+}
+
+func (n *nodes) tryLast(address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.last = address
+}
+
+func (n *nodes) avoid(address string, span time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if until := time.Now().Add(span); until.After(n.notBefore[address]) {
+		n.notBefore[address] = until
+	}
+}
+
+func (n *nodes) learn(cluster uint64, replicas, members []string) {
+	isGiven := func(address string) bool { return slices.Contains(n.given, address) }
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cluster, n.replicas, n.members = cluster, slices.DeleteFunc(replicas, isGiven), slices.DeleteFunc(members, isGiven)
+}
+
+func (n *nodes) learntFrom() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.cluster
+}
+
+func shuffled(addresses []string) []string {
+	addresses = slices.Clone(addresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
+}

@@ -1,0 +1,107 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/wake"
+)
+
+const (
+	firstPause   = 25 * time.Millisecond
+	longestPause = 800 * time.Millisecond
+	// How long a node may turn calls away before the client looks for another. The second outlasts
+	// an election, in which all nodes are alike.
+	patienceWithLoad     = time.Second
+	patienceWithNoLeader = 2 * time.Second
+)
+
+func pauseAfter(failures int) time.Duration {
+	return clock.Jitter(min(firstPause<<min(failures, 10), longestPause))
+}
+
+// Retry is one run of failures.
+type Retry struct {
+	// Patient outlasts a password that has been changed under a running client, which may yet be
+	// given the new one.
+	Patient bool
+
+	failures     int
+	refusedOn    *Link
+	refusedSince time.Time
+}
+
+// Succeeded ends the run.
+func (r *Retry) Succeeded() { *r = Retry{Patient: r.Patient} }
+
+// Wait acts on a failure on link, and returns when the next attempt is due or ctx ends. It returns
+// an error if there should be no other.
+func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	f, ok := errors.AsType[*failure](err)
+	if !ok {
+		return err
+	}
+	if link.Usable() {
+		link.router.note(f.err)
+	}
+	switch f.kind {
+	case final:
+		return f.err
+	case loginRefused:
+		if !r.Patient || !link.router.hasLoggedIn.Load() {
+			return f.err
+		}
+	case loginExpired:
+		if f.token == nil {
+			return f.err
+		}
+		link.login.forget(f.token)
+	case turnedAway:
+		r.turnedAway(link, f)
+	case broken:
+		link.leaveAfter(f)
+	}
+	clock.Sleep(ctx, pauseAfter(r.failures))
+	r.failures++
+	// The hint binds only while the client stays with that node.
+	select {
+	case <-time.After(f.hint):
+	case <-link.Left():
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (r *Retry) turnedAway(link *Link, f *failure) {
+	if r.refusedOn != link {
+		r.refusedOn, r.refusedSince = link, time.Now()
+	}
+	nodes, refusing := link.router.nodes, time.Since(r.refusedSince)
+	switch {
+	case f.hint > 0:
+		nodes.avoid(link.address, f.hint)
+		if refusing+f.hint >= patienceWithLoad && nodes.hasOtherThan(link.address) {
+			wake.Offer(link.complaints, complaint{cause: f.err})
+		}
+	// A refusal without a hint comes from a node that is going away.
+	case errors.Is(f.err, errRefused):
+		link.leave(f.err)
+	case refusing >= patienceWithNoLeader:
+		r.refusedOn = nil
+		link.SeekOther(f.err)
+	}
+}
+
+// leaveAfter takes a broken call for a broken node, unless the cause is one that all nodes share.
+func (l *Link) leaveAfter(f *failure) {
+	if !errors.Is(f.err, rpctypes.ErrLeaderChanged) {
+		l.leave(f.err)
+	}
+}

@@ -1,0 +1,177 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"tidewater/internal/conn"
+)
+
+// wholeStream is the watch id of a progress notice that speaks for every watch.
+const wholeStream = -1
+
+var errTooLarge = errors.New("tidewater: the events of one revision exceed 2 GiB")
+
+// stream is a feed's time on one gRPC stream.
+type stream struct {
+	*conn.Stream[pb.WatchResponse]
+	feed *Feed
+	link *conn.Link
+	ctx  context.Context
+	// results brings the outcomes of reads back to the feed's goroutine.
+	results chan func()
+
+	lastID  int64
+	watches map[int64]*Watch
+	// creations are in the order of their requests, since a refusal does not name its watch.
+	creations []creation
+	confirmation
+}
+
+type creation struct {
+	watch    *Watch
+	answered func()
+}
+
+// serve returns why the stream broke.
+func (f *Feed) serve(link *conn.Link, working func()) error {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	opened, err := conn.Open[pb.WatchResponse](ctx, link, pb.Watch_Watch_FullMethodName)
+	if err != nil {
+		return err
+	}
+	s := &stream{Stream: opened, feed: f, link: link, ctx: ctx, results: make(chan func()), watches: map[int64]*Watch{}}
+	defer func() {
+		for _, creation := range s.creations {
+			creation.answered()
+		}
+	}()
+	f.takeNews()
+	s.begin(slices.Collect(maps.Keys(f.groups)))
+	for {
+		select {
+		case reply, ok := <-s.Replies:
+			if !ok {
+				return s.Err()
+			}
+			if err := s.receive(reply); err != nil {
+				return err
+			}
+			working()
+		case <-f.hasNews:
+			begun, ended := f.takeNews()
+			s.cancel(ended)
+			s.begin(begun)
+		case result := <-s.results:
+			result()
+		case <-s.due:
+			s.continueConfirming()
+		}
+		s.settle()
+	}
+}
+
+// inBackground runs a read, and then what it returns on the feed's goroutine.
+func (s *stream) inBackground(read func() (then func())) {
+	go func() {
+		then := read()
+		select {
+		case s.results <- func() {
+			// A read on a later link says nothing of this one, which is about to end.
+			if s.link.Usable() {
+				then()
+			}
+		}:
+		case <-s.ctx.Done():
+		}
+	}()
+}
+
+func (s *stream) begin(groups []*Group) {
+	for _, g := range groups {
+		switch {
+		case g.isUnopened && g.From.Link == s.link:
+			s.create(g)
+		case g.Confirm == nil:
+			g.end(ErrGap)
+		default:
+			s.resume(g)
+		}
+	}
+}
+
+// create sends every request without waiting for an answer.
+func (s *stream) create(g *Group) {
+	g.isUnopened = false
+	for _, w := range g.Watches {
+		s.lastID++
+		w.id, s.watches[s.lastID] = s.lastID, w
+		s.creations = append(s.creations, creation{w, s.link.Expect()})
+		s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+			Key: []byte(w.Key), RangeEnd: []byte(w.End), StartRevision: w.through + 1, WatchId: w.id,
+		}}})
+	}
+	if g.Confirm != nil {
+		s.enrol(g)
+	}
+}
+
+func (s *stream) cancel(groups []*Group) {
+	for _, g := range groups {
+		for _, w := range g.Watches {
+			if s.watches[w.id] == w {
+				delete(s.watches, w.id)
+				s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: w.id}}})
+			}
+		}
+	}
+}
+
+// receive returns an error if the whole stream must be opened again.
+func (s *stream) receive(reply *pb.WatchResponse) error {
+	w := s.watches[reply.WatchId]
+	if reply.Created && len(s.creations) > 0 {
+		w = s.creations[0].watch
+		s.creations[0].answered()
+		s.creations = s.creations[1:]
+	}
+	switch {
+	case w == nil:
+		if reply.WatchId == wholeStream && !reply.Canceled {
+			s.progress(reply.Header.GetRevision())
+		}
+	case reply.CompactRevision > 0:
+		w.group.end(fmt.Errorf("%w: the oldest is %d", rpctypes.ErrCompacted, reply.CompactRevision))
+	case reply.Canceled:
+		mayPass, err := s.Refusal(reply.CancelReason)
+		if mayPass {
+			return err
+		}
+		w.group.end(err)
+	case reply.Fragment:
+		w.group.end(errTooLarge)
+	case reply.Created:
+		if g := w.group; g.Created != nil && w == g.Watches[len(g.Watches)-1] && g.ctx.Err() == nil {
+			g.Created()
+		}
+	case len(reply.Events) > 0:
+		w.advance(reply, reply.Events[len(reply.Events)-1].Kv.GetModRevision())
+	default:
+		w.advance(reply, reply.Header.GetRevision())
+	}
+	return nil
+}
+
+func (w *Watch) advance(reply *pb.WatchResponse, through int64) {
+	if through > w.through && w.group.ctx.Err() == nil {
+		w.through = through
+		w.Deliver(reply.GetEvents(), through)
+	}
+}

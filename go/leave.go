@@ -1,0 +1,61 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Leave undoes [Client.Join], in order:
+//
+//  1. It deletes the instance's keys, so that no new work is sent to it. In an outage it waits for
+//     that for a TTL, or half of the time until ctx's deadline if that is less.
+//  2. It calls drain, if that is not nil. Views, the session and leaderships go on meanwhile.
+//  3. It resigns: it ends the work of each [Candidacy.Lead], and waits for that to return.
+//  4. It revokes the session, which passes its leaderships on.
+//
+// If a leader's work has not returned when ctx ends, the session is left to expire. Later calls
+// wait for the first, and return [ErrClosed].
+func (i *Instance) Leave(ctx context.Context, drain func(context.Context) error) error {
+	err := ErrClosed
+	i.leaving.Do(func() { err = i.leave(ctx, drain) })
+	return err
+}
+
+func (i *Instance) leave(ctx context.Context, drain func(context.Context) error) (err error) {
+	defer i.saving.Wait()
+	defer i.stopViews(ErrClosed)
+	session := i.registrar.stop()
+	if session != nil {
+		i.deregister(ctx, session)
+	}
+	if drain != nil {
+		err = drain(ctx)
+	}
+	i.resign(ErrClosed)
+	if session == nil {
+		return err
+	}
+	for _, candidacy := range i.candidacies {
+		if !candidacy.takeTurn(ctx) {
+			session.end(ErrSessionLost)
+			return errors.Join(err, fmt.Errorf("tidewater: the leader of %q has not stopped: %w", candidacy.name, context.Cause(ctx)))
+		}
+		candidacy.endTurn()
+	}
+	return errors.Join(err, session.Close(ctx))
+}
+
+func (i *Instance) deregister(ctx context.Context, session *Session) {
+	limit := session.ttl
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	// The keys go with the session in any case.
+	if err := i.client.await(ctx, session.remove(i.registrar.keys, i.registrar.mayReturn)); err != nil {
+		session.log.Warn("draining while still listed", "cause", err)
+	}
+}

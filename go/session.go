@@ -1,0 +1,153 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/internal/wake"
+)
+
+// claimsInFlight bounds the claims that are seen through after their waits were cancelled.
+const claimsInFlight = 256
+
+var errSessionClosed = fmt.Errorf("%w: it was closed", ErrSessionLost)
+
+// Session is a lease that renews itself. The cluster promises that a lease lasts a full TTL from
+// when an acknowledged renewal was sent, so the session counts from then:
+//
+//	renewal sent        next renewal       in doubt   may expire
+//	     |-------------------|----------------|----------|
+//	     0                  1/3              4/5        TTL
+//
+// Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps trying,
+// and is lost only when the cluster says so.
+type Session struct {
+	client *Client
+	id     clientv3.LeaseID
+	ttl    time.Duration
+	log    *slog.Logger
+	// ctx ends when the session is lost or closed.
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	revoked *wake.Outcome
+
+	run    atomic.Pointer[run]
+	newRun wake.Signal
+
+	claims       atomic.Int64
+	roomForClaim chan struct{}
+}
+
+// NewSession opens a session that lasts until it is lost or closed; ctx bounds only the wait for
+// the store. The TTL is rounded up to whole seconds, and the cluster may raise it.
+func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, error) {
+	if err := checkTTL(ttl); err != nil {
+		return nil, err
+	}
+	// A grant whose reply is lost makes a lease that nobody uses, and that expires by itself.
+	call := c.router.Insist()
+	granted, err := pb.NewLeaseClient(call).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64((ttl-1)/time.Second + 1)})
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{
+		client: c, id: clientv3.LeaseID(granted.ID), ttl: time.Duration(granted.TTL) * time.Second,
+		log:     c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
+		revoked: wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
+	}
+	s.ctx, s.end = context.WithCancelCause(c.ctx)
+	s.run.Store(newRun(s.ttl, call.Link, call.Sent))
+	go func() {
+		s.keepRenewing()
+		s.revoked.Set(s.revoke())
+	}()
+	return s, nil
+}
+
+func checkTTL(ttl time.Duration) error {
+	if ttl < time.Second {
+		return invalid("the TTL is %v, and must be at least 1s", ttl)
+	}
+	return nil
+}
+
+// Lease is for [clientv3.WithLease], to put a key that goes with the session.
+func (s *Session) Lease() clientv3.LeaseID { return s.id }
+
+// TTL is what the cluster granted.
+func (s *Session) TTL() time.Duration { return s.ttl }
+
+// ValidUntil is the earliest that the lease can expire. A suspend of the machine brings it forward,
+// so ask again rather than keep it.
+func (s *Session) ValidUntil() time.Time { return s.run.Load().validUntil() }
+
+// Done is closed when the session is lost or closed.
+func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Err is nil while renewals are being acknowledged, [ErrInDoubt] while they are not, and
+// [ErrSessionLost] for good. It reads the clock, so it is right even just after a pause.
+func (s *Session) Err() error {
+	switch cause := context.Cause(s.ctx); {
+	case errors.Is(cause, ErrSessionLost):
+		return cause
+	case cause != nil:
+		return fmt.Errorf("%w: %w", ErrSessionLost, cause)
+	case s.run.Load().inDoubt():
+		return ErrInDoubt
+	}
+	return nil
+}
+
+// Close ends the session's grants and revokes its lease, which deletes its keys. If ctx ends first,
+// the client keeps trying: otherwise the locks would outlast an outage by a whole TTL.
+func (s *Session) Close(ctx context.Context) error {
+	s.end(errSessionClosed)
+	return s.client.await(ctx, s.revoked)
+}
+
+func (s *Session) revoke() error {
+	if context.Cause(s.ctx) != errSessionClosed {
+		return nil
+	}
+	_, err := pb.NewLeaseClient(s.client.router.Insist()).LeaseRevoke(s.client.ctx, &pb.LeaseRevokeRequest{ID: int64(s.id)})
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (s *Session) lose() {
+	if s.ctx.Err() == nil {
+		s.log.Warn("the session is lost")
+	}
+	s.end(ErrSessionLost)
+}
+
+// explain turns the failure of work that depends on the session into the session's end, if it has ended.
+func (s *Session) explain(err error) error {
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		s.lose()
+	}
+	if err != nil && s.ctx.Err() != nil {
+		return s.Err()
+	}
+	return err
+}
+
+// await waits for background work that needs the store.
+func (c *Client) await(ctx context.Context, outcome *wake.Outcome) error {
+	select {
+	case <-outcome.Done():
+		return outcome.Wait(context.Background())
+	case <-ctx.Done():
+		return c.router.GaveUp(ctx)
+	}
+}

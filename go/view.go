@@ -1,0 +1,146 @@
+package tidewater
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"tidewater/internal/wake"
+)
+
+// View is a local copy of a range, which the client keeps current whether or not anybody reads it.
+// After a break it resumes, or lists the range again if history was compacted or replaced.
+type View struct {
+	set  *viewSet
+	keys Range
+	// updated fires when the keys change, or the view turns fresh.
+	updated wake.Signal
+
+	// These are guarded by the set's lock.
+	entries map[string]*mvccpb.KeyValue
+	// sorted is nil until somebody asks for it.
+	sorted   []*mvccpb.KeyValue
+	revision int64
+	changes  uint64
+}
+
+// Snapshot is what a view showed at one moment. Its keys are shared, and must not be changed.
+type Snapshot struct {
+	// KVs is the range at Revision, in the order of its keys.
+	KVs      []*mvccpb.KeyValue
+	Revision int64
+	// Age says that KVs has every change that was committed more than this long ago.
+	Age time.Duration
+	// Stale means that Age has reached [Config.StaleAfter], or that the keys came from a file.
+	Stale bool
+}
+
+// Range returns the keys that the view follows.
+func (v *View) Range() Range { return v.keys }
+
+// Get returns one key, or nil, without the cost of a snapshot. It must not be changed.
+func (v *View) Get(key string) (kv *mvccpb.KeyValue, stale bool) {
+	v.set.mu.Lock()
+	defer v.set.mu.Unlock()
+	return v.entries[key], v.set.isStale()
+}
+
+// Snapshot returns what the view shows now. A stale view keeps its last keys.
+func (v *View) Snapshot() Snapshot {
+	snapshot, _ := v.snapshot()
+	return snapshot
+}
+
+func (v *View) snapshot() (_ Snapshot, changes uint64) {
+	v.set.mu.Lock()
+	defer v.set.mu.Unlock()
+	return Snapshot{KVs: v.inOrder(), Revision: v.revision, Age: v.set.confirmed.Elapsed(), Stale: v.set.isStale()}, v.changes
+}
+
+func (v *View) inOrder() []*mvccpb.KeyValue {
+	if v.sorted == nil {
+		v.sorted = slices.Clip(slices.SortedFunc(maps.Values(v.entries), func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) }))
+	}
+	return v.sorted
+}
+
+// Updates yields a snapshot at once, and another when the keys have changed or the view has turned
+// stale or fresh, until ctx ends or the instance leaves. A slow loop skips to the latest, and holds
+// up nothing else. For every single change, use [Client.Watch].
+func (v *View) Updates(ctx context.Context) iter.Seq[Snapshot] {
+	return func(yield func(Snapshot) bool) {
+		var shown uint64
+		for wasStale, isFirst := false, true; ctx.Err() == nil && v.set.ctx.Err() == nil; isFirst = false {
+			updated := v.updated.Next()
+			snapshot, changes := v.snapshot()
+			var turnsStale <-chan time.Time
+			if !snapshot.Stale {
+				turnsStale = time.After(v.set.client.staleAfter - snapshot.Age)
+			}
+			if (isFirst || changes != shown || snapshot.Stale != wasStale) && !yield(snapshot) {
+				return
+			}
+			shown, wasStale = changes, snapshot.Stale
+			select {
+			case <-updated:
+			case <-turnsStale:
+			case <-ctx.Done():
+			case <-v.set.ctx.Done():
+			}
+		}
+	}
+}
+
+// Leader returns the oldest key, or nil. In a view of an [Election] that is the leader's, and its
+// CreateRevision is the fencing token.
+func (s Snapshot) Leader() *mvccpb.KeyValue {
+	if len(s.KVs) == 0 {
+		return nil
+	}
+	return slices.MinFunc(s.KVs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) })
+}
+
+func (v *View) replace(kvs []*mvccpb.KeyValue, revision int64) {
+	v.entries = make(map[string]*mvccpb.KeyValue, len(kvs))
+	for _, kv := range kvs {
+		v.entries[string(kv.Key)] = kv
+	}
+	v.revision = revision
+	v.changed()
+}
+
+func (v *View) apply(events []*mvccpb.Event, through int64) {
+	for _, event := range events {
+		if isDeletion(event) {
+			delete(v.entries, string(event.Kv.Key))
+		} else {
+			v.entries[string(event.Kv.Key)] = event.Kv
+		}
+	}
+	if v.revision = through; len(events) > 0 {
+		v.changed()
+	}
+}
+
+func (v *View) changed() {
+	v.sorted = nil
+	v.changes++
+	v.updated.Fire()
+}
+
+func (v *View) newest() (newest *mvccpb.KeyValue, known bool) {
+	v.set.mu.Lock()
+	defer v.set.mu.Unlock()
+	for _, kv := range v.entries {
+		if kv.ModRevision > newest.GetModRevision() {
+			newest = kv
+		}
+	}
+	return newest, true
+}
