@@ -50,7 +50,12 @@ func launch(ctx context.Context, s share) (*fleet, error) {
 		return nil, err
 	}
 	ctx, f.cut = context.WithCancel(ctx)
-	workers := (f.unready*s.EndpointsEach-1)/connectionsPerWorker + 1
+	connections := s.EndpointsEach
+	if s.Module {
+		// It keeps one, but dials a second beside a node that is slow to greet.
+		connections = min(connections, 2)
+	}
+	workers := (f.unready*connections-1)/connectionsPerWorker + 1
 	for worker := range workers {
 		job := job{Store: s.store, Plan: s.plan, First: s.Share - 1 + worker*s.Shares, Step: workers * s.Shares}
 		if err := f.startWorker(exec.CommandContext(ctx, command[0], command[1:]...), job); err != nil {

@@ -25,10 +25,20 @@ func TestMain(m *testing.M) {
 }
 
 func TestTwoSharesMakeOneFleet(t *testing.T) {
+	t.Parallel()
+	playTwoShares(t, false)
+}
+
+func TestTwoSharesOfTheModuleMakeOneFleet(t *testing.T) {
+	t.Parallel()
+	playTwoShares(t, true)
+}
+
+func playTwoShares(t *testing.T, module bool) {
 	c := cluster.StartT(t, cluster.Config{Size: 3, Flags: []string{"--election-timeout=5000"}})
 	target := store{Endpoints: c.Endpoints()}
 	require.NoError(t, load(t.Context(), target, 1000))
-	p := plan{Instances: 101, EndpointsEach: 2, TTL: 5, Start: time.Now().Add(2 * time.Second), Ramp: time.Second, Shares: 2}
+	p := plan{Instances: 101, EndpointsEach: 2, TTL: 5, Start: time.Now().Add(2 * time.Second), Ramp: time.Second, Shares: 2, Module: module}
 	var shares errgroup.Group
 	files := make([][]byte, p.Shares)
 	for i := range files {

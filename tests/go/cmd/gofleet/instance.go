@@ -12,6 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
+
+	"tidewater"
 )
 
 // instance is an application that must start: it repeats whatever fails.
@@ -29,6 +31,10 @@ func live(w *worker, number int) {
 	config.Endpoints = nil
 	for _, choice := range i.random.Perm(len(w.config.Endpoints))[:w.EndpointsEach] {
 		config.Endpoints = append(config.Endpoints, w.config.Endpoints[choice])
+	}
+	if w.Module {
+		i.tell(broken, fmt.Sprint("an instance ended: ", i.join(config.Endpoints)))
+		return
 	}
 	config.DialOptions = []grpc.DialOption{onFirstTxn(func() { i.tell(ready, "") })}
 	var err error
@@ -89,7 +95,7 @@ func (i *instance) holdSession(followTopics func()) {
 	}
 	i.tell(registered, "")
 	followTopics()
-	election := concurrency.NewElection(session, fmt.Sprint("/election/", i.service(i.number)))
+	election := concurrency.NewElection(session, i.election(i.number))
 	if i.persist(ctx, "campaign", func() error { return election.Campaign(ctx, fmt.Sprint(i.number)) }) {
 		i.tell(leads, "")
 	}
@@ -134,30 +140,35 @@ func onFirstTxn(entered func()) grpc.DialOption {
 	})
 }
 
+func (i *instance) drawTopics() []tidewater.Range {
+	topics := []tidewater.Range{tidewater.Key(globalKey)}
+	for range servicesWatched {
+		topics = append(topics, tidewater.Prefix(servicePrefix(i.popularServices.rank(i.random.Float64()))))
+	}
+	for range configsWatched {
+		topics = append(topics, tidewater.Key(configKey(i.popularConfigs.rank(i.random.Float64()))))
+	}
+	return topics
+}
+
 // followTopics returns once all the instance's watches are confirmed.
 func (i *instance) followTopics() {
 	var topics sync.WaitGroup
-	topics.Go(func() { i.follow(globalKey) })
-	for range servicesWatched {
-		prefix := servicePrefix(i.popularServices.rank(i.random.Float64()))
-		topics.Go(func() { i.follow(prefix, clientv3.WithPrefix()) })
-	}
-	for range configsWatched {
-		key := configKey(i.popularConfigs.rank(i.random.Float64()))
-		topics.Go(func() { i.follow(key) })
+	for _, topic := range i.drawTopics() {
+		topics.Go(func() { i.follow(topic.Key, topic.End) })
 	}
 	topics.Wait()
 	i.tell(watching, "")
 }
 
 // follow lists a topic and watches it from the next revision.
-func (i *instance) follow(key string, options ...clientv3.OpOption) {
+func (i *instance) follow(key, end string) {
 	var list *clientv3.GetResponse
 	i.persist(i.client.Ctx(), "list", func() (err error) {
-		list, err = i.client.Get(i.client.Ctx(), key, options...)
+		list, err = i.client.Get(i.client.Ctx(), key, clientv3.WithRange(end))
 		return err
 	})
-	seen := view{revision: list.Header.Revision, isOneKey: len(options) == 0}
+	seen := view{revision: list.Header.Revision, isOneKey: end == ""}
 	if seen.isOneKey && len(list.Kvs) == 1 {
 		seen.version = list.Kvs[0].Version
 	}
@@ -165,7 +176,7 @@ func (i *instance) follow(key string, options ...clientv3.OpOption) {
 		ctx, cancel := context.WithCancel(i.client.Ctx())
 		deadline := time.AfterFunc(callTimeout, cancel)
 		// Watch returns when the server has confirmed it.
-		responses := i.client.Watch(ctx, key, append(options, clientv3.WithRev(seen.revision+1))...)
+		responses := i.client.Watch(ctx, key, clientv3.WithRange(end), clientv3.WithRev(seen.revision+1))
 		if !deadline.Stop() {
 			return context.DeadlineExceeded
 		}

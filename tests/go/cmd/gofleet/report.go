@@ -54,8 +54,12 @@ func (r *record) print(out io.Writer) {
 	row := func(name, format string, values ...any) {
 		fmt.Fprintf(out, "  %-16s %s\n", name, fmt.Sprintf(format, values...))
 	}
-	fmt.Fprintf(out, "%s: %d instances with %d endpoints each, from Unix time %.1f\n",
-		r.title(), p.Instances, p.EndpointsEach, float64(p.Start.UnixMilli())/1000)
+	client := "etcd's client"
+	if p.Module {
+		client = "the Go module"
+	}
+	fmt.Fprintf(out, "%s: %d instances of %s with %d endpoints each, from Unix time %.1f\n",
+		r.title(), p.Instances, client, p.EndpointsEach, float64(p.Start.UnixMilli())/1000)
 	row("Ready", "%d of %d; %s", len(r.Reached[ready]), p.Instances, r.sinceDue(ready))
 	if p.Shares > 1 {
 		row("Slowest share", "%s", r.slowestShare())
@@ -76,8 +80,11 @@ func (r *record) print(out io.Writer) {
 	}
 	row("Calls timed out", "%d %v", total(r.Counts[timedOut]), r.Counts[timedOut])
 	row("Sessions lost", "%d; %d instances registered at the end", len(r.Reached[lost]), r.Registered)
-	previous := began
-	for _, step := range []kind{granted, registered, watching, ready} {
+	previous, steps := began, []kind{granted, registered, watching, ready}
+	if p.Module {
+		steps = nil
+	}
+	for _, step := range steps {
 		row("Step: "+string(step), "%s", r.since(step, func(instance int) time.Duration { return r.Reached[previous][instance] }))
 		previous = step
 	}

@@ -43,6 +43,8 @@ type plan struct {
 	Ramp          time.Duration
 	Seed          uint64
 	Shares        int
+	// Module has instances use Tidewater's Go module, in place of etcd's client.
+	Module bool
 	// Blip is when the fleet before this one was killed, if there was one.
 	Blip time.Time
 }
@@ -57,6 +59,8 @@ func (p plan) session() time.Duration { return time.Duration(p.TTL) * time.Secon
 func (p plan) services() int { return max(1, p.Instances/instancesPerService) }
 
 func (p plan) service(instance int) int { return instance % p.services() }
+
+func (p plan) election(instance int) string { return fmt.Sprint("/election/", p.service(instance)) }
 
 // name tells the fleet's keys from those of earlier fleets.
 func (p plan) name() string { return strconv.FormatInt(p.Start.Unix(), 36) + "-" }
