@@ -40,6 +40,7 @@ func (r *Router) keepLearning() {
 		}
 		replicas, members := reachable(list.Members, r.TLS != nil, isLocal(call.Link.address))
 		r.nodes.learn(list.Header.GetClusterId(), replicas, members)
+		r.Log.Debug("learnt of the cluster's nodes")
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // writeGrace lets a write finish on a node that the client has left, so that its outcome is known.
-const writeGrace = 2 * time.Second
+const writeGrace = 5 * time.Second
 
 // Link is one connection to one node.
 type Link struct {
@@ -47,7 +47,7 @@ func (l *Link) Usable() bool { return l.ctx.Err() == nil }
 func (l *Link) Left() <-chan struct{} { return l.ctx.Done() }
 
 func (l *Link) close() {
-	for began := clock.Now(); l.writes.Load() > 0 && !l.isSilentFor(firstProbe) && began.Elapsed() < writeGrace; {
+	for began := clock.Now(); l.writes.Load() > 0 && began.Elapsed() < writeGrace; {
 		clock.Sleep(context.Background(), firstPause)
 	}
 	// The socket goes first, since gRPC would wait to say goodbye to a node that does not read.

@@ -62,11 +62,6 @@ func (l *liveness) silence() (span, probeInterval time.Duration) {
 	return span, l.probeInterval
 }
 
-func (l *liveness) isSilentFor(least time.Duration) bool {
-	span, _ := l.silence()
-	return span >= least
-}
-
 func (l *liveness) heardSince(moment clock.Moment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -64,6 +64,7 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 		}
 		link.login.forget(f.token)
 	case turnedAway:
+		link.router.nodes.avoid(link.address, f.hint)
 		r.turnedAway(link, f)
 	case broken:
 		link.leaveAfter(f)
@@ -71,12 +72,17 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 	clock.Sleep(ctx, pauseAfter(r.failures))
 	r.failures++
 	// The hint binds only while the client stays with that node.
-	select {
-	case <-time.After(f.hint):
-	case <-link.Left():
-	case <-ctx.Done():
+	for hint := time.After(f.hint); ; r.turnedAway(link, f) {
+		select {
+		case <-time.After(patienceWithLoad):
+			// The last search may have found no other.
+			continue
+		case <-hint:
+		case <-link.Left():
+		case <-ctx.Done():
+		}
+		return nil
 	}
-	return nil
 }
 
 func (r *Retry) turnedAway(link *Link, f *failure) {
@@ -86,7 +92,6 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 	nodes, refusing := link.router.nodes, time.Since(r.refusedSince)
 	switch {
 	case f.hint > 0:
-		nodes.avoid(link.address, f.hint)
 		if refusing+f.hint >= patienceWithLoad && nodes.hasOtherThan(link.address) {
 			wake.Offer(link.complaints, complaint{cause: f.err})
 		}

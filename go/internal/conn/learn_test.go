@@ -1,0 +1,29 @@
+package conn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func TestOnlySafeAddressesAreLearnt(t *testing.T) {
+	peer := []string{"https://peer.example:2380"}
+	replicas, members := reachable([]*pb.Member{
+		{PeerURLs: peer, ClientURLs: []string{"https://a.example:2379", "http://a.example:2381", "https://localhost:2379"}},
+		{PeerURLs: peer, ClientURLs: []string{"https://0.0.0.0:2379", "unix://socket"}},
+		{PeerURLs: peer, ClientURLs: []string{"https://learner.example:2379"}, IsLearner: true},
+		{ClientURLs: []string{"https://replica.example:2379"}, IsLearner: true},
+	}, true, false)
+	require.Equal(t, []string{"replica.example:2379"}, replicas)
+	require.Equal(t, []string{"a.example:2379"}, members)
+}
+
+func TestLearntNodesAreFallbacks(t *testing.T) {
+	n := newNodes([]string{"given", "left", "busy"})
+	n.learn(1, []string{"replica", "given"}, []string{"member"})
+	n.tryLast("left")
+	n.avoid("busy", time.Hour)
+	require.Equal(t, []string{"given", "replica", "member", "left"}, n.welcoming())
+}

@@ -1,0 +1,132 @@
+package module
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"tidewater"
+	"tidewater/tests/internal/cluster"
+)
+
+var errLost = status.Error(codes.Unavailable, "the answer was lost")
+
+// proxy stands before the first node, counts the requests that pass, and lets a test meddle with calls.
+type proxy struct {
+	address string
+	// dropWatchEvents makes it look like a node that has fallen behind.
+	dropWatchEvents atomic.Bool
+
+	mu       sync.Mutex
+	requests map[string]int
+}
+
+// call is a unary call. Its kind is its method's name, or "Write" for a transaction with a put.
+type call struct {
+	kind string
+	ctx  context.Context
+	// forward may be called any number of times, even after the call has been answered.
+	forward func() error
+}
+
+func (s *site) proxy(meddle func(*proxy, call) error) *proxy {
+	node := must(grpc.NewClient(cluster.Address(s.Endpoints()[0]), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	p := &proxy{address: listener.Addr().String(), requests: map[string]int{}}
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, client grpc.ServerStream) error {
+		method, _ := grpc.MethodFromServerStream(client)
+		kind := method[strings.LastIndex(method, "/")+1:]
+		if kind == "Watch" || kind == "LeaseKeepAlive" {
+			return p.relay(client, node, method, kind)
+		}
+		// An empty message carries any other as unknown fields.
+		var request, reply emptypb.Empty
+		if err := client.RecvMsg(&request); err != nil {
+			return err
+		}
+		var txn pb.TxnRequest
+		if kind == "Txn" && proto.Unmarshal(must(proto.Marshal(&request)), &txn) == nil && strings.Contains(txn.String(), "request_put") {
+			kind = "Write"
+		}
+		// A node that is starved for a moment must not move the client, or calls would be repeated.
+		if p.note(kind); kind == "Check" {
+			return client.SendMsg(&reply)
+		}
+		if err := meddle(p, call{kind, client.Context(), func() error { return node.Invoke(s.ctx, method, &request, &reply) }}); err != nil {
+			return err
+		}
+		return client.SendMsg(&reply)
+	}))
+	go server.Serve(listener)
+	s.Cleanup(func() {
+		server.Stop()
+		node.Close()
+	})
+	return p
+}
+
+func forward(_ *proxy, c call) error { return c.forward() }
+
+func (p *proxy) relay(client grpc.ServerStream, node *grpc.ClientConn, method, kind string) error {
+	server, err := node.NewStream(client.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+	if err != nil {
+		return err
+	}
+	p.note(kind + " stream")
+	go func() {
+		for request := new(emptypb.Empty); client.RecvMsg(request) == nil; request = new(emptypb.Empty) {
+			p.note(kind)
+			_ = server.SendMsg(request) // The other direction reports a failure.
+		}
+	}()
+	for {
+		var reply emptypb.Empty
+		if err := server.RecvMsg(&reply); err != nil {
+			return err
+		}
+		var watch pb.WatchResponse
+		if kind == "Watch" && p.dropWatchEvents.Load() && proto.Unmarshal(must(proto.Marshal(&reply)), &watch) == nil && !watch.Created {
+			continue
+		}
+		if err := client.SendMsg(&reply); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *proxy) note(kind string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.requests[kind]++
+}
+
+func (p *proxy) count(kind string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.requests[kind]
+}
+
+func through(proxies ...*proxy) tidewater.Config {
+	config := tidewater.Config{FixedEndpoints: true}
+	for _, p := range proxies {
+		config.Endpoints = append(config.Endpoints, p.address)
+	}
+	return config
+}
+
+// refuse answers as an overloaded node does.
+func (c call) refuse(hintMillis string) error {
+	_ = grpc.SetTrailer(c.ctx, metadata.Pairs("grpc-retry-pushback-ms", hintMillis))
+	return status.Error(codes.Unavailable, "there is no connection available")
+}
