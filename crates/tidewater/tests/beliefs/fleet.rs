@@ -21,15 +21,26 @@ use crate::{
     support::tidewater,
 };
 
+/// Names a build of `tests/go/cmd/believer`.
+pub const GO_SUBJECT: &str = "BELIEFS_GO_SUBJECT";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// [`crate::subjects::service`].
     Library,
+    /// The same on the Go module: the program in [`GO_SUBJECT`].
+    Go,
     /// `tidewater elect` around a shell around [`crate::subjects::job`].
     Elect,
     Register,
     Discover,
     Observe,
+}
+
+impl Kind {
+    pub fn is_contender(self) -> bool {
+        matches!(self, Self::Library | Self::Go | Self::Elect)
+    }
 }
 
 /// One place in the fleet. A contender is started again when it exits, as a supervisor would.
@@ -76,12 +87,11 @@ impl Member {
         let (record, display) = (self.record.clone(), self.display.clone());
         thread::spawn(move || {
             for line in lines.map(Result::unwrap) {
-                match kind {
-                    Kind::Library | Kind::Elect => {
-                        let belief = serde_json::from_str(&line).unwrap();
-                        record.lock().unwrap().beliefs.push((name.clone(), belief));
-                    }
-                    _ => display.lock().unwrap().read(&name, &line),
+                if kind.is_contender() {
+                    let belief = serde_json::from_str(&line).unwrap();
+                    record.lock().unwrap().beliefs.push((name.clone(), belief));
+                } else {
+                    display.lock().unwrap().read(&name, &line);
                 }
             }
         });
@@ -94,7 +104,7 @@ impl Member {
     pub fn scopes(&self) -> Vec<Scope> {
         let own = Scope::Instance(self.name.clone());
         match self.kind {
-            Kind::Library => vec![Scope::Leader, Scope::Instances, own],
+            Kind::Library | Kind::Go => vec![Scope::Leader, Scope::Instances, own],
             Kind::Elect => Vec::new(),
             Kind::Register => vec![own],
             Kind::Discover => vec![Scope::Instances],
@@ -105,7 +115,7 @@ impl Member {
     /// Restarts a contender that has exited, and records what any other command now shows.
     pub fn tend(&mut self) {
         let exit = self.child.try_wait().unwrap();
-        if matches!(self.kind, Kind::Library | Kind::Elect) {
+        if self.kind.is_contender() {
             if let Some(exit) = exit {
                 // 6 is a lost lock. A signal leaves no code.
                 let is_expected = matches!(exit.code(), None | Some(0 | 6));
@@ -162,6 +172,11 @@ fn spawn(kind: Kind, name: &str, relay: &Relay) -> Child {
         Kind::Library => {
             let mut command = Command::new(program);
             command.args(["--play", name]);
+            command
+        }
+        Kind::Go => {
+            let mut command = Command::new(env::var_os(GO_SUBJECT).unwrap());
+            command.arg(name);
             command
         }
         Kind::Elect => tidewater([

@@ -2,7 +2,7 @@
 //! outage and a restore, and checks what each holder and view believed against the truth.
 //!
 //! It has no test harness, because it also plays its own children. `BELIEFS_ROUNDS=20` repeats the
-//! faults.
+//! faults. With `BELIEFS_GO_SUBJECT` set, they strike the Go module instead.
 
 mod fleet;
 mod record;
@@ -28,7 +28,7 @@ use tidewater_client::{Client, KeyRange, Operation, Txn, wire::pb::response_op::
 use tokio::{runtime::Runtime, time::sleep};
 
 use crate::{
-    fleet::{Kind, Member},
+    fleet::{GO_SUBJECT, Kind, Member},
     record::{Belief, Facts, LEADER, Record, TTL, Time, Truth, now},
     subjects::{ELECTION, SERVICE, STEP},
     support::{PATIENCE, TestCluster},
@@ -48,8 +48,12 @@ fn main() {
         ["--play", name] => Runtime::new().unwrap().block_on(subjects::service(name)),
         _ if args.contains(&"--list") => println!("{NAME}: test"),
         _ if filters.peek().is_none() || filters.any(|f| NAME.contains(f)) != is_skipping => {
+            let victims: &[Kind] = match env::var_os(GO_SUBJECT) {
+                Some(_) => &[Kind::Go],
+                None => &[Kind::Library, Kind::Elect],
+            };
             thread::scope(|scope| {
-                for victim in [Kind::Library, Kind::Elect] {
+                for &victim in victims {
                     scope.spawn(move || Runtime::new().unwrap().block_on(run(victim)));
                 }
             });
@@ -83,7 +87,12 @@ async fn run(victim: Kind) {
         trial.cluster.kill_together(&[0, 1, 2]).unwrap();
         trial.pass(FAULT_LASTS).await;
         trial.cluster.start_all().await;
-        trial.settle("a paused node and an outage").await;
+        let holder = trial.settle("a paused node and an outage").await;
+
+        if victim == Kind::Go {
+            trial.compact_behind(holder).await;
+            trial.settle("a compaction").await;
+        }
 
         trial.restore(backup).await;
         trial.settle("a restore").await;
@@ -207,7 +216,7 @@ impl Trial {
     async fn pause(&mut self, holder: usize) {
         self.members[holder].signal(Signal::SIGSTOP);
         self.await_successor().await;
-        if self.victim == Kind::Library {
+        if self.victim != Kind::Elect {
             let name = self.members[holder].name.clone();
             self.record.lock().unwrap().resumed.push((name, now()));
         }
@@ -217,7 +226,7 @@ impl Trial {
     /// Cuts off the holder and every command that shows something, and changes what they show.
     async fn cut_off(&mut self, holder: usize) {
         for (index, member) in self.members.iter().enumerate() {
-            if index == holder || !matches!(member.kind, Kind::Library | Kind::Elect) {
+            if index == holder || !member.kind.is_contender() {
                 member.relay.cut();
             }
         }
@@ -229,6 +238,17 @@ impl Trial {
         self.pass((changed + FAULT_LASTS).saturating_sub(now()))
             .await;
         self.members.iter().for_each(|member| member.relay.heal());
+    }
+
+    /// Breaks the holder's connection, and compacts away a change before it can resume.
+    async fn compact_behind(&mut self, holder: usize) {
+        self.members[holder].relay.cut();
+        self.cluster.kill_together(&[0, 1, 2]).unwrap();
+        self.cluster.start_all().await;
+        let (client, key) = (self.cluster.client(), format!("/services/{SERVICE}/missed"));
+        client.put(key, format!("{:?}", now())).await.unwrap();
+        shortcuts::compact(&client, client.put("later", "").await.unwrap()).await;
+        self.members[holder].relay.heal();
     }
 
     async fn restore(&mut self, backup: &str) {
