@@ -70,27 +70,31 @@ func (r *Router) dialAny(ctx context.Context) *Link {
 			}
 		}
 	}
-	var failed []string
-	for untried, inFlight := r.nodes.welcoming(), 0; inFlight+len(untried) > 0; {
-		if len(untried) > 0 && inFlight < maxDialsInFlight {
+	var inFlight []string
+	for untried := r.nodes.welcoming(); len(inFlight)+len(untried) > 0; {
+		if len(untried) > 0 && len(inFlight) < maxDialsInFlight {
 			go dial(untried[0])
-			untried, inFlight = untried[1:], inFlight+1
+			untried, inFlight = untried[1:], append(inFlight, untried[0])
 		}
 		headStart := firstHeadStart
-		if inFlight > 1 && len(untried) > 0 {
+		if len(inFlight) > 1 && len(untried) > 0 {
 			headStart = laterHeadStart
 		}
 		select {
 		case result := <-results:
+			at := slices.Index(inFlight, result.address)
 			if result.err == nil {
+				r.nodes.demote(inFlight[:at]...)
 				return result.link
 			}
 			r.Log.Debug("cannot connect", "node", result.address, "cause", result.err)
 			r.note(fmt.Errorf("%s: %w", result.address, result.err))
-			failed, inFlight = append(failed, result.address), inFlight-1
+			inFlight = slices.Delete(inFlight, at, at+1)
 		case <-time.After(clock.Jitter(headStart)):
-			// A node that is starting must not wait for a silent one to time out.
-			untried, failed = append(untried, failed...), nil
+			// A node that is starting, or whose hint has run out, must not wait for a silent one.
+			if len(untried) == 0 {
+				untried = slices.DeleteFunc(r.nodes.welcoming(), func(address string) bool { return slices.Contains(inFlight, address) })
+			}
 		case <-ctx.Done():
 			return nil
 		}

@@ -21,9 +21,10 @@ func TestOnlySafeAddressesAreLearnt(t *testing.T) {
 }
 
 func TestLearntNodesAreFallbacks(t *testing.T) {
-	n := newNodes([]string{"given", "left", "busy"})
+	n := newNodes([]string{"slow", "given", "left", "busy"})
 	n.learn(1, []string{"replica", "given"}, []string{"member"})
+	n.demote("slow")
 	n.tryLast("left")
 	n.avoid("busy", time.Hour)
-	require.Equal(t, []string{"given", "replica", "member", "left"}, n.welcoming())
+	require.Equal(t, []string{"given", "slow", "replica", "member", "left"}, n.welcoming())
 }

@@ -110,6 +110,7 @@ func (r *Router) probe(link *Link) *Link {
 		return nil
 	}
 	link.leave(errSilent)
+	r.nodes.demote(link.address)
 	return next
 }
 

@@ -18,21 +18,24 @@ type nodes struct {
 	mu                sync.Mutex
 	replicas, members []string
 	// cluster is the one that named the replicas and members.
-	cluster   uint64
-	last      string
+	cluster uint64
+	// last is the node that the client was on last.
+	last string
+	// demoted has the time at which a node was last found slow.
+	demoted   map[string]time.Time
 	notBefore map[string]time.Time
 }
 
 func newNodes(given []string) *nodes {
-	return &nodes{given: given, notBefore: map[string]time.Time{}}
+	return &nodes{given: given, demoted: map[string]time.Time{}, notBefore: map[string]time.Time{}}
 }
 
 // welcoming returns the nodes to dial, in order, without those that have asked to be left alone.
 func (n *nodes) welcoming() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	replicas := shuffled(n.replicas)
-	all := slices.Concat(shuffled(n.given), replicas[:min(len(replicas), replicasPerRound)], shuffled(n.members))
+	replicas := n.ordered(n.replicas)
+	all := slices.Concat(n.ordered(n.given), replicas[:min(len(replicas), replicasPerRound)], n.ordered(n.members))
 	if at := slices.Index(all, n.last); at >= 0 {
 		all = append(slices.Delete(all, at, at+1), n.last)
 	}
@@ -47,6 +50,14 @@ func (n *nodes) tryLast(address string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.last = address
+}
+
+func (n *nodes) demote(addresses ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, address := range addresses {
+		n.demoted[address] = time.Now()
+	}
 }
 
 func (n *nodes) avoid(address string, span time.Duration) {
@@ -70,8 +81,10 @@ func (n *nodes) learntFrom() uint64 {
 	return n.cluster
 }
 
-func shuffled(addresses []string) []string {
+// ordered is at random, but for those that were slow.
+func (n *nodes) ordered(addresses []string) []string {
 	addresses = slices.Clone(addresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	slices.SortStableFunc(addresses, func(a, b string) int { return n.demoted[a].Compare(n.demoted[b]) })
 	return addresses
 }

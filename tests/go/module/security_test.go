@@ -2,13 +2,6 @@ package module
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,54 +17,22 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// certify writes a new authority into dir, and a certificate from it for a host and its clients.
-func certify(t *testing.T, dir string, host net.IP) {
-	write := func(name, kind string, der []byte) {
-		require.NoError(t, os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600))
-	}
-	from, until := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
-	caKey, key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	ca := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "authority"}, NotBefore: from, NotAfter: until,
-		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
-	}
-	leaf := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "app"}, NotBefore: from, NotAfter: until, IPAddresses: []net.IP{host},
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	write("ca.pem", "CERTIFICATE", must(x509.CreateCertificate(rand.Reader, ca, ca, caKey.Public(), caKey)))
-	write("cert.pem", "CERTIFICATE", must(x509.CreateCertificate(rand.Reader, leaf, ca, key.Public(), caKey)))
-	write("key.pem", "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key)))
-}
-
-// startWithTLS starts a node that requires certificates. Calling renew replaces every file.
-func startWithTLS(t *testing.T) (s *site, settings tidewater.Config, renew func()) {
+// startWithTLS starts a node that requires certificates.
+func startWithTLS(t *testing.T) (*site, tidewater.Config) {
 	t.Parallel()
-	dir := t.TempDir()
-	settings = tidewater.Config{CAFile: dir + "/ca.pem", CertFile: dir + "/cert.pem", KeyFile: dir + "/key.pem"}
 	c := must(cluster.New(cluster.Config{Size: 1, Dir: t.TempDir(), Direct: true}))
 	t.Cleanup(c.Close)
-	node := c.Nodes()[0]
-	host, _, _ := net.SplitHostPort(cluster.Address(node.ClientURL))
-	renew = func() { certify(t, dir, net.ParseIP(host)) }
-	renew()
-	node.ClientURL = "https://" + cluster.Address(node.ClientURL)
-	for flag, value := range map[string]string{
-		"--listen-client-urls": node.ClientURL, "--advertise-client-urls": node.ClientURL, "--client-cert-auth": "true",
-		"--trusted-ca-file": settings.CAFile, "--cert-file": settings.CertFile, "--key-file": settings.KeyFile,
-	} {
-		node.SetFlag(flag, value)
-	}
-	require.NoError(t, node.Start())
-	s = at(t, c)
+	files := must(c.RequireCertificates())
+	require.NoError(t, c.StartAll())
+	s, settings := at(t, c), tidewater.Config{CAFile: files.CA, CertFile: files.Cert, KeyFile: files.Key}
 	s.admin = s.client(settings)
-	return s, settings, renew
+	return s, settings
 }
 
 func TestARunningClientReadsRenewedCertificates(t *testing.T) {
-	s, settings, renew := startWithTLS(t)
+	s, settings := startWithTLS(t)
 	view := s.follow(s.client(settings), config)
-	renew()
+	must(s.RequireCertificates())
 	require.NoError(t, s.Nodes()[0].Restart())
 	s.put("/config/a", "1")
 	s.untilShown(view, "/config/a=1")

@@ -38,7 +38,7 @@ for row in db.execute(sys.argv[3]): print(row[0])`
 }
 
 func TestTheExampleService(t *testing.T) {
-	s, settings, _ := startWithTLS(t)
+	s, settings := startWithTLS(t)
 	dir := buildService(t)
 	s.ctx = t.Context()
 	database := filepath.Join(dir, "ledger.db")
