@@ -27,7 +27,7 @@ const SUFFIX: &str = ".checkpoint";
 
 /// The checkpoints in one folder.
 pub struct Checkpoints {
-    disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
     /// Every open [`Checkpoint`] holds a clone of its index's pin.
     pins: Mutex<BTreeMap<LogIndex, Arc<()>>>,
 }

@@ -74,6 +74,21 @@ impl IndexEncoder {
     }
 }
 
+impl Record {
+    /// All but the value, as the index has it.
+    pub fn outline(&self) -> Vec<u8> {
+        let mut encoder = IndexEncoder::default();
+        let mut chunk = encoder.push(self).unwrap_or(encoder.chunk);
+        chunk.split_off(size_of_val(&KEYS))
+    }
+
+    /// The stub for what [`Record::outline`] returned.
+    pub fn from_outline(outline: &[u8]) -> Option<Self> {
+        let [stub] = decode(outline)?.try_into().ok()?;
+        Some(stub)
+    }
+}
+
 /// A stub for each key, or its whole record if the value is empty.
 pub(super) fn decode(mut rest: &[u8]) -> Option<Vec<Record>> {
     let number = |rest: &mut &[u8]| decode_varint(rest).ok();

@@ -17,6 +17,7 @@
 //! Readers work on an immutable [`View`] that writers replace. They load the head before the view
 //! and writers publish it after, so a view always has everything up to the head read with it.
 
+mod borrowing;
 mod holdings;
 mod key_index;
 mod page;
@@ -31,7 +32,7 @@ mod upkeep;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering},
+        atomic::{AtomicI64, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -41,17 +42,18 @@ use parking_lot::Mutex;
 use tidewater_state::{Change, Listings, Sweep};
 use tidewater_wire::Revision;
 
-pub use self::{
-    page::{Page, Query},
-    read::HistoryError,
-    transfer::Backfill,
-};
 use self::{
+    borrowing::{Kept, Repayment},
     page::{cold_prev, revision},
     retention::Timeline,
     segment::{Segments, Shelf},
     tail::{Chunk, Tail},
     upkeep::{Condemned, Upkeep},
+};
+pub use self::{
+    page::{Page, Query},
+    read::HistoryError,
+    transfer::Backfill,
 };
 use crate::{Disk, Values, error::Result};
 
@@ -84,8 +86,9 @@ pub struct History {
     timeline: Mutex<Timeline>,
     listings: Listings,
     values: Values,
-    /// Whether the last seal that was due had to wait for previous values.
-    awaits_values: AtomicBool,
+    kept: Mutex<Kept>,
+    /// Taken before `upkeep`.
+    repayment: Mutex<Option<Repayment>>,
     shelf: Shelf,
     options: HistoryOptions,
 }
@@ -119,10 +122,6 @@ impl Backlog {
     /// Whether half of the next one has come too.
     pub fn is_behind(self) -> bool {
         self.unsealed > self.segment + self.segment / 2
-    }
-
-    fn is_half_full(self) -> bool {
-        self.room() <= self.unsealed
     }
 
     /// What may still be appended before [`History::is_backlogged`].
@@ -201,7 +200,8 @@ impl History {
             timeline,
             listings: Listings::default(),
             values: Values::default(),
-            awaits_values: false.into(),
+            kept: Mutex::default(),
+            repayment: Mutex::default(),
             shelf,
             options,
         })
@@ -324,18 +324,7 @@ impl History {
     }
 
     /// How far sealing is behind. Deletions are looked for only when they could matter.
-    ///
-    /// A seal that waits for the loader is no sign of a slow disk, and slower writes would not hasten
-    /// it. So it is not due until its values are [overdue](Self::overdue_previous_values).
     pub fn backlog(&self) -> Backlog {
-        let mut backlog = self.whole_backlog();
-        if self.awaits_values.load(Ordering::Relaxed) && !backlog.is_half_full() {
-            backlog.unsealed = backlog.unsealed.min(backlog.segment.saturating_sub(1));
-        }
-        backlog
-    }
-
-    fn whole_backlog(&self) -> Backlog {
         let mut backlog = Backlog {
             unsealed: self.unsealed_weight(),
             segment: self.options.segment_bytes,

@@ -88,7 +88,7 @@ impl History {
     pub(super) fn require_room(&self, segment: &Segment, changes: &[&Change]) -> Result<()> {
         let bytes = changes.iter().map(|Change { record, prev }| {
             let carried = prev.as_ref().filter(|p| p.mod_revision() <= segment.after);
-            (record.wire().len() + carried.map_or(0, |prev| prev.wire().len())) as u64
+            (record.wire_len() + carried.map_or(0, |prev| prev.wire_len())) as u64
         });
         let needed = bytes.sum::<u64>() + self.reserve_bytes();
         match self.shelf.disk.available_bytes()? < needed {

@@ -15,18 +15,18 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use tidewater_state::{Change, Record};
+use tidewater_state::Change;
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
     Gap, History, Query, View, floor,
     page::{Pager, cold_prev, revision},
-    segment::{self, Segment, SegmentReader, Segments, Shelf},
+    segment::{self, Intact, Segment, SegmentReader, Segments, Shelf},
 };
 use crate::{
     Io,
@@ -118,6 +118,7 @@ fn is_worth_merging(parts: &[Segment], limit: u64) -> bool {
     let total: u64 = parts.iter().map(|part| part.bytes).sum();
     let is_full = parts.len() == MERGE_WIDTH || total + total / parts.len() as u64 > limit;
     total <= limit
+        && !parts.iter().any(|part| part.borrows)
         && is_full
         && parts.iter().all(|part| part.bytes * 5 <= total * 3)
         && parts.array_windows().all(|[a, b]| a.through == b.after)
@@ -155,31 +156,15 @@ impl History {
 
     /// Makes every change up to `through` durable, apart from gaps. A checkpoint at that revision
     /// must not be finished sooner, since replay will not bring those changes back.
-    /// It stops short unless [`can_seal_through`](Self::can_seal_through).
     pub fn seal_through(&self, through: Revision) -> Result<()> {
+        self.seal_at(Pace::Gentle, through)
+    }
+
+    /// The same, at the pace of a checkpoint that waits for it.
+    pub fn seal_at(&self, pace: Pace, through: Revision) -> Result<()> {
         let (mut upkeep, _io) = (self.upkeep.lock(), Io::Sealing.enter());
-        while self.seal_next(&mut upkeep, through, Pace::Gentle)? {}
+        while self.seal_next(&mut upkeep, through, pace)? {}
         Ok(())
-    }
-
-    /// Whether sealing needs no previous value that is yet to be loaded.
-    pub fn can_seal_through(&self, through: Revision) -> bool {
-        if !self.values.is_loading() {
-            return true;
-        }
-        let (head, view) = (self.head(), self.view.load());
-        let (after, through) = (view.tail.after().max(view.skipped), through.min(head));
-        let spans = segment::uncovered(&view.segments, Gap { after, through });
-        !(spans.into_iter()).any(|span| changes_in(&view, span).any(|it| cold_prev(it).is_some()))
-    }
-
-    /// The stubs that the next seal waits for, once half of the room for unsealed changes is gone.
-    pub fn overdue_previous_values(&self) -> Vec<Record> {
-        let (head, view) = (self.head(), self.view.load());
-        let is_overdue = self.awaits_values.load(Relaxed) && self.whole_backlog().is_half_full();
-        let span = is_overdue.then(|| self.next_to_seal(&view, head)).flatten();
-        let changes = span.into_iter().flat_map(|span| changes_in(&view, span));
-        changes.filter_map(cold_prev).cloned().collect()
     }
 
     /// Whether [`seal_through`](Self::seal_through) has nothing to write.
@@ -224,7 +209,6 @@ impl History {
             };
             self.seal_next(upkeep, Revision::MAX, pace)?;
         } else {
-            self.awaits_values.store(false, Relaxed);
             self.scrub(upkeep, now);
         }
         self.salvage(upkeep)?;
@@ -279,25 +263,19 @@ impl History {
         unsealed(&view, head).map_or(0, |span| view.tail.inherited_after(span.after))
     }
 
-    /// Writes the oldest unsealed changes up to `through`. False if there are none, or if a previous
-    /// value is yet to be loaded.
+    /// Writes the oldest unsealed changes up to `through`. False if there are none.
     fn seal_next(&self, upkeep: &mut Upkeep, through: Revision, pace: Pace) -> Result<bool> {
         let (head, view) = (self.head(), self.view.load_full());
         let Some(span) = self.next_to_seal(&view, through.min(head)) else {
             return Ok(false);
         };
         let is_loading = self.values.is_loading();
-        let loaded = changes_in(&view, span).map(|it| cold_prev(it).is_none().then_some(it));
-        let changes: Option<Vec<_>> = loaded.collect();
-        (self.awaits_values).store(changes.is_none() && is_loading, Relaxed);
-        let Some(changes) = changes else {
+        let changes: Vec<_> = changes_in(&view, span).collect();
+        if !is_loading && let Some(last) = changes.iter().rfind(|it| cold_prev(it).is_some()) {
             // The loader has given these values up, so their revisions become a gap.
-            let lost = changes_in(&view, span).filter(|it| cold_prev(it).is_some());
-            if !is_loading && let Some(last) = lost.last() {
-                self.skip_through(revision(last));
-            }
-            return Ok(!is_loading);
-        };
+            self.skip_through(revision(last));
+            return Ok(true);
+        }
         self.add_segment(upkeep, span, None, &changes, &[], pace)?;
         Ok(true)
     }
@@ -322,11 +300,18 @@ impl History {
         replaced: &[Segment],
         usual_pace: Pace,
     ) -> Result<()> {
+        let stubs: Vec<_> = changes
+            .iter()
+            .copied()
+            .filter_map(cold_prev)
+            .cloned()
+            .collect();
         let segment = Segment {
             after: span.after,
             through: span.through,
             sealed_at: sealed_at.unwrap_or_else(|| self.timeline.lock().date(Duration::ZERO)),
             serial: upkeep.next_serial,
+            borrows: !stubs.is_empty(),
             bytes: 0,
         };
         self.require_room(&segment, changes)?;
@@ -339,6 +324,9 @@ impl History {
             }
         };
         let segment = segment::write_segment(&self.shelf.disk, segment, changes, &pause)?;
+        if segment.borrows {
+            self.kept.lock().add(&segment, stubs);
+        }
         self.condemn(replaced, Some(segment));
         Ok(())
     }
@@ -395,6 +383,16 @@ impl History {
                 return Ok(());
             }
         };
+        self.keep_intact(upkeep, segment, intact)
+    }
+
+    /// Writes what is left of a condemned segment.
+    pub(super) fn keep_intact(
+        &self,
+        upkeep: &mut Upkeep,
+        segment: Segment,
+        intact: Vec<Intact>,
+    ) -> Result<()> {
         for run in intact {
             self.fill(upkeep, run.span, Some(segment.sealed_at), &run.changes)?;
         }
@@ -458,7 +456,7 @@ impl History {
         )
     }
 
-    fn read_whole(&self, segment: &Segment, changes: &mut Vec<Change>) -> Result<()> {
+    pub(super) fn read_whole(&self, segment: &Segment, changes: &mut Vec<Change>) -> Result<()> {
         let mut query = Query {
             range: KeyRange::From(Bytes::new()),
             after: segment.after,

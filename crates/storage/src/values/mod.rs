@@ -7,6 +7,7 @@
 //!
 //! A block that leaves a stub cold is *damaged*. Its stubs wait for a peer's copy.
 
+mod lenders;
 pub(crate) mod run;
 
 use std::sync::{
@@ -19,7 +20,10 @@ use parking_lot::Mutex;
 use tidewater_state::Record;
 use tidewater_wire::Revision;
 
-use self::run::{Run, RunName};
+use self::{
+    lenders::Lenders,
+    run::{Run, RunName, block_of},
+};
 use crate::{
     Checkpoints,
     error::{Result, StorageError},
@@ -32,7 +36,10 @@ const ORPHANS_PER_BLOCK: usize = 256;
 
 /// Any thread may call any method.
 #[derive(Default)]
-pub struct Values(ArcSwapOption<Loading>);
+pub struct Values {
+    loading: ArcSwapOption<Loading>,
+    lenders: Lenders,
+}
 
 /// The stubs of one checkpoint.
 pub struct Loading {
@@ -72,28 +79,43 @@ pub enum Fill {
     Done,
     /// It is damaged here, and peers are being asked.
     Later,
-    /// A snapshot has replaced the state that it was part of, or compaction has taken it.
+    /// No run has it: a snapshot has replaced its state, or compaction or damage has taken it.
     Never,
 }
 
 impl Values {
+    /// Says where the runs are, so that history can borrow from them. Call it once.
+    pub fn lend_from(&self, folder: &Checkpoints) {
+        self.lenders.folder.get_or_init(|| folder.disk.clone());
+    }
+
+    /// See [`Lenders::fill_first`].
+    pub(crate) fn fill_first_from_runs(&self, stubs: &[Record]) -> Result<()> {
+        self.lenders.fill_first(stubs)
+    }
+
+    /// An open descriptor would keep a removed run's blocks allocated.
+    pub(crate) fn close_lenders(&self) {
+        self.lenders.close();
+    }
+
     /// Takes the stubs of a state that has just been loaded, in place of any earlier ones.
     pub fn begin(&self, loading: Option<Loading>) {
-        self.0.store(loading.map(Arc::new));
+        self.loading.store(loading.map(Arc::new));
     }
 
     /// Until this is `None`, the live state may hold stubs.
     pub fn loading(&self) -> Option<Arc<Loading>> {
-        self.0.load_full()
+        self.loading.load_full()
     }
 
     pub fn is_loading(&self) -> bool {
-        self.0.load().is_some()
+        self.loading.load().is_some()
     }
 
     /// Says that `loading` has no stub left.
     pub fn end(&self, loading: &Arc<Loading>) {
-        self.0.compare_and_swap(loading, None);
+        self.loading.compare_and_swap(loading, None);
     }
 
     /// Reads the block that has this record's value, unless it is loaded.
@@ -105,6 +127,9 @@ impl Values {
             Some(loading) => loading.fill(record)?,
             None => false,
         };
+        if !is_listed && record.is_cold() {
+            self.lenders.fill_first(std::slice::from_ref(record))?;
+        }
         Ok(match (record.is_cold(), is_listed) {
             (false, _) => Fill::Done,
             (true, true) => Fill::Later,
@@ -289,8 +314,7 @@ impl Loading {
 
     fn locate(&self, stub: &Record) -> Option<Place> {
         let run = self.runs.iter().position(|run| run.name.holds(stub))?;
-        let later = self.runs[run].first_keys[1..].partition_point(|key| &key[..] <= stub.key());
-        Some(Place(run, later))
+        Some(Place(run, block_of(&self.runs[run].first_keys, stub.key())))
     }
 
     fn block(&self, Place(run, number): Place) -> &Block {

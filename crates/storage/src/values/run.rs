@@ -44,6 +44,14 @@ impl RunName {
         format!("{:020}-{:020}{SUFFIX}", self.after.0, self.through.0)
     }
 
+    pub(super) fn of_file(file: &str) -> Option<Self> {
+        let (after, through) = file.strip_suffix(SUFFIX)?.split_once('-')?;
+        Some(Self {
+            after: Revision(after.parse().ok()?),
+            through: Revision(through.parse().ok()?),
+        })
+    }
+
     /// Whether this file's run starts at the same revision.
     pub(crate) fn starts_like(self, file: &str) -> bool {
         file.starts_with(&format!("{:020}-", self.after.0))
@@ -52,6 +60,11 @@ impl RunName {
     fn seed(self) -> u64 {
         codec::checksum(self.file().as_bytes(), 0)
     }
+}
+
+/// The block that would hold `key`, given each block's first.
+pub(super) fn block_of(first_keys: &[Vec<u8>], key: &[u8]) -> usize {
+    first_keys[1..].partition_point(|first| &first[..] <= key)
 }
 
 /// A finished run. Any number of threads may read it at once.

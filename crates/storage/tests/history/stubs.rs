@@ -48,7 +48,6 @@ fn a_snapshot_of_the_same_revision_leaves_no_stub_of_the_old_state() {
 fn a_value_that_the_loader_gave_up_costs_only_its_own_revision() {
     let disk = MemDisk::new();
     let history = history_with_a_stub(&disk);
-    assert!(history.can_seal_through(HEAD));
     history.seal_through(HEAD).unwrap();
 
     let (after, through) = (START, REPLACED_AT);

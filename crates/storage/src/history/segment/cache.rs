@@ -48,7 +48,7 @@ impl Shelf {
             footers: Weighed::new(6 * sixteenth, 32 << 10, |footer| bytes(footer.heap_bytes())),
             marks: Weighed::new(sixteenth, 32 << 10, |marks| bytes(size_of_val(&**marks))),
             leaves: Weighed::new(4 * sixteenth, 2 << 10, |leaf| bytes(leaf.len())),
-            items: Weighed::new(5 * sixteenth, 512, |item| bytes(item.0.wire().len())),
+            items: Weighed::new(5 * sixteenth, 512, |item| bytes(item.0.wire_len())),
         }
     }
 

@@ -4,6 +4,8 @@
 //! length of the body | body | 32 bits of the body's checksum
 //! body = revision, age, version, lease, where the previous item is, key, value
 //! ```
+//!
+//! A stub has the version -1, and its outline in place of the value.
 
 use tidewater_state::Record;
 use tidewater_wire::{LeaseId, Revision};
@@ -13,6 +15,8 @@ use crate::{
     files::Extent,
 };
 
+const STUB_VERSION: i64 = -1;
+
 /// A checked item, still in the buffer that it was read into.
 pub(super) struct Item<'a> {
     pub revision: Revision,
@@ -20,6 +24,7 @@ pub(super) struct Item<'a> {
     pub prev: Option<Extent>,
     /// On disk.
     pub len: u64,
+    pub stub: Option<Record>,
     created: Revision,
     version: i64,
     lease: LeaseId,
@@ -43,8 +48,10 @@ impl ItemEncoder {
     ) -> &[u8] {
         let (body, item) = (&mut self.body, &mut self.item);
         let (revision, created) = (record.mod_revision().0, record.create_revision().0);
+        let outline = record.is_cold().then(|| record.outline());
+        let version = outline.as_ref().map_or(record.version(), |_| STUB_VERSION);
         body.clear();
-        for number in [revision, revision.wrapping_sub(created), record.version()] {
+        for number in [revision, revision.wrapping_sub(created), version] {
             body.varint(number.cast_unsigned());
         }
         body.varint(record.lease().0.cast_unsigned());
@@ -53,7 +60,7 @@ impl ItemEncoder {
             body.varint(offset - prev.offset);
         }
         body.sized(record.key());
-        body.extend_from_slice(record.value());
+        body.extend_from_slice(outline.as_deref().unwrap_or_else(|| record.value()));
         item.clear();
         item.sized(body);
         item.extend_from_slice(&short_checksum(body, seed ^ offset));
@@ -77,9 +84,15 @@ impl<'a> Item<'a> {
                 len,
             }),
         };
+        let key = body.sized()?;
+        let stub = match version {
+            STUB_VERSION => Some(Record::from_outline(body.0)?),
+            _ => None,
+        };
         Some(Self {
             revision: Revision(revision),
-            key: body.sized()?,
+            key,
+            stub,
             prev,
             len: (bytes.len() - rest.len()) as u64,
             created: Revision(revision.wrapping_sub(age)),
@@ -90,6 +103,9 @@ impl<'a> Item<'a> {
     }
 
     pub fn record(&self) -> Record {
+        if let Some(stub) = &self.stub {
+            return stub.clone();
+        }
         let (key, value) = (self.key, self.value);
         Record::new(
             key,

@@ -11,7 +11,8 @@
 //!
 //! Every item has its own checksum, so delivering one event reads one item and not a block. A
 //! previous value is stored only if the segment does not have it anyway, which is once for each
-//! key. So a segment needs no other, and compaction unlinks whole files.
+//! key. So a segment needs no other, and compaction unlinks whole files. One that is sealed during
+//! a load [borrows](super::borrowing) some previous values until that is over.
 
 mod cache;
 mod item;
@@ -23,7 +24,12 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::Revision;
 
-pub(super) use self::{cache::Shelf, read::SegmentReader, write::write_segment};
+pub(super) use self::{
+    cache::Shelf,
+    read::SegmentReader,
+    salvage::{Intact, without_stubs},
+    write::write_segment,
+};
 use super::Gap;
 use crate::codec::Format;
 
@@ -32,6 +38,7 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const SUFFIX: &str = ".history";
+const BORROWS: &str = "-borrows";
 
 /// All that stays in memory about a segment. Apart from the size it is the file's name, so
 /// start-up opens no segment.
@@ -43,6 +50,8 @@ pub(super) struct Segment {
     pub sealed_at: Duration,
     /// Of two segments that overlap, the one with the higher serial replaces the other.
     pub serial: u64,
+    /// Whether some carried items may be stubs.
+    pub borrows: bool,
     /// Zero after a start, until upkeep has looked.
     pub bytes: u64,
 }
@@ -58,8 +67,9 @@ impl Segment {
     pub fn name(&self) -> String {
         let (after, through) = (self.after.0, self.through.0);
         let seconds = self.sealed_at.as_secs();
+        let borrows = if self.borrows { BORROWS } else { "" };
         format!(
-            "{after:019}-{through:019}-{seconds}-{}{SUFFIX}",
+            "{after:019}-{through:019}-{seconds}-{}{borrows}{SUFFIX}",
             self.serial
         )
     }
@@ -72,6 +82,7 @@ impl Segment {
             through: Revision(fields.next()?.parse().ok()?),
             sealed_at: Duration::from_secs(fields.next()?.parse().ok()?),
             serial: fields.next()?.parse().ok()?,
+            borrows: fields.next().is_some(),
             bytes: 0,
         };
         (segment.after < segment.through && segment.name() == name).then_some(segment)

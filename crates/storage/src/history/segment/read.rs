@@ -366,7 +366,16 @@ impl<'a> SegmentReader<'a> {
     }
 
     pub(super) fn decode<'b>(&self, bytes: &'b [u8], offset: u64) -> Result<Item<'b>> {
-        Item::decode(bytes, offset, self.segment.seed()).ok_or_else(|| self.damaged(offset))
+        let is_borrowed = |item: &Item, stub: &Record| {
+            self.segment.borrows && item.revision.max(stub.mod_revision()) <= self.segment.after
+        };
+        Item::decode(bytes, offset, self.segment.seed())
+            .filter(|item| {
+                item.stub
+                    .as_ref()
+                    .is_none_or(|stub| is_borrowed(item, stub))
+            })
+            .ok_or_else(|| self.damaged(offset))
     }
 
     pub(super) fn footer(&self) -> Result<Arc<Footer>> {

@@ -21,7 +21,11 @@ use crate::{
     codec::{Decoder, PREAMBLE_BYTES},
     error::Result,
     files::Extent,
-    history::{Gap, page::revision, read::is_loss},
+    history::{
+        Gap,
+        page::{cold_prev, revision},
+        read::is_loss,
+    },
 };
 
 const MAX_VARINT_BYTES: u64 = 10;
@@ -41,6 +45,14 @@ struct Runs {
 }
 
 impl Runs {
+    fn after(after: Revision) -> Self {
+        Self {
+            done: Vec::new(),
+            after,
+            changes: Vec::new(),
+        }
+    }
+
     /// Ends the open run before `first`, and opens one after `last`.
     fn lose(&mut self, first: Revision, last: Revision) {
         let (after, through) = (self.after, first.previous());
@@ -52,6 +64,21 @@ impl Runs {
         }
         self.after = after.max(last);
     }
+}
+
+/// The revisions in `span` that have all their previous values.
+pub(in crate::history) fn without_stubs(span: Gap, changes: &[Change]) -> Vec<Intact> {
+    let mut runs = Runs::after(span.after);
+    for change in changes {
+        match revision(change) {
+            at if cold_prev(change).is_none() && at > runs.after => {
+                runs.changes.push(change.clone())
+            }
+            at => runs.lose(at, at),
+        }
+    }
+    runs.lose(span.through.next(), span.through);
+    runs.done
 }
 
 impl SegmentReader<'_> {
@@ -76,11 +103,7 @@ impl SegmentReader<'_> {
             }
         }
 
-        let mut runs = Runs {
-            done: Vec::new(),
-            after: span.after,
-            changes: Vec::new(),
-        };
+        let mut runs = Runs::after(span.after);
         let (mut offset, mut reached, mut passed_bad_item) = (items.start, span.after, false);
         while offset < items.end {
             let Some((record, prev, len)) = unless_lost(self.item_at(offset, items.end))? else {
