@@ -177,6 +177,7 @@ impl Machine {
                 && history.head() >= revision
                 && history.gaps().is_empty()
                 && !history.values().is_loading()
+                && !history.borrows()
         })
     }
 }

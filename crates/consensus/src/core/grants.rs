@@ -22,6 +22,11 @@ impl Core {
         self.grants.sealing.observe(self.now, unsealed);
     }
 
+    /// The same for the log that no checkpoint covers.
+    pub fn observe_log(&mut self, uncovered: impl FnOnce() -> Unsealed) {
+        self.grants.sealing.observe_log(self.now, uncovered);
+    }
+
     /// What this node may write. Its own sealing limits it even where the leader does not heed that.
     pub fn grant(&self) -> Grant {
         let Grants { sealing, latest } = &self.grants;

@@ -14,8 +14,18 @@
 //! A fleet's expiry is a whole period's work in two seconds, which would cross every member's mark
 //! at once. So the count that is heeded rises by one member's share a second at most, and trails the
 //! true one by up to a period.
+//!
+//! What a start would replay is held to five periods:
+//!
+//! | Periods behind | |
+//! |---|---|
+//! | 1 | A checkpoint is due, and gives way to clients. During a load it waits |
+//! | 2 | It is *pressing*: it waits for nothing, and outranks clients for cores and the disk |
+//! | 3 | Write credit [paces writes](tidewater_flow::sealing), so that the rest lasts until it is done |
 
 use std::time::Duration;
+
+use tidewater_flow::sealing::Unsealed;
 
 use super::{
     Store,
@@ -30,12 +40,13 @@ const FLOOD_PERIOD: Duration = Duration::from_secs(2);
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A checkpoint is written gently until the last one is this many periods' work behind.
 const PRESSING_PERIODS: u64 = 2;
+/// Writes are paced from this many periods behind, to stay within the limit.
+const PACED_PERIODS: u64 = 3;
+const LIMIT_PERIODS: u64 = 5;
 /// A period is as many times longer as the index takes this long to read.
 const INDEX_WORK: u64 = 400_000_000;
 
 pub(super) struct Cadence {
-    /// The work that the newest checkpoint covers.
-    covered: u64,
     /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
     heeded: u64,
     raised_at: Duration,
@@ -55,7 +66,6 @@ struct Marks {
 impl Cadence {
     pub fn new(work: u64) -> Self {
         Self {
-            covered: work,
             heeded: work,
             raised_at: Duration::ZERO,
             heeded_then: work,
@@ -76,20 +86,14 @@ impl Cadence {
         self.heed(work, &Marks::of(store), now)
     }
 
-    /// Call when a checkpoint that covers `work` begins.
-    pub fn stamp(&self, work: u64) -> (u64, u64) {
-        (work, self.heeded)
+    /// Call when a checkpoint begins.
+    pub fn stamp(&self) -> u64 {
+        self.heeded
     }
 
     /// Call with that stamp once it is durable.
-    pub fn cover(&mut self, stamp: (u64, u64)) {
-        (self.covered, self.heeded_then) = stamp;
-    }
-
-    /// Whether a start would now replay so much that clients' latency matters less.
-    pub fn is_pressing(&self, store: &Store) -> bool {
-        let uncovered = store.notes().work.saturating_sub(self.covered);
-        uncovered / PRESSING_PERIODS >= period(store)
+    pub fn cover(&mut self, stamp: u64) {
+        self.heeded_then = stamp;
     }
 
     fn heed(&mut self, work: u64, marks: &Marks, now: Duration) -> bool {
@@ -99,6 +103,29 @@ impl Cadence {
         self.heeded = self.heeded.saturating_add(rise as u64).clamp(least, work);
         let passed = |work: u64| (work + marks.phase) / marks.period;
         passed(self.heeded) > passed(self.heeded_then)
+    }
+}
+
+impl Store {
+    /// Whether a start would now replay so much that clients' latency matters less.
+    pub fn is_checkpoint_pressing(&self) -> bool {
+        self.uncovered_work() / PRESSING_PERIODS >= period(self)
+    }
+
+    /// What a start would replay, in the weight of write credit.
+    pub fn uncovered_log(&self) -> Unsealed {
+        let (bytes, period) = (self.uncovered_work() / BYTE_WORK, period(self) / BYTE_WORK);
+        let room = (period * LIMIT_PERIODS).saturating_sub(bytes);
+        Unsealed {
+            bytes,
+            is_due: bytes >= period,
+            room: (bytes / PACED_PERIODS >= period).then_some(room),
+        }
+    }
+
+    fn uncovered_work(&self) -> u64 {
+        let notes = self.notes();
+        notes.work.saturating_sub(notes.covered_work)
     }
 }
 
@@ -145,12 +172,13 @@ mod tests {
                 phase: PERIOD * 1000 / 5 * rank,
                 members: 5,
             };
-            let mut cadence = Cadence::new(0);
+            let (mut cadence, mut covered) = (Cadence::new(0), 0);
             for tenths in 0..300 {
                 let work = 1000 * work(tenths);
                 if cadence.heed(work, &marks, Duration::from_millis(100 * tenths)) {
-                    assert!(work - cadence.covered <= 2 * marks.period);
-                    cadence.cover(cadence.stamp(work));
+                    assert!(work - covered <= 2 * marks.period);
+                    cadence.cover(cadence.stamp());
+                    covered = work;
                     starts.push(tenths);
                 }
             }

@@ -12,7 +12,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use tidewater_state::Chunk;
-use tidewater_storage::{Io, Pace, RunName, StorageError};
+use tidewater_storage::{Io, Pace, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
@@ -29,8 +29,8 @@ use super::{
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A checkpoint that did not fit waits this long, unless there is more room or less data sooner.
 const CRAMPED_DELAY: Duration = Duration::from_secs(15);
-/// How long a checkpoint waits in a flood for history's own thread to seal what it needs. This
-/// thread gets little of a busy core, and the cluster's writes would slow to its pace.
+/// How long a checkpoint waits in a flood for history's own thread to seal what it needs. Until it
+/// is pressing it gets little of a busy core, and the cluster's writes would slow to its pace.
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 /// The log that no checkpoint covers may reach this part of the free space.
 const LOG_ROOM_DIVISOR: u64 = 2;
@@ -45,8 +45,8 @@ pub struct Checkpointer {
     /// How many snapshots apply has needed, so that the peers are asked in turn.
     turn: usize,
     cadence: Cadence,
-    /// In a flood, each checkpoint is followed by a rest as long as its index took, or indexes would
-    /// take a whole core. Its run earns none: the next would only be larger by as much.
+    /// In a flood, each checkpoint is followed by a rest as long as its index took, unless the next
+    /// is pressing. Its run earns none: the next would only be larger by as much.
     rest_until: Duration,
     retry_at: Duration,
     merger: Option<Merger>,
@@ -75,7 +75,7 @@ struct Job {
     point: Point,
     source: Source,
     draft: Draft,
-    stamp: (u64, u64),
+    stamp: u64,
     names_merged: bool,
     started: Duration,
     /// History must be sealed this far first, since replay cannot make earlier history again.
@@ -210,7 +210,8 @@ impl Checkpointer {
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
         }
         let is_due = self.cadence.observe(&self.store, now);
-        let pace = match self.cadence.is_pressing(&self.store) {
+        let is_pressing = self.store.is_checkpoint_pressing();
+        let pace = match is_pressing {
             true if self.cadence.flooded => Pace::Hurried,
             false if !self.store.is_short_of_space() => Pace::Gentle,
             _ => Pace::Steady,
@@ -219,10 +220,12 @@ impl Checkpointer {
         let has_merged =
             self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge(pace)?;
         let Some(job) = &mut self.job else {
-            return Ok(match self.between_checkpoints(is_due, now)? || has_merged {
-                true => Progress::Busy,
-                false => Progress::Idle,
-            });
+            return Ok(
+                match self.between_checkpoints(is_due, is_pressing, now)? || has_merged {
+                    true => Progress::Busy,
+                    false => Progress::Idle,
+                },
+            );
         };
         if job.written.is_none() {
             if job.write_some(pace)? {
@@ -231,26 +234,32 @@ impl Checkpointer {
             job.written = Some(now);
         }
         if let Some(job) = &self.job
+            && !is_pressing
             && self.awaits_history(job, now)
         {
             return Ok(Progress::Idle);
         }
         let job = self.job.take().expect("it was just used");
-        Ok(self.finish(job, now)?)
+        Ok(self.finish(job, pace, now)?)
     }
 
     /// Begins a checkpoint, or does some lesser work. Returns whether there is more to do at once.
-    fn between_checkpoints(&mut self, is_due: bool, now: Duration) -> Result<bool, StorageError> {
+    fn between_checkpoints(
+        &mut self,
+        is_due: bool,
+        is_pressing: bool,
+        now: Duration,
+    ) -> Result<bool, StorageError> {
         let is_loading = self.store.history.values().is_loading();
         if self.is_untidy && !is_loading && self.store.notes().checkpointed > LogIndex(0) {
-            let needed = self.needed_runs();
-            self.store.shelf.checkpoints.remove_runs_but(&needed)?;
-            self.is_untidy = false;
+            self.remove_unneeded_runs()?;
         }
         if now < self.retry_at || self.is_still_cramped(now)? {
             return Ok(false);
         }
-        let is_resting = self.cadence.flooded && now < self.rest_until;
+        let is_resting = self.cadence.flooded && now < self.rest_until && !is_pressing;
+        // A restarting fleet needs the cores, and history that is sealed now is written twice.
+        let is_due = is_pressing || (is_due && !is_loading);
         let (applied, checkpointed) = {
             let notes = self.store.notes();
             (notes.applied, notes.checkpointed)
@@ -259,8 +268,8 @@ impl Checkpointer {
         let is_wanted =
             (has_news && !is_resting) || self.would_repair()? || self.would_free_room()?;
         if is_wanted && applied >= checkpointed {
-            self.job = self.begin_own(now)?;
-            return Ok(self.job.is_some());
+            self.job = Some(self.begin_own(now)?);
+            return Ok(true);
         }
         if self.merger.is_some() {
             return Ok(!is_resting && self.merge(Pace::Gentle)?);
@@ -294,13 +303,18 @@ impl Checkpointer {
         }
     }
 
-    /// Those that the index names, that the next one will, and that the loader reads.
-    fn needed_runs(&self) -> Vec<RunName> {
-        let mut runs: Vec<_> = self.store.notes().contents.runs.names().collect();
+    /// Keeps those that the index names, that the next one will, and that the loader or history reads.
+    fn remove_unneeded_runs(&mut self) -> Result<(), StorageError> {
+        let (store, loading) = (&self.store, self.store.history.values().loading());
+        let is_borrowed_from = store.history.borrows();
+        self.is_untidy = is_borrowed_from || loading.is_some();
+        if is_borrowed_from {
+            return Ok(());
+        }
+        let mut runs: Vec<_> = store.notes().contents.runs.names().collect();
         runs.extend(self.merged.map(|run| run.name()));
-        let loading = self.store.history.values().loading();
         runs.extend(loading.iter().flat_map(|loading| loading.runs()));
-        runs
+        store.shelf.checkpoints.remove_runs_but(&runs)
     }
 
     fn awaits_history(&self, job: &Job, now: Duration) -> bool {
@@ -407,7 +421,7 @@ impl Checkpointer {
         let mut draft = Draft::new(folder, &point, revision, Runs::default())?;
         draft.push_chunk(&head, &chunk)?;
         Ok(Job {
-            stamp: (point.work, point.work),
+            stamp: point.work,
             names_merged: false,
             point,
             source: Source::Peer(call),
@@ -418,15 +432,11 @@ impl Checkpointer {
         })
     }
 
-    /// `None` while history cannot be sealed, for lack of values that are still to be loaded.
-    fn begin_own(&mut self, started: Duration) -> Result<Option<Job>, StorageError> {
+    fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
         let store = &self.store.clone();
         let is_warm = !store.history.values().is_loading();
         let image = store.capture();
         let needs_history = image.state.revision();
-        if !store.history.can_seal_through(needs_history) {
-            return Ok(None);
-        }
         let (mut runs, is_damaged) = {
             let notes = store.notes();
             (notes.contents.runs.clone(), notes.checkpoint_is_damaged)
@@ -441,8 +451,8 @@ impl Checkpointer {
             .into_iter()
             .for_each(|run| runs.replace_parts(run));
         let (draft, walk) = Draft::on(&store.shelf.checkpoints, &image.point, image.state, runs)?;
-        Ok(Some(Job {
-            stamp: self.cadence.stamp(image.point.work),
+        Ok(Job {
+            stamp: self.cadence.stamp(),
             names_merged: self.merged.is_some(),
             point: image.point,
             source: Source::Own {
@@ -454,13 +464,17 @@ impl Checkpointer {
             started,
             needs_history,
             written: None,
-        }))
+        })
     }
 
-    fn finish(&mut self, job: Job, now: Duration) -> Result<Progress, StorageError> {
-        let (store, index, took) = (&self.store, job.point.position.index, now - job.started);
+    fn finish(&mut self, job: Job, pace: Pace, now: Duration) -> Result<Progress, StorageError> {
+        let (store, index, took) = (
+            &self.store.clone(),
+            job.point.position.index,
+            now - job.started,
+        );
         let through = job.needs_history.min(store.history.head());
-        match store.history.seal_through(through) {
+        match store.history.seal_at(pace, through) {
             // History may need the very room that this frees. After a crash it is then a gap.
             Err(StorageError::Full(_))
                 if matches!(job.source, Source::Peer(_)) || self.would_free_room()? => {}
@@ -489,13 +503,13 @@ impl Checkpointer {
         };
         let mut notes = store.notes();
         (notes.checkpointed, notes.checkpoint_bytes) = (index, contents.bytes());
-        notes.contents = contents;
+        (notes.contents, notes.covered_work) = (contents, job.point.work);
         notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
         self.cadence.cover(job.stamp);
         self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
-        self.is_untidy = store.history.values().is_loading();
-        store.shelf.keep_only(index, &self.needed_runs())?;
+        store.shelf.keep_only(index)?;
+        self.remove_unneeded_runs()?;
 
         let Source::Own { walk, is_warm, .. } = job.source else {
             self.whole_live_bytes = None;

@@ -171,6 +171,7 @@ impl<W, R> Driver<W, R> {
                 room: backlog.is_behind().then(|| backlog.room()),
             }
         });
+        self.core.observe_log(|| self.store.uncovered_log());
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
         outputs.drain(..).for_each(|output| self.route(output));

@@ -26,8 +26,6 @@ use crate::Fatal;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Whole records that take their stubs' place while readers wait, which is about 0.1 ms.
 const SETTLED_AT_ONCE: usize = 256;
-/// Previous values read in one step for a seal that cannot wait.
-const PREVIOUS_PER_STEP: usize = 16;
 const BYTES_PER_ANSWER: usize = 4 << 20;
 
 #[derive(Default)]
@@ -37,8 +35,6 @@ pub struct Loader {
     failed_at: Option<Duration>,
     /// To the peer that last repaired something.
     call: Option<Box<dyn Call>>,
-    /// What the next seal waits for, once history is running out of room.
-    previous: Vec<Record>,
     has_reported: bool,
     /// Whether the last step only read ahead of need.
     can_wait: bool,
@@ -74,13 +70,16 @@ struct OfferedValues {
 }
 
 impl Loader {
-    /// Loads or repairs a few blocks. Returns whether to call again at once.
+    /// Loads or repairs a few blocks, and then makes history whole. Returns whether to call again at once.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<bool, Fatal> {
         self.can_wait = false;
         let values = store.history.values();
         let Some(loading) = values.loading() else {
             *self = Self::default();
-            return Ok(false);
+            return match store.history.repay() {
+                Err(StorageError::Full(_)) => Ok(false),
+                repaid => Ok(repaid?),
+            };
         };
         self.report_damage(store, &loading)?;
         if let Some(began) = self.failed_at.take() {
@@ -93,9 +92,6 @@ impl Loader {
                 return Ok(true);
             }
             self.failed_at = Some(now);
-        }
-        if self.unblock_sealing(store)? {
-            return Ok(true);
         }
         let _io = Io::Loading.enter();
         if let Some(stubs) = loading.load_next()? {
@@ -131,32 +127,6 @@ impl Loader {
             );
         }
         Ok(())
-    }
-
-    /// In a long load, history would fill up and stop apply. Returns whether it read anything.
-    fn unblock_sealing(&mut self, store: &Store) -> Result<bool, StorageError> {
-        let (history, mut read) = (&store.history, 0);
-        if self.previous.is_empty() {
-            self.previous = history.overdue_previous_values();
-        }
-        let _io = Io::Sealing.enter();
-        while read < PREVIOUS_PER_STEP
-            && let Some(stub) = self.previous.pop()
-        {
-            if !stub.is_cold() {
-                continue;
-            }
-            match history.values().fill(&stub)? {
-                Fill::Done => read += 1,
-                // Peers have that history if they have the value, so it may as well be a gap.
-                Fill::Later | Fill::Never if history.is_backlogged() => {
-                    self.previous.clear();
-                    history.shed();
-                }
-                Fill::Later | Fill::Never => {}
-            }
-        }
-        Ok(read > 0)
     }
 
     /// Asks one peer after another for a damaged block's values. Returns whether any is settled.

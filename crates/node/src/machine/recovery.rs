@@ -169,12 +169,14 @@ fn open(
         state.revision(),
         state.compact_revision(),
     )?;
+    history.values().lend_from(&shelf.checkpoints);
     history.values().begin(loading);
 
     let recovered = for_consensus(&log, &identity, &point, stamp_once_sound.is_some())?;
     let notes = Notes {
         applied: applied.index,
         work: point.work,
+        covered_work: point.work,
         membership: identity.membership.clone(),
         hashes: [state.hash()].into(),
         checkpointed: if is_deferred {

@@ -66,11 +66,10 @@ impl Shelf {
         })
     }
 
-    /// Removes all but the index at `index` and these runs.
-    pub fn keep_only(&self, index: LogIndex, runs: &[RunName]) -> Result<(), StorageError> {
+    /// Removes all but the index at `index`, and the runs.
+    pub fn keep_only(&self, index: LogIndex) -> Result<(), StorageError> {
         self.deltas.remove_before(EVERY_INDEX)?;
         self.checkpoints.remove_before(index)?;
-        self.checkpoints.remove_runs_but(runs)?;
         self.deltas.remove_set_aside()?;
         self.checkpoints.remove_set_aside()
     }

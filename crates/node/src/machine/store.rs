@@ -57,6 +57,8 @@ pub(crate) struct Notes {
     /// The state's hash after each of the latest entries, ending with `applied`.
     pub hashes: VecDeque<u64>,
     pub checkpointed: LogIndex,
+    /// The work that the newest checkpoint covers.
+    pub covered_work: u64,
     pub checkpoint_bytes: u64,
     pub(super) contents: Contents,
     /// Until every value has been written anew.

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use super::{Input, Shared};
 use crate::{
-    Fatal, Role,
+    Fatal, Priority, Role,
     machine::{Auditor, Backfiller, Checkpointer, Loader, Peers, Progress, compaction_due},
 };
 
@@ -44,12 +44,32 @@ pub fn keep_log(shared: &Shared, keeper: LogKeeper) -> Result<(), Fatal> {
     }
 }
 
+/// Call it at the priority of upkeep, which it uses only while a checkpoint is pressing. A thread
+/// that has lowered its priority may not raise it again, so another does the rest.
 pub fn checkpoint(
     shared: &Shared,
     mut checkpointer: Checkpointer,
-    peers: &dyn Peers,
+    peers: &(dyn Peers + Sync),
 ) -> Result<(), Fatal> {
     while !shared.is_stopping() {
+        let gently = || {
+            Priority::Background.apply();
+            checkpoint_while(false, shared, &mut checkpointer, peers)
+        };
+        let ended = std::thread::scope(|scope| scope.spawn(gently).join());
+        ended.expect("checkpoints do not panic")?;
+        checkpoint_while(true, shared, &mut checkpointer, peers)?;
+    }
+    Ok(())
+}
+
+fn checkpoint_while(
+    is_pressing: bool,
+    shared: &Shared,
+    checkpointer: &mut Checkpointer,
+    peers: &dyn Peers,
+) -> Result<(), Fatal> {
+    while !shared.is_stopping() && shared.store.is_checkpoint_pressing() == is_pressing {
         if let Some((from, at_least)) = shared.wanted_snapshot.lock().take() {
             checkpointer.want_snapshot(from, at_least);
         }

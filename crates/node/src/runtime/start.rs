@@ -258,7 +258,7 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     for _ in 0..fetching::FETCH_THREADS {
         spawn(shared, "fetch", Priority::Commit, fetching::run)?;
     }
-    spawn(shared, "checkpoint", Priority::Background, move |shared| {
+    spawn(shared, "checkpoint", Priority::Upkeep, move |shared| {
         background::checkpoint(shared, checkpointer, &snapshots)
     })?;
     spawn(shared, "backfill", Priority::Background, move |shared| {

@@ -2,7 +2,7 @@
 //!
 //! Most of these step a node's jobs by hand, so that it is cold for exactly as long as they want.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
 use tidewater_node::{
@@ -13,7 +13,7 @@ use tidewater_node::{
     },
 };
 use tidewater_state::{Op, Past, Record};
-use tidewater_storage::{Checkpoints, MemDisk, Query};
+use tidewater_storage::{Checkpoints, Gap, MemDisk, Query};
 use tidewater_wire::{KeyRange, NodeId, Revision, pb};
 
 use crate::support::*;
@@ -27,6 +27,10 @@ fn key(number: usize) -> String {
 /// A block holds 60 of these.
 fn value(number: usize, round: usize) -> String {
     format!("<{number:04}.{round:04}>").repeat(100)
+}
+
+fn originals(numbers: Range<usize>) -> Vec<Vec<u8>> {
+    numbers.map(|number| value(number, 0).into()).collect()
 }
 
 fn put_value(number: usize, round: usize) -> Op {
@@ -175,6 +179,29 @@ impl Manual {
             .clone()
     }
 
+    fn overwrite(&mut self, numbers: Range<usize>) {
+        self.apply(numbers.map(|number| put_value(number, 1)));
+    }
+
+    /// The previous value of each later change in history.
+    fn replaced_after(&self, after: Revision) -> Vec<Vec<u8>> {
+        let (history, mut values) = (&self.store.history, Vec::new());
+        let mut query = Query {
+            range: KeyRange::prefix("key".into()),
+            after,
+            through: history.head(),
+            max_bytes: 1 << 20,
+            want_prev: true,
+        };
+        while query.after < query.through {
+            let page = history.read(&query).unwrap();
+            let replaced = page.changes.iter().flat_map(|change| &change.prev);
+            values.extend(replaced.map(|prev| prev.value().to_vec()));
+            query.after = page.through;
+        }
+        values
+    }
+
     fn cold_count(&self) -> usize {
         (0..KEYS)
             .filter(|number| self.record(*number).is_cold())
@@ -238,28 +265,67 @@ async fn a_start_reads_no_value_and_each_need_reads_one_block() {
 }
 
 #[tokio::test]
-async fn a_seal_that_waits_for_values_is_no_backlog_and_gets_them_first_when_room_runs_out() {
+async fn checkpoints_keep_up_during_a_load_and_history_keeps_every_previous_value() {
     let mut node = Manual::filled(1).await.restarted(0);
-    let history = node.store.history.clone();
-    let write = |node: &mut Manual, numbers: std::ops::Range<usize>| {
-        numbers.for_each(|number| node.apply([put_value(number, 1)]));
-        history.maintain(Duration::ZERO).unwrap();
-    };
-    let old = node.record(340);
-    write(&mut node, 340..380);
-    assert!(!history.backlog().is_due());
-    assert_eq!(
-        node.checkpoint().unwrap(),
-        0,
-        "history would lose its previous values"
-    );
+    let before = node.store.state().revision();
+    for round in 0..2 {
+        node.overwrite(round * 100..round * 100 + 100);
+        assert!(node.store.uncovered_log().room.is_some());
+        assert_eq!(node.checkpoint().unwrap(), 1);
+        assert_eq!(node.store.uncovered_log().bytes, 0);
+        assert_eq!(node.cold_count(), KEYS - 100 - round * 100);
+    }
+    let mut cut = node.restarted(1);
+    assert_eq!(cut.store.applied(), node.store.applied());
+    assert_eq!(cut.replaced_after(before), originals(0..200));
+    // No index names the first run after this, and history still needs it.
+    cut.overwrite(200..KEYS);
+    assert_eq!(cut.checkpoint().unwrap(), 1);
+    let mut cut = cut.restarted(2);
+    assert_eq!(cut.replaced_after(before), originals(0..KEYS));
 
-    write(&mut node, 380..400);
-    assert!(history.backlog().is_behind());
-    node.loader
-        .step(&node.store, &Peer(None), Duration::ZERO)
-        .unwrap();
-    assert!(!old.is_cold() && node.record(0).is_cold());
+    for (node, count) in [(&mut node, 200), (&mut cut, KEYS)] {
+        node.assert_holds(|number| usize::from(number < count));
+        assert!(!node.store.history.borrows());
+        node.checkpoint().unwrap();
+        let node = node.restarted(3);
+        assert_eq!(node.replaced_after(before), originals(0..count));
+    }
+    assert!(find(&cut.disk, "checkpoints/", &value(0, 0)).is_none());
+}
+
+#[tokio::test]
+async fn a_power_cut_at_any_step_of_making_history_whole_loses_none_of_it() {
+    let mut start = Manual::filled(1).await.restarted(0);
+    let before = start.store.state().revision();
+    start.overwrite(0..KEYS);
+    start.checkpoint().unwrap();
+    for steps in 0.. {
+        let mut node = start.restarted(0);
+        node.disk.crash_after(Some(steps));
+        let outcome = node.load(&Peer(None)).and_then(|_| node.checkpoint());
+        node.disk.crash_after(None);
+        let next = node.restarted(steps);
+        assert_eq!(next.replaced_after(before), originals(0..KEYS));
+        if outcome.is_ok() && !next.store.history.borrows() {
+            return assert!(steps > 10);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_borrowed_value_that_is_damaged_costs_only_its_own_revision() {
+    let mut node = Manual::filled(1).await.restarted(0);
+    let before = node.store.state().revision();
+    node.overwrite(0..100);
+    node.checkpoint().unwrap();
+    node.damage(50);
+    let mut node = node.restarted(1);
+    node.assert_holds(|number| usize::from(number < 100));
+    let (after, through) = (Revision(before.0 + 50), Revision(before.0 + 51));
+    assert_eq!(node.store.history.gaps(), [Gap { after, through }]);
+    assert_eq!(node.replaced_after(through), originals(51..100));
+    assert!(!node.store.history.borrows());
 }
 
 #[tokio::test]
