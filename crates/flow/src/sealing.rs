@@ -157,10 +157,12 @@ mod tests {
             let (longest, rate) = flood(checkpoint_ms, Sealing::asked_rate);
             // A start may have to replay what was written during two checkpoints.
             let most = LIMIT * 1000 / (2 * checkpoint_ms);
-            assert!(
-                longest <= LIMIT + LIMIT / 10,
-                "{checkpoint_ms} ms: {longest}"
-            );
+            // A slow voter may not ask for less than the least rate.
+            let beyond = match checkpoint_ms {
+                ..=2000 => LIMIT / 10,
+                _ => 2 * LEAST_ASKED_RATE * checkpoint_ms / 1000,
+            };
+            assert!(longest <= LIMIT + beyond, "{checkpoint_ms} ms: {longest}");
             assert!(
                 rate >= most * 7 / 10,
                 "{checkpoint_ms} ms: {rate} of {most}"

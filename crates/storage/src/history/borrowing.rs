@@ -66,9 +66,10 @@ impl History {
     /// reads: this waits for a seal that began while it read more.
     pub fn borrows(&self) -> bool {
         let _no_seal_meanwhile = self.upkeep.lock();
-        let may_be_salvaged =
-            (self.condemned.lock().iter()).any(|file| file.segment.borrows && !file.is_salvaged);
-        may_be_salvaged || self.oldest_borrower().is_some()
+        let condemned = self.condemned.lock();
+        let mut to_salvage = condemned.iter().filter(|file| !file.is_salvaged);
+        to_salvage.any(|file| file.segment.borrows && self.is_needed(&file.segment))
+            || self.oldest_borrower().is_some()
     }
 
     fn oldest_borrower(&self) -> Option<Segment> {

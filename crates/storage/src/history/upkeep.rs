@@ -402,7 +402,7 @@ impl History {
         Ok(())
     }
 
-    fn is_needed(&self, segment: &Segment) -> bool {
+    pub(super) fn is_needed(&self, segment: &Segment) -> bool {
         self.gaps().iter().any(|gap| gap.overlaps(segment.span()))
     }
 
