@@ -38,6 +38,7 @@ const KEYS_PER_LEASE: u64 = 4;
 const PUTS_PER_ROUND: u64 = 300;
 const RENEWALS_PER_ROUND: u64 = 1500;
 const ROUND: Duration = Duration::from_millis(20);
+const FLOOD: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(Parser)]
@@ -50,6 +51,9 @@ struct Args {
     shapes: Vec<Shape>,
     #[arg(long, default_value_t = 3)]
     starts: usize,
+    /// Cut the power in a flood of puts, not under the fleet. Each cut but the first is during a load.
+    #[arg(long)]
+    flood: bool,
     /// Show the end of the node's log after each start
     #[arg(long)]
     verbose: bool,
@@ -79,6 +83,11 @@ impl Shape {
             Self::Large => (20_000, 100_000),
             Self::TenGb => (10_000_000, 1024),
         }
+    }
+
+    /// Puts in one transaction.
+    fn batch(self) -> usize {
+        ((128 << 10) / self.keys_and_value_bytes().1).min(128)
     }
 
     fn put(self, number: u64) -> pb::PutRequest {
@@ -137,13 +146,20 @@ async fn main() -> Result<()> {
             dir: Some(folder.path().into()),
             ..Spec::new(command, 1)
         })?;
-        let (connection, _) = first_answer(&mut cluster, Bytes::from("none")).await?;
+        let (mut connection, _) = first_answer(&mut cluster, Bytes::from("none")).await?;
         fill(&connection, shape).await?;
         let checkpoints = cluster.data_dir(0).join("checkpoints");
-        let tail = run_fleet(&connection, shape, &checkpoints).await?;
+        let mut before = Vec::new();
+        if !args.flood {
+            let tail = run_fleet(&connection, shape, &checkpoints).await?;
+            before.push(format!("tail {tail} s"));
+        }
 
         let (mut times, mut read) = (Vec::new(), 0);
         for _ in 0..args.starts {
+            if args.flood {
+                before.push(format!("{} puts/s", flood(&connection, shape).await?));
+            }
             cluster.kill(0)?;
             rustix::fs::syncfs(File::open(folder.path())?)?;
             cluster.evict_files(0)?;
@@ -152,7 +168,8 @@ async fn main() -> Result<()> {
             let started = Instant::now();
             cluster.restart_as(0, disk.wrap(&cluster.command(0)))?;
             let process = cluster.pid(0).context("the node has ended")?;
-            let (_, value) = first_answer(&mut cluster, wanted.key).await?;
+            let value;
+            (connection, value) = first_answer(&mut cluster, wanted.key).await?;
             times.push(started.elapsed());
             ensure!(value == Some(wanted.value), "the answer is wrong");
             read = bytes_read(process)?;
@@ -163,7 +180,8 @@ async fn main() -> Result<()> {
         let index = newest_index(&checkpoints)?
             .map_or(Ok(0), |path| fs::metadata(path).map(|file| file.len()))?;
         println!(
-            "{shape:?}: first answer after {times:.2?}; tail {tail} s, index {} MB, {} MB read",
+            "{shape:?}: first answer after {times:.2?}; {}, index {} MB, {} MB read",
+            before.join(", "),
             index / 1_000_000,
             read / 1_000_000
         );
@@ -235,11 +253,15 @@ async fn put_all(
 }
 
 async fn fill(connection: &Connection, shape: Shape) -> Result<()> {
-    let (keys, value_bytes) = shape.keys_and_value_bytes();
+    let (keys, _) = shape.keys_and_value_bytes();
     let overwrites = if shape == Shape::Aged { 10_000_000 } else { 0 };
     let numbers = (0..keys).chain((0..overwrites).map(|_| rand::random_range(0..keys)));
-    let batch = ((128 << 10) / value_bytes).min(128);
-    put_all(connection, numbers.map(|number| shape.put(number)), batch).await?;
+    put_all(
+        connection,
+        numbers.map(|number| shape.put(number)),
+        shape.batch(),
+    )
+    .await?;
     let grant = |id| {
         let request = pb::LeaseGrantRequest { id, ttl: 600 };
         call(connection, Method::LeaseGrant, frame::encode(&request))
@@ -252,6 +274,17 @@ async fn fill(connection: &Connection, shape: Shape) -> Result<()> {
         128,
     )
     .await
+}
+
+/// Overwrites random keys as fast as the node allows. Returns the puts a second.
+async fn flood(connection: &Connection, shape: Shape) -> Result<u64> {
+    let (keys, mut sent) = (shape.keys_and_value_bytes().0, 0);
+    let puts = std::iter::repeat_with(|| shape.put(rand::random_range(0..keys)));
+    let sending = put_all(connection, puts.inspect(|_| sent += 1), shape.batch());
+    tokio::time::timeout(FLOOD, sending)
+        .await
+        .unwrap_or(Ok(()))?;
+    Ok(sent / FLOOD.as_secs())
 }
 
 /// Runs through five checkpoints, and nine tenths of the way to the next. Returns how many of
