@@ -280,6 +280,11 @@ async fn checkpoints_keep_up_during_a_load_and_history_keeps_every_previous_valu
     assert_eq!(cut.replaced_after(before), originals(0..200));
     // No index names the first run after this, and history still needs it.
     cut.overwrite(200..KEYS);
+    cut.apply([Op::DeleteRange(pb::DeleteRangeRequest {
+        key: "a".into(),
+        range_end: "key".into(),
+        ..Default::default()
+    })]);
     assert_eq!(cut.checkpoint().unwrap(), 1);
     let mut cut = cut.restarted(2);
     assert_eq!(cut.replaced_after(before), originals(0..KEYS));
@@ -291,7 +296,7 @@ async fn checkpoints_keep_up_during_a_load_and_history_keeps_every_previous_valu
         let node = node.restarted(3);
         assert_eq!(node.replaced_after(before), originals(0..count));
     }
-    assert!(find(&cut.disk, "checkpoints/", &value(0, 0)).is_none());
+    assert_eq!(find(&cut.disk, "checkpoints/", &value(0, 0)), None);
 }
 
 #[tokio::test]
