@@ -59,7 +59,7 @@ met reliably.** What is left to try is huge pages for the index's stubs, and a s
 ## Replay's bound
 
 Write credit could grant a rate for checkpoints as it does for sealing. To hold replay to 1.5 s it would have to cut a flood by about 40%, by
-arithmetic, and stop writes during a load, when no checkpoint can finish. It was not built, and `docs/node.md` states what a start replays.
+arithmetic, and stop writes during a load, when no checkpoint can finish. [replay-bound.md](replay-bound.md) has what was built later.
 
 Checkpoints of 35 s were once seen while filling the `aged` shape on a machine with six times more work than cores. On one half as busy the fill finished,
 and the node answered after 1.46 and 1.15 s. The likely cause is the thread's niceness of 12. With twelve busy loops on its four cores, in a flood

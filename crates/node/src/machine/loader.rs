@@ -24,6 +24,8 @@ use crate::Fatal;
 
 /// After a damaged block that no peer could repair.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A repair seems to have taken very long if the machine was suspended meanwhile.
+const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Whole records that take their stubs' place while readers wait, which is about 0.1 ms.
 const SETTLED_AT_ONCE: usize = 256;
 const BYTES_PER_ANSWER: usize = 4 << 20;
@@ -70,7 +72,7 @@ struct OfferedValues {
 }
 
 impl Loader {
-    /// Loads or repairs a few blocks, and then makes history whole. Returns whether to call again at once.
+    /// Loads or repairs a few blocks, or makes history whole. Returns whether to call again at once.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<bool, Fatal> {
         self.can_wait = false;
         let values = store.history.values();
@@ -83,7 +85,10 @@ impl Loader {
         };
         self.report_damage(store, &loading)?;
         if let Some(began) = self.failed_at.take() {
-            self.retry_at = now + RETRY_DELAY.max(now.saturating_sub(began));
+            self.retry_at = now
+                + now
+                    .saturating_sub(began)
+                    .clamp(RETRY_DELAY, LONGEST_RETRY_DELAY);
         }
         if now >= self.retry_at
             && let Some(stubs) = loading.next_damaged()

@@ -1,0 +1,65 @@
+# A bound on replay
+
+## The problem
+A start replays the log since the last checkpoint, and three things let that grow. A flood outran checkpoints. The checkpoint's thread,
+at niceness 12, ran for 3.5 s and waited 43 s beside busy cores. And during a load no checkpoint could finish, because it needs history sealed,
+and a segment holds the values that its changes replaced. A fleet's puts are scattered, so that meant nearly every block.
+
+## Checkpoints during a load
+
+| Option | Verdict |
+|---|---|
+| Read the replaced values first | 15 s of the fleet's puts name most of 32,000 blocks, so it is the whole load again |
+| Pace writes until the load ends | 2 s of replay over a load of 110 s is less than the fleet writes |
+| Checkpoint without sealing | A second cut leaves the same gap on every node |
+| Rebuild history after a second cut, from the older checkpoint | A second state in memory, and watches wait for it |
+| **Seal stubs, and keep the runs that have their values** | Chosen. Readers already knew stubs. It removed the rules for a seal that waits |
+
+The price: such a segment is written twice, runs stay until then, and the restarting fleet shares its cores with checkpoints. So during a load one
+begins only two periods behind. A value that rots in a run before it is copied costs its revision on that node. Peers supply whole
+revisions, so one with several keys is lost if every node has lost a different one of them.
+
+## Pacing
+The rate is the room that is left, over the time from one checkpoint to the next. In the model in `flow/src/sealing.rs` a flood gets at least 70% of what
+the limit allows. The floors are a choice: a fleet's restart matters more than a second of replay. With checkpoints of 4 s the model
+passes the limit by a third, which my first test had wrongly ruled out.
+
+A thread may not lower its niceness without a privilege, so the gentle work runs on a child thread that ends when a checkpoint is pressing.
+
+## Measured
+`cold_start --flood fresh`, on a quiet machine, without link-time optimization. One run of each build, with three cuts, each after 8 s of 1 KiB puts.
+The first flood has the machine's own disk. The others have 125 MiB/s, and fall in a load. The three changes were measured together.
+
+| | `ec3240c` | With the bound |
+|---|---|---|
+| First answer | 3.79, 5.22, 4.88 s | 2.79, 1.77, 1.66 s |
+| Thousand puts a second | 105, 22, 4 | 105, 29, 34 |
+| Read by the last start | 552 MB | 182 MB |
+
+On separate machines, without link-time optimization, one run each. The earlier runs had it, so they do not isolate this change.
+
+| Outage | Serving | Ready p99 | Calls timed out | Leaders back |
+|---|---|---|---|---|
+| 3 s, before (2 runs) | 0.88 to 2.75 s | 4.1, 4.7 s | 0 | 12.2, 12.5 s |
+| 3 s | 0.90 to 1.68 s; by the logs, 1.20 at most | 4.7 s | 42 | 9.9 s |
+| 30 s, before | 1.41 to 1.76 s | 3.3 s | 0 | 10.1 s |
+| 30 s | 1.53 to 1.83 s | 4.8 s | 13 | 11.4 s |
+
+Those voters are out of CPU, and checkpoints take a tenth of a core, so they may be the cause of the timeouts.
+
+The shapes in `docs/node.md` were filled side by side, and then started one at a time. Their tails held 6 to 31 s of the fleet's writes.
+
+## The roofline of a start
+The program, 32 to 48 MB of log and 35 MB of index are 0.65 to 0.75 s of the disk. Replay adds 0.1 to 0.55 s. Three traces of `a0ec98a`:
+
+| Run | Log open | Index in | Ready | Beyond the roofline |
+|---|---|---|---|---|
+| 3 s outage | 0.22 to 0.41 s | 0.73 to 0.87 s | 0.81 to 1.42 s | Little. The longest tail is last |
+| 3 s outage | 0.32 to 0.61 s | 0.79 to 1.01 s | 1.66 to 2.21 s | Peers' links and votes were slow, so there was no leader until 1.6 s |
+| 30 s outage | 0.25 to 0.31 s | 1.28 to 1.49 s | 1.41 to 1.65 s | The index takes 1.0 s and not 0.45, probably to get its memory from the host |
+
+A probe then stands in line with new clients for up to 0.55 s. Not tried: smaller stubs, and reading the index while the log opens.
+
+## A single put's p99
+Six series of 3,000 puts on a new folder, three runs of each build, alternately. The first series had a p99 of 1.11 to 1.30 ms, against 0.76 to 0.84 for 0.1.0.
+The other five had 0.53 to 0.70 ms, against 0.68 to 0.88. So the rise belongs to a new folder's first second, in which it makes its spare segments and its ballast.
