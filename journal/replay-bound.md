@@ -45,7 +45,9 @@ On separate machines, without link-time optimization, one run each. The earlier 
 | 30 s, before | 1.41 to 1.76 s | 3.3 s | 0 | 10.1 s |
 | 30 s | 1.53 to 1.83 s | 4.8 s | 13 | 11.4 s |
 
-Those voters are out of CPU, and checkpoints take a tenth of a core, so they may be the cause of the timeouts.
+Those voters are out of CPU, and checkpoints take a tenth of a core, so they may be the cause of the timeouts. Waiting for two periods also
+defeats the members' turns: in both runs all five began within 1.3 s, at the mass expiry, and took 0.6 to 1.1 s. Keeping to the turns during a load would
+write twice as many, and was not measured. In one warm blip they began about 1 s apart, but took over 4 s each, so they overlapped too.
 
 The shapes in `docs/node.md` were filled side by side, and then started one at a time. Their tails held 6 to 31 s of the fleet's writes.
 
