@@ -94,8 +94,11 @@ func (c *Client) newInstance(plan Plan) *Instance {
 func (c *Client) whileReachable(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, liveStartWait)
 	go func() {
-		defer cancel()
 		_ = c.router.Unreachable.Wait(ctx)
+		// A client that has been in use may have reached the store since.
+		if _, err := c.Node(); err != nil {
+			cancel()
+		}
 	}()
 	return ctx, cancel
 }

@@ -25,6 +25,12 @@ predecessor before it puts the claim. The third trip only starts watches from th
 | A renewal's revision as the read | 8,000 | It is linearizable only on Tidewater, so the client would have to tell the servers apart |
 | **One read and one progress request, a little over twice in 10 s** | About 17,000 | Chosen |
 
+Locally, 2,600 instances on three nodes cost the nodes 141 s of CPU with confirmations and 139 s without, and 166 s with etcd's client (one run each, side by side on a crowded machine).
+
+Reading etcd's source showed a trap that no test had: it answers no progress request while any watch on the stream starts past its revision. The watch on an instance's own
+keys does just that until something else is written, so on an idle etcd every view went stale. Starting all such watches a revision early would echo four events to every instance. They
+are instead made again, a revision early, only when a confirmation finds that the store has not moved.
+
 ## Make before break
 
 Leaving a node after 1 s of silence is what made [a storm feed itself](two-cut-off.md). But staying for 2 s costs a short TTL most of its margin. So the client dials after 0.8 s, and moves
@@ -36,7 +42,11 @@ outcomes; they now get 5 s. And a search for a less busy node was made once, so 
 
 With 40,000 instances on separate machines and the leader frozen for good, no session was lost, but those due in the last 4 s took 10 s. The four nodes
 that were left were full and sent clients away, and each such client dialled the frozen node again. So a node that has lost a race is now dialled last, and a round
-takes in nodes whose hints have run out.
+takes in nodes whose hints have run out. Ready p99 went from 6.1 to 3.0 s (one run each).
+
+The third dial first came 1.6 s after the second, on the argument that a node greets within 1.8 s. That forgot the line for handshakes. When the store started 30 s after the fleet, 40,000
+instances held 97,000 connections, which is every node's limit, and 22,000 were closed under their clients. All were ready after 23 s, with no session lost. Head starts now grow fourfold, and
+once more for a node that was refusing connections a moment ago, since that one is not paused.
 
 ## A grant is one unbroken hold
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,10 +19,10 @@ import (
 )
 
 const (
-	// A node gets a head start before the next is dialled beside it. A node that serves greets
-	// within 1.8 s however long its line, so a storm costs a client two handshakes, not one for each node.
+	// A node gets a head start before the next is dialled beside it. Each further one gets longer,
+	// since in a storm every dial costs a node a descriptor and a handshake.
 	firstHeadStart   = 900 * time.Millisecond
-	laterHeadStart   = 1600 * time.Millisecond
+	headStartGrowth  = 4
 	maxDialsInFlight = 3
 	// The kernel's own retries of a SYN soon come too seldom to notice a machine that is back.
 	socketTimeout   = 2500 * time.Millisecond
@@ -76,21 +77,21 @@ func (r *Router) dialAny(ctx context.Context) *Link {
 			go dial(untried[0])
 			untried, inFlight = untried[1:], append(inFlight, untried[0])
 		}
-		headStart := firstHeadStart
-		if len(inFlight) > 1 && len(untried) > 0 {
-			headStart = laterHeadStart
-		}
 		select {
 		case result := <-results:
 			at := slices.Index(inFlight, result.address)
 			if result.err == nil {
 				r.nodes.demote(inFlight[:at]...)
+				r.wasDown = nil
 				return result.link
+			}
+			if r.wasDown != nil {
+				r.wasDown[result.address] = errors.Is(result.err, syscall.ECONNREFUSED) || r.wasDown[result.address]
 			}
 			r.Log.Debug("cannot connect", "node", result.address, "cause", result.err)
 			r.note(fmt.Errorf("%s: %w", result.address, result.err))
 			inFlight = slices.Delete(inFlight, at, at+1)
-		case <-time.After(clock.Jitter(headStart)):
+		case <-time.After(clock.Jitter(r.headStart(inFlight))):
 			// A node that is starting, or whose hint has run out, must not wait for a silent one.
 			if len(untried) == 0 {
 				untried = slices.DeleteFunc(r.nodes.welcoming(), func(address string) bool { return slices.Contains(inFlight, address) })
@@ -100,6 +101,17 @@ func (r *Router) dialAny(ctx context.Context) *Link {
 		}
 	}
 	return nil
+}
+
+func (r *Router) headStart(inFlight []string) time.Duration {
+	span := firstHeadStart
+	for range len(inFlight) - 1 {
+		span *= headStartGrowth
+	}
+	if len(inFlight) > 0 && r.wasDown[inFlight[0]] {
+		span *= headStartGrowth
+	}
+	return span
 }
 
 // dial returns once the node has sent its HTTP/2 settings. The kernel accepts connections for a

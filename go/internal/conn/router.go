@@ -49,7 +49,13 @@ type Router struct {
 	hasLoggedIn atomic.Bool
 	// Unreachable is set once every node has been dialled in vain.
 	Unreachable *wake.Outcome
-	moves       moves
+
+	// These belong to the router's goroutine.
+	moves moves
+	// wasDown has the nodes that have refused a connection. One that then accepts is not paused but
+	// starting, with a whole fleet in its line. It is nil after the first connection, since a client
+	// with a session cannot wait as long.
+	wasDown map[string]bool
 
 	changed wake.Signal
 	mu      sync.Mutex
@@ -60,7 +66,7 @@ type Router struct {
 
 // NewRouter does not connect.
 func NewRouter(ctx context.Context, options Options) *Router {
-	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses), Unreachable: wake.NewOutcome()}
+	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses), Unreachable: wake.NewOutcome(), wasDown: map[string]bool{}}
 	r.start = sync.OnceFunc(func() {
 		go r.run()
 		if !r.Fixed {

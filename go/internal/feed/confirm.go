@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,13 @@ func (s *stream) await(read Origin, groups ...*Group) {
 }
 
 func (s *stream) askForProgress() {
+	// etcd says nothing while any watch starts past its revision, which on an idle store is for good.
+	for _, w := range slices.Collect(maps.Values(s.watches)) {
+		if w.start > max(s.read.Revision, w.through) {
+			s.cancelWatch(w)
+			s.createWatch(w, w.through)
+		}
+	}
 	if s.askedUpTo == 0 {
 		s.askedUpTo = s.lastID
 	}

@@ -53,6 +53,7 @@ type Watch struct {
 
 	group   *Group
 	id      int64
+	start   int64
 	through int64
 }
 

@@ -33,8 +33,8 @@ func (s *stream) resume(g *Group) {
 			// The watches themselves show whether that cost them anything.
 			read, same, err = s.lookFor(nil, g.Watches[0].Key)
 		}
-		same = same && read.Revision >= reached && (g.From.Cluster == 0 || g.From.Cluster == read.Cluster)
 		return func() {
+			same = same && read.Revision >= reached && (g.From.Cluster == 0 || g.From.Cluster == read.Cluster)
 			switch {
 			case g.hasEnded():
 			case errors.Is(err, rpctypes.ErrFutureRev) || err == nil && !same:

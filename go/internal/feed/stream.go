@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"tidewater/internal/conn"
@@ -111,26 +112,34 @@ func (s *stream) begin(groups []*Group) {
 func (s *stream) create(g *Group) {
 	g.isUnopened = false
 	for _, w := range g.Watches {
-		s.lastID++
-		w.id, s.watches[s.lastID] = s.lastID, w
-		s.creations = append(s.creations, creation{w, s.link.Expect()})
-		s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-			Key: []byte(w.Key), RangeEnd: []byte(w.End), StartRevision: w.through + 1, WatchId: w.id,
-		}}})
+		s.createWatch(w, w.through+1)
 	}
 	if g.Confirm != nil {
 		s.enrol(g)
 	}
 }
 
+func (s *stream) createWatch(w *Watch, start int64) {
+	s.lastID++
+	w.id, w.start, s.watches[s.lastID] = s.lastID, start, w
+	s.creations = append(s.creations, creation{w, s.link.Expect()})
+	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(w.Key), RangeEnd: []byte(w.End), StartRevision: start, WatchId: w.id,
+	}}})
+}
+
 func (s *stream) cancel(groups []*Group) {
 	for _, g := range groups {
 		for _, w := range g.Watches {
-			if s.watches[w.id] == w {
-				delete(s.watches, w.id)
-				s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: w.id}}})
-			}
+			s.cancelWatch(w)
 		}
+	}
+}
+
+func (s *stream) cancelWatch(w *Watch) {
+	if s.watches[w.id] == w {
+		delete(s.watches, w.id)
+		s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: w.id}}})
 	}
 }
 
@@ -171,7 +180,9 @@ func (s *stream) receive(reply *pb.WatchResponse) error {
 
 func (w *Watch) advance(reply *pb.WatchResponse, through int64) {
 	if through > w.through && w.group.ctx.Err() == nil {
+		isOld := func(event *mvccpb.Event) bool { return event.Kv.GetModRevision() <= w.through }
+		events := slices.DeleteFunc(reply.GetEvents(), isOld)
 		w.through = through
-		w.Deliver(reply.GetEvents(), through)
+		w.Deliver(events, through)
 	}
 }

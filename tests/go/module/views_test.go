@@ -158,3 +158,14 @@ func TestAViewTakesMoreThanOneWindowOfKeys(t *testing.T) {
 	}
 	require.Len(t, s.follow(s.admin, config).Snapshot().KVs, 6)
 }
+
+// The instance's own put is the last revision, so the watch on that key starts in the future.
+func TestViewsStayFreshOnAnIdleStore(t *testing.T) {
+	s := start(t, 1)
+	plan := member("a", longTTL)
+	plan.Follow = append(plan.Follow, config)
+	instance := s.join(s.client(tidewater.Config{StaleAfter: time.Second}), plan)
+	time.Sleep(2 * time.Second)
+	s.untilShown(instance.View(config), "")
+	require.Equal(t, tidewater.Listed, instance.Registration())
+}
