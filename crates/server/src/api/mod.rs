@@ -13,11 +13,11 @@ mod watch;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, future::OptionFuture};
+use futures_util::future::{LocalBoxFuture, OptionFuture};
 use prost::Message;
 use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
-use tokio::{task::spawn_local, time::sleep_until};
+use tokio::time::sleep_until;
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound, Received},
@@ -41,19 +41,11 @@ const NOT_CURRENT: Status = Status::constant(
 );
 
 /// Runs a call to its end.
-pub(crate) fn spawn(call: Call, inbound: Inbound, outbound: Outbound) {
-    // Each kind of call has a task of its own type, so that the common, short ones stay small.
-    if lasts(call.method) {
-        spawn_local(serve(call, inbound, outbound, lasting));
-    } else if call.method == Method::HealthCheck {
-        // Its client is deciding whether to leave. Answered in its connection's own turn, it waits
-        // for one pass of a busy shard and not for three.
-        let mut check = Box::pin(serve(call, inbound, outbound, unary));
-        if check.as_mut().now_or_never().is_none() {
-            spawn_local(check);
-        }
-    } else {
-        spawn_local(serve(call, inbound, outbound, unary));
+pub(crate) fn run(call: Call, inbound: Inbound, outbound: Outbound) -> LocalBoxFuture<'static, ()> {
+    // Each kind of call has a future of its own type, so that the common, short ones stay small.
+    match lasts(call.method) {
+        true => Box::pin(serve(call, inbound, outbound, lasting)),
+        false => Box::pin(serve(call, inbound, outbound, unary)),
     }
 }
 

@@ -4,6 +4,7 @@ mod backlog;
 mod inbound;
 mod metadata;
 mod outbound;
+mod running;
 mod unencoded;
 
 use std::{
@@ -25,6 +26,7 @@ pub(crate) use backlog::{Backlog, Backlogs, Chunk};
 pub(crate) use inbound::{Inbound, Received};
 pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, reject};
+pub(crate) use running::Running;
 pub(crate) use unencoded::{Piped, Unencoded};
 
 use crate::{

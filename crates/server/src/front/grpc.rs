@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     api,
-    call::{self, Call, Chunk, Inbound, MetadataNames, Outbound},
+    call::{self, Call, Chunk, Inbound, MetadataNames, Outbound, Running},
     web,
 };
 
@@ -53,7 +53,8 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
         return;
     };
     let mut pings = h2.ping_pong().expect("the first and only ping handle");
-    poll_fn(|cx| {
+    let mut calls = Running::default();
+    let driver = poll_fn(|cx| {
         match connection.poll_order(cx) {
             Poll::Ready(Order::Ping) => {
                 // Any byte shows that the client is alive, so the last answer is only cleared
@@ -66,15 +67,18 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
             Poll::Pending => {}
         }
         connection.begin_turn();
+        calls.begin_turn();
+        calls.run();
         while let Poll::Ready(accepted) = h2.poll_accept(cx) {
             match accepted {
                 Some(Ok((request, respond))) if is_grpc(request.headers()) => {
-                    start_call(connection, request, respond);
+                    start_call(connection, &mut calls, request, respond);
                 }
                 Some(Ok((request, respond))) => web::http2::spawn(connection, request, respond),
                 Some(Err(_)) | None => return Poll::Ready(()),
             }
         }
+        calls.end_turn(cx);
         connection.uploads.register(cx);
         let wanted = connection.uploads.connection_window();
         if wanted != offered {
@@ -85,8 +89,10 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
             Ok(()) => Poll::Pending,
             Err(_) => Poll::Ready(()),
         }
-    })
-    .await;
+    });
+    tokio::task::unconstrained(driver).await;
+    drop(h2);
+    calls.finish();
 }
 
 /// gRPC says 200 whatever the outcome, which any other client would take for success.
@@ -99,6 +105,7 @@ fn is_grpc(headers: &HeaderMap) -> bool {
 
 fn start_call(
     connection: &Rc<Connection>,
+    calls: &mut Running,
     request: Request<RecvStream>,
     respond: SendResponse<Chunk>,
 ) {
@@ -112,5 +119,5 @@ fn start_call(
         Err(status) => return call::reject(respond, &status),
     };
     let outbound = Outbound::grpc(&call, respond);
-    api::spawn(call, Inbound::grpc(connection, body), outbound);
+    calls.start(api::run(call, Inbound::grpc(connection, body), outbound));
 }

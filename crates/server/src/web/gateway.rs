@@ -69,7 +69,8 @@ pub(super) async fn respond(
         Ok(requests.next().await?.map(|request| (request, requests)))
     });
     let (outbound, chunks) = Outbound::pipe(&call);
-    api::spawn(call, Inbound::messages(requests.boxed_local()), outbound);
+    let inbound = Inbound::messages(requests.boxed_local());
+    tokio::task::spawn_local(api::run(call, inbound, outbound));
 
     let mut replies = Replies::new(connection, method, chunks);
     match replies.next().await {
