@@ -9,6 +9,7 @@
 //! that it reaches the parsers behind them.
 
 mod files;
+mod http2;
 mod network;
 mod state;
 mod text;
@@ -26,6 +27,7 @@ pub const TARGETS: &[Target] = &[
     state::RECORD,
     state::PROPOSAL,
     state::CHUNKS,
+    http2::HTTP2,
     network::GRPC_FRAMES,
     network::GRPC_TRAILERS,
     network::PEER_FRAME,

@@ -128,3 +128,14 @@ func TestClientMayUseWindowThatItHadBeforeNewSettings(t *testing.T) {
 		time.Sleep(2500 * time.Millisecond)
 	}
 }
+
+func TestCallMayHaveAnyAuthority(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	r.count(r.client(r.first), "key")
+	for _, authority := range []string{
+		"10.0.0.1:2379,10.0.0.2:2379", "#initially=[10.0.0.1:2379;10.0.0.2:2379]",
+		"http://10.0.0.1:2379", "outbound|2379||etcd", "/run/etcd.sock", "",
+	} {
+		require.Equal(t, "0", r.framer(authority).put("value"), authority)
+	}
+}

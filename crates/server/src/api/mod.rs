@@ -10,7 +10,11 @@ mod maintenance;
 mod queue;
 mod watch;
 
-use std::time::{Duration, Instant};
+use std::{
+    borrow::Borrow,
+    rc::Rc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures_util::future::{LocalBoxFuture, OptionFuture};
@@ -44,7 +48,7 @@ const NOT_CURRENT: Status = Status::constant(
 pub(crate) fn run(call: Call, inbound: Inbound, outbound: Outbound) -> LocalBoxFuture<'static, ()> {
     // Each kind of call has a future of its own type, so that the common, short ones stay small.
     match lasts(call.method) {
-        true => Box::pin(serve(call, inbound, outbound, lasting)),
+        true => Box::pin(serve(call, inbound, Rc::new(outbound), lasting)),
         false => Box::pin(serve(call, inbound, outbound, unary)),
     }
 }
@@ -62,11 +66,11 @@ fn is_local(method: Method) -> bool {
     )
 }
 
-async fn serve(
+async fn serve<O: Borrow<Outbound>>(
     call: Call,
     inbound: Inbound,
-    outbound: Outbound,
-    handler: impl AsyncFnOnce(&Call, Inbound, &Outbound) -> Result<(), Status>,
+    outbound: O,
+    handler: impl AsyncFnOnce(&Call, Inbound, &O) -> Result<(), Status>,
 ) {
     let (calls, started) = (&call.shard().load().calls, Instant::now());
     calls.started(call.method);
@@ -76,7 +80,7 @@ async fn serve(
             admit(&call).await?;
             handler(&call, inbound, &outbound).await
         } => outcome,
-        () = outbound.closed() => Err(CANCELLED),
+        () = outbound.borrow().closed() => Err(CANCELLED),
         Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
     };
     let status = match outcome {
@@ -86,7 +90,7 @@ async fn serve(
         }
         Err(status) => status,
     };
-    outbound.finish(&status);
+    outbound.borrow().finish(&status);
     calls.handled(call.method, status.code, started.elapsed());
 }
 
@@ -230,7 +234,7 @@ async fn answer_operator(call: &Call, request: Bytes) -> Result<Answer, Status> 
 }
 
 /// A node that cannot stay current never goes quiet: it ends these calls, so that clients move.
-async fn lasting(call: &Call, inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
+async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Result<(), Status> {
     let _counted = match call.method {
         Method::LeaseKeepAlive => None,
         _ => Some(

@@ -1,8 +1,7 @@
 //! Counts the bytes that wait to be sent, so that a client that stops reading holds only a few.
 //!
 //! A [`Chunk`] counts against its stream and its connection until the transport drops it, which
-//! it does once flow control and the socket have let the last byte through. Reserving h2's send
-//! capacity instead would let idle streams sit on the connection's window.
+//! it does once flow control and the socket have let the last byte through.
 
 use std::{cell::Cell, rc::Rc};
 

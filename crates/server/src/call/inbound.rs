@@ -8,10 +8,11 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::LocalBoxStream};
-use h2::RecvStream;
 use tidewater_flow::memory::Held;
+use tidewater_http2::RequestStream;
 use tidewater_wire::{Code, Status, frame::Deframer};
 
+use super::Chunk;
 use crate::front::{
     connection::Connection,
     upload::{RequestBody, Transport},
@@ -36,7 +37,7 @@ pub(crate) struct Received {
 }
 
 impl Inbound {
-    pub fn grpc(connection: &Rc<Connection>, stream: RecvStream) -> Self {
+    pub fn grpc(connection: &Rc<Connection>, stream: RequestStream<Chunk>) -> Self {
         let max_len = connection.shard.server.config.limits.max_message_bytes();
         let body = RequestBody::new(&connection.uploads, Transport::Http2(stream));
         Self(Source::Grpc(body, Deframer::new(max_len)))

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 pub(crate) use backlog::{Backlog, Backlogs, Chunk};
 pub(crate) use inbound::{Inbound, Received};
 pub(crate) use metadata::MetadataNames;
-pub(crate) use outbound::{Answer, Outbound, reject};
+pub(crate) use outbound::{Answer, Outbound, finish};
 pub(crate) use running::Running;
 pub(crate) use unencoded::{Piped, Unencoded};
 

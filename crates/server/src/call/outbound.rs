@@ -1,11 +1,10 @@
 //! The response messages of one call, and the status that ends it.
 
-use std::{cell::RefCell, future::poll_fn, rc::Rc};
+use std::{cell::OnceCell, future::poll_fn, rc::Rc};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use h2::{SendStream, server::SendResponse};
-use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use prost::{Message, encoding};
+use tidewater_http2::ResponseStream;
 use tidewater_state::Body;
 use tidewater_watch::Output;
 use tidewater_wire::{Code, Status, frame, pb};
@@ -80,26 +79,21 @@ impl<M: Message> From<M> for Answer {
 
 pub(crate) struct Outbound {
     sink: Sink,
-    /// The stream's own, and its connection's.
-    backlogs: [Rc<Backlog>; 2],
+    of_connection: Rc<Backlog>,
+    /// Most calls' replies leave at once, and they never have one.
+    of_stream: OnceCell<Rc<Backlog>>,
 }
 
 enum Sink {
-    Grpc(RefCell<GrpcStream>),
+    Grpc(ResponseStream<Chunk>),
     /// The channel has no bound of its own: its chunks count against the stream's backlog. Not
     /// against the connection's, or replies that wait for their turn to be translated could keep
     /// the one whose turn it is from ever being whole.
     Pipe(mpsc::UnboundedSender<Result<Piped, Status>>),
 }
 
-enum GrpcStream {
-    Unanswered(SendResponse<Chunk>),
-    Open(SendStream<Chunk>),
-}
-
 impl Outbound {
-    pub fn grpc(call: &Call, respond: SendResponse<Chunk>) -> Self {
-        let stream = RefCell::new(GrpcStream::Unanswered(respond));
+    pub fn grpc(call: &Call, stream: ResponseStream<Chunk>) -> Self {
         Self::new(call, Sink::Grpc(stream))
     }
 
@@ -111,13 +105,26 @@ impl Outbound {
     }
 
     fn new(call: &Call, sink: Sink) -> Self {
-        let shared = Rc::clone(call.connection.backlogs.of(call.method));
-        let backlogs = [shared.of_one_stream(), shared];
-        Self { sink, backlogs }
+        Self {
+            sink,
+            of_connection: Rc::clone(call.connection.backlogs.of(call.method)),
+            of_stream: OnceCell::new(),
+        }
+    }
+
+    fn of_stream(&self) -> &Rc<Backlog> {
+        (self.of_stream).get_or_init(|| self.of_connection.of_one_stream())
+    }
+
+    fn backlogs(&self) -> impl Iterator<Item = &Rc<Backlog>> {
+        self.of_stream
+            .get()
+            .into_iter()
+            .chain([&self.of_connection])
     }
 
     pub fn has_room(&self) -> bool {
-        self.backlogs.iter().all(|backlog| backlog.has_room())
+        self.backlogs().all(|backlog| backlog.has_room())
     }
 
     /// Waits until the client has taken most of what was sent.
@@ -125,7 +132,7 @@ impl Outbound {
         while !self.has_room() {
             // Boxed so that the rare wait does not enlarge every call.
             Box::pin(async {
-                for backlog in &self.backlogs {
+                for backlog in self.backlogs() {
                     backlog.room().await;
                 }
             })
@@ -136,13 +143,7 @@ impl Outbound {
     /// Returns when the client cancels the call or its connection ends.
     pub async fn closed(&self) {
         match &self.sink {
-            Sink::Grpc(stream) => {
-                let reset = poll_fn(|cx| match &mut *stream.borrow_mut() {
-                    GrpcStream::Unanswered(respond) => respond.poll_reset(cx),
-                    GrpcStream::Open(stream) => stream.poll_reset(cx),
-                });
-                drop(reset.await);
-            }
+            Sink::Grpc(stream) => poll_fn(|cx| stream.poll_reset(cx)).await,
             Sink::Pipe(sender) => Box::pin(sender.closed()).await,
         }
     }
@@ -157,13 +158,19 @@ impl Outbound {
             mut block,
             mut body,
         } = answer;
+        if body.is_empty()
+            && self.has_room()
+            && self.write_framed(&[&frame::prefix(len), &head, &block])
+        {
+            return Ok(());
+        }
         let mut head = Some(head);
         // One that leaves at once is counted by its chunk.
         let stays = block.len() > SHORT_CHUNK_BYTES || !self.has_room();
         let _held = (stays && !block.is_empty()).then(|| {
             let Backlog {
                 memory, purpose, ..
-            } = &*self.backlogs[0];
+            } = &*self.of_connection;
             Box::new((memory.hold_shared(*purpose, &block), block.clone()))
         });
         loop {
@@ -196,8 +203,10 @@ impl Outbound {
     }
 
     fn chunk_bytes(&self) -> usize {
-        let of_stream = &self.backlogs[0];
-        match of_stream.memory.budget().is_borrowing(of_stream.purpose) {
+        let Backlog {
+            memory, purpose, ..
+        } = &*self.of_connection;
+        match memory.budget().is_borrowing(*purpose) {
             false => CHUNK_BYTES,
             true => SHORT_CHUNK_BYTES,
         }
@@ -212,64 +221,46 @@ impl Outbound {
         }
     }
 
+    /// As [`Outbound::send_framed`], but copies `parts` into the write that the connection is about
+    /// to make. False, with nothing sent, if it is making none or they would have to wait.
+    #[must_use]
+    pub fn write_framed(&self, parts: &[&[u8]]) -> bool {
+        matches!(&self.sink, Sink::Grpc(stream) if stream.write(parts))
+    }
+
     /// A pipe takes events that are still to be encoded as they are. All else is handed back.
     pub fn pass_unencoded(&self, output: Output) -> Option<Output> {
         let (Sink::Pipe(sender), Some(_)) = (&self.sink, output.unencoded_address()) else {
             return Some(output);
         };
-        let events = Unencoded::new(output, &self.backlogs[0]);
+        let events = Unencoded::new(output, self.of_stream());
         drop(sender.send(Ok(Piped::Events(Box::new(events)))));
         None
     }
 
     fn queue(&self, own: BytesMut, shared: Bytes) {
-        let [of_stream, of_connection] = &self.backlogs;
+        if self.write_framed(&[&own, &shared]) {
+            return;
+        }
+        let (of_stream, of_connection) = (self.of_stream(), &self.of_connection);
         let chunk = |of_connection| Chunk::new(own, shared, of_stream, of_connection);
         match &self.sink {
-            Sink::Grpc(stream) => drop(stream.borrow_mut().send(chunk(Some(of_connection)))),
+            Sink::Grpc(stream) => stream.send(chunk(Some(of_connection))),
             Sink::Pipe(sender) => drop(sender.send(Ok(Piped::Chunk(chunk(None))))),
         }
     }
 
-    pub fn finish(self, status: &Status) {
-        match self.sink {
-            Sink::Grpc(stream) => drop(stream.into_inner().finish(status)),
+    /// A pipe ends only when this is dropped.
+    pub fn finish(&self, status: &Status) {
+        match &self.sink {
+            Sink::Grpc(stream) => finish(stream, status),
             Sink::Pipe(_) if status.code == Code::Ok => {}
             Sink::Pipe(sender) => drop(sender.send(Err(status.clone()))),
         }
     }
 }
 
-/// Answers a request that never became a call.
-pub(crate) fn reject(respond: SendResponse<Chunk>, status: &Status) {
-    drop(GrpcStream::Unanswered(respond).finish(status));
-}
-
-impl GrpcStream {
-    fn send(&mut self, chunk: Chunk) -> Result<(), h2::Error> {
-        match self {
-            Self::Unanswered(respond) => {
-                *self = Self::Open(respond.send_response(response(HeaderMap::new()), false)?);
-                self.send(chunk)
-            }
-            Self::Open(stream) => stream.send_data(chunk, false),
-        }
-    }
-
-    /// Always ends with trailers. Go's client would repeat a write whose stream was merely reset.
-    fn finish(self, status: &Status) -> Result<(), h2::Error> {
-        match self {
-            Self::Unanswered(mut respond) => respond
-                .send_response(response(status.to_trailers()), true)
-                .map(drop),
-            Self::Open(mut stream) => stream.send_trailers(status.to_trailers()),
-        }
-    }
-}
-
-fn response(mut headers: HeaderMap) -> Response<()> {
-    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-    let mut response = Response::new(());
-    *response.headers_mut() = headers;
-    response
+/// Always ends with trailers. Go's client would repeat a write whose stream was merely reset.
+pub(crate) fn finish(stream: &ResponseStream<Chunk>, status: &Status) {
+    stream.finish_grpc((*status != Status::OK).then(|| status.to_trailers()));
 }

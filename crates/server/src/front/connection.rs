@@ -14,7 +14,7 @@
 use std::{
     cell::{Cell, RefCell},
     future::poll_fn,
-    rc::Rc,
+    rc::{Rc, Weak},
     task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
@@ -23,7 +23,7 @@ use tidewater_flow::{fair_queue::Flow, memory::Account};
 use tokio::sync::Semaphore;
 
 use super::{
-    grants::Grants, intake::Intake, outbox::Outbox, shard::Shard, start::Start, upload::Uploads,
+    grants::Grants, intake::Intake, link::Link, outbox::Outbox, shard::Shard, start::Start,
 };
 use crate::{auth::Credentials, call::Backlogs, counted::Counted};
 
@@ -51,7 +51,9 @@ pub(crate) struct Connection {
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
     pub memory: Rc<Account>,
-    pub uploads: Rc<Uploads>,
+    pub uploads: Rc<Grants>,
+    /// Only an HTTP/2 connection has one.
+    pub(super) link: RefCell<Weak<Link>>,
     pub open_calls: Cell<usize>,
     /// Those of the open calls that may stay for as long as their client likes, apart from renewals.
     lasting_calls: Cell<usize>,
@@ -96,7 +98,8 @@ impl Connection {
             writes: Flow::default(),
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
-            uploads: Uploads::new(Grants::new(&memory, &shard.lines)),
+            uploads: Grants::new(&memory, &shard.lines),
+            link: RefCell::default(),
             memory,
             open_calls: Cell::new(0),
             lasting_calls: Cell::new(0),

@@ -1,19 +1,28 @@
 //! Drives one HTTP/2 connection, and turns its requests into calls or hands them to `web`.
 
 use std::{
+    cell::RefCell,
     future::poll_fn,
+    pin::Pin,
     rc::Rc,
-    task::{Poll, ready},
+    task::{Context, Poll, ready},
+    time::Instant,
 };
 
-use h2::{RecvStream, server::SendResponse};
-use http::{HeaderMap, HeaderName, Request, header::CONTENT_TYPE};
+use futures_util::FutureExt;
+use http::{HeaderMap, HeaderName, header::CONTENT_TYPE};
+use tidewater_http2::{Accepted, Limits};
 use tidewater_wire::{Code, Method, Status};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    task::unconstrained,
+};
 
 use super::{
-    connection::{Connection, HANDSHAKE_TIMEOUT, MAX_STREAMS, Order},
-    socket::{Cork, Socket},
-    upload::STREAM_WINDOW,
+    connection::{Connection, HANDSHAKE_TIMEOUT, Order},
+    link::{Http2, Link},
+    socket::Socket,
+    upload::SHORT_REQUEST,
 };
 use crate::{
     api,
@@ -27,72 +36,111 @@ static METADATA: MetadataNames = MetadataNames {
     are_gateways: false,
 };
 
-/// Frames for calls that have already been refused or ended, over a connection's whole life. At
-/// h2's default of 1,024, an overload would close the connections of well-behaved clients.
-const MAX_LATE_FRAMES: usize = 65_536;
-const MAX_HEADER_BYTES: u32 = 16 << 10;
-/// h2 hangs up on a client whose unread small frames cost more than this. A window full of
-/// renewals must fit.
-const SMALL_FRAME_BUDGET: usize = 16 << 20;
+/// Many streams' worth, so that those that are not being read cannot stop the renewals beside them.
+const CONNECTION_WINDOW: u32 = 4 << 20;
+/// One read takes at most this much, or what a connection may have in a turn if that is less.
+const READ_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// Every read is taken apart at once, so one buffer serves the thread.
+    static INPUT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
 
 pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
-    let cork = Cork::new(socket);
-
-    let mut offered = connection.uploads.connection_window();
-    let max_streams = connection.max_streams();
-    let handshake = h2::server::Builder::new()
-        .max_concurrent_streams(max_streams)
-        .max_pending_accept_reset_streams(MAX_STREAMS as usize)
-        .max_local_error_reset_streams(Some(MAX_LATE_FRAMES))
-        .max_header_list_size(MAX_HEADER_BYTES)
-        .initial_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(offered)
-        .data_frame_budget(SMALL_FRAME_BUDGET)
-        .handshake::<_, Chunk>(cork.clone());
-    let Ok(Ok(mut h2)) = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await else {
-        return;
-    };
-    let mut pings = h2.ping_pong().expect("the first and only ping handle");
-    let mut calls = Running::default();
-    let driver = poll_fn(|cx| {
-        match connection.poll_order(cx) {
-            Poll::Ready(Order::Ping) => {
-                // Any byte shows that the client is alive, so the last answer is only cleared
-                // away. If it has not come, that ping serves again.
-                let _ = pings.poll_pong(cx);
-                let _ = pings.send_ping(h2::Ping::opaque());
-            }
-            Poll::Ready(Order::WindDown) => h2.graceful_shutdown(),
-            Poll::Ready(Order::Close) => return Poll::Ready(()),
-            Poll::Pending => {}
-        }
-        connection.begin_turn();
-        calls.begin_turn();
-        calls.run();
-        while let Poll::Ready(accepted) = h2.poll_accept(cx) {
-            match accepted {
-                Some(Ok((request, respond))) if is_grpc(request.headers()) => {
-                    start_call(connection, &mut calls, request, respond);
-                }
-                Some(Ok((request, respond))) => web::http2::spawn(connection, request, respond),
-                Some(Err(_)) | None => return Poll::Ready(()),
-            }
-        }
-        calls.end_turn(cx);
-        connection.uploads.register(cx);
-        let wanted = connection.uploads.connection_window();
-        if wanted != offered {
-            h2.set_target_window_size(wanted);
-            offered = wanted;
-        }
-        match ready!(cork.poll_uncork(cx)) {
-            Ok(()) => Poll::Pending,
-            Err(_) => Poll::Ready(()),
-        }
+    let http2 = Http2::new(Limits {
+        streams: connection.max_streams(),
+        stream_window: SHORT_REQUEST as u32,
+        connection_window: CONNECTION_WINDOW,
     });
-    tokio::task::unconstrained(driver).await;
-    drop(h2);
+    let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+    let link = Link::new(connection, http2, socket, waker);
+    let (mut calls, mut patience) = (Running::default(), None);
+    unconstrained(poll_fn(|cx| {
+        if poll_turn(connection, &link, &mut calls, cx).is_ready() {
+            return Poll::Ready(());
+        }
+        if link.http2.has_begun() {
+            patience = None;
+            return Poll::Pending;
+        }
+        let timer = || Box::pin(tokio::time::sleep(HANDSHAKE_TIMEOUT));
+        patience.get_or_insert_with(timer).poll_unpin(cx)
+    }))
+    .await;
+    drop(link);
     calls.finish();
+}
+
+/// Reads, runs the calls that can go on, and writes. Ready when the connection has ended.
+fn poll_turn(
+    connection: &Rc<Connection>,
+    link: &Link,
+    calls: &mut Running,
+    cx: &mut Context<'_>,
+) -> Poll<()> {
+    let (http2, now) = (&link.http2, Instant::now());
+    match connection.poll_order(cx) {
+        Poll::Ready(Order::Ping) => http2.ping(),
+        Poll::Ready(Order::WindDown) => http2.wind_down(),
+        Poll::Ready(Order::Close) => return Poll::Ready(()),
+        Poll::Pending => {}
+    }
+    link.begin_turn(cx);
+    calls.begin_turn();
+    let has_ended = link.has_failed() || poll_input(connection, link, calls, now, cx).is_ready();
+    let was_sated = !http2.wants_input();
+    calls.run();
+    if http2.owed_bytes() > 0 {
+        connection.release_events();
+        calls.run();
+    }
+    let sent = link.end_turn(now, cx);
+    calls.end_turn(cx);
+    if has_ended || link.has_failed() {
+        return Poll::Ready(());
+    }
+    if was_sated && http2.wants_input() {
+        cx.waker().wake_by_ref();
+    }
+    match sent.is_ready() && http2.has_parted() {
+        true => Pin::new(&mut *link.socket.borrow_mut())
+            .poll_shutdown(cx)
+            .map(drop),
+        false => Poll::Pending,
+    }
+}
+
+/// Reads for one turn, and starts what has come. Ready if the client has hung up or broken the protocol.
+fn poll_input(
+    connection: &Rc<Connection>,
+    link: &Link,
+    calls: &mut Running,
+    now: Instant,
+    cx: &mut Context<'_>,
+) -> Poll<()> {
+    connection.begin_turn();
+    let most = connection.intake.turn_bytes().min(READ_BYTES);
+    while link.http2.wants_input() {
+        let is_sound = ready!(INPUT.with_borrow_mut(|input| {
+            let mut input = ReadBuf::new(&mut input[..most]);
+            let read = ready!(Pin::new(&mut *link.socket.borrow_mut()).poll_read(cx, &mut input));
+            let receive = || {
+                (link.http2.receive(input.filled(), now))
+                    .inspect_err(|code| tracing::debug!(?code, "a client broke HTTP/2's rules"))
+            };
+            Poll::Ready(read.is_ok() && !input.filled().is_empty() && receive().is_ok())
+        }));
+        if !is_sound {
+            return Poll::Ready(());
+        }
+        while let Some(accepted) = link.http2.accept() {
+            match is_grpc(&accepted.request.headers) {
+                true => start_call(connection, calls, accepted),
+                false => web::http2::spawn(connection, accepted),
+            }
+        }
+    }
+    Poll::Pending
 }
 
 /// gRPC says 200 whatever the outcome, which any other client would take for success.
@@ -103,21 +151,20 @@ fn is_grpc(headers: &HeaderMap) -> bool {
     matches!(rest, Some([] | [b'+' | b';', ..]))
 }
 
-fn start_call(
-    connection: &Rc<Connection>,
-    calls: &mut Running,
-    request: Request<RecvStream>,
-    respond: SendResponse<Chunk>,
-) {
-    let (head, body) = request.into_parts();
-    let Some(method) = Method::from_path(head.uri.path()) else {
-        let message = format!("unknown method {}", head.uri.path());
-        return call::reject(respond, &Status::new(Code::Unimplemented, message));
+fn start_call(connection: &Rc<Connection>, calls: &mut Running, accepted: Accepted<Chunk>) {
+    let Accepted {
+        request,
+        body,
+        response,
+    } = accepted;
+    let Some(method) = Method::from_path(request.path()) else {
+        let message = format!("unknown method {}", request.path());
+        return call::finish(&response, &Status::new(Code::Unimplemented, message));
     };
-    let call = match Call::new(Rc::clone(connection), method, &head.headers, &METADATA) {
+    let call = match Call::new(Rc::clone(connection), method, &request.headers, &METADATA) {
         Ok(call) => call,
-        Err(status) => return call::reject(respond, &status),
+        Err(status) => return call::finish(&response, &status),
     };
-    let outbound = Outbound::grpc(&call, respond);
+    let outbound = Outbound::grpc(&call, response);
     calls.start(api::run(call, Inbound::grpc(connection, body), outbound));
 }

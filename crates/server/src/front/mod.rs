@@ -8,7 +8,6 @@
 //! use a `connection`, which uses its `shard`, which uses the server. None looks back up.
 
 pub(crate) mod admission;
-mod bandwidth_probe;
 mod batcher;
 pub(crate) mod connection;
 pub(crate) mod connection_limit;
@@ -17,6 +16,7 @@ pub(crate) mod grants;
 mod greeting;
 mod grpc;
 mod intake;
+mod link;
 mod listener;
 pub(crate) mod load;
 mod outbox;

@@ -1,11 +1,6 @@
-//! A client's socket, with fair reading and one write for everything that is due.
-//!
-//! h2 writes each data frame over 256 bytes with a system call of its own, and a system call
-//! costs more than everything else in a small reply. [`Cork`] collects what h2 writes in one turn
-//! of the connection, and sends it together.
+//! A client's socket, read fairly.
 
 use std::{
-    cell::RefCell,
     io::{self, IoSlice},
     pin::Pin,
     rc::Rc,
@@ -18,26 +13,13 @@ use futures_util::{
     FutureExt,
     future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
-use tidewater_flow::memory::{Held, Use};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{bandwidth_probe::BandwidthProbe, connection::Connection, read_line::Place};
-
-/// The cork is drawn early at this size.
-const CORK_BYTES: usize = 128 << 10;
-/// And at this size while full sockets hold more than their own part of the memory budget. One
-/// large event fills the socket of each of its watchers.
-const SHORT_CORK_BYTES: usize = 16 << 10;
-const MAX_SPARES: usize = 16;
-
-thread_local! {
-    /// Nearly every turn ends with all its bytes in the kernel, so a few buffers serve the thread.
-    static SPARES: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
-}
+use super::{connection::Connection, read_line::Place};
 
 /// A plain or TLS stream.
 pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {
@@ -94,9 +76,8 @@ impl Socket {
 }
 
 impl Connection {
-    /// Lets the socket be read again. Call it whenever the driver is polled. h2 reads again for each
-    /// call that it hands over, so a socket that began its own turns would take in a flood's whole
-    /// backlog before any of it was counted.
+    /// Lets the socket be read again. Call it whenever the driver is polled. A socket that began its
+    /// own turns would take in a flood's whole backlog before any of it was counted.
     pub fn begin_turn(&self) {
         self.read_in_turn.set(0);
     }
@@ -192,136 +173,5 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.io).poll_shutdown(cx)
-    }
-}
-
-/// A socket whose writes wait for [`Cork::poll_uncork`]. One clone goes to h2, and the connection's
-/// driver keeps another.
-#[derive(Clone)]
-pub(super) struct Cork(Rc<RefCell<Corked>>);
-
-struct Corked {
-    socket: Socket,
-    held: Vec<u8>,
-    written: usize,
-    /// TLS may still hold bytes that it has accepted.
-    needs_flush: bool,
-    /// The bytes that wait for room in the socket, in `held` or in TLS.
-    stuck: Held,
-    probe: BandwidthProbe,
-}
-
-impl Corked {
-    fn is_full(&self) -> bool {
-        let budget = self.socket.connection.memory.budget();
-        let len = self.held.len();
-        len >= CORK_BYTES || len >= SHORT_CORK_BYTES && budget.is_borrowing(Use::Sockets)
-    }
-}
-
-impl Cork {
-    pub fn new(socket: Socket) -> Self {
-        let stuck = socket.connection.memory.hold(Use::Sockets, 0);
-        Self(Rc::new(RefCell::new(Corked {
-            socket,
-            held: Vec::new(),
-            written: 0,
-            needs_flush: false,
-            stuck,
-            probe: BandwidthProbe::default(),
-        })))
-    }
-
-    /// Sends everything that has been written.
-    pub fn poll_uncork(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let corked = &mut *self.0.borrow_mut();
-        let waiting = corked.stuck.bytes().max(corked.held.len());
-        let drawn = Self::poll_send(corked, cx);
-        corked
-            .stuck
-            .resize(if drawn.is_ready() { 0 } else { waiting });
-        drawn
-    }
-
-    fn poll_send(corked: &mut Corked, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while corked.written < corked.held.len() {
-            let rest = &corked.held[corked.written..];
-            corked.needs_flush = true;
-            match ready!(Pin::new(&mut corked.socket).poll_write(cx, rest))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => corked.written += written,
-            }
-        }
-        if std::mem::take(&mut corked.written) > 0 {
-            let mut spare = std::mem::take(&mut corked.held);
-            spare.clear();
-            SPARES.with_borrow_mut(|spares| {
-                spares.truncate(MAX_SPARES - 1);
-                spares.push(spare);
-            });
-        }
-        if corked.needs_flush {
-            ready!(Pin::new(&mut corked.socket).poll_flush(cx))?;
-            corked.needs_flush = false;
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncRead for Cork {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Corked { socket, probe, .. } = &mut *self.0.borrow_mut();
-        ready!(Pin::new(socket).poll_read(cx, buf))?;
-        probe.note_read();
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Cork {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        if self.0.borrow().is_full() {
-            ready!(self.poll_uncork(cx))?;
-        }
-        let Corked { held, probe, .. } = &mut *self.0.borrow_mut();
-        if let Some(withheld) = slices.first().and_then(|first| probe.withhold(first)) {
-            return Poll::Ready(Ok(withheld));
-        }
-        if held.capacity() == 0 {
-            *held = SPARES.with_borrow_mut(Vec::pop).unwrap_or_default();
-        }
-        let written = io::Write::write_vectored(held, slices)?;
-        probe.note_written(written);
-        Poll::Ready(Ok(written))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Corked { held, probe, .. } = &mut *self.0.borrow_mut();
-        held.extend_from_slice(probe.note_flushed());
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.poll_uncork(cx))?;
-        Pin::new(&mut self.0.borrow_mut().socket).poll_shutdown(cx)
     }
 }

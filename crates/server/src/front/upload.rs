@@ -5,17 +5,16 @@
 //! a time arrive and finish, and renewals pass them all.
 
 use std::{
-    cell::{Cell, OnceCell},
     pin::Pin,
     rc::Rc,
-    task::{Context, Poll, Waker, ready},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream::LocalBoxStream};
-use h2::RecvStream;
 use tidewater_flow::memory::{Held, Use};
+use tidewater_http2::RequestStream;
 use tidewater_wire::{Code, Status, errors};
 use tokio::{
     sync::oneshot,
@@ -23,53 +22,17 @@ use tokio::{
 };
 
 use super::grants::Grants;
+use crate::call::Chunk;
 
 /// The longest request that needs no grant.
 pub(crate) const SHORT_REQUEST: usize = 16 << 10;
-/// HTTP/2's default, and never changed. Go's `net/http` may use window that it had before it
-/// acknowledged a smaller one, and h2 resets such a stream.
-pub(super) const STREAM_WINDOW: u32 = 65_535;
-/// Many streams' worth, so that those that are not being read cannot stop the renewals beside them.
-const CONNECTION_WINDOW: usize = 4 << 20;
 /// How often an unfinished request is checked against the budget's patience.
 const RECHECK: Duration = Duration::from_secs(1);
 
 const RESET: Status = Status::constant(Code::Cancelled, "the client ended the call");
 
-/// The uploads of one connection.
-pub(crate) struct Uploads {
-    pub grants: Rc<Grants>,
-    /// The task that offers the connection's window.
-    driver: OnceCell<Waker>,
-    /// What the waiting ones have sent. It must not use up the window that the others need.
-    parked_bytes: Cell<usize>,
-}
-
-impl Uploads {
-    pub(super) fn new(grants: Rc<Grants>) -> Rc<Self> {
-        Rc::new(Self {
-            grants,
-            driver: OnceCell::new(),
-            parked_bytes: Cell::new(0),
-        })
-    }
-
-    /// Has this task woken whenever the window may have changed.
-    pub(super) fn register(&self, cx: &Context<'_>) {
-        self.driver.get_or_init(|| cx.waker().clone());
-    }
-
-    fn wake_driver(&self) {
-        self.driver.get().inspect(|driver| driver.wake_by_ref());
-    }
-
-    pub(super) fn connection_window(&self) -> u32 {
-        (CONNECTION_WINDOW + self.parked_bytes.get()) as u32
-    }
-}
-
 pub(crate) enum Transport {
-    Http2(RecvStream),
+    Http2(RequestStream<Chunk>),
     /// Its client is held back by not reading.
     Http1(LocalBoxStream<'static, Result<Bytes, hyper::Error>>),
 }
@@ -77,20 +40,17 @@ pub(crate) enum Transport {
 /// The body of one call, which may have many messages.
 pub(crate) struct RequestBody {
     transport: Transport,
-    uploads: Rc<Uploads>,
+    uploads: Rc<Grants>,
     /// Of the present message.
     received: usize,
-    /// Received bytes for which the client has not been given more window.
-    unreleased: usize,
     /// Nearly all messages arrive at once, and never have this.
     unfinished: Option<Box<Unfinished>>,
 }
 
 struct Unfinished {
-    uploads: Rc<Uploads>,
+    uploads: Rc<Grants>,
     stage: Stage,
     held: Held,
-    parked: usize,
     since: Instant,
     timer: Pin<Box<Sleep>>,
 }
@@ -102,12 +62,11 @@ enum Stage {
 }
 
 impl RequestBody {
-    pub fn new(uploads: &Rc<Uploads>, transport: Transport) -> Self {
+    pub fn new(uploads: &Rc<Grants>, transport: Transport) -> Self {
         Self {
             transport,
             uploads: Rc::clone(uploads),
             received: 0,
-            unreleased: 0,
             unfinished: None,
         }
     }
@@ -120,25 +79,21 @@ impl RequestBody {
         len: usize,
     ) -> Poll<Result<Option<Bytes>, Status>> {
         let is_waiting = len > SHORT_REQUEST && self.unfinished().poll_grant(cx, len).is_pending();
-        if !is_waiting {
-            self.release();
-        }
+        let wanted = (!is_waiting).then(|| len.saturating_sub(self.received));
         let data = match &mut self.transport {
-            Transport::Http2(stream) => stream.poll_data(cx).map_err(|_| RESET),
+            Transport::Http2(stream) => stream.poll_data(cx, wanted).map_err(|_| RESET),
             Transport::Http1(_) if is_waiting => Poll::Pending,
             Transport::Http1(stream) => stream.poll_next_unpin(cx).map_err(|_| RESET),
         };
         let Poll::Ready(data) = data else {
-            let (received, unreleased) = (self.received, self.unreleased);
+            let received = self.received;
             return match received + len {
                 0 => Poll::Pending,
-                _ => (self.unfinished().poll_refusal(cx, received, unreleased)).map(Err),
+                _ => (self.unfinished().poll_refusal(cx, received)).map(Err),
             };
         };
         let data = data.transpose()?;
-        let count = data.as_ref().map_or(0, Bytes::len);
-        self.received += count;
-        self.unreleased += count;
+        self.received += data.as_ref().map_or(0, Bytes::len);
         Poll::Ready(Ok(data))
     }
 
@@ -151,10 +106,9 @@ impl RequestBody {
     /// Call it after each message. Keep the grant, if it had one, for as long as the message.
     pub fn end_message(&mut self, len: usize) -> Option<Held> {
         self.received = 0;
-        self.release();
         let is_granted = self.is_granted();
         let mut unfinished = self.unfinished.take().filter(|_| is_granted)?;
-        let nothing = self.uploads.grants.memory.hold(Use::Arriving, 0);
+        let nothing = self.uploads.memory.hold(Use::Arriving, 0);
         let mut grant = std::mem::replace(&mut unfinished.held, nothing);
         grant.resize(len);
         Some(grant)
@@ -165,46 +119,31 @@ impl RequestBody {
             Box::new(Unfinished {
                 uploads: Rc::clone(&self.uploads),
                 stage: Stage::Short,
-                held: self.uploads.grants.memory.hold(Use::Arriving, 0),
-                parked: 0,
+                held: self.uploads.memory.hold(Use::Arriving, 0),
                 since: Instant::now(),
                 timer: Box::pin(sleep(RECHECK)),
             })
         })
-    }
-
-    fn release(&mut self) {
-        if let (Transport::Http2(stream), bytes @ 1..) =
-            (&mut self.transport, std::mem::take(&mut self.unreleased))
-        {
-            // It fails only on a stream that has been reset, which the next read reports.
-            drop(stream.flow_control().release_capacity(bytes));
-        }
     }
 }
 
 impl Unfinished {
     fn poll_grant(&mut self, cx: &mut Context<'_>, len: usize) -> Poll<()> {
         if let Stage::Short = self.stage {
-            let grant = self.uploads.grants.request(Use::Uploads, len);
-            self.enter(Stage::Waiting(grant));
+            let grant = self.uploads.request(Use::Uploads, len);
+            self.stage = Stage::Waiting(grant);
         }
         if let Stage::Waiting(grant) = &mut self.stage {
             self.held = ready!(grant.poll_unpin(cx)).expect("a grant is sent to whoever waits");
             self.since = Instant::now();
-            self.enter(Stage::Granted);
+            self.stage = Stage::Granted;
         }
         Poll::Ready(())
     }
 
     /// Counts what has arrived. Ready if there is no room for it, or its client is too slow.
-    fn poll_refusal(
-        &mut self,
-        cx: &mut Context<'_>,
-        received: usize,
-        unreleased: usize,
-    ) -> Poll<Status> {
-        let memory = Rc::clone(&self.uploads.grants.memory);
+    fn poll_refusal(&mut self, cx: &mut Context<'_>, received: usize) -> Poll<Status> {
+        let memory = Rc::clone(&self.uploads.memory);
         let purpose = match self.stage {
             Stage::Granted => Use::Uploads,
             _ => Use::Arriving,
@@ -218,7 +157,6 @@ impl Unfinished {
             }
         }
         if let Stage::Waiting(_) = self.stage {
-            self.park(unreleased);
             return Poll::Pending;
         }
         while self.timer.poll_unpin(cx).is_ready() {
@@ -228,23 +166,5 @@ impl Unfinished {
             self.timer.as_mut().reset(Instant::now() + RECHECK);
         }
         Poll::Pending
-    }
-
-    fn enter(&mut self, stage: Stage) {
-        self.stage = stage;
-        self.park(0);
-    }
-
-    fn park(&mut self, bytes: usize) {
-        let before = std::mem::replace(&mut self.parked, bytes);
-        let parked = &self.uploads.parked_bytes;
-        parked.update(|total| total - before + bytes);
-        self.uploads.wake_driver();
-    }
-}
-
-impl Drop for Unfinished {
-    fn drop(&mut self) {
-        self.park(0);
     }
 }

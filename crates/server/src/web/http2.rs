@@ -3,13 +3,13 @@
 use std::{future::poll_fn, rc::Rc};
 
 use bytes::{Buf, BytesMut};
-use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{
-    HeaderValue, Method, Request, Response,
+    HeaderValue, Method, Request, StatusCode, Uri,
     header::{CONTENT_LENGTH, HOST},
 };
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
+use tidewater_http2::{Accepted, End, ErrorCode, ResponseStream};
 use tokio::task::spawn_local;
 
 use super::{Body, json, route};
@@ -24,24 +24,34 @@ use crate::{
 /// A reply goes out this much at a time, which shows whether its client is reading.
 const PIECE_BYTES: usize = 64 << 10;
 
-pub(crate) fn spawn(
-    connection: &Rc<Connection>,
-    request: Request<RecvStream>,
-    respond: SendResponse<Chunk>,
-) {
-    spawn_local(serve(Rc::clone(connection), request, respond));
-}
-
-/// `None` if the client did not stay for the answer. Dropping the stream resets it.
-async fn serve(
-    connection: Rc<Connection>,
-    mut request: Request<RecvStream>,
-    mut respond: SendResponse<Chunk>,
-) -> Option<()> {
-    if let Some(authority) = request.uri().authority() {
-        let host = HeaderValue::from_str(authority.as_str()).ok()?;
+pub(crate) fn spawn(connection: &Rc<Connection>, accepted: Accepted<Chunk>) {
+    let Accepted {
+        request: head,
+        body,
+        response,
+    } = accepted;
+    let host = head.authority().map(HeaderValue::from_str).transpose();
+    let (Ok(uri), Ok(host)) = (head.path().parse::<Uri>(), host) else {
+        return response.send_only_head(StatusCode::BAD_REQUEST, &Default::default());
+    };
+    let mut request = Request::new(RequestBody::new(
+        &connection.uploads,
+        Transport::Http2(body),
+    ));
+    *request.method_mut() = head.method.clone();
+    *request.uri_mut() = uri;
+    *request.headers_mut() = head.headers.clone();
+    if let Some(host) = host {
         request.headers_mut().insert(HOST, host);
     }
+    spawn_local(serve(Rc::clone(connection), request, response));
+}
+
+async fn serve(
+    connection: Rc<Connection>,
+    request: Request<RequestBody>,
+    stream: ResponseStream<Chunk>,
+) {
     let is_head = request.method() == Method::HEAD;
     let call = json::method_at(request.uri().path());
     let backlogs = &connection.backlogs;
@@ -56,50 +66,39 @@ async fn serve(
                 Some(turn)
             }
         };
-        route(
-            &connection,
-            request.map(|body| RequestBody::new(&connection.uploads, Transport::Http2(body))),
-        )
-        .await
+        route(&connection, request).await
     };
     let (mut head, body) = tokio::select! {
         response = routed => response.into_parts(),
-        _ = poll_fn(|cx| respond.poll_reset(cx)) => return None,
+        () = poll_fn(|cx| stream.poll_reset(cx)) => return,
     };
     if let Some(len) = body.size_hint().exact() {
         head.headers.insert(CONTENT_LENGTH, len.into());
     }
-    let response = Response::from_parts(head, ());
-    let stream = respond.send_response(response, is_head).ok()?;
-    match is_head {
-        true => Some(()),
-        false => send_body(body, stream, shared).await,
+    if is_head {
+        return stream.send_only_head(head.status, &head.headers);
     }
+    stream.send_head(head.status, &head.headers);
+    send_body(body, stream, shared).await;
 }
 
-async fn send_body(
-    mut body: Body,
-    mut stream: SendStream<Chunk>,
-    shared: &Rc<Backlog>,
-) -> Option<()> {
+async fn send_body(mut body: Body, stream: ResponseStream<Chunk>, shared: &Rc<Backlog>) {
     let own = shared.of_one_stream();
     let chunk = |bytes| Chunk::new(BytesMut::new(), bytes, &own, Some(shared));
     loop {
         let frame = tokio::select! {
+            biased;
+            () = poll_fn(|cx| stream.poll_reset(cx)) => return,
             frame = body.frame() => frame,
-            _ = poll_fn(|cx| stream.poll_reset(cx)) => return None,
         };
         let mut text = match frame {
             Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
-            Some(Err(_)) => {
-                stream.send_reset(Reason::INTERNAL_ERROR);
-                return None;
-            }
-            None => return stream.send_data(chunk(Default::default()), true).ok(),
+            Some(Err(_)) => return stream.reset(ErrorCode::Internal),
+            None => return stream.finish(End::Plain),
         };
         while text.has_remaining() {
             let piece = text.copy_to_bytes(text.chunk().len().min(PIECE_BYTES));
-            stream.send_data(chunk(piece), false).ok()?;
+            stream.send(chunk(piece));
             own.room().await;
         }
     }

@@ -1,0 +1,191 @@
+//! Responses. Only data waits for the client's windows. Heads, and ends that nothing precedes, are
+//! framed at once.
+
+use std::{collections::VecDeque, time::Instant};
+
+use bytes::{Buf, BufMut};
+use http::{HeaderMap, StatusCode};
+
+use super::{Session, Stream};
+use crate::{
+    End, ErrorCode, bandwidth_probe,
+    frame::{self, MAX_PAYLOAD, flag, kind},
+};
+
+impl<B: Buf> Session<B> {
+    pub fn has_head(&self, id: u32) -> bool {
+        self.streams.get(&id).is_some_and(|stream| stream.has_head)
+    }
+
+    pub fn send_head(&mut self, id: u32, head: (StatusCode, &HeaderMap), ends: bool) {
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return;
+        };
+        assert!(!stream.has_head, "a response has one head");
+        stream.has_head = true;
+        self.encoder.put_head(&mut self.owed, id, head, ends);
+        if ends {
+            self.complete(id);
+        }
+        self.wake_driver();
+    }
+
+    /// A response that has no head yet gets gRPC's.
+    pub fn send_data(&mut self, id: u32, chunk: B) {
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return;
+        };
+        if !std::mem::replace(&mut stream.has_head, true) {
+            self.encoder.put_grpc_head(&mut self.owed, id);
+        }
+        if chunk.has_remaining() {
+            stream.queued_bytes += chunk.remaining();
+            stream.queue.push_back(chunk);
+            stream.join(id, &mut self.line);
+        }
+        self.wake_driver();
+    }
+
+    pub fn write_data(&mut self, id: u32, parts: &[&[u8]]) -> bool {
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return true;
+        };
+        let mut left: usize = parts.iter().map(|part| part.len()).sum();
+        let is_next = stream.queue.is_empty() && self.line.is_empty();
+        let window = stream.send_window.min(self.send_window);
+        if !is_next || self.owed.len() + left >= self.enough || left as i64 > window {
+            return false;
+        }
+        stream.send_window -= left as i64;
+        self.send_window -= left as i64;
+        if !std::mem::replace(&mut stream.has_head, true) {
+            self.encoder.put_grpc_head(&mut self.owed, id);
+        }
+        let mut room = 0;
+        for mut part in parts.iter().copied() {
+            while !part.is_empty() {
+                if room == 0 {
+                    room = left.min(self.max_send_payload);
+                    left -= room;
+                    frame::open(&mut self.owed, kind::DATA, 0, id, room);
+                }
+                let piece;
+                (piece, part) = part.split_at(room.min(part.len()));
+                self.owed.extend_from_slice(piece);
+                room -= piece.len();
+            }
+        }
+        true
+    }
+
+    pub fn send_end(&mut self, id: u32, end: End) {
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return;
+        };
+        assert!(stream.has_head, "a response begins with its head");
+        stream.writer = None;
+        if stream.queue.is_empty() {
+            self.encoder.put_end(&mut self.owed, id, &end);
+            self.complete(id);
+            self.wake_driver();
+        } else {
+            stream.end = Some(end);
+        }
+    }
+
+    /// Resets a stream whose response will never be finished.
+    pub fn abandon(&mut self, id: u32, code: ErrorCode) {
+        if self.streams.get(&id).is_some_and(|it| it.end.is_none()) {
+            self.reset(id, code);
+        }
+    }
+
+    /// The response's last frame has been made. The rest of the request is not wanted.
+    fn complete(&mut self, id: u32) {
+        self.count_answer();
+        match self.streams[&id].has_request_ended {
+            true => self.remove(id),
+            false => self.reset(id, ErrorCode::NoError),
+        }
+    }
+
+    pub fn has_queued(&self) -> bool {
+        self.send_window > 0 && !self.line.is_empty()
+    }
+
+    pub fn take(&mut self, now: Instant) -> Vec<u8> {
+        while self.owed.len() < self.enough
+            && self.send_window > 0
+            && let Some(id) = self.line.pop_front()
+        {
+            self.write_queued(id);
+        }
+        if let Some(gain) = self.due_window_update() {
+            self.receive_window += gain;
+            frame::put_window_update(&mut self.owed, 0, gain);
+        }
+        if self.probe.note_written(self.owed.len(), now) {
+            frame::put(
+                &mut self.owed,
+                kind::PING,
+                flag::ACK,
+                0,
+                &bandwidth_probe::PAYLOAD,
+            );
+        }
+        self.enough = 0;
+        std::mem::take(&mut self.owed)
+    }
+
+    /// One frame, from as many chunks as it takes, and the stream's end if that comes next.
+    fn write_queued(&mut self, id: u32) {
+        let (out, enough) = (&mut self.owed, self.enough);
+        let Some(stream) = self.streams.get_mut(&id) else {
+            return;
+        };
+        stream.is_in_line = false;
+        let Ok(window @ 1..) = usize::try_from(stream.send_window.min(self.send_window)) else {
+            return;
+        };
+        let most = (enough - out.len()).clamp(MAX_PAYLOAD, self.max_send_payload);
+        let len = stream.queued_bytes.min(window).min(most);
+        stream.queued_bytes -= len;
+        stream.send_window -= len as i64;
+        self.send_window -= len as i64;
+        let end = stream.end.take_if(|_| stream.queued_bytes == 0);
+        let flags = match end {
+            Some(End::Plain) => flag::END_STREAM,
+            _ => 0,
+        };
+        frame::open(out, kind::DATA, flags, id, len);
+        stream.take(len, out);
+        match end {
+            None => return stream.join(id, &mut self.line),
+            Some(End::Plain) => {}
+            Some(trailers) => self.encoder.put_end(out, id, &trailers),
+        }
+        self.complete(id);
+    }
+}
+
+impl<B: Buf> Stream<B> {
+    pub(super) fn join(&mut self, id: u32, line: &mut VecDeque<u32>) {
+        if !self.is_in_line && self.queued_bytes > 0 && self.send_window > 0 {
+            self.is_in_line = true;
+            line.push_back(id);
+        }
+    }
+
+    fn take(&mut self, mut len: usize, out: &mut Vec<u8>) {
+        while len > 0 {
+            let chunk = &mut self.queue[0];
+            let taken = len.min(chunk.remaining());
+            out.put(chunk.take(taken));
+            len -= taken;
+            self.queue.pop_front_if(|chunk| !chunk.has_remaining());
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+    }
+}
