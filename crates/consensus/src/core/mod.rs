@@ -14,6 +14,7 @@ mod members;
 mod reads;
 mod recovery;
 mod replicas;
+mod spares;
 mod transport;
 mod upstream;
 mod vetting;
@@ -75,6 +76,7 @@ pub struct Core {
     reads: Reads,
     loads: Loads,
     links: Links,
+    spares: spares::Spares,
     grants: Grants,
     source: Option<Source>,
     feeds: BTreeMap<NodeId, Feed>,
@@ -141,6 +143,7 @@ impl Core {
                 config.election_timeout,
             ),
             links: Links::default(),
+            spares: spares::Spares::default(),
             grants: Grants::default(),
             source: config.replica.then(Source::default),
             feeds: BTreeMap::new(),
