@@ -48,20 +48,6 @@ pub const FULL_ROUND_BYTES: usize = 8 << 10;
 /// A round that serves this many means that waiting will gather more.
 const BUSY_ROUND: usize = 3;
 
-pub struct Knobs {
-    pub write: [Duration; 2],
-    pub forward: [Duration; 2],
-    pub ask: [Duration; 2],
-    pub confirm: [Duration; 2],
-    pub spare: Duration,
-}
-/// `ROUNDS` holds each kind's gap when busy and when unfinished, and the patience, in microseconds.
-pub static KNOBS: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("ROUNDS").unwrap_or("1000,1000,300,300,1000,1000,1000,1000,0".into());
-    let n: Vec<_> = (text.split(',').map(|n| Duration::from_micros(n.parse().unwrap()))).collect();
-    Knobs { write: [n[0], n[1]], forward: [n[2], n[3]], ask: [n[4], n[5]], confirm: [n[6], n[7]], spare: n[8] }
-});
-
 /// Starts a round at once when idle, about once a millisecond when busy, and sooner when full.
 #[derive(Default)]
 pub struct Pacer {
@@ -74,16 +60,10 @@ impl Pacer {
     /// When the next round may start, given whether an earlier one is still unfinished.
     pub fn next_round(&self, unfinished: bool) -> Duration {
         if unfinished || self.busy {
-            self.started + KNOBS.forward[usize::from(unfinished)]
+            self.started + self.gap
         } else {
             Duration::ZERO
         }
-    }
-
-    pub fn next_with(&self, unfinished: bool, gaps: [Duration; 2]) -> Duration {
-        let gap = gaps[usize::from(unfinished)];
-        let gap = if self.gap < ROUND_GAP { gap.min(SHORT_GAP) } else { gap };
-        if unfinished || self.busy { self.started + gap } else { Duration::ZERO }
     }
 
     /// Lets the next round start sooner.

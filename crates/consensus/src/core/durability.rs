@@ -18,15 +18,7 @@ use crate::{Committed, Entry, Event, HardState, Output, Position, Write, WriteId
 /// Messages that wait for a stalled disk. The oldest is dropped, as the network might have done.
 const MAX_HELD_MESSAGES: usize = 1024;
 
-/// How long a node that nobody waits for gathers entries for one sync, and how many bytes of them.
-const SPARE_SYNC_GAP: Duration = Duration::from_millis(20);
-const SPARE_SYNC_BYTES: usize = 256 << 10;
-
 pub struct Durability {
-    /// The leader waits for what has come since the last write.
-    pub is_needed: bool,
-    /// Since when the next write has been put off.
-    put_off_at: Option<Duration>,
     /// As in [`HardState`].
     pub polled: Term,
     /// What the next write must do.
@@ -58,8 +50,6 @@ struct Unsynced {
 impl Durability {
     pub fn new(on_disk: HardState) -> Self {
         Self {
-            is_needed: false,
-            put_off_at: None,
             polled: on_disk.polled,
             reset: None,
             unwritten_from: None,
@@ -226,27 +216,19 @@ impl Core {
             polled: self.durability.polled,
         };
         let durability = &mut self.durability;
-        let is_needed = std::mem::take(&mut durability.is_needed) || self.leading.is_some();
+        let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
         // A new commit index alone is rarely worth a sync.
-        let is_entries_only = !std::mem::take(&mut durability.commit_matters)
-            && durability.reset.is_none()
+        if !std::mem::take(&mut durability.commit_matters)
+            && reset.is_none()
+            && from.is_none()
             && state
                 == (HardState {
                     commit,
                     ..durability.written
-                });
-        if is_entries_only && durability.unwritten_from.is_none() {
+                })
+        {
             return;
         }
-        if is_entries_only && !is_needed && durability.unwritten_bytes < SPARE_SYNC_BYTES {
-            let since = *durability.put_off_at.get_or_insert(self.now);
-            if !self.is_due(since + SPARE_SYNC_GAP) {
-                return;
-            }
-        }
-        let durability = &mut self.durability;
-        durability.put_off_at = None;
-        let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
         let entries = from.map_or(Vec::new(), |from| {
             self.raft.store().suffix(from).cloned().collect()
         });
@@ -273,16 +255,15 @@ impl Core {
 
     fn release_messages(&mut self) {
         let durability = &mut self.durability;
-        let put_off = (durability.put_off_at).map(|_| WriteId(durability.last_write.0 + 1));
         for (write, ..) in durability
             .held
             .iter_mut()
             .rev()
             .take_while(|(write, ..)| write.is_none())
         {
-            *write = put_off.or(Some(durability.last_write));
+            *write = Some(durability.last_write);
         }
-        let oldest_unsynced = durability.unsynced.front().map(|write| write.id).or(put_off);
+        let oldest_unsynced = durability.unsynced.front().map(|write| write.id);
         let is_free = |write: Option<WriteId>| oldest_unsynced.is_none() || write < oldest_unsynced;
         while let Some((_, to, body)) = self
             .durability

@@ -14,7 +14,6 @@ mod members;
 mod reads;
 mod recovery;
 mod replicas;
-mod spares;
 mod transport;
 mod upstream;
 mod vetting;
@@ -76,7 +75,6 @@ pub struct Core {
     reads: Reads,
     loads: Loads,
     links: Links,
-    spares: spares::Spares,
     grants: Grants,
     source: Option<Source>,
     feeds: BTreeMap<NodeId, Feed>,
@@ -143,7 +141,6 @@ impl Core {
                 config.election_timeout,
             ),
             links: Links::default(),
-            spares: spares::Spares::default(),
             grants: Grants::default(),
             source: config.replica.then(Source::default),
             feeds: BTreeMap::new(),

@@ -195,7 +195,7 @@ impl Core {
         if full {
             reads.pacer.hurry();
         }
-        let start_at = reads.pacer.next_with(reads.asked > reads.confirmed, if confirms_here { crate::flow::KNOBS.confirm } else { crate::flow::KNOBS.ask });
+        let start_at = reads.pacer.next_round(reads.asked > reads.confirmed);
         let waiting = reads.issued.0 - reads.asked.max(reads.confirmed).0;
         if waiting == 0 || !self.is_due(start_at) {
             return;

@@ -37,7 +37,7 @@ impl Core {
         if message.term == 0 || !self.may_take_part() {
             return;
         }
-        let (members, grant, is_spare) = (message.members, message.grant, message.reject);
+        let (members, grant) = (message.members, message.grant);
         let is_excluded =
             (message.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
         let previous = Mark {
@@ -76,9 +76,6 @@ impl Core {
                 if message.term >= self.raft.term {
                     self.hear_leader();
                     self.grants.latest = grant;
-                    if kind == MessageType::MsgAppend {
-                        self.durability.is_needed |= !is_spare;
-                    }
                 }
                 if is_contradicted {
                     self.raft.become_follower(message.term, from.0);
@@ -180,7 +177,7 @@ impl Core {
                     })
                     .collect(),
                 commit: message.commit,
-                reject: message.reject || kind == MessageType::MsgAppend && self.is_spare(to),
+                reject: message.reject,
                 reject_hint: message.reject_hint,
                 context: message.context,
                 members: self.members.current.version,

@@ -19,7 +19,6 @@ const ROLL_CALL_HEARTBEATS: u32 = 3;
 
 impl Core {
     pub(super) fn append_entries(&mut self) {
-        self.choose_spares();
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
         let mut own_change = self.next_own_change();
@@ -35,7 +34,7 @@ impl Core {
         let start_at = if own_change.is_some() {
             now
         } else if leading.intake.front().is_some() {
-            leading.pacer.next_with(unfinished, crate::flow::KNOBS.write)
+            leading.pacer.next_round(unfinished)
         } else if self.delivery.needs_ticks && !stalled {
             self.lead().stamper.stamped_at() + TICK
         } else {
@@ -72,7 +71,6 @@ impl Core {
                 "raft-rs has no limit of its own"
             );
             self.store_new_entries();
-            self.spares.note_entry(now, index, committed);
             let leading = self.lead();
             leading.uncommitted.push(index, bytes);
             if !body.batches.is_empty() {
@@ -80,7 +78,7 @@ impl Core {
             }
             if leading.intake.bytes() < limits.message {
                 if leading.intake.front().is_some() {
-                    let next_round = leading.pacer.next_with(true, crate::flow::KNOBS.write);
+                    let next_round = leading.pacer.next_round(true);
                     self.deadline = self.deadline.min(next_round);
                 }
                 return;

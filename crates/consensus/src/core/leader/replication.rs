@@ -56,7 +56,6 @@ impl Core {
 
     /// Unlike an empty append, this needs no reply.
     pub(in crate::core) fn announce_commit(&mut self) {
-        self.call_on_spares();
         for id in self.other_members() {
             if let Some(progress) = self.raft.prs().get(id.0)
                 && progress.state == ProgressState::Replicate
@@ -77,7 +76,6 @@ impl Core {
         let follower = leading.followers.entry(NodeId(append.to)).or_default();
         let last = LogIndex(append.index + append.entries.len() as u64);
         follower.told_commit = last.min(LogIndex(append.commit));
-        self.spares.note_sent(NodeId(append.to));
         if !append.entries.is_empty() {
             follower.in_flight.push(
                 last,
@@ -135,7 +133,7 @@ impl Core {
 
     /// Sends an append that a follower rejects if it has missed one or lost entries. It is empty
     /// while others are unanswered: sending those again would swamp a link that is merely slow.
-    pub(in crate::core) fn check_follower(&mut self, id: NodeId) {
+    fn check_follower(&mut self, id: NodeId) {
         let progress = self.raft.mut_prs().get_mut(id.0).expect("it is a member");
         let (state, after) = (progress.state, LogIndex(progress.next_idx - 1));
         match self.raft.store().position(after) {
