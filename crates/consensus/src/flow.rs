@@ -38,8 +38,11 @@ impl Window {
     }
 }
 
-/// The gap between rounds under load. A round costs the leader a dozen system calls.
-const ROUND_GAP: Duration = Duration::from_millis(1);
+/// The least gap between rounds under load. A round costs the leader a dozen system calls.
+const BUSY_GAP: Duration = Duration::from_micros(600);
+/// How long a round waits for the one before it. On a quick network and disk that has finished by
+/// then, so that one message brings both an entry and the news that the last has committed.
+pub const ROUND_PATIENCE: Duration = Duration::from_micros(1500);
 /// The gap before a round that is full, which waiting would make little cheaper for each request.
 const SHORT_GAP: Duration = Duration::from_micros(300);
 /// What one node gathers in a gap only from a crowd of clients that each wait for their answer.
@@ -48,31 +51,32 @@ pub const FULL_ROUND_BYTES: usize = 8 << 10;
 /// A round that serves this many means that waiting will gather more.
 const BUSY_ROUND: usize = 3;
 
-/// Starts a round at once when idle, about once a millisecond when busy, and sooner when full.
+/// Starts a round at once when idle, as the last one finishes when busy, and sooner when full.
 #[derive(Default)]
 pub struct Pacer {
     started: Duration,
-    gap: Duration,
+    is_hurried: bool,
     busy: bool,
 }
 
 impl Pacer {
     /// When the next round may start, given whether an earlier one is still unfinished.
     pub fn next_round(&self, unfinished: bool) -> Duration {
-        if unfinished || self.busy {
-            self.started + self.gap
-        } else {
-            Duration::ZERO
+        match (unfinished, self.busy) {
+            (false, false) => Duration::ZERO,
+            _ if self.is_hurried => self.started + SHORT_GAP,
+            (false, true) => self.started + BUSY_GAP,
+            (true, _) => self.started + ROUND_PATIENCE,
         }
     }
 
     /// Lets the next round start sooner.
     pub fn hurry(&mut self) {
-        self.gap = self.gap.min(SHORT_GAP);
+        self.is_hurried = true;
     }
 
     pub fn start_round(&mut self, now: Duration, served: usize) {
-        (self.started, self.gap) = (now, ROUND_GAP);
+        (self.started, self.is_hurried) = (now, false);
         self.busy = served >= BUSY_ROUND;
     }
 }
@@ -88,6 +92,7 @@ mod tests {
         pacer.hurry();
         assert_eq!(pacer.next_round(false), now + SHORT_GAP);
         pacer.start_round(now, BUSY_ROUND);
-        assert_eq!(pacer.next_round(false), now + ROUND_GAP);
+        assert_eq!(pacer.next_round(false), now + BUSY_GAP);
+        assert_eq!(pacer.next_round(true), now + ROUND_PATIENCE);
     }
 }

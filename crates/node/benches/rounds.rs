@@ -81,7 +81,10 @@ fn start(folder: &Path, number: usize) -> (Node, Runtime) {
         ..NodeConfig::default()
     })
     .unwrap();
-    let runtime = Builder::new_multi_thread().worker_threads(1).enable_time().build();
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_time()
+        .build();
     let (runtime, mut health) = (runtime.unwrap(), node.health());
     let serving = health.wait_for(|health| health.serving);
     runtime.block_on(serving).unwrap();
