@@ -12,7 +12,7 @@ use tidewater_wire::{NodeId, Term};
 
 use super::Core;
 use crate::batches::Pending;
-use crate::flow::{FULL_ROUND_BYTES, Pacer};
+use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
 use crate::proto::{Body, Content, Forward, Load, Run};
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
@@ -185,7 +185,10 @@ impl Core {
         }
         let (term, upstream) = (self.term(), &self.upstream);
         let waiting = upstream.pending.can_send(term) || !upstream.relayed.is_empty();
-        if !waiting || !self.is_due(upstream.pacer.next_round(upstream.pending.in_flight())) {
+        // While commits are quick, even a short gap would make a write miss its entry.
+        let is_quick = only_a_voters && upstream.pending.lag(self.now) < ROUND_PATIENCE;
+        let next_round = upstream.pacer.next_round(upstream.pending.in_flight());
+        if !(waiting && (is_quick || self.is_due(next_round))) {
             return;
         }
         let upstream = &mut self.upstream;
