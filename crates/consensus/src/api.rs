@@ -262,6 +262,8 @@ pub enum Event {
     DiskStalled,
     BadLink,
     HandoverStarted,
+    /// The followers that the leader counted on were late, so it asked the others to sync.
+    SparesCalled,
     EntriesReplaced,
     /// Because this node's disk was too far behind.
     AppendDropped,

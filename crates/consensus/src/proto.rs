@@ -244,6 +244,10 @@ pub struct Raft {
     /// In an append or a heartbeat. Absent in format 1.
     #[prost(message, optional, tag = "13")]
     pub grant: Option<Grant>,
+    /// In an append whose receiver is not needed for a majority, and may put off its sync. Format 1
+    /// ignores it.
+    #[prost(bool, tag = "14")]
+    pub is_spare: bool,
 }
 
 /// See [`tidewater_flow::credit::Grant`].

@@ -2,6 +2,9 @@
 //!
 //! Each poll makes at most one write and never waits for it. The leader sends entries while it
 //! writes them, and counts its own copy only when the sync has been reported.
+//!
+//! A follower that the leader does not wait for gathers entries for a while before it writes them.
+//! Its acknowledgements wait for that write, as for any other.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,8 +20,15 @@ use crate::{Committed, Entry, Event, HardState, Output, Position, Write, WriteId
 
 /// Messages that wait for a stalled disk. The oldest is dropped, as the network might have done.
 const MAX_HELD_MESSAGES: usize = 1024;
+/// How long a spare follower gathers entries for one sync, and how many bytes of them.
+const GATHERING_TIME: Duration = Duration::from_millis(20);
+const GATHERING_BYTES: usize = 256 << 10;
 
 pub struct Durability {
+    /// The leader has asked, since the last poll, for what this node holds to be synced.
+    pub is_awaited: bool,
+    /// Since when the next write has been put off.
+    put_off_at: Option<Duration>,
     /// As in [`HardState`].
     pub polled: Term,
     /// What the next write must do.
@@ -50,6 +60,8 @@ struct Unsynced {
 impl Durability {
     pub fn new(on_disk: HardState) -> Self {
         Self {
+            is_awaited: false,
+            put_off_at: None,
             polled: on_disk.polled,
             reset: None,
             unwritten_from: None,
@@ -215,20 +227,12 @@ impl Core {
             commit,
             polled: self.durability.polled,
         };
-        let durability = &mut self.durability;
-        let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
-        // A new commit index alone is rarely worth a sync.
-        if !std::mem::take(&mut durability.commit_matters)
-            && reset.is_none()
-            && from.is_none()
-            && state
-                == (HardState {
-                    commit,
-                    ..durability.written
-                })
-        {
+        if !self.is_write_due(state) {
             return;
         }
+        let durability = &mut self.durability;
+        durability.put_off_at = None;
+        let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
         let entries = from.map_or(Vec::new(), |from| {
             self.raft.store().suffix(from).cloned().collect()
         });
@@ -253,17 +257,46 @@ impl Core {
         }));
     }
 
+    fn is_write_due(&mut self, state: HardState) -> bool {
+        let durability = &mut self.durability;
+        let follows = self.leading.is_none() && !self.config.replica;
+        let is_awaited = std::mem::take(&mut durability.is_awaited) || !follows;
+        // A new commit index alone is rarely worth a sync.
+        let unchanged = HardState {
+            commit: state.commit,
+            ..durability.written
+        };
+        if std::mem::take(&mut durability.commit_matters)
+            || durability.reset.is_some()
+            || state != unchanged
+        {
+            return true;
+        }
+        if durability.unwritten_from.is_none() {
+            return false;
+        }
+        is_awaited || durability.unwritten_bytes >= GATHERING_BYTES || {
+            let since = *durability.put_off_at.get_or_insert(self.now);
+            self.is_due(since + GATHERING_TIME)
+        }
+    }
+
     fn release_messages(&mut self) {
         let durability = &mut self.durability;
+        let put_off = (durability.put_off_at).map(|_| WriteId(durability.last_write.0 + 1));
         for (write, ..) in durability
             .held
             .iter_mut()
             .rev()
             .take_while(|(write, ..)| write.is_none())
         {
-            *write = Some(durability.last_write);
+            *write = put_off.or(Some(durability.last_write));
         }
-        let oldest_unsynced = durability.unsynced.front().map(|write| write.id);
+        let oldest_unsynced = durability
+            .unsynced
+            .front()
+            .map(|write| write.id)
+            .or(put_off);
         let is_free = |write: Option<WriteId>| oldest_unsynced.is_none() || write < oldest_unsynced;
         while let Some((_, to, body)) = self
             .durability

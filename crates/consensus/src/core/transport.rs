@@ -37,7 +37,7 @@ impl Core {
         if message.term == 0 || !self.may_take_part() {
             return;
         }
-        let (members, grant) = (message.members, message.grant);
+        let (members, grant, is_spare) = (message.members, message.grant, message.is_spare);
         let is_excluded =
             (message.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
         let previous = Mark {
@@ -76,6 +76,7 @@ impl Core {
                 if message.term >= self.raft.term {
                     self.hear_leader();
                     self.grants.latest = grant;
+                    self.durability.is_awaited |= kind == MessageType::MsgAppend && !is_spare;
                 }
                 if is_contradicted {
                     self.raft.become_follower(message.term, from.0);
@@ -184,6 +185,7 @@ impl Core {
                 nonce: self.reigns.nonce(Term(message.log_term)),
                 reigns: shows_reigns.then(|| (&self.reigns).into()),
                 grant: self.grants.latest.filter(|_| self.leading.is_some()),
+                is_spare: kind == MessageType::MsgAppend && self.lets_rest(to),
             });
             if promises_nothing {
                 self.send(to, body);

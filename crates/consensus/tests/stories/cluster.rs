@@ -50,6 +50,7 @@ pub struct Node {
     pub abandoned: Vec<(Seq, Fate)>,
     pub bytes_sent: usize,
     pub messages_sent: usize,
+    pub syncs: usize,
 }
 
 impl Node {
@@ -235,6 +236,7 @@ impl Cluster {
             abandoned: Vec::new(),
             bytes_sent: 0,
             messages_sent: 0,
+            syncs: 0,
         };
         self.nodes.insert(id, node);
     }
@@ -351,33 +353,36 @@ impl Cluster {
     }
 
     pub fn run(&mut self, time: Duration) {
-        for _ in 0..time.as_millis() {
-            self.now += MS;
-            for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
-                let link = (from % GENERATION, to % GENERATION);
-                if self.delayed.contains(&link) {
-                    self.in_flight.push((from, to, bytes));
-                } else if let Some(node) = (self.nodes.get_mut(&link.1))
-                    .filter(|_| !self.cut.contains(&link) && self.disks[&link.1].incarnation == to)
-                {
-                    for _ in 0..=u8::from(self.repeat_messages) {
-                        node.core.handle_message(
-                            NodeId(from),
-                            Message::decode(bytes.clone()).unwrap(),
-                            self.now,
-                        );
-                    }
+        (0..time.as_millis()).for_each(|_| self.step(MS));
+    }
+
+    /// A message takes one step, and so does a sync.
+    pub fn step(&mut self, tick: Duration) {
+        self.now += tick;
+        for (from, to, bytes) in std::mem::take(&mut self.in_flight) {
+            let link = (from % GENERATION, to % GENERATION);
+            if self.delayed.contains(&link) {
+                self.in_flight.push((from, to, bytes));
+            } else if let Some(node) = (self.nodes.get_mut(&link.1))
+                .filter(|_| !self.cut.contains(&link) && self.disks[&link.1].incarnation == to)
+            {
+                for _ in 0..=u8::from(self.repeat_messages) {
+                    node.core.handle_message(
+                        NodeId(from),
+                        Message::decode(bytes.clone()).unwrap(),
+                        self.now,
+                    );
                 }
             }
-            for id in self.nodes.keys().copied().collect::<Vec<_>>() {
-                self.sync(id);
-                if self.now.as_millis().is_multiple_of(50) {
-                    self.dial(id);
-                }
-                let (now, mut out) = (self.now, Vec::new());
-                self.core(id).poll(now, &mut out);
-                out.into_iter().for_each(|output| self.perform(id, output));
+        }
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.sync(id);
+            if self.now.as_millis().is_multiple_of(50) {
+                self.dial(id);
             }
+            let (now, mut out) = (self.now, Vec::new());
+            self.core(id).poll(now, &mut out);
+            out.into_iter().for_each(|output| self.perform(id, output));
         }
     }
 
@@ -417,6 +422,7 @@ impl Cluster {
         let Some((_, writes)) = node.syncing.take_if(|(ends_at, _)| *ends_at <= self.now) else {
             return;
         };
+        node.syncs += 1;
         for write in node.unsynced.drain(..writes) {
             if let Some(position) = write.reset {
                 disk.trimmed = position.index.0 as usize;

@@ -14,3 +14,4 @@ mod messages;
 mod reads;
 mod recovery;
 mod replicas;
+mod spares;

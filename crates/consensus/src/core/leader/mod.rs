@@ -1,9 +1,11 @@
 //! A term as leader: what the leader knows of its followers, and when it gives way.
 //!
-//! In each poll, `entries` logs the batches that wait and `replication` sends them on.
+//! In each poll, `entries` logs the batches that wait and `replication` sends them on. `spares` picks
+//! the followers that need not sync them yet.
 
 mod entries;
 mod replication;
+mod spares;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use raft::{ProgressState, StateRole};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+use self::spares::Spares;
 use super::Core;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
@@ -34,6 +37,7 @@ pub struct Leading {
     pub intake: Intake,
     pub stamper: Stamper,
     pacer: Pacer,
+    spares: Spares,
     followers: BTreeMap<NodeId, Follower>,
     uncommitted: Window,
     /// The commit index, and when it last moved or had nothing to wait for.
@@ -57,6 +61,8 @@ pub struct Follower {
     told_commit: LogIndex,
     /// Its next reply to a heartbeat should be followed by an append, in case one was lost.
     check_due: bool,
+    /// Its last append let it put off its sync.
+    is_resting: bool,
     /// These four are as it last reported.
     pub format: u8,
     pub recovering: bool,
@@ -136,6 +142,7 @@ impl Core {
                     self.reads.current_at.is_some(),
                 ),
                 pacer: Pacer::default(),
+                spares: Spares::default(),
                 followers: BTreeMap::new(),
                 uncommitted: Window::default(),
                 last_commit: self.committed(),
@@ -219,8 +226,10 @@ impl Core {
         self.note_commit();
         self.renew_grant();
         self.poll_handover();
+        self.choose_spares();
         self.append_entries();
         self.replicate();
+        self.call_on_spares();
         self.announce_commit();
         let next_heartbeat = self.lead().next_heartbeat;
         if self.is_due(next_heartbeat) {

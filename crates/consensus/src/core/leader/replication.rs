@@ -18,7 +18,10 @@ const MAX_APPENDS_IN_FLIGHT: usize = 256;
 impl Core {
     /// Sends each follower the entries that it lacks.
     pub(super) fn replicate(&mut self) {
-        for id in self.other_members() {
+        let mut members = self.other_members();
+        // Messages leave in this order, and each takes a system call.
+        members.sort_by_key(|id| self.lead().spares.includes(*id));
+        for id in members {
             self.fit_window(id);
             while let Some(progress) = self.raft.prs().get(id.0)
                 && !progress.is_paused()
@@ -133,7 +136,7 @@ impl Core {
 
     /// Sends an append that a follower rejects if it has missed one or lost entries. It is empty
     /// while others are unanswered: sending those again would swamp a link that is merely slow.
-    fn check_follower(&mut self, id: NodeId) {
+    pub(super) fn check_follower(&mut self, id: NodeId) {
         let progress = self.raft.mut_prs().get_mut(id.0).expect("it is a member");
         let (state, after) = (progress.state, LogIndex(progress.next_idx - 1));
         match self.raft.store().position(after) {
