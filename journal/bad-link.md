@@ -45,6 +45,9 @@ Three stories hold it: a link filled at three capacities, a storm whose link is 
 of the best rate. The first two fail without the rule. The storm's rates are from the run above, but its beats are a guess.
 With that in place an idle leader needs only 9 beats, one more than the longest gap that causes no election. By a model of the
 fault test's stalls, 12 beats took over 5 s in 5.6% of 10,000 runs, which also made that test fail now and then; 9 beats did in 0.13%.
+On separate machines, with real loss, it then took 4.9 s, and no session of 2,000 was lost. So each stall after the first now counts
+one beat more, and a voter's claim to be well linked lapses after two heartbeats rather than a second. In the stories' model of loss,
+another node led within 5 s in 199 of 200 seeds, against 195. With every link lossy the leader gave way in 1 of 100 seeds, and in 51 with the older claims.
 A link that is limited by packets, and has once carried a snapshot much faster, looks emptier than it is.
 
 ## Numbers

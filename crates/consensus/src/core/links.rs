@@ -116,11 +116,13 @@ impl Core {
 
     pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
         self.send(from, Body::Echo(probe));
-        let lapses_at = self.now + self.config.election_timeout;
+        // A claim that stood longer could be from before the sender's own links went bad.
+        let claim_lapses_at = self.now + self.config.heartbeat * OVERDUE_PROBES as u32;
         if let Some(link) = self.links.peers.get_mut(&from) {
-            link.well_linked_until = lapses_at * u32::from(probe.is_well_linked);
+            link.well_linked_until = claim_lapses_at * u32::from(probe.is_well_linked);
             if probe.has_given_way {
-                self.links.rest_ends = self.links.rest_ends.max(lapses_at);
+                self.links.rest_ends =
+                    (self.links.rest_ends).max(self.now + self.config.election_timeout);
             }
         }
     }
@@ -193,7 +195,12 @@ impl Core {
     /// At how many of `beats` the worst link that a majority needs was overdue, or `also` is set.
     fn beats_without_majority(&self, beats: u32, also: u32) -> u32 {
         let links = self.links.peers.values();
-        let counts = links.map(|link| ((link.overdue | also) & beats).count_ones());
+        let counts = links.map(|link| {
+            let overdue = (link.overdue | also) & beats;
+            // Loss makes many short stalls. Each but the first also counts the beat at which it began.
+            let stalls = (overdue & !(overdue >> 1)).count_ones();
+            overdue.count_ones() + stalls.saturating_sub(1)
+        });
         let mut counts: Vec<_> = counts.chain([0]).collect();
         counts.sort_unstable();
         counts[self.members.current.majority() - 1]
