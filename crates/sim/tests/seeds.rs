@@ -3,7 +3,7 @@
 use tidewater_sim::{run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 48] = [
+const RARE_PATHS: [&str; 49] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
@@ -21,6 +21,7 @@ const RARE_PATHS: [&str; 48] = [
     "consensus: RollbackProved",
     "consensus: SnapshotInstalled",
     "consensus: SourceChanged",
+    "consensus: SparesCalled",
     "consensus: VoteWithheld",
     "fault: AllCheckpointsLost",
     "fault: AllVolumesLate",
