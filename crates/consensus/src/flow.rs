@@ -57,6 +57,7 @@ pub struct Pacer {
     started: Duration,
     is_hurried: bool,
     busy: bool,
+    invites_a_pair: bool,
 }
 
 impl Pacer {
@@ -70,13 +71,23 @@ impl Pacer {
         }
     }
 
+    /// Lets one more round start beside the last, for a request that only just misses it. As a lock
+    /// changes hands, the old holder's next request and the new holder's release come so.
+    pub fn invite_a_pair(&mut self) {
+        self.invites_a_pair = true;
+    }
+
+    pub fn allows_a_pair(&self, now: Duration) -> bool {
+        self.invites_a_pair && now < self.started + SHORT_GAP
+    }
+
     /// Lets the next round start sooner.
     pub fn hurry(&mut self) {
         self.is_hurried = true;
     }
 
     pub fn start_round(&mut self, now: Duration, served: usize) {
-        (self.started, self.is_hurried) = (now, false);
+        (self.started, self.is_hurried, self.invites_a_pair) = (now, false, false);
         self.busy = served >= BUSY_ROUND;
     }
 }

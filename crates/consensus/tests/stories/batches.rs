@@ -128,3 +128,19 @@ fn a_follower_that_answers_heartbeats_but_lags_is_not_sent_more_than_its_window(
     cluster.node(3).disk_stalled = false;
     cluster.within(SECOND, |cluster| cluster.payloads(3).len() == 100);
 }
+
+#[test]
+fn only_a_write_that_just_misses_a_lone_one_gets_an_entry_before_that_commits() {
+    let mut cluster = Cluster::new(3);
+    cluster.write(1, "first");
+    cluster.run(5 * MS);
+    let before = cluster.core(1).last_index().0;
+    for text in ["alone", "its pair", "waits", "waits too"] {
+        cluster.propose(1, text);
+        cluster.step(MS / 20);
+        cluster.delayed.extend([(2, 1), (3, 1)]);
+    }
+    assert_eq!(cluster.core(1).last_index().0, before + 2);
+    cluster.run(2 * MS);
+    assert_eq!(cluster.core(1).last_index().0, before + 3);
+}

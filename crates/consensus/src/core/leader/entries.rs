@@ -34,7 +34,9 @@ impl Core {
         let start_at = if own_change.is_some() {
             now
         } else if leading.intake.front().is_some() {
-            leading.pacer.next_round(unfinished)
+            leading
+                .pacer
+                .next_round(unfinished && !leading.pacer.allows_a_pair(now))
         } else if self.delivery.needs_ticks && !stalled {
             self.lead().stamper.stamped_at() + TICK
         } else {
@@ -75,6 +77,9 @@ impl Core {
             leading.uncommitted.push(index, bytes);
             if !body.batches.is_empty() {
                 leading.pacer.start_round(now, body.batches.len());
+                if !unfinished && body.batches.len() == 1 {
+                    leading.pacer.invite_a_pair();
+                }
             }
             if leading.intake.bytes() < limits.message {
                 if leading.intake.front().is_some() {
