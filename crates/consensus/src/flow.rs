@@ -71,6 +71,10 @@ impl Pacer {
         }
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.busy
+    }
+
     /// Lets one more round start beside the last, for a request that only just misses it. As a lock
     /// changes hands, the old holder's next request and the new holder's release come so.
     pub fn invite_a_pair(&mut self) {

@@ -1,4 +1,4 @@
-//! On a quick network, only a majority syncs each entry at once.
+//! On a quick network, only a majority syncs each busy entry at once.
 
 use std::time::Duration;
 
@@ -6,11 +6,12 @@ use crate::cluster::*;
 
 const TICK: Duration = Duration::from_micros(200);
 
-/// Writes on `id`, checks that a majority has the write on disk once it shows, and returns how long it took.
+/// Makes a busy round on `id`, checks that a majority has it on disk once it shows, and returns how
+/// long that took.
 #[track_caller]
 fn write(cluster: &mut Cluster, id: u64) -> Duration {
     let (started, text) = (cluster.now, format!("{:?}", cluster.now));
-    cluster.propose(id, &text);
+    (0..3).for_each(|_| _ = cluster.propose(id, &text));
     while cluster.payloads(id).last() != Some(&text) {
         assert!(cluster.now < started + SECOND);
         cluster.step(TICK);
@@ -51,6 +52,16 @@ fn a_follower_that_stalls_delays_one_write_a_little_and_is_replaced() {
     assert!((0..10).all(|_| write(&mut cluster, 1) == usual));
     let syncs = syncs_in_writes(&mut cluster, &[4, 5]);
     assert!(syncs[0] >= 100 && syncs[1] <= 6, "{syncs:?}");
+}
+
+#[test]
+fn a_lone_write_is_synced_everywhere_at_once() {
+    let mut cluster = Cluster::new(5);
+    syncs_in_writes(&mut cluster, &[]);
+    cluster.propose(1, "alone");
+    (0..5).for_each(|_| cluster.step(TICK));
+    let logged = cluster.core(1).last_index().0 as usize;
+    assert!((cluster.disks.values()).all(|disk| disk.entries.len() == logged));
 }
 
 #[test]

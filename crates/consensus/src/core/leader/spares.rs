@@ -1,9 +1,9 @@
 //! Lets the followers that are not needed for a majority put off their syncs.
 //!
-//! A sync is the dearest part of a round, and three of five are enough. So while commits are quick,
-//! the leader counts on the followers that made the last one. The others, the *spares*, get and apply
-//! every entry as soon as anyone, but gather many for one sync. If an entry is late, all are asked to
-//! sync at once, and the next quick commit picks the followers anew.
+//! A sync is the dearest part of a round, and three of five are enough. So while rounds are busy and
+//! commits quick, the leader counts on the followers that made the last one. The others, the *spares*,
+//! get and apply every entry as soon as anyone, but gather many for one sync. If an entry is late, all
+//! are asked to sync at once, and the next quick commit picks the followers anew.
 //!
 //! This changes only when a follower syncs. It still acknowledges nothing before that.
 
@@ -35,7 +35,8 @@ impl Core {
     pub(in crate::core) fn lets_rest(&mut self, id: NodeId) -> bool {
         let progress = self.raft.prs().get(id.0);
         let is_spare = progress.is_some_and(|it| it.state == ProgressState::Replicate)
-            && (self.leading.as_ref()).is_some_and(|leading| leading.spares.includes(id));
+            && (self.leading.as_ref())
+                .is_some_and(|it| it.pacer.is_busy() && it.spares.includes(id));
         if let Some(follower) = self.follower_if_leading(id) {
             follower.is_resting = is_spare;
         }
