@@ -151,6 +151,11 @@ impl Core {
         }
     }
 
+    /// Makes the next poll write any entries that are being gathered. Call it before stopping.
+    pub fn flush(&mut self) {
+        self.durability.is_awaited = true;
+    }
+
     /// Answers every [`Output::Fetch`]. No entries means that they are trimmed or unreadable.
     pub fn handle_fetched(&mut self, from: LogIndex, entries: Vec<Entry>) {
         if !self.raft.mut_store().keep_fetched(from, entries) {

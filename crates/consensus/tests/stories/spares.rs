@@ -65,6 +65,16 @@ fn a_lone_write_is_synced_everywhere_at_once() {
 }
 
 #[test]
+fn a_spare_that_is_about_to_stop_writes_what_it_has_gathered() {
+    let mut cluster = Cluster::new(5);
+    syncs_in_writes(&mut cluster, &[]);
+    assert!(cluster.disks[&5].entries.len() < cluster.disks[&1].entries.len());
+    cluster.core(5).flush();
+    (0..2).for_each(|_| cluster.step(TICK));
+    assert_eq!(cluster.disks[&5].entries, cluster.disks[&1].entries);
+}
+
+#[test]
 fn nobody_is_spare_where_commits_are_slow() {
     let mut cluster = Cluster::new(5);
     (1..=5).for_each(|id| cluster.node(id).sync_time = 2 * MS);

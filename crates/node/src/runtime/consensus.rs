@@ -86,7 +86,9 @@ impl ConsensusThread {
                 self.handle_input(input);
             }
         }
-        Ok(())
+        // So that a stopped node's log holds all that it has applied.
+        self.driver.core.flush();
+        self.round(self.shared.now())
     }
 
     fn handle_arrival(&mut self, arrival: Arrival) {
