@@ -39,6 +39,58 @@ Rounds are also why the target of a fifth of etcd's CPU is missed. At 4,000 inst
 and apply take 1.5 cores over five nodes, which is the whole allowance. Meeting it would mean spacing
 rounds several milliseconds apart on a nearly idle cluster, and every user would feel that.
 
+## Toward one sync and one round trip
+
+`cargo bench -p tidewater-node --bench rounds` gives five nodes the commits and reads of a blip of 40,000, with no
+front end. Its cores are mostly idle, so each wake-up costs more than in a real blip: compare rows only.
+
+**What a round cost.** Counted with `perf` over all five nodes, for each millisecond, in which there were 0.9 entries:
+
+| Thread | System calls | Sleeps | Cores |
+|---|---|---|---|
+| Consensus | 25 sends, 24 reads, 25 polls, 11 wake-ups of the other two | 20 | 1.9 |
+| Log | 4.5 syncs, 9 writes, 3.5 wake-ups, 4 waits | 14.5 | 0.5 |
+| Apply | 18 readings of its CPU clock, 9 waits and wake-ups | 6 | 0.4 |
+
+No read comes back empty. Half of consensus is sleeping and waking, and a quarter is TCP. The allocator's own entry point
+is under 1%, so allocations were left alone. The cost is the number of messages and syncs.
+
+**The floor.** A follower's write passes ten hand-offs: front end, consensus, the leader, a follower, its log, its
+consensus, the leader, the origin, apply, front end. An entry takes 0.72 ms from leaving the leader to its commit, of which
+the sync is 0.3. I estimate 0.3 ms for the rest, so a write that never waited would take about 1.0 ms. One that arrives at
+a random moment also waits half a sync, since a disk does one at a time: about 1.2 ms. It took 1.64.
+
+**Each change.** The switches are the commit "Try switches for the gaps of rounds". Medians of three runs, taken in turn on
+a quiet machine; the runs of a row differ by up to a tenth. A start is five writes and two reads.
+
+| Rounds of writes | Entries/s | Put p50, ms | Start p50; p99, ms | Cores |
+|---|---|---|---|---|
+| As before: 1 ms apart, forwards 0.3 ms apart | 930 | 1.64 | 9.8; 13.1 | 2.86 |
+| With spares | 930 | 1.64 | 9.8; 13.5 | 2.54 |
+| Each as the last commits | 1,370 | 1.57 | 8.9; 11.8 | 3.35 |
+| That, with spares | 1,350 | 1.56 | 9.1; 12.6 | 2.85 |
+| That, with forwards at once and no spares | 1,410 | 1.41 | 8.2; 10.9 | 3.27 |
+| **All three; kept, with a least gap of 0.6 ms** | 1,330 | 1.46 | 8.6; 11.1 | 2.84 |
+| Each as the last commits, forwards 1 ms apart | 1,310 | 1.96 | 11.7; 14.9 | 3.21 |
+| 0.5 ms apart, with spares | 1,790 | 1.39 | 8.4; 12.3 | 3.43 |
+| No pacing at all, of reads either | 5,160 | 1.36 | 8.3; 11.9 | 4.76 |
+
+So spares save 0.3 to 0.5 of a core, and I spent it on latency, since time to ready is the number that matters. The
+second row is the other choice. I had expected the gap between forwards to save CPU. It saved none, because its timer woke
+the thread instead, and the runtime rounds timers up to a millisecond. Starting reads as the last round ends took their p99
+from 1.7 to 1.1 ms at no cost that showed, so they share the rule.
+
+| Tried or counted | Verdict |
+|---|---|
+| `O_DIRECT` and `O_DSYNC` for the log | 98 µs of CPU for a sync against 105, and 287 µs of waiting against 302. Not worth a second way of writing |
+| Spares for lone writes too | Dropped. It saves little, and a lone write does better with the quickest three disks of five |
+| Replicas that gather their syncs | Dropped. A replica's log is the evidence of a lost write, and a story of that failed |
+| A follower asks a majority itself to confirm a read | Not built. One round trip for two, but by count 20 messages a millisecond for 12 |
+| Forwards that ride on acknowledgements | Not built. By count it saves 1.5 sends of 24, and a follower that is late misses the entry |
+| Syncing or applying on the consensus thread | Not built. It saves a hand-off each, but a slow disk or reader would then stop heartbeats |
+
+None of this helps where a commit takes over 1.5 ms. There nobody is spare, and entries are 1.5 ms apart instead of 1.
+
 ## Longer gaps on a slow network
 
 On separate machines an idle fleet's voter still moved a third of the packets of a busy one, so I expected
