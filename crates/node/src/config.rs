@@ -10,6 +10,7 @@ use std::{
 
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
 use tidewater_storage::RealDisk;
+use tidewater_wire::pb;
 
 use crate::{StartError, machine::Disks};
 
@@ -91,6 +92,16 @@ impl NodeConfig {
     /// Whether an empty node has to find a running cluster.
     pub(crate) fn must_join(&self) -> bool {
         self.cluster_state_existing || !self.replica_of.is_empty()
+    }
+
+    /// What a replica tells its peers of itself. It is kept short, to fit in a greeting.
+    pub(crate) fn as_replica(&self) -> Option<pb::Member> {
+        const MOST_URLS: usize = 4;
+        let urls = self.advertise_client_urls.iter().take(MOST_URLS);
+        (!self.replica_of.is_empty()).then(|| pb::Member {
+            client_ur_ls: urls.cloned().collect(),
+            ..pb::Member::default()
+        })
     }
 
     /// The log's folder, unless that is the data folder.

@@ -289,6 +289,11 @@ impl Node {
             .collect()
     }
 
+    /// This node if it is a replica, and the replicas that are connected to it. They have no peer URLs.
+    pub fn replicas(&self) -> Vec<pb::Member> {
+        self.shared.peers.replicas()
+    }
+
     pub async fn add_member(
         &self,
         peer_urls: Vec<String>,

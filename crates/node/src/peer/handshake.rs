@@ -12,7 +12,7 @@ use std::{
 use bytes::BytesMut;
 use rustls::pki_types::ServerName;
 use tidewater_consensus::Occupant;
-use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
+use tidewater_wire::{ClusterId, NodeId, Url, pb, planted::Bug};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -62,6 +62,8 @@ struct Hello {
     url: String,
     #[prost(message, optional, tag = "7")]
     names: Option<Names>,
+    #[prost(message, optional, tag = "8")]
+    as_replica: Option<pb::Member>,
 }
 
 /// What a node of format 1 does not say.
@@ -111,6 +113,8 @@ pub struct Credentials {
     /// Whether nodes of format 1 are refused.
     pub upgraded: Arc<AtomicBool>,
     pub url: String,
+    /// Where clients find a replica. Members publish that through the log.
+    pub as_replica: Option<pb::Member>,
     pub tls: Option<PeerTls>,
     pub same_user_only: bool,
 }
@@ -157,6 +161,8 @@ pub struct Connection {
     /// Names the peer's run.
     pub boot: u64,
     pub lane: Lane,
+    /// What a replica that has dialled us says of itself.
+    pub as_replica: Option<pb::Member>,
 }
 
 impl Credentials {
@@ -180,6 +186,7 @@ impl Credentials {
                 lane: lane.into(),
                 url: self.url.clone(),
                 names: Some(self.names()),
+                as_replica: self.as_replica.clone(),
             };
             stream.send(&hello).await?;
             let welcome: Welcome = stream.receive().await?;
@@ -230,7 +237,10 @@ impl Credentials {
             names: Some(self.names()),
         };
         stream.send(&welcome).await?;
-        Ok(self.connection(stream, hello.from, hello.names, verdict.map_err(refused)?))
+        Ok(Connection {
+            as_replica: hello.as_replica,
+            ..self.connection(stream, hello.from, hello.names, verdict.map_err(refused)?)
+        })
     }
 
     fn names(&self) -> Names {
@@ -255,6 +265,7 @@ impl Credentials {
             member: NodeId(names.map_or(peer, |names| names.member)),
             boot: names.unwrap_or_default().boot,
             lane,
+            as_replica: None,
         }
     }
 

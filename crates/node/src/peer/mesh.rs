@@ -16,7 +16,7 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidewater_consensus::{Membership, Occupant};
-use tidewater_wire::{NodeId, Url};
+use tidewater_wire::{NodeId, Url, pb};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Semaphore, mpsc},
@@ -323,8 +323,15 @@ impl Tasks {
             member,
             boot,
             lane,
+            as_replica,
             ..
         } = connection;
+        let _listed = as_replica.map(|replica| {
+            self.directory.list_replica(pb::Member {
+                id: member.0,
+                ..replica
+            })
+        });
         let slot = Slot {
             peer,
             lane,

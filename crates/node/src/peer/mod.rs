@@ -14,7 +14,12 @@ mod queueing;
 mod same_user;
 mod standing;
 
-use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    net::TcpListener,
+    sync::{Arc, Weak},
+};
 
 pub use call::{Caller, answer_calls};
 pub use handshake::{Connection, Credentials, Lane};
@@ -22,7 +27,7 @@ pub use lobby::Lobby;
 pub use mesh::{Arrival, Mesh, SLOWEST_REDIAL};
 use parking_lot::Mutex;
 pub use queueing::Queueing;
-use tidewater_wire::{NodeId, Url};
+use tidewater_wire::{NodeId, Url, pb};
 
 /// A runtime that runs only on the thread that blocks on it.
 pub fn new_runtime() -> io::Result<tokio::runtime::Runtime> {
@@ -51,16 +56,37 @@ impl Listener {
     }
 }
 
-/// Where each peer last answered. The mesh writes it, and calls are placed by it.
+/// What the mesh knows of its peers.
 #[derive(Clone, Default)]
-struct Directory(Arc<Mutex<HashMap<NodeId, Url>>>);
+struct Directory {
+    /// Where each last answered. Calls are placed by it.
+    urls: Arc<Mutex<HashMap<NodeId, Url>>>,
+    /// One for each open link that a replica has dialled.
+    replicas: Arc<Mutex<Vec<Weak<pb::Member>>>>,
+}
 
 impl Directory {
     fn insert(&self, peer: NodeId, url: Url) {
-        self.0.lock().insert(peer, url);
+        self.urls.lock().insert(peer, url);
     }
 
     fn url(&self, peer: NodeId) -> Option<Url> {
-        self.0.lock().get(&peer).cloned()
+        self.urls.lock().get(&peer).cloned()
+    }
+
+    /// Lists a replica until the result is dropped.
+    fn list_replica(&self, replica: pb::Member) -> Arc<pb::Member> {
+        let (listed, mut replicas) = (Arc::new(replica), self.replicas.lock());
+        replicas.retain(|other| other.strong_count() > 0);
+        replicas.push(Arc::downgrade(&listed));
+        listed
+    }
+
+    fn replicas(&self) -> BTreeMap<u64, pb::Member> {
+        let replicas = self.replicas.lock();
+        let listed = replicas.iter().filter_map(Weak::upgrade);
+        listed
+            .map(|replica| (replica.id, (*replica).clone()))
+            .collect()
     }
 }

@@ -104,7 +104,7 @@ pub struct Shared {
     pub front_end: Mutex<Option<(Duration, bool)>>,
     /// Whether many clients are starting, or waiting to.
     pub is_crowded: AtomicBool,
-    peers: Caller,
+    pub peers: Caller,
     room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,
     board: Arc<Board<Answer<Applied>, Answer<()>>>,

@@ -93,6 +93,7 @@ fn start_once(
             .first()
             .cloned()
             .unwrap_or_default(),
+        as_replica: config.as_replica(),
         tls: config.peer_tls.clone(),
         same_user_only: config.same_user_peers,
         boot: rand::random(),

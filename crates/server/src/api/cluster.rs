@@ -7,12 +7,15 @@ use crate::{
     config::Url,
 };
 
-pub(super) async fn list(call: &Call, request: pb::MemberListRequest) -> Result<Answer, Status> {
+pub(super) async fn list(call: &Call, request: pb::NodeListRequest) -> Result<Answer, Status> {
     call.read(!request.linearizable, |state, caller| {
         state.auth().require_user(caller)
     })
     .await?;
-    let (header, members) = current(call);
+    let (header, mut members) = current(call);
+    if request.replicas {
+        members.extend(call.node().replicas());
+    }
     Ok(pb::MemberListResponse { header, members }.into())
 }
 
