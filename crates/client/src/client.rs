@@ -13,6 +13,7 @@ use crate::{
     retry::{Backoff, Failure},
     route::{Route, Router},
     transport::{Endpoint, Options, Receiver, decode},
+    trunk::Trunks,
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,6 +30,8 @@ pub struct Client {
     pub(crate) router: Arc<Router>,
     timeout: Duration,
     pub(crate) stale_after: Duration,
+    /// Set if its watches share a stream, which only the library's own tasks may do.
+    pub(crate) trunks: Option<Arc<Trunks>>,
 }
 
 /// How to reach a cluster.
@@ -106,6 +109,7 @@ impl Client {
             router: Arc::new(router),
             timeout: config.timeout.min(FOREVER),
             stale_after: DEFAULT_STALE_AFTER,
+            trunks: None,
         })
     }
 
@@ -122,6 +126,13 @@ impl Client {
     pub fn with_stale_after(&self, limit: Duration) -> Self {
         Self {
             stale_after: limit.clamp(LEAST_STALE_AFTER, FOREVER),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn sharing_watches(&self) -> Self {
+        Self {
+            trunks: Some(Arc::default()),
             ..self.clone()
         }
     }

@@ -1,7 +1,8 @@
 //! Choosing a node.
 //!
 //! Each client shuffles the endpoints for itself, which spreads a fleet evenly. A node that has
-//! asked the client to stay away is passed over until then, and the others are not.
+//! asked the client to stay away is passed over until then, and the others are not. Nodes that
+//! were learned from the cluster come after those that were given.
 
 use std::{
     collections::VecDeque,
@@ -10,7 +11,7 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use tidewater_wire::{Code, Status};
+use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until, timeout},
@@ -19,22 +20,39 @@ use tokio::{
 use crate::{
     client::NO_ANSWER,
     link::probe,
-    transport::{Connection, Endpoint, Options},
+    transport::{Connection, Endpoint, Metadata, Options},
 };
 
 /// A silent endpoint gets this head start before the next one is dialled beside it.
 const DIAL_STAGGER: Duration = Duration::from_millis(500);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long a probe may go without a byte in return before another node is dialled. It doubles each
+/// time that happens, so that a fleet on slow nodes moves once at most, and not round and round.
+const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE_RESETS_AFTER: Duration = Duration::from_secs(30);
+
 pub(crate) struct Dialler {
     pub options: Options,
-    /// In the order to try them. The one in use is last.
-    nodes: Mutex<Vec<Node>>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// In the order to try them, but for the one in use, which is tried last.
+    nodes: Vec<Node>,
+    in_use: Option<Endpoint>,
+    /// A connection that was made beside a silent one.
+    spare: Option<Connection>,
+    /// And when it last grew.
+    patience: (Duration, Instant),
 }
 
 struct Node {
     endpoint: Endpoint,
     not_before: Instant,
+    /// The cluster that named it, unless it was given.
+    learned_from: Option<u64>,
 }
 
 impl Dialler {
@@ -44,20 +62,103 @@ impl Dialler {
         let nodes = endpoints.into_iter().map(|endpoint| Node {
             endpoint,
             not_before,
+            learned_from: None,
         });
+        let state = State {
+            nodes: nodes.collect(),
+            in_use: None,
+            spare: None,
+            patience: (FIRST_PATIENCE, not_before),
+        };
         Self {
             options,
-            nodes: Mutex::new(nodes.collect()),
+            state: Mutex::new(state),
         }
     }
 
-    fn nodes(&self) -> MutexGuard<'_, Vec<Node>> {
-        self.nodes.lock().unwrap()
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn given(&self) -> Vec<Endpoint> {
+        let state = self.state();
+        let given = state
+            .nodes
+            .iter()
+            .filter(|node| node.learned_from.is_none());
+        given.map(|node| node.endpoint.clone()).collect()
+    }
+
+    /// Replaces the endpoints that were learned before.
+    pub fn learn(&self, cluster: u64, endpoints: &[Endpoint]) {
+        let nodes = &mut self.state().nodes;
+        let former: Vec<_> = nodes
+            .extract_if(.., |node| node.learned_from.is_some())
+            .collect();
+        nodes.extend(endpoints.iter().map(|endpoint| {
+            let known = former.iter().find(|node| node.endpoint == *endpoint);
+            Node {
+                endpoint: endpoint.clone(),
+                not_before: known.map_or_else(Instant::now, |node| node.not_before),
+                learned_from: Some(cluster),
+            }
+        }));
+    }
+
+    /// A learned address may have passed to another cluster since. If so, it is forgotten.
+    pub async fn vet(&self, connection: &Connection, metadata: &Metadata) -> Result<(), Status> {
+        let endpoint = connection.endpoint();
+        let is_it = |node: &Node| node.endpoint == *endpoint;
+        let expected = self
+            .state()
+            .nodes
+            .iter()
+            .find(|node| is_it(node))
+            .map(|node| node.learned_from);
+        let cause = match expected {
+            Some(None) => return Ok(()),
+            Some(Some(cluster)) => {
+                let request = pb::MemberListRequest::default();
+                let reply: Result<pb::MemberListResponse, _> = connection
+                    .unary(Method::MemberList, &request, metadata)
+                    .await;
+                match reply.map(|reply| reply.header.unwrap_or_default().cluster_id) {
+                    Ok(found) if found == cluster => return Ok(()),
+                    Ok(_) => {
+                        self.state().nodes.retain(|node| !is_it(node));
+                        "it belongs to another cluster".into()
+                    }
+                    Err(status) => status.message,
+                }
+            }
+            None => "the cluster no longer lists it".into(),
+        };
+        Err(Status::new(
+            Code::Unavailable,
+            format!("{endpoint}: {cause}"),
+        ))
+    }
+
+    /// With jitter, so that the clients of a paused node do not all dial at once.
+    pub fn patience(&self) -> Duration {
+        self.state()
+            .patience()
+            .mul_f64(rand::random_range(0.75..1.25))
+    }
+
+    pub fn grow_patience(&self) {
+        let mut state = self.state();
+        state.patience = (LONGEST_PATIENCE.min(state.patience() * 2), Instant::now());
+    }
+
+    /// Has the next [`Self::dial`] return this connection.
+    pub fn keep_spare(&self, connection: Connection) {
+        self.state().spare = Some(connection);
     }
 
     /// Does not dial `endpoint` again before `until`.
     pub fn defer(&self, endpoint: &Endpoint, until: Instant) {
-        let mut nodes = self.nodes();
+        let nodes = &mut self.state().nodes;
         for node in nodes.iter_mut().filter(|node| node.endpoint == *endpoint) {
             node.not_before = node.not_before.max(until);
         }
@@ -65,14 +166,22 @@ impl Dialler {
 
     /// The endpoints that have not asked the client to stay away.
     pub fn welcoming(&self) -> VecDeque<Endpoint> {
-        let (nodes, now) = (self.nodes(), Instant::now());
-        let due = nodes.iter().filter(|node| node.not_before <= now);
-        due.map(|node| node.endpoint.clone()).collect()
+        let (state, now) = (self.state(), Instant::now());
+        let mut due: Vec<_> = state
+            .nodes
+            .iter()
+            .filter(|node| node.not_before <= now)
+            .collect();
+        due.sort_by_key(|node| Some(&node.endpoint) == state.in_use.as_ref());
+        due.into_iter().map(|node| node.endpoint.clone()).collect()
     }
 
     /// Connects to the first endpoint that proves to be serving.
     pub async fn dial(&self) -> Result<Connection, Status> {
-        let first_due = self.nodes().iter().map(|node| node.not_before).min();
+        if let Some(spare) = self.state().spare.take().filter(|spare| !spare.is_closed()) {
+            return Ok(spare);
+        }
+        let first_due = self.state().nodes.iter().map(|node| node.not_before).min();
         if let Some(due) = first_due.filter(|&due| due > Instant::now()) {
             sleep_until(due).await;
         }
@@ -91,9 +200,7 @@ impl Dialler {
             }
             match timeout(DIAL_STAGGER, attempts.join_next()).await {
                 Ok(Some(Ok((Ok(connection), endpoint)))) => {
-                    let mut nodes = self.nodes();
-                    let index = nodes.iter().position(|node| node.endpoint == endpoint);
-                    nodes.rotate_left(index.map_or(0, |index| index + 1));
+                    self.state().settle_on(endpoint);
                     return Ok(connection);
                 }
                 Ok(Some(Ok((Err(status), endpoint)))) => {
@@ -106,6 +213,26 @@ impl Dialler {
                 _ => {}
             }
         }
+    }
+}
+
+impl State {
+    fn patience(&self) -> Duration {
+        match self.patience {
+            (patience, grew) if grew.elapsed() < PATIENCE_RESETS_AFTER => patience,
+            _ => FIRST_PATIENCE,
+        }
+    }
+
+    /// The next dial starts with the given endpoint that follows this one.
+    fn settle_on(&mut self, endpoint: Endpoint) {
+        let given = self
+            .nodes
+            .partition_point(|node| node.learned_from.is_none());
+        let given = &mut self.nodes[..given];
+        let index = given.iter().position(|node| node.endpoint == endpoint);
+        given.rotate_left(index.map_or(0, |index| index + 1));
+        self.in_use = Some(endpoint);
     }
 }
 

@@ -6,11 +6,12 @@
 
 use bytes::Bytes;
 use tidewater_wire::pb::{self, response_op::Response};
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Client, Condition, Error, KeyRange, Operation, Result, Revision, Session, SessionState, Txn,
     client::revision_of,
+    lease::Renewal,
     queue::{Claim, Place},
     tenure::Tenure,
     txn::first_reply,
@@ -22,6 +23,7 @@ use crate::{
 pub struct Grant {
     tenure: Tenure,
     claim: Claim,
+    _counted: watch::Receiver<()>,
 }
 
 /// Whether a [`Grant`] can be relied on.
@@ -36,8 +38,14 @@ pub enum GrantState {
     Gone,
 }
 
-/// What a claim finds when it looks.
+/// A claim, and what it found when it last looked. Waiting on it can be cancelled and taken up again.
+pub(crate) struct Candidate {
+    claim: Claim,
+    turn: Turn,
+}
+
 enum Turn {
+    Unknown,
     Won(Tenure),
     /// It is first, but the answer was so long on its way that the lease may have ended since.
     InDoubt,
@@ -75,43 +83,96 @@ impl Session {
         value: impl AsRef<[u8]>,
     ) -> Result<Option<Grant>> {
         let client = &self.lease().client;
-        let mut claim = Claim::join(client, self, name.as_ref(), value.as_ref()).await?;
-        match self.turn(&mut claim, client).await? {
-            Turn::Won(tenure) => Ok(Some(Grant { tenure, claim })),
-            Turn::InDoubt => Err(client.unavailable()),
-            Turn::Behind(..) => claim.withdraw().await.map(|()| None),
+        let claim = Claim::join(client, self, name.as_ref(), value.as_ref()).await?;
+        let mut candidate = Candidate::new(claim);
+        candidate.look(client).await?;
+        match candidate.turn {
+            Turn::Won(tenure) => Ok(Some(Grant::new(tenure, candidate.claim))),
+            Turn::Unknown | Turn::InDoubt => Err(client.unavailable()),
+            Turn::Behind(..) => candidate.claim.withdraw().await.map(|()| None),
             Turn::Gone => Err(Error::SessionLost),
         }
     }
 
     /// Waits to become the leader, as [`Self::lock`] does. Observers see `value` while it leads.
     pub async fn campaign(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Grant> {
+        let client = self.lease().client.patient();
+        self.wait_in_queue(&client, &mut None, name.as_ref(), value.as_ref())
+            .await
+    }
+
+    /// Carries on with the candidate in `slot`, or joins the queue if there is none.
+    pub(crate) async fn wait_in_queue(
+        &self,
+        client: &Client,
+        slot: &mut Option<Candidate>,
+        name: &[u8],
+        value: &[u8],
+    ) -> Result<Grant> {
+        let wait = async {
+            loop {
+                let candidate = match slot {
+                    Some(candidate) => candidate,
+                    None => slot.insert(Candidate::new(
+                        Claim::join(client, self, name, value).await?,
+                    )),
+                };
+                let won = candidate.wait(client).await?;
+                // If the key has gone with the lease, joining again says so.
+                if let Some((tenure, candidate)) = won.zip(slot.take()) {
+                    return Ok(Grant::new(tenure, candidate.claim));
+                }
+            }
+        };
         tokio::select! {
             biased;
             () = self.lost() => Err(Error::SessionLost),
-            grant = self.wait_in_queue(name.as_ref(), value.as_ref()) => grant,
+            grant = wait => grant,
+        }
+    }
+}
+
+impl Candidate {
+    pub fn new(claim: Claim) -> Self {
+        Self {
+            claim,
+            turn: Turn::Unknown,
         }
     }
 
-    async fn wait_in_queue(&self, name: &[u8], value: &[u8]) -> Result<Grant> {
-        let client = self.lease().client.patient();
-        let mut claim = Claim::join(&client, self, name, value).await?;
+    pub fn session(&self) -> &Session {
+        &self.claim.session
+    }
+
+    /// Waits until it is first, or returns `None` if its key is gone.
+    async fn wait(&mut self, client: &Client) -> Result<Option<Tenure>> {
         loop {
-            match self.turn(&mut claim, &client).await? {
-                Turn::Won(tenure) => return Ok(Grant { tenure, claim }),
-                Turn::InDoubt => _ = self.changed_from(SessionState::InDoubt).await,
-                Turn::Behind(key, seen) => client.perhaps_deleted(key, seen).await?,
-                // If the lease has gone with the key, this says so.
-                Turn::Gone => claim = Claim::join(&client, self, name, value).await?,
+            match &self.turn {
+                Turn::Won(tenure) if tenure.state() == SessionState::Alive => {
+                    return Ok(Some(tenure.clone()));
+                }
+                Turn::Won(_) | Turn::Unknown => {}
+                Turn::InDoubt => _ = self.session().changed_from(SessionState::InDoubt).await,
+                Turn::Behind(key, seen) => client.perhaps_deleted(key.clone(), *seen).await?,
+                Turn::Gone => return Ok(None),
             }
+            self.look(client).await?;
         }
     }
 
-    async fn turn(&self, claim: &mut Claim, client: &Client) -> Result<Turn> {
-        let before = self.lease().renewal().ok_or(Error::SessionLost)?;
-        Ok(match claim.place(client).await? {
+    pub async fn look(&mut self, client: &Client) -> Result<()> {
+        let before = self.session().lease().renewal().ok_or(Error::SessionLost)?;
+        let place = self.claim.place(client).await?;
+        self.note(before, place);
+        Ok(())
+    }
+
+    /// Takes the place that was found by a call made after the renewal `before`.
+    pub fn note(&mut self, before: Renewal, place: Place) {
+        self.turn = match place {
             Place::First(seen) => {
-                let tenure = Tenure::begin(self.lease(), claim.fence.clone(), before, seen);
+                let fence = self.claim.fence.clone();
+                let tenure = Tenure::begin(self.session().lease(), fence, before, seen);
                 match tenure.state() {
                     SessionState::Alive => Turn::Won(tenure),
                     SessionState::InDoubt => Turn::InDoubt,
@@ -120,7 +181,7 @@ impl Session {
             }
             Place::Behind(key, seen) => Turn::Behind(key, seen),
             Place::Gone => Turn::Gone,
-        })
+        };
     }
 }
 
@@ -135,6 +196,14 @@ impl From<SessionState> for GrantState {
 }
 
 impl Grant {
+    fn new(tenure: Tenure, claim: Claim) -> Self {
+        Self {
+            _counted: claim.session.lease().count_grant(),
+            tenure,
+            claim,
+        }
+    }
+
     /// The fencing token.
     pub fn token(&self) -> Revision {
         self.claim.fence.token

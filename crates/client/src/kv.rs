@@ -1,10 +1,14 @@
 //! Reading and writing keys.
 
 use prost::Message;
-use tidewater_wire::{Code, Method, pb};
+use tidewater_wire::{
+    Code, Method, Status,
+    pb::{self, request_op::Request, response_op::Response},
+};
 
 use crate::{
-    Client, Error, KeyRange, KeyValue, LeaseId, Result, Revision, Txn,
+    Client, Error, KeyRange, KeyValue, LeaseId, Operation, Result, Revision, Txn,
+    batches::Batches,
     client::revision_of,
     txn::{delete_request, owned, put_request, range_request},
 };
@@ -13,6 +17,8 @@ use crate::{
 const FIRST_PAGE_KEYS: usize = 500;
 /// Later pages aim at this size. Each costs the server a count of what is left, so fewer is faster.
 const PAGE_BYTES: usize = 32 << 20;
+
+const MISCOUNTED: Status = Status::constant(Code::Internal, "a transaction's reply lacks a read");
 
 /// The keys of a range, as they were at one revision.
 #[derive(Clone, Debug)]
@@ -39,27 +45,38 @@ impl Client {
 
     /// Reads a whole range into memory.
     pub async fn list(&self, range: KeyRange) -> Result<Listing> {
-        let mut scan = self.scan(range, None);
-        let mut listing = Listing {
-            entries: Vec::new(),
-            revision: Revision::default(),
-        };
-        while let Some(mut page) = scan.next_page().await? {
-            listing.entries.append(&mut page.entries);
-            listing.revision = page.revision;
+        self.scan(range, None).finish(Vec::new()).await
+    }
+
+    /// Reads several ranges at one revision, in one call unless they are many or large.
+    pub(crate) async fn list_together(&self, ranges: &[KeyRange]) -> Result<Vec<Listing>> {
+        if let [range] = ranges {
+            return Ok(vec![self.list(range.clone()).await?]);
         }
-        Ok(listing)
+        let read =
+            |range: &KeyRange| Operation(Request::RequestRange(first_page(range.clone(), None)));
+        let mut batches = Batches::new(self, ranges.iter().map(read));
+        let (revision, mut pages) = batches.next().await?.unwrap_or_default();
+        batches.read_at(revision);
+        pages.extend(batches.finish().await?.into_iter().map(|(_, page)| page));
+        let mut listings = Vec::new();
+        for (place, range) in ranges.iter().enumerate() {
+            let Some(Response::ResponseRange(page)) = pages.get_mut(place) else {
+                return Err(Error::Rejected(MISCOUNTED));
+            };
+            let mut scan = self.scan(range.clone(), Some(revision));
+            scan.pass(page);
+            let entries = scan.finish(std::mem::take(&mut page.kvs)).await?.entries;
+            listings.push(Listing { entries, revision });
+        }
+        Ok(listings)
     }
 
     /// Reads a range of any size, as it is now or as it was `at` a revision.
     pub fn scan(&self, range: KeyRange, at: Option<Revision>) -> Scan {
         Scan {
             client: self.clone(),
-            request: Some(pb::RangeRequest {
-                revision: at.unwrap_or_default().0,
-                limit: FIRST_PAGE_KEYS as i64,
-                ..range_request(range)
-            }),
+            request: Some(first_page(range, at)),
         }
     }
 
@@ -95,7 +112,28 @@ impl Client {
     }
 }
 
+fn first_page(range: KeyRange, at: Option<Revision>) -> pb::RangeRequest {
+    pb::RangeRequest {
+        revision: at.unwrap_or_default().0,
+        limit: FIRST_PAGE_KEYS as i64,
+        ..range_request(range)
+    }
+}
+
 impl Scan {
+    /// Adds the pages that are left to `entries`.
+    async fn finish(mut self, entries: Vec<KeyValue>) -> Result<Listing> {
+        let mut listing = Listing {
+            entries,
+            revision: Revision::default(),
+        };
+        while let Some(mut page) = self.next_page().await? {
+            listing.entries.append(&mut page.entries);
+            listing.revision = page.revision;
+        }
+        Ok(listing)
+    }
+
     /// The next keys, or `None` after the last. There is always a first page, even if empty.
     pub async fn next_page(&mut self) -> Result<Option<Listing>> {
         let Some(request) = &mut self.request else {
@@ -116,17 +154,21 @@ impl Scan {
             request.revision = revision_of(reply.header).0;
         }
         let revision = Revision(request.revision);
-        match reply.kvs.last() {
-            Some(last) if reply.more => {
-                request.key = [&last.key[..], &[0]].concat().into();
-                let bytes_per_key = reply.encoded_len() / reply.kvs.len();
-                request.limit = PAGE_BYTES.div_ceil(bytes_per_key) as i64;
-            }
-            _ => self.request = None,
-        }
+        self.pass(&reply);
         Ok(Some(Listing {
             entries: reply.kvs,
             revision,
         }))
+    }
+
+    fn pass(&mut self, page: &pb::RangeResponse) {
+        match (&mut self.request, page.kvs.last()) {
+            (Some(request), Some(last)) if page.more => {
+                request.key = [&last.key[..], &[0]].concat().into();
+                let bytes_per_key = page.encoded_len() / page.kvs.len();
+                request.limit = PAGE_BYTES.div_ceil(bytes_per_key) as i64;
+            }
+            _ => self.request = None,
+        }
     }
 }

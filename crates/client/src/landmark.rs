@@ -4,6 +4,8 @@
 //! revision by the time a client returns. A watch that resumed there would splice two histories.
 //! So a watch remembers a little of what it has seen, and reads it back before it resumes.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use tidewater_wire::{
     Method, Status, errors,
@@ -14,6 +16,9 @@ use crate::{
     Event, EventType, KeyRange, KeyValue, Operation, Revision, Txn, route::Route,
     txn::range_request,
 };
+
+/// How many landmarks are read back for watches that resume together.
+const MOST_CHECKED: usize = 8;
 
 /// What a range held at one revision.
 #[derive(Clone, Debug, Default)]
@@ -68,8 +73,54 @@ impl Landmark {
         self.cluster = cluster;
     }
 
-    /// One linearizable read, so a node that is merely behind is not taken for another cluster.
-    pub async fn look_for(&self, range: &KeyRange, route: &Route) -> Result<Sighting, Status> {
+    pub fn cluster(&self) -> u64 {
+        self.cluster
+    }
+
+    /// Reads back the landmarks with the latest changes. It is one linearizable read, so a node that
+    /// is merely behind is not taken for another cluster.
+    pub async fn look_for(
+        mut marks: Vec<(&Self, &KeyRange)>,
+        route: &Route,
+    ) -> Result<Sighting, Status> {
+        marks.sort_by_key(|(mark, _)| Reverse(mark.changed_at()));
+        marks.truncate(MOST_CHECKED);
+        let reads = marks.iter().flat_map(|(mark, range)| mark.reads(range));
+        let txn = reads.fold(Txn::new(), Txn::then);
+        let call = route
+            .connection()
+            .unary(Method::Txn, &txn.0, &route.metadata);
+        let reply: pb::TxnResponse = match route.unless_left(route.probing(call)).await {
+            Err(status) if status.is(&errors::FUTURE_REVISION) => return Ok(Sighting::Different),
+            Err(status) if status.is(&errors::COMPACTED) => return Ok(Sighting::Compacted),
+            // The cluster allows few operations, and a fresh listing is always right.
+            Err(status) if status.is(&errors::TOO_MANY_OPS) => return Ok(Sighting::Different),
+            reply => reply?,
+        };
+        let cluster = reply.header.unwrap_or_default().cluster_id;
+        let mut found = reply
+            .responses
+            .into_iter()
+            .filter_map(|op| match op.response? {
+                Response::ResponseRange(range) => Some(range),
+                _ => None,
+            });
+        Ok(
+            match marks
+                .iter()
+                .all(|(mark, _)| mark.is_shown_by(cluster, &mut found))
+            {
+                true => Sighting::Same,
+                false => Sighting::Different,
+            },
+        )
+    }
+
+    fn changed_at(&self) -> Option<i64> {
+        Some(self.last_change.as_ref()?.1.as_ref()?.mod_revision)
+    }
+
+    fn reads(&self, range: &KeyRange) -> Vec<Operation> {
         let at_landmark = |range: KeyRange, count_only: bool| {
             Operation(Request::RequestRange(pb::RangeRequest {
                 revision: self.revision.0,
@@ -81,32 +132,25 @@ impl Landmark {
             Some(_) => range.clone(),
             None => first_key(range),
         };
-        let mut txn = Txn::new().then(at_landmark(counted, true));
+        let mut reads = vec![at_landmark(counted, true)];
         if let Some((key, _)) = &self.last_change {
-            txn = txn.then(at_landmark(KeyRange::Key(key.clone()), false));
+            reads.push(at_landmark(KeyRange::Key(key.clone()), false));
         }
-        let call = route
-            .connection()
-            .unary(Method::Txn, &txn.0, &route.metadata);
-        match route.unless_left(route.probing(call)).await {
-            Ok(reply) if self.is_shown_by(&reply) => Ok(Sighting::Same),
-            Ok(_) => Ok(Sighting::Different),
-            Err(status) if status.is(&errors::FUTURE_REVISION) => Ok(Sighting::Different),
-            Err(status) if status.is(&errors::COMPACTED) => Ok(Sighting::Compacted),
-            Err(status) => Err(status),
-        }
+        reads
     }
 
-    fn is_shown_by(&self, reply: &pb::TxnResponse) -> bool {
-        let range = |index: usize| match reply.responses.get(index)?.response.as_ref()? {
-            Response::ResponseRange(range) => Some(range),
-            _ => None,
-        };
-        let count = range(0).map(|counted| counted.count);
-        let entry = range(1).and_then(|read| read.kvs.first());
-        [0, reply.header.unwrap_or_default().cluster_id].contains(&self.cluster)
+    /// Takes the replies to [`Self::reads`] from `found`.
+    fn is_shown_by(
+        &self,
+        cluster: u64,
+        found: &mut impl Iterator<Item = pb::RangeResponse>,
+    ) -> bool {
+        let count = found.next().map(|counted| counted.count);
+        [0, cluster].contains(&self.cluster)
             && (self.count.is_none() || self.count == count)
-            && self.last_change.as_ref().and_then(|(_, kv)| kv.as_ref()) == entry
+            && self.last_change.as_ref().is_none_or(|(_, expected)| {
+                found.next().and_then(|mut read| read.kvs.pop()) == *expected
+            })
     }
 }
 

@@ -23,8 +23,9 @@ use tokio::{
 };
 
 use crate::{
-    Client, KeyRange, LeaseId, Result, SessionState, client::Attempts, clock::Moment, link::LinkId,
-    retry::Backoff, route::Route, txn::delete_request,
+    Client, Condition, Error, KeyRange, LeaseId, Operation, Result, SessionState, Txn,
+    client::Attempts, clock::Moment, link::LinkId, retry::Backoff, route::Route,
+    txn::delete_request,
 };
 
 const RENEWALS_PER_TTL: u32 = 3;
@@ -36,6 +37,11 @@ const LONGEST_SWEEP: Duration = Duration::from_secs(4);
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
 
+const STILL_HELD: Status = Status::constant(
+    Code::Unavailable,
+    "a grant has not been dropped, so its lease is left to expire",
+);
+
 /// A session's lease, which does not keep the session open.
 #[derive(Clone, Debug)]
 pub(crate) struct Lease {
@@ -46,6 +52,8 @@ pub(crate) struct Lease {
     /// Keys that nobody wants, but that a request which went unanswered may yet create. It gains
     /// one for each claim that was in flight when a connection broke.
     strays: watch::Sender<HashSet<Bytes>>,
+    /// Each grant holds a receiver.
+    grants: watch::Sender<()>,
 }
 
 /// An acknowledged renewal.
@@ -60,6 +68,8 @@ pub(crate) struct Renewal {
 #[derive(Clone, Debug)]
 pub(crate) enum Standing {
     Renewed(Renewal),
+    /// Its grants are gone, but their holders may still be at work. It is revoked once they are dropped.
+    Resigning,
     Revoking,
     /// An error means that the cluster would not revoke the lease, which is left to expire.
     Ended(Result<()>),
@@ -78,6 +88,7 @@ impl Lease {
                 run: 0,
             })),
             strays: watch::Sender::default(),
+            grants: watch::Sender::default(),
         };
         tokio::spawn(lease.clone().maintain());
         lease
@@ -87,7 +98,7 @@ impl Lease {
     pub fn renewal(&self) -> Option<Renewal> {
         match *self.standing.borrow() {
             Standing::Renewed(renewal) => Some(renewal),
-            Standing::Revoking | Standing::Ended(_) => None,
+            Standing::Resigning | Standing::Revoking | Standing::Ended(_) => None,
         }
     }
 
@@ -150,6 +161,26 @@ impl Lease {
         self.advance(|_| Standing::Revoking);
     }
 
+    /// Stops renewing, and has the lease revoked once every grant has been dropped.
+    pub fn resign(&self) {
+        self.advance(|_| Standing::Resigning);
+    }
+
+    /// Waits for the end that [`Self::resign`] began, within the client's timeout.
+    pub async fn resigned(&self) -> Result<()> {
+        match self.client.in_time(self.ended()).await {
+            Err(Error::Unavailable(_)) if !self.grants.is_closed() => {
+                Err(Error::Unavailable(STILL_HELD))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Counts a grant until the result is dropped.
+    pub fn count_grant(&self) -> watch::Receiver<()> {
+        self.grants.subscribe()
+    }
+
     pub async fn ended(&self) -> Result<()> {
         let mut changes = self.changes();
         loop {
@@ -179,6 +210,9 @@ impl Lease {
             never = self.log_doubts() => match never {},
             never = self.sweep_strays() => match never {},
         };
+        if matches!(*self.standing.borrow(), Standing::Resigning) {
+            self.grants.closed().await;
+        }
         let outcome = match outcome {
             Some(outcome) => outcome,
             None => self.revoke().await,
@@ -280,7 +314,7 @@ impl Lease {
         loop {
             sleep(FIRST_SWEEP).await;
             if let Err(error) = self.sweep(&client).await {
-                tracing::warn!(lease = %self.id, %error, "cannot clear abandoned places in line");
+                tracing::warn!(lease = %self.id, %error, "cannot clear abandoned keys");
             }
             pause = match timeout(pause, strays.changed()).await {
                 Ok(_) => FIRST_SWEEP,
@@ -298,10 +332,20 @@ impl Lease {
             client.read(Method::LeaseTimeToLive, &request).await?;
         reply.keys.retain(|key| self.strays.borrow().contains(key));
         for key in reply.keys {
-            delete_claim(client, key).await?;
+            let _: pb::TxnResponse = client
+                .read(Method::Txn, &delete_if_leased(&key, self.id).0)
+                .await?;
         }
         Ok(())
     }
+}
+
+/// Never removes a successor's key, so it is safe to repeat.
+pub(crate) fn delete_if_leased(key: &Bytes, lease: LeaseId) -> Txn {
+    let delete = Operation::delete(KeyRange::Key(key.clone()));
+    Txn::new()
+        .when(Condition::leased_to(key, lease))
+        .then(delete)
 }
 
 /// Repeating this is safe, because no later claim uses the same key.

@@ -19,6 +19,7 @@
 //!
 //! | To | Use |
 //! |---|---|
+//! | Start a service: register, discover and stand for election | [`Client::join`], [`Plan`] |
 //! | Read and write keys | [`Client::get`], [`Client::list`], [`Client::put`], [`Client::txn`] |
 //! | Follow changes, across nodes | [`Client::watch`], [`Client::view`] |
 //! | Stay alive, and know when that is in doubt | [`Client::session`] |
@@ -36,18 +37,25 @@
 
 #![warn(missing_docs)]
 
+mod batches;
+mod board;
 mod client;
 mod clock;
 mod connection;
 mod dial;
 mod error;
 mod grant;
+mod join;
 mod kv;
 mod landmark;
 mod leaders;
 mod lease;
 mod link;
 mod login;
+mod mirror;
+mod nodes;
+mod plan;
+mod presence;
 mod queue;
 mod registration;
 mod retry;
@@ -57,17 +65,21 @@ mod session;
 mod task;
 mod tenure;
 pub mod transport;
+mod trunk;
 mod txn;
 mod view;
+mod view_file;
 mod watch;
 
 pub use client::{Client, Config};
 pub use connection::ConnectionState;
 pub use error::{Error, Result};
 pub use grant::{Fence, Grant, GrantState};
+pub use join::Joined;
 pub use kv::{Listing, Scan};
 pub use leaders::Leaders;
 pub use login::Credentials;
+pub use plan::Plan;
 pub use registration::{Registration, RegistrationState};
 pub use service::{Instance, Service};
 pub use session::{Session, SessionState};

@@ -3,6 +3,9 @@
 //! A node is left when it is dead, not when it is slow: a fleet that reconnects under load only
 //! adds to the load. So a call that is slow, or that its caller gave up on, only has the node asked
 //! whether it is alive. That question outlives the call, whose timeout may be shorter.
+//!
+//! If not a byte comes back, another connection is made beside this one. The client moves only if
+//! that one is answered while this one is still silent, so it never trades a slow node for none.
 
 use std::{
     convert::Infallible,
@@ -20,13 +23,17 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::transport::{Connection, Metadata};
+use crate::{
+    dial::Dialler,
+    transport::{Connection, Metadata},
+};
 
 /// Once a call has waited this long, the node is asked whether it is alive.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// The interval doubles up to this. A fleet that waits for a busy node must not fill its link.
 const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(4);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A node that is silent for this long is left even if no other answers.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 
 const SILENT: Status = Status::constant(Code::Unavailable, "the node stopped answering");
 const CLOSED: Status = Status::constant(Code::Unavailable, "the connection was closed");
@@ -44,22 +51,27 @@ impl LinkId {
 pub(crate) struct Link {
     id: LinkId,
     connection: Connection,
+    dialler: Arc<Dialler>,
+    /// Whether another connection is being made, because the node is silent.
+    is_suspect: watch::Sender<bool>,
     /// Why the client has left the node, if it has.
     left: watch::Sender<Option<Status>>,
-    /// No probe starts before this, so that waiting calls share one.
-    next_probe: Mutex<Instant>,
+    /// No probe starts before this, or while one is out, so that waiting calls share one.
+    next_probe: Mutex<Option<Instant>>,
 }
 
 /// Has the node probed unless it is disarmed.
 struct Unanswered<'a>(Option<&'a Arc<Link>>);
 
 impl Link {
-    pub fn new(id: LinkId, connection: Connection) -> Arc<Self> {
+    pub fn new(id: LinkId, connection: Connection, dialler: Arc<Dialler>) -> Arc<Self> {
         Arc::new(Self {
             id,
             connection,
+            dialler,
+            is_suspect: watch::Sender::new(false),
             left: watch::Sender::new(None),
-            next_probe: Mutex::new(Instant::now()),
+            next_probe: Mutex::new(Some(Instant::now())),
         })
     }
 
@@ -73,6 +85,11 @@ impl Link {
 
     pub fn is_usable(&self) -> bool {
         self.left.borrow().is_none() && !self.connection.is_closed()
+    }
+
+    /// Waits while the node is suspected, since a write that is sent to it may never be answered.
+    pub async fn verdict(&self) {
+        let _ = self.is_suspect.subscribe().wait_for(|is| !is).await;
     }
 
     /// Waits until the link is not usable, and says why. It does not keep the connection open.
@@ -138,20 +155,47 @@ impl Link {
     fn leave_if_dead(self: &Arc<Self>) {
         let (mut next_probe, now) = (self.next_probe.lock().unwrap(), Instant::now());
         let (true, Ok(runtime)) = (
-            *next_probe <= now && self.is_usable(),
+            next_probe.is_some_and(|due| due <= now) && self.is_usable(),
             Handle::try_current(),
         ) else {
             return;
         };
-        *next_probe = now + PROBE_TIMEOUT + PROBE_INTERVAL;
+        *next_probe = None;
         let link = self.clone();
         runtime.spawn(async move {
-            let answer = timeout(PROBE_TIMEOUT, probe(&link.connection)).await;
-            match answer.unwrap_or(Err(SILENT)) {
-                Ok(()) => *link.next_probe.lock().unwrap() = Instant::now() + PROBE_INTERVAL,
-                Err(cause) => link.leave(&cause),
+            let verdict = tokio::select! {
+                biased;
+                answer = probe(&link.connection) => answer,
+                verdict = link.outwait_silence() => verdict,
+                _ = link.ended() => Ok(()),
+            };
+            if let Err(cause) = verdict {
+                link.leave(&cause);
             }
+            link.is_suspect.send_replace(false);
+            *link.next_probe.lock().unwrap() = Some(Instant::now() + PROBE_INTERVAL);
         });
+    }
+
+    /// Fails if the node sends nothing until another has answered, or for too long.
+    async fn outwait_silence(&self) -> Result<(), Status> {
+        let read = self.connection.bytes_read();
+        let is_silent = || self.connection.bytes_read() == read;
+        let find_another = async {
+            sleep(self.dialler.patience()).await;
+            while is_silent() {
+                if !self.is_suspect.send_replace(true) {
+                    self.dialler.grow_patience();
+                }
+                match self.dialler.dial().await {
+                    Ok(other) if is_silent() => return self.dialler.keep_spare(other),
+                    Ok(_) => {}
+                    Err(_) => sleep(PROBE_INTERVAL).await,
+                }
+            }
+        };
+        let _ = timeout(LONGEST_SILENCE, find_another).await;
+        if is_silent() { Err(SILENT) } else { Ok(()) }
     }
 }
 

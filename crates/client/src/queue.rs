@@ -24,7 +24,8 @@ use tidewater_wire::{
 use tokio::sync::oneshot;
 
 use crate::{
-    Client, Condition, Error, Fence, KeyRange, LeaseId, Operation, Result, Revision, Session, Txn,
+    Client, Condition, Error, Fence, KeyRange, KeyValue, LeaseId, Operation, Result, Revision,
+    Session, Txn,
     client::{Attempts, Repeat, revision_of},
     lease::delete_claim,
     txn::{entries_read, range_request},
@@ -37,7 +38,7 @@ pub(crate) struct Claim {
     pub fence: Fence,
     queue: KeyRange,
     /// An attempt to create the key went unanswered, so it may yet be applied.
-    may_reappear: bool,
+    pub may_reappear: bool,
     exists: bool,
     has_seen_queue: bool,
 }
@@ -55,6 +56,46 @@ pub(crate) fn keys_of(name: &[u8]) -> KeyRange {
 }
 
 impl Claim {
+    /// A claim that has yet to be sent.
+    pub fn new(session: &Session, name: &[u8]) -> Self {
+        Self {
+            session: session.clone(),
+            fence: Fence {
+                key: session.key_for_claim(name),
+                token: Revision::default(),
+            },
+            queue: keys_of(name),
+            may_reappear: false,
+            exists: false,
+            has_seen_queue: false,
+        }
+    }
+
+    /// Creates the key, once however often it is sent. It can look at the queue just before.
+    pub fn entry(&self, value: Bytes, looks: bool) -> Txn {
+        let key = &self.fence.key;
+        let look = looks.then(|| self.look_ahead());
+        look.into_iter()
+            .fold(Txn::new().when(Condition::absent(key)), Txn::then)
+            .then(Operation::put_leased(key, value, self.session.id()))
+            .otherwise(Operation::get(KeyRange::Key(key.clone())))
+    }
+
+    /// Takes what an [`Self::entry`] that looked has `found`. It shows the claim's place, unless an
+    /// earlier attempt had created the key.
+    pub fn entered(&mut self, revision: Revision, found: Vec<KeyValue>) -> Option<Result<Place>> {
+        self.note_created(revision, &found)
+            .then(|| self.place_behind(found, revision))
+    }
+
+    /// Returns whether it was this attempt that created the key.
+    fn note_created(&mut self, revision: Revision, found: &[KeyValue]) -> bool {
+        let own = found.iter().find(|entry| entry.key == self.fence.key);
+        self.fence.token = own.map_or(revision, |own| Revision(own.create_revision));
+        self.exists = true;
+        own.is_none()
+    }
+
     /// Joins the queue. `client` sets how long that may take.
     ///
     /// If the wait is cancelled, nothing more is sent, but an attempt in flight is still heard out.
@@ -65,17 +106,7 @@ impl Claim {
         name: &[u8],
         value: &[u8],
     ) -> Result<Self> {
-        let mut claim = Self {
-            session: session.clone(),
-            fence: Fence {
-                key: session.key_for_claim(name),
-                token: Revision::default(),
-            },
-            queue: keys_of(name),
-            may_reappear: false,
-            exists: false,
-            has_seen_queue: false,
-        };
+        let mut claim = Self::new(session, name);
         let (mut joined, outcome) = oneshot::channel();
         let (client, value) = (client.clone(), Bytes::copy_from_slice(value));
         tokio::spawn(async move {
@@ -92,16 +123,12 @@ impl Claim {
         cancelled: impl Future<Output = ()>,
     ) -> Result<()> {
         let mut cancelled = pin!(cancelled);
+        let session = self.session.clone();
         let _room = tokio::select! {
-            room = self.session.room_for_claim() => room,
+            room = session.room_for_claim() => room,
             () = &mut cancelled => return Err(client.unavailable()),
         };
-        let key = &self.fence.key;
-        // The condition makes the attempts create the key once between them.
-        let create = Txn::new()
-            .when(Condition::absent(key))
-            .then(Operation::put_leased(key, value, self.session.id()))
-            .otherwise(Operation::get(KeyRange::Key(key.clone())));
+        let create = self.entry(value, false);
         let mut attempts = Attempts::new();
         let reply: Result<pb::TxnResponse> = client
             .call(
@@ -114,17 +141,27 @@ impl Claim {
             .await;
         self.may_reappear = attempts.any_unanswered;
         let reply = reply.map_err(Error::in_session)?;
-        self.exists = true;
-        let created_now = revision_of(reply.header);
-        let own = entries_read(reply).pop();
-        self.fence.token = own.map_or(created_now, |own| Revision(own.create_revision));
+        self.note_created(revision_of(reply.header), &entries_read(reply));
         Ok(())
     }
 
     /// Fails if a key without a lease is ahead.
     pub async fn place(&mut self, client: &Client) -> Result<Place> {
+        let read = Txn::new()
+            .when(self.fence.condition())
+            .then(self.look_ahead());
+        let reply = client.txn(read).await?;
+        if !reply.succeeded {
+            return Ok(Place::Gone);
+        }
+        let revision = revision_of(reply.header);
+        self.place_behind(entries_read(reply), revision)
+    }
+
+    /// Before the key exists, everyone is ahead.
+    fn look_ahead(&self) -> Operation {
         let all_ahead = pb::RangeRequest {
-            max_create_revision: self.fence.token.previous().0,
+            max_create_revision: self.fence.token.previous().0.max(0),
             sort_target: SortTarget::Create.into(),
             sort_order: SortOrder::Descend.into(),
             ..range_request(self.queue.clone())
@@ -139,13 +176,11 @@ impl Claim {
             let txn = Txn::new().when(self.all_are_leased());
             look = Operation::txn(txn.then(look).otherwise(otherwise));
         }
-        let read = Txn::new().when(self.fence.condition()).then(look);
-        let reply = client.txn(read).await?;
-        if !reply.succeeded {
-            return Ok(Place::Gone);
-        }
+        look
+    }
+
+    fn place_behind(&mut self, ahead: Vec<KeyValue>, revision: Revision) -> Result<Place> {
         self.has_seen_queue = true;
-        let (revision, ahead) = (revision_of(reply.header), entries_read(reply));
         if let Some(plain) = ahead.iter().find(|entry| entry.lease == 0) {
             let key = plain.key.clone();
             return Err(Error::PlainKey { key });

@@ -1,14 +1,15 @@
 //! Keeping an instance listed, and knowing when it is not.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{Method, pb};
 use tokio::sync::watch;
 
 use crate::{
-    Client, Condition, Error, Fence, KeyRange, Operation, Result, Revision, Session, SessionState,
-    Txn, client::revision_of, service::prefix_of, task::Task, tenure::Tenure, txn::entries_read,
+    Client, Condition, Error, Fence, KeyRange, KeyValue, Operation, Result, Revision, Session,
+    SessionState, Txn, client::revision_of, lease::Renewal, service::prefix_of, session::Sessions,
+    task::Task, tenure::Tenure, txn::entries_read,
 };
 
 /// Keeps an instance listed: it registers again if its session is lost or its key is removed.
@@ -38,17 +39,17 @@ pub enum RegistrationState {
 
 /// Who has the instance's key.
 #[derive(Clone, Debug)]
-enum Entry {
+pub(crate) enum Entry {
     Ours(Tenure),
     /// As of this revision.
     Theirs(Revision),
 }
 
-struct Announcer {
-    client: Client,
-    key: Bytes,
-    value: Bytes,
-    ttl: Duration,
+pub(crate) struct Announcer {
+    pub client: Client,
+    pub sessions: Arc<Sessions>,
+    pub key: Bytes,
+    pub value: Bytes,
 }
 
 impl Client {
@@ -61,53 +62,58 @@ impl Client {
         value: impl AsRef<[u8]>,
         ttl: Duration,
     ) -> Result<Registration> {
+        let key = Bytes::from(prefix_of(service)? + id);
+        let first = self.session(ttl).await?;
         let announcer = Announcer {
             client: self.clone(),
-            key: Bytes::from(prefix_of(service)? + id),
+            sessions: Sessions::new(self, ttl, Some(first.clone())),
+            key,
             value: Bytes::copy_from_slice(value.as_ref()),
-            ttl,
         };
-        let first = self.session(ttl).await?;
         let listed = announcer.announce(self, &first, Txn::new()).await?;
-        let (sessions, session) = watch::channel(Ok(first.clone()));
-        let (entries, entry) = watch::channel(Ok(listed.clone()));
-        Ok(Registration {
-            key: announcer.key.clone(),
-            session,
-            entry,
-            task: Task::spawn(async move {
-                let Err(error) = announcer.keep(first, listed, &sessions, &entries).await;
-                tracing::error!(key = ?announcer.key, %error, "cannot register again");
-                sessions.send_modify(|session| *session = Err(error.clone()));
-                entries.send_modify(|entry| *entry = Err(error));
-            }),
-        })
+        Ok(Registration::keep(announcer, first, listed))
     }
 }
 
 impl Announcer {
     /// Puts the key if the conditions of `txn` hold. Safe to repeat: it fails once the lease has
     /// ended, and the outcome is read from the key.
+    pub fn put(&self, session: &Session, txn: Txn) -> Txn {
+        let get = Operation::get(self.range());
+        txn.then(Operation::put_leased(&self.key, &self.value, session.id()))
+            .then(get.clone())
+            .otherwise(get)
+    }
+
     async fn announce(&self, client: &Client, session: &Session, txn: Txn) -> Result<Entry> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
-        let get = Operation::get(self.range());
-        let txn = txn
-            .then(Operation::put_leased(&self.key, &self.value, session.id()))
-            .then(get.clone())
-            .otherwise(get);
-        let reply: Result<pb::TxnResponse> = client.read(Method::Txn, &txn.0).await;
+        let reply: Result<pb::TxnResponse> =
+            client.read(Method::Txn, &self.put(session, txn).0).await;
         let reply = reply.map_err(Error::in_session)?;
-        let seen = revision_of(reply.header);
-        let mut entries = entries_read(reply).into_iter();
-        let Some(ours) = entries.find(|entry| entry.lease == session.id().0) else {
-            return Ok(Entry::Theirs(seen));
+        Ok(self.entry(
+            session,
+            before,
+            revision_of(reply.header),
+            entries_read(reply),
+        ))
+    }
+
+    /// The outcome of a [`Self::put`] that was sent after the renewal `before`.
+    pub fn entry(
+        &self,
+        session: &Session,
+        before: Renewal,
+        seen: Revision,
+        found: Vec<KeyValue>,
+    ) -> Entry {
+        let Some(ours) = found.iter().find(|entry| entry.lease == session.id().0) else {
+            return Entry::Theirs(seen);
         };
         let fence = Fence {
             key: self.key.clone(),
             token: Revision(ours.create_revision),
         };
-        let tenure = Tenure::begin(session.lease(), fence, before, seen);
-        Ok(Entry::Ours(tenure))
+        Entry::Ours(Tenure::begin(session.lease(), fence, before, seen))
     }
 
     /// Takes the key only if it is free, or two processes with one id would fight without end.
@@ -157,7 +163,7 @@ impl Announcer {
                     .await
                 {
                     Err(Error::SessionLost) => {
-                        session = self.client.wait_for_session(self.ttl).await?;
+                        session = self.sessions.after(&session).await?;
                     }
                     outcome => break outcome?,
                 }
@@ -197,6 +203,36 @@ impl From<SessionState> for RegistrationState {
 }
 
 impl Registration {
+    pub(crate) fn keep(announcer: Announcer, first: Session, listed: Entry) -> Self {
+        let (sessions, session) = watch::channel(Ok(first.clone()));
+        let (entries, entry) = watch::channel(Ok(listed.clone()));
+        Self {
+            key: announcer.key.clone(),
+            session,
+            entry,
+            task: Task::spawn(async move {
+                let Err(error) = announcer.keep(first, listed, &sessions, &entries).await;
+                // Sessions run out only when their instance has left.
+                if error != Error::SessionLost {
+                    tracing::error!(key = ?announcer.key, %error, "cannot register again");
+                }
+                sessions.send_modify(|session| *session = Err(error.clone()));
+                entries.send_modify(|entry| *entry = Err(error));
+            }),
+        }
+    }
+
+    /// Stops following the key, and waits until nothing will put it again.
+    pub(crate) async fn stop(&self) {
+        self.task.abort();
+        // The channel closes with the task, which until then could take another session.
+        let mut session = self.session.clone();
+        while session.changed().await.is_ok() {}
+        if let Ok(Entry::Ours(tenure)) = &*self.entry.borrow() {
+            tenure.stop();
+        }
+    }
+
     /// The instance's key.
     pub fn key(&self) -> &Bytes {
         &self.key
@@ -243,10 +279,8 @@ impl Registration {
     }
 
     /// Removes the instance, and waits until that is done.
-    pub async fn deregister(mut self) -> Result<()> {
-        self.task.abort();
-        // The channel closes with the task, which until then could take another session.
-        while self.session.changed().await.is_ok() {}
+    pub async fn deregister(self) -> Result<()> {
+        self.stop().await;
         self.session()?.close().await
     }
 }

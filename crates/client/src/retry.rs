@@ -11,8 +11,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A server's hint is obeyed up to this long.
 const LONGEST_HINT: Duration = Duration::from_secs(60);
-/// A node that turns calls away is left only after this long, which outlasts an election.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// A node that has no leader is left only after this long, which outlasts an election.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A node that asks the client to come back is left if the waits add up to this.
+pub(crate) const OVERLOAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a failed attempt says about the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,7 +113,8 @@ impl Backoff {
                 let refusing_for = now - *self.turned_away_since.get_or_insert(now);
                 let should_move = match hint_of(status) {
                     Some(hint) => {
-                        refusing_for + hint >= PATIENCE && !router.dialler.welcoming().is_empty()
+                        refusing_for + hint >= OVERLOAD_PATIENCE
+                            && !router.dialler.welcoming().is_empty()
                     }
                     // A refusal without a hint comes from a node that is going away.
                     None => status.is(&errors::REFUSED) || refusing_for >= PATIENCE,

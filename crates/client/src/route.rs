@@ -25,7 +25,7 @@ use crate::{
     dial::Dialler,
     link::{Link, LinkId},
     login::Login,
-    retry::{Failure, PATIENCE, hint_of},
+    retry::{Failure, OVERLOAD_PATIENCE, hint_of},
     transport::{Connection, Endpoint, Metadata, Options},
 };
 
@@ -38,7 +38,7 @@ const REST_AFTER_WRONG_PASSWORD: Duration = Duration::from_secs(1);
 type Outcome = Result<Arc<Route>, Status>;
 
 pub(crate) struct Router {
-    pub dialler: Dialler,
+    pub dialler: Arc<Dialler>,
     pub state: watch::Sender<ConnectionState>,
     shared: Mutex<Shared>,
 }
@@ -72,7 +72,7 @@ impl Router {
         credentials: Option<Credentials>,
     ) -> Self {
         Self {
-            dialler: Dialler::new(endpoints, options),
+            dialler: Arc::new(Dialler::new(endpoints, options)),
             state: watch::Sender::new(ConnectionState::Idle),
             shared: Mutex::new(Shared {
                 login: credentials.map(|credentials| Login {
@@ -124,6 +124,10 @@ impl Router {
 
     /// The route in use, after connecting or logging in if need be.
     pub async fn route(self: &Arc<Self>) -> Outcome {
+        let link = self.shared().link.clone();
+        if let Some(link) = link {
+            link.verdict().await;
+        }
         loop {
             let (mut attempt, login_changes) = {
                 let mut shared = self.shared();
@@ -181,18 +185,15 @@ impl Router {
         };
         loop {
             let login_changes = self.shared().login_changes;
-            let login = timeout(LOGIN_TIMEOUT, link.probing(self.log_in(link.connection())));
+            let login = timeout(LOGIN_TIMEOUT, link.probing(self.admit(&link, is_new)));
             let token = link.unless_left(async { login.await.unwrap_or(Err(errors::TIMED_OUT)) });
             match token.await {
-                Ok(token) => {
+                Ok(metadata) => {
                     let endpoint = link.connection().endpoint().clone();
                     self.show(link.id(), ConnectionState::Connected(endpoint));
                     return Ok(Arc::new(Route {
                         link,
-                        metadata: Metadata {
-                            token,
-                            require_leader: true,
-                        },
+                        metadata,
                         login_changes,
                         login_expired: AtomicBool::new(false),
                     }));
@@ -207,11 +208,22 @@ impl Router {
         }
     }
 
+    async fn admit(&self, link: &Link, is_new: bool) -> Result<Metadata, Status> {
+        let metadata = Metadata {
+            token: self.log_in(link.connection()).await?,
+            require_leader: true,
+        };
+        if is_new || self.shared().route.is_none() {
+            self.dialler.vet(link.connection(), &metadata).await?;
+        }
+        Ok(metadata)
+    }
+
     async fn make_link(self: &Arc<Self>, id: LinkId) -> Result<Arc<Link>, Status> {
         let connection = self.dialler.dial().await.inspect_err(|cause| {
             self.show(id, ConnectionState::Disconnected(cause.clone()));
         })?;
-        let link = Link::new(id, connection);
+        let link = Link::new(id, connection, self.dialler.clone());
         self.shared().link = Some(link.clone());
         let (router, ended) = (Arc::downgrade(self), link.ended());
         tokio::spawn(async move {
@@ -229,7 +241,7 @@ impl Router {
         let now = Instant::now();
         match (Failure::of(status), hint_of(status)) {
             (Failure::Final, _) => self.shared().next_attempt = now + REST_AFTER_WRONG_PASSWORD,
-            (_, Some(hint)) if !is_new && hint <= PATIENCE => {
+            (_, Some(hint)) if !is_new && hint < OVERLOAD_PATIENCE => {
                 self.shared().next_attempt = now + hint;
             }
             (_, hint) => {

@@ -27,14 +27,19 @@ impl Client {
     /// Reads a service's instances, and keeps following them.
     pub async fn discover(&self, service: &str) -> Result<Service> {
         let prefix = prefix_of(service)?;
-        Ok(Service {
-            prefix_len: prefix.len(),
-            view: self.view(KeyRange::prefix(prefix.into())).await?,
-        })
+        let view = self.view(KeyRange::prefix(prefix.clone().into())).await?;
+        Ok(Service::new(view, &prefix))
     }
 }
 
 impl Service {
+    pub(crate) fn new(view: View, prefix: &str) -> Self {
+        Self {
+            view,
+            prefix_len: prefix.len(),
+        }
+    }
+
     /// The instances as of [`Self::revision`], ordered by id.
     pub fn instances(&self) -> Vec<Instance> {
         let entries = self.view.entries().values();

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -43,6 +43,63 @@ struct Handle {
     lease: Lease,
     claims: AtomicU64,
     claims_in_flight: Semaphore,
+}
+
+/// A session, and those that replace it when it is lost.
+#[derive(Debug)]
+pub(crate) struct Sessions {
+    client: Client,
+    ttl: Duration,
+    /// The latest, and whether there may be another.
+    state: Mutex<(Option<Session>, bool)>,
+    /// All who find the session lost share its successor.
+    opening: tokio::sync::Mutex<()>,
+}
+
+impl Sessions {
+    pub fn new(client: &Client, ttl: Duration, first: Option<Session>) -> Arc<Self> {
+        Arc::new(Self {
+            client: client.clone(),
+            ttl,
+            state: Mutex::new((first, true)),
+            opening: tokio::sync::Mutex::new(()),
+        })
+    }
+
+    pub fn latest(&self) -> Option<Session> {
+        self.state.lock().unwrap().0.clone()
+    }
+
+    /// A session that is not known to be lost, through any outage. It fails once they are closed.
+    pub async fn live(&self) -> Result<Session> {
+        let _turn = self.opening.lock().await;
+        match self.state.lock().unwrap().clone() {
+            (_, false) => return Err(Error::SessionLost),
+            (Some(session), _) if session.state() != SessionState::Lost => return Ok(session),
+            _ => {}
+        }
+        let session = self.client.wait_for_session(self.ttl).await?;
+        match &mut *self.state.lock().unwrap() {
+            (latest, true) => Ok(latest.insert(session).clone()),
+            (_, false) => Err(Error::SessionLost),
+        }
+    }
+
+    /// The successor of a session that a call has shown to be lost.
+    pub async fn after(&self, lost: &Session) -> Result<Session> {
+        if lost.state() != SessionState::Lost {
+            tracing::warn!(lease = %lost.id(), "the session is lost");
+            lost.lease().close();
+        }
+        self.live().await
+    }
+
+    /// Has the latest session resign, and returns it. There will be no other.
+    pub fn close(&self) -> Option<Session> {
+        let (latest, is_open) = &mut *self.state.lock().unwrap();
+        *is_open = false;
+        latest.clone().inspect(|session| session.lease().resign())
+    }
 }
 
 impl Client {

@@ -25,7 +25,7 @@ const PAUSE_AFTER_REJECTION: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub(crate) struct Tenure {
     follower: Follower,
-    _task: Arc<Task<()>>,
+    task: Arc<Task<()>>,
 }
 
 #[derive(Clone, Debug)]
@@ -46,7 +46,7 @@ impl Tenure {
             renewal: watch::Sender::new(Some(latest.unwrap_or(before))),
         };
         Self {
-            _task: Arc::new(Task::spawn(follower.clone().run(before.run, seen))),
+            task: Arc::new(Task::spawn(follower.clone().run(before.run, seen))),
             follower,
         }
     }
@@ -75,6 +75,12 @@ impl Tenure {
     pub async fn gone(&self) {
         let mut renewal = self.follower.renewal.subscribe();
         let _ = renewal.wait_for(Option::is_none).await;
+    }
+
+    /// For a key that its owner is about to delete.
+    pub fn stop(&self) {
+        self.task.abort();
+        self.end();
     }
 
     /// For when something else has shown that the key is gone.

@@ -205,11 +205,15 @@ pub(crate) fn first_reply(reply: pb::TxnResponse) -> Option<Response> {
 
 /// What a transaction's reads found, at any depth, in order.
 pub(crate) fn entries_read(reply: pb::TxnResponse) -> Vec<KeyValue> {
-    let replies = reply.responses.into_iter();
-    let found = replies.flat_map(|reply| match reply.response {
-        Some(Response::ResponseRange(range)) => range.kvs,
-        Some(Response::ResponseTxn(nested)) => entries_read(nested),
+    let replies = reply.responses.into_iter().filter_map(|op| op.response);
+    replies.flat_map(entries_in).collect()
+}
+
+/// What one operation's reads found.
+pub(crate) fn entries_in(reply: Response) -> Vec<KeyValue> {
+    match reply {
+        Response::ResponseRange(range) => range.kvs,
+        Response::ResponseTxn(nested) => entries_read(nested),
         _ => Vec::new(),
-    });
-    found.collect()
+    }
 }

@@ -4,29 +4,24 @@
 //! opens another from there. The position moves only with events and progress notices, never
 //! with the header of a "created" reply, which on etcd is ahead of a watch that is catching up.
 //!
-//! Each watch has its own stream, so one that is not read holds up no other, and buffers at most
+//! An instance's own watches [share a stream](crate::trunk). Any other has its own, so one that is not read holds up no other, and buffers at most
 //! [`Options::stream_window_bytes`](crate::transport::Options::stream_window_bytes).
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_wire::{
-    Code, Method, Status, errors,
-    pb::{self, watch_request::RequestUnion},
-};
+use tidewater_wire::{Code, Status, errors, pb};
 
 use crate::{
-    Client, Error, Event, EventType, KeyRange, Result, Revision,
+    Client, Error, Event, EventType, KeyRange, KeyValue, Listing, Result, Revision,
     client::revision_of,
     landmark::{Landmark, Sighting},
     link::LinkId,
     retry::Backoff,
     route::Route,
     task::Task,
-    transport::{Receiver, Sender},
+    trunk::{Line, Reply},
 };
-
-const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the watch");
 
 const TOO_LARGE: Status = Status::constant(
     Code::ResourceExhausted,
@@ -34,11 +29,20 @@ const TOO_LARGE: Status = Status::constant(
 );
 
 /// Every change to a range, once and in order.
-pub struct Watch {
+pub struct Watch(Watches);
+
+/// Watches that open, break and resume together.
+pub(crate) struct Watches {
     client: Client,
-    position: Position,
+    group: Group,
     phase: Phase,
     backoff: Backoff,
+}
+
+#[derive(Clone)]
+struct Group {
+    positions: Vec<Position>,
+    asks_for_progress: bool,
 }
 
 #[derive(Clone)]
@@ -53,7 +57,7 @@ struct Position {
 enum Phase {
     Open(Stream),
     Broken,
-    Resuming(Task<Result<(Stream, Position, Backoff)>>),
+    Resuming(Task<Result<(Stream, Group, Backoff)>>),
 }
 
 /// Where a watch starts and what its events carry.
@@ -76,8 +80,9 @@ pub struct Changes {
 
 struct Stream {
     route: Arc<Route>,
-    requests: Sender,
-    replies: Receiver,
+    line: Line,
+    /// What came for some watches before the last was confirmed.
+    early: VecDeque<Reply>,
 }
 
 impl Client {
@@ -89,37 +94,44 @@ impl Client {
             previous_values: options.previous_values,
             landmark: Landmark::default(),
         };
-        self.start_watch(position, |_| true).await
+        let group = Group {
+            positions: vec![position],
+            asks_for_progress: false,
+        };
+        self.start_watches(group, |_| true).await.map(Watch)
     }
 
-    /// Carries on from a listing that was begun over `link`.
+    /// Carries on from listings that were begun over `link`.
     pub(crate) async fn watch_after(
         &self,
-        range: KeyRange,
-        listed: Revision,
-        landmark: Landmark,
+        ranges: &[KeyRange],
+        listings: &[Listing],
         link: LinkId,
-    ) -> Result<Watch> {
-        let position = Position {
-            range,
-            next: listed.next(),
+    ) -> Result<Watches> {
+        let position = |(range, listing): (&KeyRange, &Listing)| Position {
+            range: range.clone(),
+            next: listing.revision.next(),
             previous_values: false,
-            landmark,
+            landmark: Landmark::of_listing(&listing.entries, listing.revision),
         };
-        self.start_watch(position, |id| id == link).await
+        let group = Group {
+            positions: ranges.iter().zip(listings).map(position).collect(),
+            asks_for_progress: true,
+        };
+        self.start_watches(group, |id| id == link).await
     }
 
-    async fn start_watch(
+    async fn start_watches(
         &self,
-        mut position: Position,
+        mut group: Group,
         is_familiar: impl Fn(LinkId) -> bool,
-    ) -> Result<Watch> {
+    ) -> Result<Watches> {
         let mut backoff = Backoff::default();
-        let opened = position.open(self, &mut backoff, is_familiar);
-        Ok(Watch {
+        let opened = group.open(self, &mut backoff, is_familiar);
+        Ok(Watches {
             phase: Phase::Open(self.in_time(opened).await?),
             client: self.patient(),
-            position,
+            group,
             backoff,
         })
     }
@@ -153,7 +165,7 @@ impl Client {
 impl Watch {
     /// Everything up to this revision has been delivered.
     pub fn through(&self) -> Revision {
-        self.position.next.previous()
+        self.0.through(0)
     }
 
     /// Waits for more changes, through any outage. Cancelling the wait loses none.
@@ -162,21 +174,42 @@ impl Watch {
     /// [`Error::Replaced`] if it finds another cluster behind the endpoints.
     pub async fn next(&mut self) -> Result<Changes> {
         loop {
-            if let Some(changes) = self.advance().await? {
+            if let Some((_, changes)) = self.0.advance().await? {
                 return Ok(changes);
             }
         }
     }
+}
 
-    /// Waits for changes, or returns `None` once the watch has resumed on a new stream.
-    pub(crate) async fn advance(&mut self) -> Result<Option<Changes>> {
+impl Watches {
+    pub fn through(&self, place: usize) -> Revision {
+        self.group.positions[place].next.previous()
+    }
+
+    pub fn have_reached(&self, revision: Revision) -> bool {
+        self.group
+            .positions
+            .iter()
+            .all(|position| position.next > revision)
+    }
+
+    pub fn cluster(&self) -> u64 {
+        self.group.positions[0].landmark.cluster()
+    }
+
+    /// Waits for the changes of one watch, or returns `None` once all have resumed on a new stream.
+    pub async fn advance(&mut self) -> Result<Option<(usize, Changes)>> {
         loop {
             match &mut self.phase {
-                Phase::Open(Stream { route, replies, .. }) => {
-                    match route.unless_left(next_reply(replies)).await {
+                Phase::Open(Stream { route, line, early }) => {
+                    let reply = match early.pop_front() {
+                        Some(reply) => Ok(reply),
+                        None => route.unless_left(next_reply(line)).await,
+                    };
+                    match reply {
                         Ok(reply) => {
                             self.backoff = Backoff::default();
-                            if let Some(changes) = self.position.pass(reply) {
+                            if let Some(changes) = self.group.pass(reply) {
                                 return Ok(Some(changes));
                             }
                         }
@@ -188,18 +221,18 @@ impl Watch {
                     }
                 }
                 Phase::Broken => {
-                    let (client, mut position) = (self.client.clone(), self.position.clone());
+                    let (client, mut group) = (self.client.clone(), self.group.clone());
                     let mut backoff = std::mem::take(&mut self.backoff);
                     self.phase = Phase::Resuming(Task::spawn(async move {
-                        let stream = position.open(&client, &mut backoff, |_| false).await?;
-                        Ok((stream, position, backoff))
+                        let stream = group.open(&client, &mut backoff, |_| false).await?;
+                        Ok((stream, group, backoff))
                     }));
                 }
                 Phase::Resuming(task) => {
                     let resumed = task.output().await;
                     self.phase = Phase::Broken;
                     let stream;
-                    (stream, self.position, self.backoff) = resumed?;
+                    (stream, self.group, self.backoff) = resumed?;
                     self.phase = Phase::Open(stream);
                     return Ok(None);
                 }
@@ -207,33 +240,35 @@ impl Watch {
         }
     }
 
-    pub(crate) fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open(_))
     }
 
-    pub(crate) fn leave_links_before(&mut self, link: LinkId) {
+    pub fn leave_links_before(&mut self, link: LinkId) {
         if matches!(&self.phase, Phase::Open(stream) if stream.route.id() < link) {
             self.phase = Phase::Broken;
         }
     }
 
-    /// Has the node say how far the watch has come, even if nothing has changed.
-    pub(crate) fn ask_for_progress(&mut self) {
+    /// Has the node say how far the watches have come, even if nothing has changed.
+    pub fn ask_for_progress(&mut self) {
         if let Phase::Open(stream) = &mut self.phase {
-            stream.requests.send(&pb::WatchRequest {
-                request_union: Some(RequestUnion::ProgressRequest(Default::default())),
-            });
+            stream.line.ask_for_progress();
         }
     }
 }
 
 impl Position {
-    fn pass(&mut self, reply: pb::WatchResponse) -> Option<Changes> {
+    fn pass(&mut self, mut reply: pb::WatchResponse) -> Option<Changes> {
         let through = match reply.events.last().and_then(|event| event.kv.as_ref()) {
             Some(last) => Revision(last.mod_revision),
             None => revision_of(reply.header),
         };
         (through >= self.next).then(|| {
+            let is_new = |kv: &KeyValue| kv.mod_revision >= self.next.0;
+            reply
+                .events
+                .retain(|event| event.kv.as_ref().is_none_or(is_new));
             self.next = through.next();
             self.landmark.advance(&reply.events, through);
             Changes {
@@ -241,6 +276,47 @@ impl Position {
                 through,
             }
         })
+    }
+
+    /// etcd ignores a request for progress while any watch on the stream starts in the future, as
+    /// the next revision is on an idle store. So one that shares a stream starts a revision early.
+    fn creation(&self, is_shared: bool) -> pb::WatchCreateRequest {
+        let (key, range_end) = self.range.clone().into_wire();
+        pb::WatchCreateRequest {
+            key,
+            range_end,
+            start_revision: self.next.0 - i64::from(is_shared && self.next.0 > 1),
+            prev_kv: self.previous_values,
+            // Keeps the position of a quiet watch ahead of compaction.
+            progress_notify: true,
+            ..Default::default()
+        }
+    }
+
+    fn created(&mut self, header: pb::ResponseHeader) {
+        let reached = Revision(header.revision);
+        if self.next.0 == 0 {
+            self.next = reached.next();
+        }
+        self.landmark.set_cluster(header.cluster_id);
+        self.landmark
+            .advance(&[], reached.min(self.next.previous()));
+    }
+}
+
+impl Group {
+    fn pass(&mut self, (place, reply): Reply) -> Option<(usize, Changes)> {
+        if let Some(place) = place {
+            return Some((place, self.positions[place].pass(reply)?));
+        }
+        let mut moved = None;
+        for (place, position) in self.positions.iter_mut().enumerate() {
+            moved = position
+                .pass(reply.clone())
+                .map(|changes| (place, changes))
+                .or(moved);
+        }
+        moved
     }
 
     /// Over a link that is not familiar, it first makes sure of the cluster.
@@ -253,13 +329,21 @@ impl Position {
         loop {
             let route = client.route_after(backoff).await?;
             let attempt = async {
+                let marks = self
+                    .positions
+                    .iter()
+                    .map(|at| (&at.landmark, &at.range))
+                    .collect();
                 // After a compaction, the node's answer to the watch names the oldest revision.
                 if !is_familiar(route.id())
-                    && self.landmark.look_for(&self.range, &route).await? == Sighting::Different
+                    && Landmark::look_for(marks, &route).await? == Sighting::Different
                 {
                     return Ok(None);
                 }
-                self.create(&route).await.map(Some)
+                route
+                    .unless_left(route.probing(self.create(client, &route)))
+                    .await
+                    .map(Some)
             };
             match attempt.await {
                 Ok(stream) => return stream.ok_or(Error::Replaced),
@@ -268,41 +352,40 @@ impl Position {
         }
     }
 
-    async fn create(&mut self, route: &Arc<Route>) -> std::result::Result<Stream, Status> {
-        let (mut requests, mut replies) =
-            route.connection().stream(Method::Watch, &route.metadata)?;
-        let (key, range_end) = self.range.clone().into_wire();
-        requests.send(&pb::WatchRequest {
-            request_union: Some(RequestUnion::CreateRequest(pb::WatchCreateRequest {
-                key,
-                range_end,
-                start_revision: self.next.0,
-                prev_kv: self.previous_values,
-                // Keeps the position of a quiet watch ahead of compaction.
-                progress_notify: true,
-                ..Default::default()
-            })),
-        });
-        let created = route.unless_left(route.probing(next_reply(&mut replies)));
-        let header = created.await?.header.unwrap_or_default();
-        let reached = Revision(header.revision);
-        if self.next.0 == 0 {
-            self.next = reached.next();
+    async fn create(
+        &mut self,
+        client: &Client,
+        route: &Arc<Route>,
+    ) -> std::result::Result<Stream, Status> {
+        let trunks = client.trunks.as_deref();
+        let creations = self
+            .positions
+            .iter()
+            .map(|at| at.creation(trunks.is_some()))
+            .collect();
+        let mut line = Line::open(route, trunks, self.asks_for_progress, creations)?;
+        let mut early = VecDeque::new();
+        for position in &mut self.positions {
+            loop {
+                match next_reply(&mut line).await? {
+                    (_, reply) if reply.created => {
+                        break position.created(reply.header.unwrap_or_default());
+                    }
+                    other => early.push_back(other),
+                }
+            }
         }
-        self.landmark.set_cluster(header.cluster_id);
-        self.landmark
-            .advance(&[], reached.min(self.next.previous()));
         Ok(Stream {
             route: route.clone(),
-            requests,
-            replies,
+            line,
+            early,
         })
     }
 }
 
 /// The next reply, with a cancellation turned into its cause.
-async fn next_reply(replies: &mut Receiver) -> std::result::Result<pb::WatchResponse, Status> {
-    let reply: pb::WatchResponse = replies.next().await?.ok_or(ENDED)?;
+async fn next_reply(line: &mut Line) -> std::result::Result<Reply, Status> {
+    let (place, reply) = line.next().await?;
     if reply.compact_revision > 0 {
         return Err(errors::compacted(Revision(reply.compact_revision)));
     }
@@ -311,7 +394,7 @@ async fn next_reply(replies: &mut Receiver) -> std::result::Result<pb::WatchResp
         return Err(TOO_LARGE);
     }
     if !reply.canceled {
-        return Ok(reply);
+        return Ok((place, reply));
     }
     // The cause is only text, which etcd wraps in more text.
     let known = [

@@ -20,6 +20,7 @@ enum Answer {
     /// The first message of a stream that then stays open and quiet.
     Stream(Bytes),
     Lease(pb::LeaseGrantResponse),
+    Members(pb::MemberListResponse),
     HangUp,
     Silence,
 }
@@ -73,6 +74,7 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
             Some(Answer::Page(page)) => reply(respond, Ok(frame::encode(&page)))?,
             Some(Answer::Fail(status)) => reply(respond, Err(status))?,
             Some(Answer::Lease(lease)) => reply(respond, Ok(frame::encode(&lease)))?,
+            Some(Answer::Members(list)) => reply(respond, Ok(frame::encode(&list)))?,
             Some(Answer::Stream(first)) => {
                 let mut body = respond.send_response(http::Response::new(()), false).ok()?;
                 body.send_data(first, false).ok()?;
@@ -292,4 +294,54 @@ async fn a_view_is_stale_while_its_node_answers_but_its_watch_lags() {
     assert!(view.age() >= limit * 2);
     let logged = std::fs::read_to_string(log.path()).unwrap();
     assert_eq!(logged.matches("the view is stale").count(), 1, "{logged}");
+}
+
+#[tokio::test]
+async fn a_silent_node_is_left_only_for_one_that_answers() {
+    let (config, script) = nodes(1, []).await;
+    let client = Client::new(config).unwrap();
+    client.get("k").await.unwrap();
+    let connected = client.connection_state();
+    script.lock().unwrap().frozen = Some(0);
+    let moved = tokio::select! {
+        biased;
+        () = tokio::time::sleep(Duration::from_millis(2500)) => false,
+        _ = client.get("k") => true,
+        _ = client.connection_changed_from(&connected) => true,
+    };
+    assert!(!moved);
+}
+
+#[tokio::test]
+async fn a_node_that_asks_for_a_second_is_left_for_another() {
+    let refusal = Answer::Fail(errors::refused(Duration::from_secs(1)));
+    let (config, script) = nodes(2, [refusal]).await;
+    Client::new(config).unwrap().put("k", "v").await.unwrap();
+    let calls = calls(&script);
+    assert_ne!(calls[0].0, calls[1].0);
+}
+
+#[tokio::test]
+async fn a_learned_node_of_another_cluster_is_forgotten_before_it_is_used() {
+    let (mut config, script) = nodes(2, []).await;
+    let learned = config.endpoints.pop().unwrap();
+    let members = |cluster_id| {
+        Answer::Members(pb::MemberListResponse {
+            header: Some(pb::ResponseHeader {
+                cluster_id,
+                ..Default::default()
+            }),
+            members: vec![pb::Member {
+                client_ur_ls: vec![learned.to_string()],
+                ..Default::default()
+            }],
+        })
+    };
+    let answers = [members(1), Answer::HangUp, members(2), Answer::HangUp];
+    script.lock().unwrap().answers.extend(answers);
+    let client = Client::new(config).unwrap();
+    assert_eq!(client.learn_nodes().await, Ok(vec![learned]));
+    assert_eq!(client.get("k").await, Ok(None));
+    let asked: Vec<_> = calls(&script).into_iter().map(|(node, _)| node).collect();
+    assert_eq!(asked, [0, 0, 1, 0, 0]);
 }

@@ -40,7 +40,7 @@ impl Default for Keepalive {
 pub(super) struct Liveness {
     open_calls: AtomicUsize,
     heard: AtomicBool,
-    greeted: AtomicBool,
+    bytes_read: AtomicUsize,
     greeting: Notify,
     closed: AtomicBool,
     closing: Notify,
@@ -59,18 +59,21 @@ impl Liveness {
     where
         Io: AsyncRead + AsyncWrite + Unpin + Send,
     {
-        let mut waiting = Some(self.clone());
+        let liveness = self.clone();
         InspectReader::new(io, move |bytes: &[u8]| {
-            if let Some(liveness) = waiting.take_if(|_| !bytes.is_empty()) {
-                liveness.greeted.store(true, Relaxed);
+            if liveness.bytes_read.fetch_add(bytes.len(), Relaxed) == 0 && !bytes.is_empty() {
                 liveness.greeting.notify_waiters();
             }
         })
     }
 
+    pub fn bytes_read(&self) -> usize {
+        self.bytes_read.load(Relaxed)
+    }
+
     pub async fn greeted(self: &Arc<Self>) -> bool {
         let greeting = self.greeting.notified();
-        self.greeted.load(Relaxed)
+        self.bytes_read() > 0
             || tokio::select! {
                 () = greeting => true,
                 () = self.clone().closed() => false,

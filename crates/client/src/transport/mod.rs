@@ -158,6 +158,10 @@ impl Connection {
         self.liveness.greeted().await
     }
 
+    pub(crate) fn bytes_read(&self) -> usize {
+        self.liveness.bytes_read()
+    }
+
     /// Drops the socket at once, failing every call in progress.
     pub fn abort(&self) {
         self.liveness.abort();

@@ -9,6 +9,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
     IsCa, KeyIdMethod, KeyPair, RevokedCertParams, SerialNumber, date_time_ymd,
 };
+use tidewater_client::{Client, transport::TlsFiles};
+
+use crate::support::TestCluster;
 
 pub struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
@@ -93,4 +96,32 @@ pub fn named(name: &str, hosts: &[String]) -> CertificateParams {
 
 fn serial(name: &str) -> SerialNumber {
     SerialNumber::from_slice(name.as_bytes())
+}
+
+impl TestCluster {
+    /// Issues a new authority, and certificates for node 0 and a client. From its next start the node
+    /// admits only clients of that authority.
+    pub fn require_certificates(&mut self) -> TlsFiles {
+        let (dir, host) = (self.dir().to_owned(), self.client_address(0).ip());
+        let authority = Authority::new(&dir, "ca");
+        authority.issue("server", &[host.to_string()]);
+        authority.issue("app", &[]);
+        let flag = |name: &str, file: &str| format!("--{name}={}", dir.join(file).display()).into();
+        *self.extra_flags_mut() = vec![
+            flag("cert-file", "server.pem"),
+            flag("key-file", "server.key"),
+            flag("trusted-ca-file", "ca.pem"),
+            "--client-cert-auth".into(),
+        ];
+        TlsFiles {
+            ca: Some(dir.join("ca.pem")),
+            identity: Some((dir.join("app.pem"), dir.join("app.key"))),
+        }
+    }
+
+    pub fn client_with(&self, files: &TlsFiles) -> Client {
+        let mut config = self.config();
+        config.transport.tls = Some(files.load().unwrap());
+        Client::new(config).unwrap()
+    }
 }

@@ -1,6 +1,8 @@
 //! The client library against real nodes.
 
 mod cancelling;
+mod gate;
+mod joining;
 mod relay;
 mod states;
 mod surprises;

@@ -19,6 +19,7 @@ mod migration;
 mod queues;
 mod reports;
 mod serve;
+mod service;
 mod shortcuts;
 mod status;
 mod support;

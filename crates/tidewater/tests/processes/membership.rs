@@ -218,3 +218,23 @@ async fn a_replica_serves_clients_and_shows_in_status() {
     let shown = ["name", "role", "sessions", "keys"].map(|field| row()[field].to_string());
     assert_eq!(shown, ["\"r1\"", "\"replica\"", "1", "1"]);
 }
+
+#[tokio::test]
+async fn clients_learn_of_the_replicas_that_are_running_and_the_member_list_leaves_them_out() {
+    let mut cluster = TestCluster::stopped(Spec {
+        replicas: 1,
+        ..spec(1)
+    });
+    cluster.start_all().await;
+    let (voter, replica) = (cluster.client_of(&[0]), cluster.client_of(&[1]));
+    let learned = async |client: &Client| -> Vec<_> {
+        let endpoints = client.learn_nodes().await.unwrap();
+        endpoints.iter().map(ToString::to_string).collect()
+    };
+    eventually(async || learned(&voter).await == [cluster.client_url(1)]).await;
+    eventually(async || learned(&replica).await == [cluster.client_url(0)]).await;
+    assert_eq!(members(&voter).await.len(), 1);
+    cluster.kill(1).unwrap();
+    assert_eq!(member_id(&replica).await, members(&voter).await[0].id);
+    eventually(async || learned(&voter).await.is_empty()).await;
+}

@@ -1,13 +1,10 @@
 //! Keys, clusters and certificates that change behind a client's back.
 
-use tidewater_client::{
-    Client, Error, KeyRange, Operation, Txn, WatchOptions,
-    transport::{Options, TlsFiles},
-};
+use tidewater_client::{Error, KeyRange, Operation, Txn, WatchOptions};
 use tidewater_cluster::Spec;
 
 use super::{queue_reaches, relay::Relay};
-use crate::{certificates::Authority, support::*};
+use crate::support::*;
 
 #[tokio::test]
 async fn an_instance_returns_after_its_key_is_deleted_or_its_double_leaves() {
@@ -119,40 +116,18 @@ async fn a_running_client_reads_renewed_certificates() {
         client_tls: true,
         ..spec(1)
     });
-    let (dir, host) = (cluster.dir().to_owned(), cluster.client_address(0).ip());
-    let issue_all = || {
-        let authority = Authority::new(&dir, "ca");
-        authority.issue("server", &[host.to_string()]);
-        authority.issue("app", &[]);
-    };
-    issue_all();
-    let flag = |name: &str, file: &str| format!("--{name}={}", dir.join(file).display()).into();
-    *cluster.extra_flags_mut() = vec![
-        flag("cert-file", "server.pem"),
-        flag("key-file", "server.key"),
-        flag("trusted-ca-file", "ca.pem"),
-        "--client-cert-auth".into(),
-    ];
-    let files = TlsFiles {
-        ca: Some(dir.join("ca.pem")),
-        identity: Some((dir.join("app.pem"), dir.join("app.key"))),
-    };
-    let mut config = cluster.config();
-    config.transport = Options {
-        tls: Some(files.load().unwrap()),
-        ..Options::default()
-    };
-    let client = Client::new(config).unwrap();
+    let files = cluster.require_certificates();
+    let client = cluster.client_with(&files);
     cluster.restart(0).unwrap();
     client.get("k").await.unwrap();
 
     cluster.kill(0).unwrap();
-    issue_all();
+    cluster.require_certificates();
     cluster.restart(0).unwrap();
     client.get("k").await.unwrap();
 
     // Half-way through the next renewal.
-    std::fs::write(dir.join("app.key"), "").unwrap();
+    std::fs::write(cluster.dir().join("app.key"), "").unwrap();
     cluster.restart(0).unwrap();
     client.get("k").await.unwrap();
 }

@@ -1,0 +1,137 @@
+//! A gRPC proxy that shows a client's requests, and holds their replies back until it is told.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use h2::{RecvStream, server::SendResponse};
+use tidewater_client::{
+    transport::{Connection, Metadata},
+    wire::{
+        Method, Status,
+        frame::{self, Deframer},
+    },
+};
+use tokio::{net::TcpListener, sync::watch};
+
+use crate::support::{TestCluster, eventually};
+
+/// Health checks and renewals pass freely, and are not shown.
+pub struct Gate {
+    pub endpoint: String,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// The requests since the gate last opened, one for each message.
+    requests: Mutex<Vec<Method>>,
+    /// Every call so far.
+    calls: Mutex<Vec<Method>>,
+    /// How often the gate has opened, and what it last put in place of the replies.
+    openings: watch::Sender<(u32, Option<Status>)>,
+}
+
+impl Gate {
+    pub async fn to(cluster: &TestCluster) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let gate = Self {
+            endpoint: listener.local_addr().unwrap().to_string(),
+            shared: Arc::default(),
+        };
+        let (node, shared) = (cluster.connection(0).await, gate.shared.clone());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let (node, shared) = (node.clone(), shared.clone());
+                tokio::spawn(async move {
+                    socket.set_nodelay(true).ok()?;
+                    let mut client = h2::server::handshake(socket).await.ok()?;
+                    while let Ok((request, respond)) = client.accept().await? {
+                        tokio::spawn(forward(request, respond, node.clone(), shared.clone()));
+                    }
+                    Some(())
+                });
+            }
+        });
+        gate
+    }
+
+    /// Waits for one round trip's requests, which must be just these, and lets their replies through.
+    pub async fn pass(&self, expected: &[(Method, usize)]) {
+        self.expect(expected).await;
+        self.open(None);
+    }
+
+    pub async fn expect(&self, expected: &[(Method, usize)]) {
+        let total: usize = expected.iter().map(|&(_, count)| count).sum();
+        eventually(async || self.shared.requests.lock().unwrap().len() >= total).await;
+        let seen = std::mem::take(&mut *self.shared.requests.lock().unwrap());
+        let matches =
+            |&(method, count)| seen.iter().filter(|&&sent| sent == method).count() == count;
+        assert!(
+            seen.len() == total && expected.iter().all(matches),
+            "{seen:?}"
+        );
+    }
+
+    /// Answers the requests so far, though with `failure` in place of the node's replies.
+    pub fn open(&self, failure: Option<Status>) {
+        self.shared
+            .openings
+            .send_modify(|(count, last)| (*count, *last) = (*count + 1, failure));
+    }
+
+    pub fn open_for_good(&self) {
+        self.shared.openings.send_replace((u32::MAX, None));
+    }
+
+    pub fn calls_of(&self, method: Method) -> usize {
+        self.shared
+            .calls
+            .lock()
+            .unwrap()
+            .iter()
+            .filter(|&&call| call == method)
+            .count()
+    }
+}
+
+async fn forward(
+    request: http::Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+    node: Connection,
+    shared: Arc<Shared>,
+) -> Option<()> {
+    let method = Method::from_path(request.uri().path())?;
+    let is_held = !matches!(method, Method::HealthCheck | Method::LeaseKeepAlive);
+    shared.calls.lock().unwrap().push(method);
+    let (mut requests, mut replies) = node.stream(method, &Metadata::default()).ok()?;
+    let (mut body, mut deframer) = (request.into_body(), Deframer::new(usize::MAX));
+    let (mut openings, held_from) = (shared.openings.subscribe(), shared.openings.borrow().0);
+    let upstream = async {
+        while let Some(Ok(chunk)) = body.data().await {
+            let _ = body.flow_control().release_capacity(chunk.len());
+            deframer.push(chunk.clone());
+            while let (true, Ok(Some(_))) = (is_held, deframer.next_message()) {
+                shared.requests.lock().unwrap().push(method);
+            }
+            requests.send_raw(chunk);
+        }
+        requests.finish_with(Bytes::new());
+    };
+    let downstream = async {
+        let mut reply = replies.next_raw().await;
+        if is_held {
+            let opened = openings.wait_for(|&(count, _)| count > held_from || count == u32::MAX);
+            reply = opened.await.ok()?.1.clone().map_or(reply, Err);
+        }
+        let mut out = respond.send_response(http::Response::new(()), false).ok()?;
+        while let Ok(Some(message)) = reply {
+            let framed = [&frame::prefix(message.len())[..], &message].concat();
+            out.send_data(framed.into(), false).ok()?;
+            reply = replies.next_raw().await;
+        }
+        out.send_trailers(reply.err().unwrap_or(Status::OK).to_trailers())
+            .ok()
+    };
+    tokio::join!(upstream, downstream).1
+}
