@@ -82,6 +82,14 @@ func TestPython(t *testing.T) {
 	}
 }
 
+func TestPythonWithSeveralAddresses(t *testing.T) {
+	program{tool("python/bin/python"), "../../compat/python/with_grpcio.py"}.onAllNodes(t)
+}
+
+func TestOldGoClient(t *testing.T) {
+	program{tool("go35")}.onAllNodes(t)
+}
+
 func TestNode(t *testing.T) {
 	node := program{"env", "NODE_PATH=" + tool("node/node_modules"), "node", "../../compat/node/with_etcd3.js"}
 	t.Run("kill", node.onAllNodes)

@@ -1,0 +1,135 @@
+"""Calls and watches on etcd3gw that move from node to node."""
+
+import json
+import logging
+import random
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Callable, Iterator
+from threading import Event, Thread
+from typing import Any
+from urllib.parse import urlparse
+
+import requests
+from etcd3gw import exceptions
+from etcd3gw.client import Etcd3Client
+
+Json = dict[str, Any]
+log = logging.getLogger("tidewater")
+
+# Another attempt may succeed after these. The call may have been applied.
+PASSING = (
+    exceptions.ConnectionFailedError,
+    exceptions.ConnectionTimeoutError,
+    exceptions.InternalServerError,
+    requests.RequestException,
+)
+# A watch that has been quiet for this many seconds is opened again, since its node may be dead.
+QUIET = 10.0
+
+
+class Stopped(Exception):
+    """The caller stopped waiting for the store."""
+
+
+def encode(text: str) -> str:
+    return b64encode(text.encode()).decode()
+
+
+def decode(field: str) -> str:
+    return b64decode(field).decode(errors="replace")
+
+
+def range_of(name: str) -> Json:
+    """A name that ends in a slash is a prefix. Any other is one key."""
+    if name.endswith("/"):
+        return {"key": encode(name), "range_end": encode(name[:-1] + "0")}
+    return {"key": encode(name)}
+
+
+def pause() -> float:
+    return random.uniform(0.1, 0.5)
+
+
+def repeat(step: Callable[[], None], stop: Event) -> None:
+    """Runs a step again and again on a thread of its own."""
+
+    def run() -> None:
+        while not stop.is_set():
+            try:
+                step()
+            except Stopped:
+                return
+            except Exception as error:
+                log.warning("%s: %s", step.__qualname__, getattr(error, "detail_text", error))
+                stop.wait(pause())
+
+    Thread(target=run, daemon=True).start()
+
+
+class Store:
+    def __init__(
+        self, endpoints: list[str], ca: str | None = None, cert: tuple[str, str] | None = None
+    ) -> None:
+        """`ca` names the authority's file, and `cert` those of a certificate and its key."""
+        self._nodes = [urlparse(endpoint) for endpoint in endpoints]
+        if not self._nodes or not all(node.hostname and node.port for node in self._nodes):
+            raise ValueError(f"endpoints must be URLs with ports, not {endpoints}")
+        random.shuffle(self._nodes)
+        self._turn = 0
+        self._http = requests.Session()
+        # Otherwise REQUESTS_CA_BUNDLE would replace `ca`.
+        self._http.trust_env = False
+        self._http.verify, self._http.cert = ca or True, cert
+
+    def _client(self, turn: int, timeout: float) -> Etcd3Client:
+        node = self._nodes[turn % len(self._nodes)]
+        host, port = node.hostname or "", node.port or 0
+        return Etcd3Client(
+            host, port, node.scheme, timeout=timeout, api_path="/v3/", session=self._http
+        )
+
+    def _leave(self, turn: int) -> None:
+        """Threads that fail on the same node move on by one between them."""
+        self._turn = max(self._turn, turn + 1)
+
+    def call(self, path: str, request: Json, stop: Event, timeout: float = 5) -> tuple[Json, float]:
+        """Repeats a call until it is answered. Returns the reply, and when its request was sent."""
+        while not stop.is_set():
+            turn, sent = self._turn, now()
+            client = self._client(turn, timeout)
+            try:
+                reply = client.post(client.get_url(path), json=request)
+                if "error" not in reply:
+                    return reply, sent
+                problem = reply["error"]
+            except PASSING as error:
+                problem = getattr(error, "detail_text", error)
+            log.warning("%s on %s: %s", path, client.base_url, problem)
+            self._leave(turn)
+            stop.wait(pause())
+        raise Stopped
+
+    def watch(self, watches: list[Json], quiet: float = QUIET) -> Iterator[Json]:
+        """Yields the responses of one stream, until it breaks or goes quiet."""
+        turn = self._turn
+        url = self._client(turn, quiet).get_url("watch")
+        body = "\n".join(json.dumps({"create_request": watch}) for watch in watches)
+        was_answered = False
+        try:
+            with self._http.post(url, body, stream=True, timeout=quiet) as reply:
+                reply.raise_for_status()
+                for line in reply.iter_lines(chunk_size=None):
+                    if line and (result := json.loads(line).get("result")):
+                        was_answered = True
+                        yield result
+        except requests.RequestException as error:
+            if not was_answered:
+                log.warning("watch on %s: %s", url, error)
+                self._leave(turn)
+        time.sleep(pause())
+
+
+def now() -> float:
+    """Seconds on a clock that counts a suspend, where the system has one."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
