@@ -98,8 +98,4 @@ class Candidacy:
 def lock(store: Store, stop: Event, name: str, ttl: int = 10) -> Iterator[Grant]:
     """The lock has a lease of its own, so no late copy of a request can take it again."""
     with Session(store, stop, ttl) as session:
-        grant = Candidacy(session, name).wait(stop)
-        try:
-            yield grant
-        finally:
-            grant.has_ended = True
+        yield Candidacy(session, name).wait(stop)

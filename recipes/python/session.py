@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from threading import Event, Timer
+from typing import Self
 
 from etcd3gw.exceptions import Etcd3Exception
 from store import Json, Stopped, Store, encode, now, repeat
@@ -16,10 +17,11 @@ class Lease:
     ttl: int
     # Counted from the send, since an answer may be delayed by any amount.
     renewed_at: float
+    is_gone: bool = False
 
     def is_safe(self) -> bool:
         """A fifth of the TTL is left, in which a holder must stop its work."""
-        return now() < self.renewed_at + self.ttl * 0.8
+        return not self.is_gone and now() < self.renewed_at + self.ttl * 0.8
 
     def put(self, key: str, value: str) -> Json:
         return {"request_put": {"key": encode(key), "value": encode(value), "lease": self.id}}
@@ -60,12 +62,13 @@ class Session:
         if int(reply["result"].get("TTL", 0)) > 0:
             lease.renewed_at = sent
         else:
-            lease.renewed_at = float("-inf")
+            lease.is_gone = True
             self.lease = self._open(self.closed)
 
     def close(self) -> None:
         """Removes the keys and passes every lock on, so stop the work first."""
         self.closed.set()
+        self.lease.is_gone = True
         expired = Event()
         timer = Timer(self.lease.ttl, expired.set)
         timer.start()
@@ -73,7 +76,7 @@ class Session:
             self.store.call("lease/revoke", {"ID": self.lease.id}, expired, timeout=2)
         timer.cancel()
 
-    def __enter__(self) -> "Session":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:

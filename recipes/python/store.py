@@ -60,8 +60,8 @@ def repeat(step: Callable[[], None], stop: Event) -> None:
                 step()
             except Stopped:
                 return
-            except Exception as error:
-                log.warning("%s: %s", step.__qualname__, getattr(error, "detail_text", error))
+            except Exception:
+                log.exception("%s failed, and will be repeated", step.__qualname__)
                 stop.wait(pause())
 
     Thread(target=run, daemon=True).start()

@@ -45,7 +45,9 @@ class Views:
         revision = int(reply["header"]["revision"])
         self._views = [
             View({decode(kv["key"]): decode(kv.get("value", "")) for kv in kvs}, revision)
-            for kvs in (read["response_range"].get("kvs", []) for read in reply.get("responses", []))
+            for kvs in (
+                read["response_range"].get("kvs", []) for read in reply.get("responses", [])
+            )
         ]
 
     def _follow(self) -> None:
