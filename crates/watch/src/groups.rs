@@ -7,7 +7,7 @@ use slab::Slab;
 use tidewater_state::Change;
 use tidewater_wire::{KeyRange, Revision};
 
-use crate::index::RangeIndex;
+use crate::{index::RangeIndex, latest::Latest};
 
 /// The cost of keeping a change, beyond its records.
 const KEPT_OVERHEAD_BYTES: usize = 128;
@@ -20,8 +20,7 @@ pub(crate) struct Group {
     pub range: KeyRange,
     /// `latest` holds every change to the range after this revision.
     pub floor: Revision,
-    /// Each with its revision beside it, since the record is seldom still in the cache.
-    pub latest: VecDeque<(Revision, Change)>,
+    pub latest: Latest,
     /// The watches that are owed nothing. The next change empties this list, so a burst of changes
     /// touches each watch once.
     pub waiting: Vec<usize>,
@@ -56,7 +55,7 @@ impl Groups {
             self.groups.insert(Group {
                 range: range.clone(),
                 floor: head,
-                latest: VecDeque::new(),
+                latest: Latest::default(),
                 waiting: Vec::new(),
                 members: 0,
             })
@@ -73,6 +72,7 @@ impl Groups {
             self.index.remove(&group.range);
             // The group may linger, and nobody would be charged for a long range.
             group.range = KeyRange::Key(Bytes::new());
+            group.latest.forget_events();
             self.free_if_unused(id);
         }
     }
@@ -89,8 +89,7 @@ impl Groups {
     pub fn keep(&mut self, id: GroupId, change: &Change) {
         let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire_len());
         let bytes = KEPT_OVERHEAD_BYTES + change.record.wire().len() + prev_len;
-        let revision = change.record.mod_revision();
-        self.groups[id].latest.push_back((revision, change.clone()));
+        let bytes = bytes + self.groups[id].latest.push(change);
         self.kept.push_back((id, bytes));
         self.kept_bytes += bytes;
         while self.kept_bytes > self.max_bytes && self.drop_oldest() {}
@@ -112,13 +111,7 @@ impl Groups {
         };
         self.kept_bytes -= bytes;
         let group = &mut self.groups[id];
-        (group.floor, _) = group
-            .latest
-            .pop_front()
-            .expect("each kept change is listed");
-        if group.latest.len() < group.latest.capacity() / 4 {
-            group.latest.shrink_to(group.latest.len() * 2);
-        }
+        group.floor = group.latest.pop().expect("each kept change is listed");
         self.free_if_unused(id);
         true
     }
@@ -126,7 +119,7 @@ impl Groups {
     /// A group outlives its members while `kept` names it, so that its id is not reused early.
     fn free_if_unused(&mut self, id: GroupId) {
         let group = &self.groups[id];
-        if group.members == 0 && group.latest.is_empty() {
+        if group.members == 0 && group.latest.len() == 0 {
             self.groups.remove(id);
         }
     }

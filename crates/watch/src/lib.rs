@@ -2,7 +2,7 @@
 //!
 //! A watch holds no events. It holds a position: every matching change up to that revision is
 //! already on its stream. Watches on the same range form a group, which is matched once per change
-//! and keeps its latest changes. A [`Hub`] does two separate things, so that a slow reader costs
+//! and keeps its latest changes, encoded. A [`Hub`] does two separate things, so that a slow reader costs
 //! the others nothing:
 //!
 //! 1. [`Hub::follow`] reads new changes from history and marks the watches that are owed something.
@@ -26,6 +26,7 @@ mod groups;
 mod hub;
 mod index;
 mod large_records;
+mod latest;
 mod output;
 mod spec;
 

@@ -16,7 +16,7 @@ use tidewater_wire::{
     pb,
 };
 
-use crate::{large_records::LARGE_RECORD_BYTES, spec::Options};
+use crate::{large_records::LARGE_RECORD_BYTES, latest::Encoded, spec::Options};
 
 /// The id on a reply that concerns no single watch.
 pub(crate) const NO_WATCH: i64 = -1;
@@ -193,6 +193,27 @@ impl Output {
         self.write(&self.response(id, revision));
     }
 
+    /// Writes events that are already encoded. False if the watch wants them otherwise, or they are too
+    /// many to copy for each stream.
+    pub(crate) fn try_copy(&mut self, id: i64, options: Options, events: &Encoded) -> bool {
+        let len = events.bytes.len();
+        let fits =
+            len <= EAGER_BYTES.min(self.message_limit(options)) && options.has_plain_events();
+        if fits {
+            self.begin(&self.response(id, events.last), len, len);
+            self.bytes.extend_from_slice(events.bytes);
+            self.events += events.count as u64;
+        }
+        fits
+    }
+
+    fn message_limit(&self, options: Options) -> usize {
+        match options.fragment {
+            true => self.fragment_bytes,
+            false => MAX_MESSAGE_BYTES,
+        }
+    }
+
     /// Writes those of `changes` that the watch wants, and returns the last one's revision.
     ///
     /// The header names the last event's revision, not the store's. Some clients resume from the
@@ -203,11 +224,7 @@ impl Output {
         options: Options,
         changes: impl Iterator<Item = &'a Change> + Clone,
     ) -> Option<Revision> {
-        let limit = if options.fragment {
-            self.fragment_bytes
-        } else {
-            MAX_MESSAGE_BYTES
-        };
+        let limit = self.message_limit(options);
         let mut rest = changes.filter(move |change| options.wants(change));
         let last = rest.clone().last()?.record.mod_revision();
         let mut response = self.response(id, last);
@@ -279,14 +296,14 @@ impl Output {
     }
 }
 
-fn open_event(change: &Change, options: Options, out: &mut BytesMut) {
+fn open_event(change: &Change, options: Options, out: &mut impl BufMut) {
     open_field(EVENTS, event_len(change, options), out);
     if change.record.is_tombstone() {
         encoding::int32::encode(TYPE, &(EventType::Delete as i32), out);
     }
 }
 
-fn encode_event(change: &Change, options: Options, out: &mut BytesMut) {
+pub(crate) fn encode_event(change: &Change, options: Options, out: &mut impl BufMut) {
     open_event(change, options, out);
     encode_record(KV, &change.record, out);
     if let Some(prev) = wanted_prev(change, options) {
@@ -294,9 +311,9 @@ fn encode_event(change: &Change, options: Options, out: &mut BytesMut) {
     }
 }
 
-fn encode_record(field: u32, record: &Record, out: &mut BytesMut) {
+fn encode_record(field: u32, record: &Record, out: &mut impl BufMut) {
     open_field(field, record.wire().len(), out);
-    out.extend_from_slice(record.wire());
+    out.put_slice(record.wire());
 }
 
 pub(crate) fn wanted_prev(change: &Change, options: Options) -> Option<&Record> {

@@ -43,6 +43,22 @@ pub(crate) struct Options {
 }
 
 impl Options {
+    /// What nearly every watch asks for.
+    pub const PLAIN: Self = Self {
+        puts: true,
+        deletes: true,
+        prev_kv: false,
+        compacted: Revision(0),
+        fragment: false,
+        progress_notify: false,
+        resumption: Resumption::Unknown,
+    };
+
+    /// Whether its events are those of [`Options::PLAIN`].
+    pub fn has_plain_events(self) -> bool {
+        self.puts && self.deletes && !self.prev_kv
+    }
+
     pub fn takes_reminders(self) -> bool {
         self.progress_notify || self.resumption == Resumption::Unprompted
     }
@@ -84,10 +100,9 @@ impl From<&pb::WatchCreateRequest> for WatchSpec {
                 puts: allows(FilterType::Noput),
                 deletes: allows(FilterType::Nodelete),
                 prev_kv: request.prev_kv,
-                compacted: Revision(0),
                 fragment: request.fragment,
                 progress_notify: request.progress_notify,
-                resumption: Resumption::Unknown,
+                ..Options::PLAIN
             },
         }
     }

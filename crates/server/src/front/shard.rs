@@ -22,7 +22,7 @@ use crate::server::Server;
 /// For the whole node. Listing 800 services of 100 instances takes 24 MB on each shard.
 const LIST_CACHE_BYTES: usize = 96 << 20;
 /// For the whole node, though its shards keep mostly the same records. All the changes that are
-/// watched in a restart of 40,000 instances count as 36 MB.
+/// watched in a restart of 40,000 instances count as 49 MB.
 const KEPT_CHANGES_BYTES: usize = 256 << 20;
 /// A node that has been behind for longer is cut off or fetching a snapshot, and nobody waits for it.
 pub(crate) const BRIEF_CATCH_UP: Duration = Duration::from_secs(2);

@@ -7,7 +7,9 @@ use tidewater_wire::{Revision, planted::Bug};
 use super::{Hub, Position, StreamId};
 use crate::{
     Output,
+    latest::Latest,
     output::{NO_WATCH, event_len, wanted_prev},
+    spec::Options,
 };
 
 /// A fill stops once it has written this much. It never splits a revision, so it may write more.
@@ -135,34 +137,23 @@ impl<T> Hub<T> {
     fn write_latest(&mut self, slot: usize, out: &mut Output) -> bool {
         let watch = &mut self.watches[slot];
         let latest = &self.groups[watch.group].latest;
-        let revision_at = |index: usize| latest[index].0;
-        // A cursor is nearly always within a few changes of the end, and the middle is not cached.
-        let mut step = 1;
-        while step < latest.len() && revision_at(latest.len() - step) > watch.sent {
-            step *= 2;
-        }
-        let (mut start, mut high) = (latest.len().saturating_sub(step), latest.len());
-        while start < high {
-            let middle = start.midpoint(high);
-            if revision_at(middle) <= watch.sent {
-                start = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        let (mut end, mut bytes) = (start, 0);
-        while end < latest.len() && (bytes < FILL_BYTES || revision_at(end) == revision_at(end - 1))
+        let start = latest.first_after(watch.sent);
+        let end = if start == latest.len() {
+            start
+        } else if let Some(events) = latest.encoded(start, FILL_BYTES)
+            && out.try_copy(watch.id, watch.options, &events)
         {
-            if wanted_prev(&latest[end].1, watch.options).is_some_and(Record::is_cold) {
+            watch.note_events(Some(events.last));
+            start + events.count
+        } else {
+            let Some(end) = end_of_fill(latest, start, watch.options) else {
                 return false;
-            }
-            bytes += event_len(&latest[end].1, watch.options);
-            end += 1;
-        }
-        let changes = latest.range(start..end).map(|(_, change)| change);
-        watch.note_events(out.events(watch.id, watch.options, changes));
+            };
+            watch.note_events(out.events(watch.id, watch.options, latest.changes(start..end)));
+            end
+        };
         watch.sent = if end < latest.len() {
-            revision_at(end - 1)
+            latest.revision(end - 1)
         } else {
             watch.sent.max(self.head)
         };
@@ -222,4 +213,19 @@ impl<T> Hub<T> {
         }
         ended
     }
+}
+
+/// Where a fill that begins at `start` ends. `None` if a previous value in it is not loaded yet.
+fn end_of_fill(latest: &Latest, start: usize, options: Options) -> Option<usize> {
+    let (mut end, mut bytes) = (start, 0);
+    while end < latest.len()
+        && (bytes < FILL_BYTES || latest.revision(end) == latest.revision(end - 1))
+    {
+        if wanted_prev(latest.change(end), options).is_some_and(Record::is_cold) {
+            return None;
+        }
+        bytes += event_len(latest.change(end), options);
+        end += 1;
+    }
+    Some(end)
 }

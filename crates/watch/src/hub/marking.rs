@@ -98,6 +98,9 @@ impl<T> Hub<T> {
             KeyRange::Key(_) => Lane::Key,
             _ => Lane::FanOut,
         };
+        if group.waiting.len() == group.members {
+            group.latest.forget_events();
+        }
         let mut waiting = std::mem::take(&mut group.waiting);
         for slot in waiting.drain(..) {
             self.queue(slot, current_through, lane);

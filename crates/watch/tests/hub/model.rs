@@ -55,6 +55,8 @@ fn every_watch_gets_each_change_once_and_in_order() {
 fn run(seed: u64, seen: &mut Seen) {
     let kept_bytes = [16 << 20, 16 << 10][seed as usize % 2];
     let (mut rig, mut rng) = (Rig::keeping(kept_bytes), StdRng::seed_from_u64(seed));
+    // Values that fill a message soon, and those that are too long to copy.
+    let long = [1, 8000, 9000][seed as usize % 3];
     let mut clients: Vec<_> = (0..4)
         .map(|number| Client::open(&mut rig, number))
         .collect();
@@ -66,10 +68,12 @@ fn run(seed: u64, seen: &mut Seen) {
                 let keys: BTreeSet<_> = (0..3)
                     .map(|_| KEYS[rng.random_range(0..KEYS.len())])
                     .collect();
-                rig.write(
-                    keys.into_iter()
-                        .map(|key| (key, rng.random_range(0..3) * 300)),
-                );
+                rig.write(keys.into_iter().map(|key| {
+                    (
+                        key,
+                        [0, 0, 300, 300, 600, 600, long][rng.random_range(0..7)],
+                    )
+                }));
             }
             45..55 => rig.follow(),
             55..62 => client.create(&mut rig, &mut rng),
@@ -139,7 +143,7 @@ impl Client {
         let (key, end) = RANGES[rng.random_range(0..RANGES.len())];
         let start = rng.random_range(1..rig.history.head().0 + 3) * rng.random_range(0..3).min(1);
         let mut request = pb::WatchCreateRequest {
-            prev_kv: rng.random(),
+            prev_kv: rng.random_ratio(1, 3),
             fragment: rng.random(),
             filters: vec![rng.random_range(0..5)],
             ..watch(key, end, start)
