@@ -4,6 +4,7 @@ use std::{io, num::NonZero, sync::Arc};
 
 use tidewater_flow::memory::{Budget, Tuning};
 use tidewater_node::Node;
+use tidewater_state::ListCache;
 use tokio::sync::watch;
 
 use crate::{
@@ -21,6 +22,9 @@ use crate::{
 /// than they give.
 const MAX_SHARDS: usize = 16;
 
+/// Listing 800 services of 100 instances takes 24 MB.
+const LIST_CACHE_BYTES: usize = 96 << 20;
+
 pub(crate) struct Server {
     pub node: Node,
     pub config: Config,
@@ -29,6 +33,7 @@ pub(crate) struct Server {
     pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
     pub memory: Arc<Budget>,
+    pub lists: ListCache,
     pub connection_limit: ConnectionLimit,
     pub load: Load,
     pub workers: Workers,
@@ -49,6 +54,7 @@ impl Server {
             config,
             passwords: Passwords::start()?,
             memory: Arc::new(Budget::new(Tuning::DEFAULT)),
+            lists: ListCache::new(LIST_CACHE_BYTES),
             connection_limit: ConnectionLimit::within_descriptor_limit(),
             load: Load::new(shards),
             workers: Workers::start(shards)?,

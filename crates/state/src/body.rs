@@ -11,6 +11,8 @@ use tidewater_wire::frame::{field_len, open_field};
 
 use crate::Record;
 
+const LONG_BLOCK_BYTES: usize = 64 << 10;
+
 /// The fields of a response after its header. Taking bytes from the front consumes them.
 #[derive(Clone, Debug, Default)]
 pub struct Body {
@@ -106,12 +108,13 @@ impl Body {
         }
     }
 
-    /// Takes up to `max` of the next bytes without copying, if they are held in one block.
+    /// Takes up to `max` of the next bytes without copying, if they are held in one block. Short
+    /// blocks with more behind them are left to be copied, so that they can share a write.
     pub fn take_block(&mut self, max: usize) -> Option<Bytes> {
         let Piece::Bytes(bytes) = self.pieces.front_mut()? else {
             return None;
         };
-        if bytes.is_empty() {
+        if bytes.is_empty() || bytes.len() < max.min(self.len).min(LONG_BLOCK_BYTES) {
             return None;
         }
         let block = bytes.split_to(max.min(bytes.len()));

@@ -7,8 +7,10 @@
 
 use bytes::{Bytes, BytesMut};
 use lru::LruCache;
+use parking_lot::Mutex;
 use prost::Message;
 use tidewater_wire::{KeyRange, pb};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Body, Record,
@@ -19,15 +21,28 @@ use crate::{
 
 /// A shorter list is as quick to encode as to find.
 const MIN_KEYS: usize = 8;
-/// These bound the time for which a list holds up apply, at about a millisecond.
+/// These bound the time for which one request's lists hold up apply, at about a millisecond.
 const MAX_KEYS: usize = 8192;
 const MAX_BYTES: usize = 2 << 20;
+/// Each part has a lock, and room for a few of the longest lists.
+const PARTS: usize = 16;
 /// What a list costs beyond its bytes and its records' entries.
 const OVERHEAD_BYTES: usize = 256;
 const FIELD: RecordField = RecordField::whole(KVS);
 
-/// One thread's lists. Those used least lately make room.
-pub struct ListCache {
+/// A node's lists, for any thread. One that finds another at work on the same part does without.
+pub struct ListCache([Mutex<Part>; PARTS]);
+
+/// What one request may still take from the cache.
+pub(crate) struct Allowance<'a> {
+    cache: &'a ListCache,
+    keys: usize,
+    bytes: usize,
+}
+
+/// The lists that were used least lately make room.
+#[repr(align(128))]
+struct Part {
     lists: LruCache<KeyRange, List>,
     bytes: usize,
     max_bytes: usize,
@@ -43,20 +58,42 @@ struct List {
 impl ListCache {
     /// Records that the store has since replaced may hold as much again as `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
-        Self {
-            lists: LruCache::unbounded(),
-            bytes: 0,
-            max_bytes,
-        }
+        Self([(); PARTS].map(|()| {
+            Mutex::new(Part {
+                lists: LruCache::unbounded(),
+                bytes: 0,
+                max_bytes: max_bytes / PARTS,
+            })
+        }))
     }
 
+    pub(crate) fn allowance(&self) -> Allowance<'_> {
+        Allowance {
+            cache: self,
+            keys: MAX_KEYS,
+            bytes: MAX_BYTES,
+        }
+    }
+}
+
+impl Allowance<'_> {
     /// Every record of `range`, which is at `span` in `keys`. `None` if too few or too many, or
     /// if a value is not loaded yet.
-    pub(crate) fn list(&mut self, keys: &Tree, range: &KeyRange, span: Span) -> Option<Body> {
-        let (count, live) = (span.len(), keys.records(span));
-        if !(MIN_KEYS..=MAX_KEYS).contains(&count) {
+    pub fn list(&mut self, keys: &Tree, range: &KeyRange, span: Span) -> Option<Body> {
+        if !(MIN_KEYS..=self.keys).contains(&span.len()) || self.bytes == 0 {
             return None;
         }
+        self.keys -= span.len();
+        let part = &self.cache.0[xxh3_64(range.start()) as usize % PARTS];
+        let body = part.try_lock()?.list(keys, range, span)?;
+        self.bytes = self.bytes.saturating_sub(body.len());
+        Some(body)
+    }
+}
+
+impl Part {
+    fn list(&mut self, keys: &Tree, range: &KeyRange, span: Span) -> Option<Body> {
+        let (count, live) = (span.len(), keys.records(span));
         if let Some(list) = self.lists.get(range)
             && list.records.len() == count
             && (live.clone().zip(&list.records)).all(|(live, (kept, _))| live.is_same(kept))
@@ -68,7 +105,7 @@ impl ListCache {
                 self.bytes -= earlier.weight(&range);
                 (range, earlier)
             }
-            None => (detached(range), List::default()),
+            None => (range.detached(), List::default()),
         };
         let list = earlier.renewed(live, count)?;
         let body = Body::shared(list.reply.clone());
@@ -142,10 +179,4 @@ impl List {
 enum Source<'a> {
     Kept(std::ops::Range<usize>),
     New(&'a Record),
-}
-
-/// A request's range may be a slice of a connection's read buffer, which it would keep alive.
-fn detached(range: &KeyRange) -> KeyRange {
-    let (key, end) = range.clone().into_wire();
-    KeyRange::new(Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&end))
 }

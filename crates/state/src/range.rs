@@ -15,8 +15,9 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, ListCache, Listings, Past, Record, Reply,
+    Body, Listings, Past, Record, Reply,
     body::RecordField,
+    list_cache::Allowance,
     listings::Listing,
     reply::Content,
     tree::{Span, Tree},
@@ -98,13 +99,17 @@ pub(crate) fn read(
 
 /// As [`read`], but a plain list of the present comes from `cache` if it can.
 pub(crate) fn read_through(
-    cache: &mut ListCache,
+    cache: &mut Allowance,
     keys: &Tree,
     current: Revision,
     request: &pb::RangeRequest,
+    budget: &mut Budget,
 ) -> Reply {
-    let query = Query::from(request);
-    if request.revision <= 0 && query.is_plain_list() {
+    if request.revision <= 0
+        && !request.range_end.is_empty()
+        && let query = Query::from(request)
+        && query.is_plain_list()
+    {
         let span = keys.span(&query.range);
         if span.len() <= query.limit
             && let Some(body) = cache.list(keys, &query.range, span)
@@ -112,7 +117,7 @@ pub(crate) fn read_through(
             return Reply::ready(current, body);
         }
     }
-    read(keys, current, request, &mut Budget::default())
+    read(keys, current, request, budget)
 }
 
 /// The most keys that `request` looks at, once `added` more have joined `keys`.

@@ -243,16 +243,17 @@ impl State {
     /// split into records.
     pub fn range_through(
         &self,
-        cache: &mut ListCache,
+        cache: &ListCache,
         caller: &Caller,
         request: &pb::RangeRequest,
     ) -> Result<Reply, Status> {
         self.check_range(caller, request)?;
         Ok(range::read_through(
-            cache,
+            &mut cache.allowance(),
             &self.keys.tree,
             self.revision,
             request,
+            &mut Budget::default(),
         ))
     }
 

@@ -16,7 +16,8 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Caller, Record, Reply, State,
+    Caller, ListCache, Record, Reply, State,
+    list_cache::Allowance,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
     validate::{own_compared_ranges, requests, require},
@@ -80,19 +81,34 @@ impl State {
 
     /// Answers a transaction for which [`crate::is_read_only`] holds. Load
     /// [`State::cold_for_txn`] first.
-    pub fn read_txn(&self, caller: &Caller, txn: &pb::TxnRequest) -> Result<Reply, Status> {
+    pub fn read_txn(
+        &self,
+        cache: &ListCache,
+        caller: &Caller,
+        txn: &pb::TxnRequest,
+    ) -> Result<Reply, Status> {
         // A snapshot may have been installed since they were loaded.
         require(self.cold_for_txn(txn).is_empty(), errors::TIMED_OUT)?;
-        self.read_plan(&self.plan(caller, txn)?, &mut Budget::default())
+        self.read_plan(
+            &self.plan(caller, txn)?,
+            &mut cache.allowance(),
+            &mut Budget::default(),
+        )
     }
 
-    fn read_plan(&self, plan: &Plan, budget: &mut Budget) -> Result<Reply, Status> {
+    fn read_plan(
+        &self,
+        plan: &Plan,
+        cache: &mut Allowance,
+        budget: &mut Budget,
+    ) -> Result<Reply, Status> {
         let responses = plan.steps.iter().map(|step| match step {
             Step::Range(request) => {
-                let reply = range::read(&self.keys.tree, self.revision, request, budget);
+                let reply =
+                    range::read_through(cache, &self.keys.tree, self.revision, request, budget);
                 Ok((ResponseKind::Range, reply))
             }
-            Step::Txn(nested) => Ok((ResponseKind::Txn, self.read_plan(nested, budget)?)),
+            Step::Txn(nested) => Ok((ResponseKind::Txn, self.read_plan(nested, cache, budget)?)),
             Step::Put(_) | Step::Delete(_) => Err(Status::new(
                 Code::Internal,
                 "a read-only transaction tried to write",

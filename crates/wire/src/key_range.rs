@@ -38,6 +38,28 @@ impl KeyRange {
         }
     }
 
+    /// Whether this is what [`KeyRange::prefix`] makes of its start, and has an end.
+    pub fn is_prefix(&self) -> bool {
+        let Self::Between(start, end) = self else {
+            return false;
+        };
+        let Some(last) = start.iter().rposition(|&byte| byte < 0xff) else {
+            return false;
+        };
+        end.split_last() == Some((&(start[last] + 1), &start[..last]))
+    }
+
+    /// A copy to keep. A request's range may be a slice of a connection's read buffer, which it
+    /// would keep alive.
+    pub fn detached(&self) -> Self {
+        let copy = |bytes: &Bytes| Bytes::copy_from_slice(bytes);
+        match self {
+            Self::Key(key) => Self::Key(copy(key)),
+            Self::Between(start, end) => Self::Between(copy(start), copy(end)),
+            Self::From(start) => Self::From(copy(start)),
+        }
+    }
+
     /// The `key` and `range_end` to put in a request.
     pub fn into_wire(self) -> (Bytes, Bytes) {
         match self {

@@ -1,5 +1,7 @@
 //! The KV service.
 
+use std::sync::Arc;
+
 use tidewater_state::{
     Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
@@ -36,7 +38,7 @@ const UNSTREAMABLE_FILTER: Status = Status::constant(
 pub(super) async fn range(call: &Call, request: pb::RangeRequest) -> Result<Answer, Status> {
     validate_range(&request)?;
     let reply = call.read(request.serializable, |state, caller| {
-        state.range_through(&mut call.shard().lists.borrow_mut(), caller, &request)
+        state.range_through(&call.server().lists, caller, &request)
     });
     call.answer(reply.await?).await
 }
@@ -96,10 +98,17 @@ pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, 
     }
     let serializable = is_serializable(&request);
     let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
-    let read = move |state: &State, caller: &Caller| state.read_txn(caller, &request);
-    let reply = match slow {
-        true => Box::pin(call.read_slowly(serializable, read)).await,
-        false => call.read(serializable, read).await,
+    let reply = if slow {
+        let server = Arc::clone(call.server());
+        let read =
+            move |state: &State, caller: &Caller| state.read_txn(&server.lists, caller, &request);
+        Box::pin(call.read_slowly(serializable, read)).await
+    } else {
+        let lists = &call.server().lists;
+        call.read(serializable, |state, caller| {
+            state.read_txn(lists, caller, &request)
+        })
+        .await
     };
     call.answer(reply?).await
 }

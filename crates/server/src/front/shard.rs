@@ -9,7 +9,6 @@ use std::{
 
 use tidewater_flow::memory::Purse;
 use tidewater_node::Node;
-use tidewater_state::ListCache;
 use tidewater_watch::Hub;
 use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
@@ -19,8 +18,6 @@ use super::{
 };
 use crate::server::Server;
 
-/// For the whole node. Listing 800 services of 100 instances takes 24 MB on each shard.
-const LIST_CACHE_BYTES: usize = 96 << 20;
 /// For the whole node, though its shards keep mostly the same records. All the changes that are
 /// watched in a restart of 40,000 instances count as 49 MB.
 const KEPT_CHANGES_BYTES: usize = 256 << 20;
@@ -32,7 +29,6 @@ pub(crate) struct Shard {
     pub rounds: Rc<Rounds>,
     pub(super) purse: Rc<Purse>,
     pub(super) lines: Rc<Line>,
-    pub lists: RefCell<ListCache>,
     pub(super) hub: RefCell<Hub<Reader>>,
     pub(super) scheduling: Rc<Scheduling>,
     pub(super) calls_in_progress: Rc<Cell<usize>>,
@@ -68,7 +64,6 @@ impl Shard {
             rounds: Rounds::start(node, credit, index, note_delay),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
-            lists: RefCell::new(ListCache::new(LIST_CACHE_BYTES / server.load.shards.len())),
             hub: RefCell::new(Hub::keeping(server.node.history().head(), kept_bytes)),
             scheduling: Rc::new(Scheduling::new()),
             calls_in_progress: Rc::default(),

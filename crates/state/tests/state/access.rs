@@ -123,7 +123,9 @@ fn a_forbidden_operation_is_refused_however_deeply_it_hides() {
     ] {
         let hidden = txn([], [Request::RequestTxn(txn([], [forbidden.clone()]))]);
         for result in [
-            store.state.read_txn(&ann, &hidden),
+            store
+                .state
+                .read_txn(&tidewater_state::ListCache::new(0), &ann, &hidden),
             store.apply_as(&ann, Op::Txn(hidden)),
             match forbidden {
                 Request::RequestRange(range) => store.state.range(&ann, &range),
@@ -260,7 +262,11 @@ fn an_empty_transaction_needs_no_login() {
     assert!(
         store
             .state
-            .read_txn(&Caller::Anonymous, &txn([], []))
+            .read_txn(
+                &tidewater_state::ListCache::new(0),
+                &Caller::Anonymous,
+                &txn([], [])
+            )
             .unwrap()
             .succeeded()
     );

@@ -1,6 +1,7 @@
 //! A list from the cache is the list that the state would give without it.
 
 use bytes::Bytes;
+use prost::Message;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_state::{Caller, ListCache, Op};
 use tidewater_wire::{KeyRange, pb};
@@ -9,9 +10,9 @@ use crate::store::Store;
 
 #[test]
 fn cached_lists_follow_every_change_whatever_their_size_and_the_room() {
-    for (seed, room) in [(1, 0), (2, 40_000), (3, usize::MAX)] {
+    for (seed, room) in [(1, 0), (2, 100_000), (3, usize::MAX)] {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
-        let (mut store, mut cache) = (Store::default(), ListCache::new(room));
+        let (mut store, cache) = (Store::default(), ListCache::new(room));
         let mut earlier = store.state.clone();
         for step in 0..4000 {
             let key = Bytes::from(format!(
@@ -77,12 +78,34 @@ fn cached_lists_follow_every_change_whatever_their_size_and_the_room() {
             };
             let plain = state.range(&Caller::Server, &request).unwrap();
             let cached = state
-                .range_through(&mut cache, &Caller::Server, &request)
+                .range_through(&cache, &Caller::Server, &request)
                 .unwrap();
             assert_eq!(cached.revision, plain.revision);
             let [cached, plain] =
                 [cached, plain].map(|reply| reply.finish(&store).unwrap().into_bytes());
             assert!(cached == plain, "seed {seed}, step {step}: {request:?}");
+
+            // More than one request's allowance, so the last are read without the cache.
+            if step % 20 == 0 && plain.len() < 100_000 {
+                let read = pb::RequestOp {
+                    request: Some(pb::request_op::Request::RequestRange(request)),
+                };
+                let txn = pb::TxnRequest {
+                    success: vec![read; 100],
+                    ..Default::default()
+                };
+                let reply = state.read_txn(&cache, &Caller::Server, &txn).unwrap();
+                let reply: pb::TxnResponse = reply.finish(&store).unwrap().decode().unwrap();
+                assert_eq!(reply.responses.len(), txn.success.len());
+                for answer in reply.responses {
+                    let Some(pb::response_op::Response::ResponseRange(mut list)) = answer.response
+                    else {
+                        panic!("not a list");
+                    };
+                    list.header = None;
+                    assert!(list.encode_to_vec() == plain, "seed {seed}, step {step}");
+                }
+            }
         }
     }
 }

@@ -289,7 +289,11 @@ impl Trio {
             Request::RequestPut(put) => write(Op::Put(put)),
             Request::RequestDeleteRange(delete) => write(Op::DeleteRange(delete)),
             Request::RequestTxn(txn) if !is_read_only(&txn) => write(Op::Txn(txn)),
-            Request::RequestTxn(txn) => self.store.state.read_txn(&Caller::Anonymous, &txn),
+            Request::RequestTxn(txn) => self.store.state.read_txn(
+                &tidewater_state::ListCache::new(1 << 20),
+                &Caller::Anonymous,
+                &txn,
+            ),
             Request::RequestRange(range) => self.store.state.range(&Caller::Anonymous, &range),
         };
         let actual = reply.map(|reply| {

@@ -144,13 +144,13 @@ proptest! {
         late in prop::collection::vec((op(), read()), 0..30),
     ) {
         let mut warm = after(Store::default(), early);
-        let (mut cold, mut lists) = (Cold::of(&warm), ListCache::new(1 << 20));
+        let (mut cold, lists) = (Cold::of(&warm), ListCache::new(1 << 20));
         let stubs: Vec<_> = cold.store.state.records_from(0).cloned().collect();
         for (op, read) in late {
             cold.load(&cold.store.state.cold_for([&op])).unwrap();
             let got = [
                 cold.store.apply(op.clone()),
-                cold.store.state.range_through(&mut lists, &Caller::Server, &read),
+                cold.store.state.range_through(&lists, &Caller::Server, &read),
             ];
             let expected = [warm.apply(op), warm.state.range(&Caller::Server, &read)];
             prop_assert_eq!(
