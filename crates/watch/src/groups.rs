@@ -51,16 +51,17 @@ impl Groups {
 
     /// Adds a member to the group of `range`, which starts at `head` if it is new.
     pub fn join(&mut self, range: &KeyRange, head: Revision) -> GroupId {
-        let create = || {
-            self.groups.insert(Group {
-                range: range.clone(),
+        let id = self.index.get(range).unwrap_or_else(|| {
+            let id = self.groups.insert(Group {
+                range: range.detached(),
                 floor: head,
                 latest: Latest::default(),
                 waiting: Vec::new(),
                 members: 0,
-            })
-        };
-        let id = self.index.get_or_insert(range, create);
+            });
+            self.index.insert(&self.groups[id].range, id);
+            id
+        });
         self.groups[id].members += 1;
         id
     }

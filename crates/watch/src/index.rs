@@ -41,12 +41,7 @@ impl<'a> From<&'a KeyRange> for Place<'a> {
         let before = |key: &Bytes| Edge::Before(key[..].into());
         match range {
             KeyRange::Key(key) => Self::Key(key),
-            KeyRange::Between(start, _)
-                if start.len() <= MAX_HASHED_PREFIX
-                    && *range == KeyRange::prefix(start.clone()) =>
-            {
-                Self::Prefix(start)
-            }
+            KeyRange::Between(start, _) if start.len() <= MAX_HASHED_PREFIX && range.is_prefix() => Self::Prefix(start),
             KeyRange::Between(start, end) => Self::Span(Interval::new(before(start), before(end))),
             KeyRange::From(start) => Self::Span(Interval::new(before(start), Edge::End)),
         }
@@ -54,20 +49,24 @@ impl<'a> From<&'a KeyRange> for Place<'a> {
 }
 
 impl RangeIndex {
-    /// The id of `range`, which comes from `create` if the range is new.
-    pub fn get_or_insert(&mut self, range: &KeyRange, create: impl FnOnce() -> usize) -> usize {
+    pub fn get(&self, range: &KeyRange) -> Option<usize> {
         match range.into() {
-            Place::Key(key) => *self.keys.entry(key.clone()).or_insert_with(create),
-            Place::Prefix(prefix) => *self.prefixes.entry(prefix.clone()).or_insert_with(|| {
-                *self.prefix_lengths.entry(prefix.len()).or_default() += 1;
-                create()
-            }),
-            Place::Span(span) => self.spans.get(&span).copied().unwrap_or_else(|| {
-                let id = create();
-                self.spans.insert(span, id);
-                id
-            }),
+            Place::Key(key) => self.keys.get(key).copied(),
+            Place::Prefix(prefix) => self.prefixes.get(prefix).copied(),
+            Place::Span(span) => self.spans.get(&span).copied(),
         }
+    }
+
+    /// Adds a range that is not in the index.
+    pub fn insert(&mut self, range: &KeyRange, id: usize) {
+        match range.into() {
+            Place::Key(key) => self.keys.insert(key.clone(), id),
+            Place::Prefix(prefix) => {
+                *self.prefix_lengths.entry(prefix.len()).or_default() += 1;
+                self.prefixes.insert(prefix.clone(), id)
+            }
+            Place::Span(span) => self.spans.insert(span, id),
+        };
     }
 
     /// Removes a range that is in the index.
@@ -132,8 +131,9 @@ mod tests {
         }
         let mut index = RangeIndex::default();
         for (id, range) in ranges.iter().enumerate() {
-            assert_eq!(index.get_or_insert(range, || id), id);
-            assert_eq!(index.get_or_insert(range, || unreachable!()), id);
+            assert_eq!(index.get(range), None);
+            index.insert(range, id);
+            assert_eq!(index.get(range), Some(id));
         }
         while !ranges.is_empty() {
             for key in &keys {

@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use prost::{Message, encoding};
+use prost::{Message, encoding::{self, WireType}};
 use tidewater_state::{Change, Record};
 use tidewater_wire::{
     Revision,
@@ -21,13 +21,19 @@ use crate::{large_records::LARGE_RECORD_BYTES, latest::Encoded, spec::Options};
 /// The id on a reply that concerns no single watch.
 pub(crate) const NO_WATCH: i64 = -1;
 
-const FIRST_BYTES: usize = 2 << 10;
-
-// Field numbers of `WatchResponse` and of `Event`.
+// Field numbers of `WatchResponse`, of its header and of `Event`.
+const HEADER: u32 = 1;
+const REVISION: u32 = 3;
+const WATCH_ID: u32 = 2;
+const CREATED: u32 = 3;
+const FRAGMENT: u32 = 7;
 const EVENTS: u32 = 11;
 const TYPE: u32 = 1;
 const KV: u32 = 2;
 const PREV_KV: u32 = 3;
+
+/// A revision, an id and a flag, with their keys.
+const NUMBERS_BYTES: usize = 11 + 11 + 2;
 
 /// Longer messages, and those with a large record, are encoded as they are taken, about
 /// `CHUNK_BYTES` at a time. Each stream that is owed a message may hold this much of it.
@@ -45,6 +51,8 @@ pub struct Output {
     piece_bytes: usize,
     bytes: BytesMut,
     header: pb::ResponseHeader,
+    /// Its fields but for the revision, encoded. They are most of a short message.
+    sender: Vec<u8>,
     fragment_bytes: usize,
     events: u64,
 }
@@ -98,9 +106,25 @@ impl Output {
             piece_bytes: 0,
             bytes: BytesMut::new(),
             header,
+            sender: without_revision(header),
             fragment_bytes,
             events: 0,
         }
+    }
+
+    /// Makes it as new, with the room that it has.
+    pub fn reset(&mut self, header: pb::ResponseHeader) {
+        self.pieces.clear();
+        self.bytes.clear();
+        (self.piece_bytes, self.events) = (0, 0);
+        if mem::replace(&mut self.header, header) != header {
+            self.sender = without_revision(header);
+        }
+    }
+
+    /// Everything, unless some is still to be encoded.
+    pub fn encoded(&self) -> Option<&[u8]> {
+        self.pieces.is_empty().then_some(&self.bytes)
     }
 
     pub fn len(&self) -> usize {
@@ -161,9 +185,7 @@ impl Output {
     }
 
     pub(crate) fn created(&mut self, id: i64, revision: Revision) {
-        let mut response = self.response(id, revision);
-        response.created = true;
-        self.write(&response);
+        self.begin(id, revision, Some(CREATED), 0);
     }
 
     pub(crate) fn refused(&mut self, revision: Revision, reason: &str) {
@@ -190,7 +212,7 @@ impl Output {
 
     /// Promises that everything through `revision` has been delivered.
     pub(crate) fn progress(&mut self, id: i64, revision: Revision) {
-        self.write(&self.response(id, revision));
+        self.begin(id, revision, None, 0);
     }
 
     /// Writes events that are already encoded. False if the watch wants them otherwise, or they are too
@@ -200,7 +222,7 @@ impl Output {
         let fits =
             len <= EAGER_BYTES.min(self.message_limit(options)) && options.has_plain_events();
         if fits {
-            self.begin(&self.response(id, events.last), len, len);
+            self.begin(id, events.last, None, len);
             self.bytes.extend_from_slice(events.bytes);
             self.events += events.count as u64;
         }
@@ -227,14 +249,13 @@ impl Output {
         let limit = self.message_limit(options);
         let mut rest = changes.filter(move |change| options.wants(change));
         let last = rest.clone().last()?.record.mod_revision();
-        let mut response = self.response(id, last);
         loop {
             let (mut count, mut bytes, mut longest) = (0, 0, 0);
-            response.fragment = false;
+            let mut is_fragment = false;
             for change in rest.clone() {
                 let len = field_len(EVENTS, event_len(change, options));
                 if count > 0 && bytes + len > limit {
-                    response.fragment = true;
+                    is_fragment = true;
                     break;
                 }
                 count += 1;
@@ -242,10 +263,11 @@ impl Output {
                 longest = longest.max(len);
             }
             let eager = bytes <= EAGER_BYTES && longest < LARGE_RECORD_BYTES;
-            self.begin(&response, bytes, if eager { bytes } else { 0 });
+            self.begin(id, last, is_fragment.then_some(FRAGMENT), bytes);
             self.events += count as u64;
             let events = rest.by_ref().take(count);
             if eager {
+                self.bytes.reserve(bytes);
                 events.for_each(|change| encode_event(change, options, &mut self.bytes));
             } else {
                 self.piece_bytes += self.bytes.len() + bytes;
@@ -259,7 +281,7 @@ impl Output {
                     }),
                 ]);
             }
-            if !response.fragment {
+            if !is_fragment {
                 return Some(last);
             }
         }
@@ -276,24 +298,42 @@ impl Output {
         }
     }
 
+    /// For the rarer messages.
     fn write(&mut self, response: &pb::WatchResponse) {
-        self.begin(response, 0, 0);
-    }
-
-    /// Starts a message that `event_bytes` of events will complete, `eager_bytes` of them now.
-    fn begin(&mut self, response: &pb::WatchResponse, event_bytes: usize, eager_bytes: usize) {
-        let head_len = response.encoded_len();
-        let (len, eager_len) = (head_len + event_bytes, head_len + eager_bytes);
-        // A busy stream is owed a few messages, and growing costs more than the room does.
-        let least = if event_bytes > 0 && self.bytes.is_empty() {
-            FIRST_BYTES
-        } else {
-            0
-        };
-        self.bytes.reserve(least.max(frame::PREFIX_LEN + eager_len));
-        self.bytes.put_slice(&frame::prefix(len));
+        self.bytes.put_slice(&frame::prefix(response.encoded_len()));
         response.encode_raw(&mut self.bytes);
     }
+
+    /// Starts a message that `event_bytes` of events will complete. `flag` is a field that is true.
+    fn begin(&mut self, id: i64, revision: Revision, flag: Option<u32>, event_bytes: usize) {
+        let mut numbers = [0; NUMBERS_BYTES];
+        let mut rest = &mut numbers[..];
+        if revision.0 != 0 {
+            encoding::int64::encode(REVISION, &revision.0, &mut rest);
+        }
+        let header_len = self.sender.len() + NUMBERS_BYTES - rest.len();
+        if id != 0 {
+            encoding::int64::encode(WATCH_ID, &id, &mut rest);
+        }
+        if let Some(flag) = flag {
+            encoding::bool::encode(flag, &true, &mut rest);
+        }
+        let used = NUMBERS_BYTES - rest.len();
+        // The header's length takes one byte, and so does its key.
+        let opening = [(HEADER << 3) as u8 | WireType::LengthDelimited as u8, header_len as u8];
+        let len = opening.len() + self.sender.len() + used + event_bytes;
+        for part in [&frame::prefix(len)[..], &opening, &self.sender, &numbers[..used]] {
+            self.bytes.extend_from_slice(part);
+        }
+    }
+}
+
+fn without_revision(header: pb::ResponseHeader) -> Vec<u8> {
+    pb::ResponseHeader {
+        revision: 0,
+        ..header
+    }
+    .encode_to_vec()
 }
 
 fn open_event(change: &Change, options: Options, out: &mut impl BufMut) {

@@ -85,15 +85,13 @@ impl WatchSpec {
 
 impl From<&pb::WatchCreateRequest> for WatchSpec {
     fn from(request: &pb::WatchCreateRequest) -> Self {
-        // The keys are copied: a slice would keep the connection's read buffer alive for as long
-        // as the watch lasts.
         let key = match &request.key[..] {
             [] => Bytes::from_static(&[0]),
-            key => Bytes::copy_from_slice(key),
+            _ => request.key.clone(),
         };
         let allows = |filter: FilterType| !request.filters.contains(&(filter as i32));
         Self {
-            range: KeyRange::new(key, Bytes::copy_from_slice(&request.range_end)),
+            range: KeyRange::new(key, request.range_end.clone()),
             start: (request.start_revision != 0).then_some(Revision(request.start_revision)),
             id: (request.watch_id != 0).then_some(request.watch_id),
             options: Options {

@@ -9,7 +9,7 @@ use std::{
 
 use tidewater_flow::memory::Purse;
 use tidewater_node::Node;
-use tidewater_watch::Hub;
+use tidewater_watch::{Hub, Output};
 use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
 
@@ -30,6 +30,8 @@ pub(crate) struct Shard {
     pub(super) purse: Rc<Purse>,
     pub(super) lines: Rc<Line>,
     pub(super) hub: RefCell<Hub<Reader>>,
+    /// Nearly all messages leave as soon as they are written, so one buffer serves every stream.
+    pub(super) spare_output: Cell<Option<Box<Output>>>,
     pub(super) scheduling: Rc<Scheduling>,
     pub(super) calls_in_progress: Rc<Cell<usize>>,
     service: watch::Sender<Service>,
@@ -65,6 +67,7 @@ impl Shard {
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
             hub: RefCell::new(Hub::keeping(server.node.history().head(), kept_bytes)),
+            spare_output: Cell::new(None),
             scheduling: Rc::new(Scheduling::new()),
             calls_in_progress: Rc::default(),
             service: watch::Sender::new(Service::NotCurrent),
