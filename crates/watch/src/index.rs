@@ -41,7 +41,11 @@ impl<'a> From<&'a KeyRange> for Place<'a> {
         let before = |key: &Bytes| Edge::Before(key[..].into());
         match range {
             KeyRange::Key(key) => Self::Key(key),
-            KeyRange::Between(start, _) if start.len() <= MAX_HASHED_PREFIX && range.is_prefix() => Self::Prefix(start),
+            KeyRange::Between(start, _)
+                if start.len() <= MAX_HASHED_PREFIX && range.is_prefix() =>
+            {
+                Self::Prefix(start)
+            }
             KeyRange::Between(start, end) => Self::Span(Interval::new(before(start), before(end))),
             KeyRange::From(start) => Self::Span(Interval::new(before(start), Edge::End)),
         }

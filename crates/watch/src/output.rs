@@ -7,7 +7,10 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use bytes::{BufMut, Bytes, BytesMut};
-use prost::{Message, encoding::{self, WireType}};
+use prost::{
+    Message,
+    encoding::{self, WireType},
+};
 use tidewater_state::{Change, Record};
 use tidewater_wire::{
     Revision,
@@ -320,9 +323,17 @@ impl Output {
         }
         let used = NUMBERS_BYTES - rest.len();
         // The header's length takes one byte, and so does its key.
-        let opening = [(HEADER << 3) as u8 | WireType::LengthDelimited as u8, header_len as u8];
+        let opening = [
+            (HEADER << 3) as u8 | WireType::LengthDelimited as u8,
+            header_len as u8,
+        ];
         let len = opening.len() + self.sender.len() + used + event_bytes;
-        for part in [&frame::prefix(len)[..], &opening, &self.sender, &numbers[..used]] {
+        for part in [
+            &frame::prefix(len)[..],
+            &opening,
+            &self.sender,
+            &numbers[..used],
+        ] {
             self.bytes.extend_from_slice(part);
         }
     }

@@ -1,6 +1,7 @@
-//! The Watch service: one task for each stream, which writes only when its client has room.
+//! The Watch service. A stream is written only when its client has room, and mostly by the shard,
+//! through its outlet.
 
-use std::pin::Pin;
+use std::{pin::Pin, rc::Rc};
 
 use futures_util::{FutureExt, future::OptionFuture};
 use prost::Message;
@@ -31,7 +32,7 @@ struct Stream<'a> {
 pub(super) async fn watch(
     call: &Call,
     mut inbound: Inbound,
-    outbound: &Outbound,
+    outbound: &Rc<Outbound>,
 ) -> Result<(), Status> {
     // Identified once, so that a stream does not break when its token's few minutes are up.
     let caller = call.caller();
@@ -41,7 +42,9 @@ pub(super) async fn watch(
         progress_timer: None,
         reading: true,
     };
+    let outlet = stream.subscription.outlet(outbound);
     loop {
+        stream.subscription.rest(&outlet);
         let (mut message, mut notice_due) = (None, false);
         tokio::select! {
             biased;
@@ -51,7 +54,7 @@ pub(super) async fn watch(
             ready = async { outbound.room().await; stream.subscription.ready().await } => ready?,
         }
         outbound.room().await;
-        let mut out = stream.subscription.output();
+        let mut out = outlet.close();
         let mut handled = 0;
         while let Some(next) = message.take() {
             match next {
@@ -70,16 +73,8 @@ pub(super) async fn watch(
             stream.start_progress_timer();
         }
         stream.subscription.require_no_withdrawal()?;
-        call.shard().load().events_sent.add(out.event_count());
-        if let Some(mut out) = outbound.pass_unencoded(out) {
-            send_chunk(&mut out, outbound);
-            while !out.is_empty() {
-                let counted = out.len().min(UNENCODED_BYTES);
-                let _held = call.connection.memory.hold(Use::Events, counted);
-                tokio::task::yield_now().await;
-                outbound.room().await;
-                send_chunk(&mut out, outbound);
-            }
+        if let Some(long) = outlet.send(out) {
+            Box::pin(send_long(call, *long, outbound)).await;
         }
         if handled == REQUESTS_PER_TURN {
             tokio::task::yield_now().await;
@@ -87,9 +82,23 @@ pub(super) async fn watch(
     }
 }
 
-fn send_chunk(out: &mut Output, outbound: &Outbound) {
-    let (own, shared) = out.take_chunk();
-    outbound.send_framed(own, shared);
+/// Sends messages that are encoded as the client takes them.
+async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
+    call.shard().load().events_sent.add(out.event_count());
+    let Some(mut out) = outbound.pass_unencoded(out) else {
+        return;
+    };
+    loop {
+        let (own, shared) = out.take_chunk();
+        outbound.send_framed(own, shared);
+        if out.is_empty() {
+            return;
+        }
+        let counted = out.len().min(UNENCODED_BYTES);
+        let _held = call.connection.memory.hold(Use::Events, counted);
+        tokio::task::yield_now().await;
+        outbound.room().await;
+    }
 }
 
 impl Stream<'_> {

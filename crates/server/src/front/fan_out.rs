@@ -7,7 +7,7 @@ use std::{cell::LazyCell, rc::Rc, time::Instant};
 use tidewater_watch::Lane;
 use tokio::task::yield_now;
 
-use super::{outbox::Reader, shard::Shard, subscription::rules_version};
+use super::{outbox::Reader, outlet::rules_version, shard::Shard};
 
 impl Shard {
     /// Brings the hub nearer to history's head, and says whether it has further to go.

@@ -56,7 +56,6 @@ struct Stuck {
 impl Connection {
     /// Runs `fill`, which may send on any of the connection's streams, and makes one write of what
     /// it sent. No task is woken, unless the socket is full or the client does not speak HTTP/2.
-    #[expect(dead_code, reason = "deliveries still wake their streams")]
     pub fn write_now<T>(&self, fill: impl FnOnce() -> T) -> T {
         let link = self.link.borrow().upgrade();
         let Some(link) = link.filter(|it| !it.is_in_turn.get() && it.stuck.borrow().is_none())

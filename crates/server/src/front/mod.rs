@@ -20,6 +20,7 @@ mod link;
 mod listener;
 pub(crate) mod load;
 mod outbox;
+pub(crate) mod outlet;
 mod pinning;
 mod read_line;
 mod reminders;

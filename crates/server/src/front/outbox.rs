@@ -66,9 +66,8 @@ impl Reader {
 impl Outbox {
     /// Lets events go with a write that is about to be made anyway.
     pub fn release_early(&self, scheduling: &Scheduling) {
-        if let Some(ticket) = self.ticket.get()
-            && let Some(batch) = scheduling.flow().deliveries.ride(ticket)
-        {
+        let ride = |ticket| scheduling.flow().deliveries.ride(ticket);
+        if let Some(batch) = self.ticket.get().and_then(ride) {
             scheduling::release(&batch);
         }
     }

@@ -7,6 +7,7 @@ use std::{
     time::Instant,
 };
 
+use smallvec::SmallVec;
 use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn};
 use tidewater_node::Node;
 use tokio::{
@@ -50,14 +51,23 @@ pub(super) enum Stage {
 }
 
 /// Some of one connection's streams, which are owed events and can share a write.
-pub(super) type Batch = Rc<RefCell<Vec<Rc<Due>>>>;
+pub(super) type Batch = Rc<RefCell<SmallVec<[Rc<Due>; 2]>>>;
 
-/// Wakes one stream of watches.
+/// Serves one stream of watches, or wakes its handler.
 #[derive(Default)]
 pub(super) struct Due {
     pub notify: Notify,
     /// The place of the [`Batch`] that it is in.
     pub held: Cell<Option<Ticket>>,
+    pub outlet: RefCell<Option<Rc<dyn Fill>>>,
+}
+
+/// The way to a stream's client that does not go through its handler.
+pub(super) trait Fill {
+    /// Runs `fill`, and makes one write of what it sent on this stream's connection.
+    fn in_one_write(&self, fill: &dyn Fn());
+    /// Sends what the stream is owed. False if anything is left for its handler.
+    fn try_fill(&self) -> bool;
 }
 
 impl Progress {
@@ -72,9 +82,18 @@ impl Progress {
 }
 
 pub(super) fn release(batch: &Batch) {
-    for due in batch.borrow_mut().drain(..) {
-        due.held.set(None);
-        due.notify.notify_one();
+    let dues = batch.take();
+    let fill = || {
+        for due in &dues {
+            due.held.set(None);
+            if !(due.outlet.borrow().as_ref()).is_some_and(|outlet| outlet.try_fill()) {
+                due.notify.notify_one();
+            }
+        }
+    };
+    match dues.iter().find_map(|due| due.outlet.borrow().clone()) {
+        Some(outlet) => outlet.in_one_write(&fill),
+        None => fill(),
     }
 }
 

@@ -10,14 +10,20 @@ use std::{
 };
 
 use futures_util::future::LocalBoxFuture;
-use tidewater_state::{Auth, Caller};
+use tidewater_state::Caller;
 use tidewater_storage::{HistoryError, Page};
 use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
 use tidewater_wire::{Code, Revision, Status};
 
 use super::{
-    connection::Connection, outbox::Reader, scheduling::Due, shard::Shard, workers::Length,
+    connection::Connection,
+    outbox::Reader,
+    outlet::{Outlet, RulesVersion, rules_version},
+    scheduling::Due,
+    shard::Shard,
+    workers::Length,
 };
+use crate::call::Outbound;
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
 /// One on very long keys counts as several.
@@ -39,7 +45,7 @@ pub(crate) struct Subscription {
     id: StreamId,
     caller: Result<Caller, Status>,
     /// The version of the access rules that the running watches were checked against.
-    checked_rules: (bool, u64),
+    checked_rules: RulesVersion,
     /// Why a watch has been ended, if its caller may no longer have it.
     withdrawal: Option<Status>,
     due: Rc<Due>,
@@ -73,11 +79,19 @@ impl Subscription {
     }
 
     pub fn output(&self) -> Output {
-        let shard = self.shard();
-        Output::new(
-            shard.header(Revision(0)),
-            shard.server.config.limits.requests.max_request_bytes,
-        )
+        self.shard().new_output()
+    }
+
+    /// From now on the shard may fill the stream by itself, after each [`Subscription::rest`].
+    pub fn outlet(&self, outbound: &Rc<Outbound>) -> Rc<Outlet> {
+        let outlet = Rc::new(Outlet::new(&self.connection, outbound, self.id));
+        self.due.outlet.replace(Some(Rc::clone(&outlet) as _));
+        outlet
+    }
+
+    /// Call it when all that was written has been sent.
+    pub fn rest(&self, outlet: &Outlet) {
+        outlet.open(self.checked_rules);
     }
 
     /// Returns the revision that the hub has reached, which is at least the one that the state
@@ -242,6 +256,7 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
+        self.due.outlet.take();
         let (connection, id, counted) = (Rc::clone(&self.connection), self.id, self.counted);
         let close = move |connection: &Connection| {
             connection.shard.hub.borrow_mut().close(id);
@@ -257,11 +272,6 @@ impl Drop for Subscription {
             close(&connection);
         });
     }
-}
-
-/// Changes whenever what a caller may read does.
-pub(super) fn rules_version(auth: &Auth) -> (bool, u64) {
-    (auth.enabled(), auth.revision())
 }
 
 /// etcd's clients compare a cancellation's reason with an error as Go prints it.

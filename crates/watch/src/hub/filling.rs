@@ -56,6 +56,11 @@ impl<T> Hub<T> {
         !self.streams[stream.0].owed.is_empty()
     }
 
+    /// Whether any of the stream's watches needs the disk.
+    pub fn is_behind(&self, stream: StreamId) -> bool {
+        !self.streams[stream.0].behind.is_empty()
+    }
+
     /// The stream's next read from the disk, unless one is under way. Call it straight after
     /// [`Hub::fill`], and answer it with [`Hub::fetched`].
     pub fn next_fetch(&mut self, stream: StreamId) -> Option<Fetch> {
