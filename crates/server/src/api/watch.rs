@@ -17,6 +17,8 @@ use crate::{
 
 /// Requests answered in one write, when a client sends many without waiting.
 const REQUESTS_PER_TURN: usize = 64;
+/// Each large value is a chunk of its own, and so many bytes of them share a write.
+const BYTES_PER_TURN: usize = 64 << 10;
 /// Events that wait to be encoded count as a page of history at most. The records of a longer
 /// revision are shared by all its watchers.
 const UNENCODED_BYTES: usize = 256 << 10;
@@ -88,12 +90,18 @@ async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
     let Some(mut out) = outbound.pass_unencoded(out) else {
         return;
     };
+    let mut sent = 0;
     loop {
         let (own, shared) = out.take_chunk();
+        sent += own.len() + shared.len();
         outbound.send_framed(own, shared);
         if out.is_empty() {
             return;
         }
+        if sent < BYTES_PER_TURN && outbound.has_room() {
+            continue;
+        }
+        sent = 0;
         let counted = out.len().min(UNENCODED_BYTES);
         let _held = call.connection.memory.hold(Use::Events, counted);
         tokio::task::yield_now().await;
