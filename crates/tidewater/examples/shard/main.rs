@@ -16,6 +16,7 @@ use std::{cell::RefCell, env, rc::Rc, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Parser;
+use rustix::process::{Signal, getpid, kill_process};
 use tidewater_client::transport::TlsFiles;
 use tidewater_cluster::{Cluster, Spec, allowed_cores, pin_this_thread};
 use tidewater_drill::{
@@ -78,7 +79,7 @@ fn main() -> anyhow::Result<()> {
     // A node has a shard for each core that it starts on.
     let cores = allowed_cores()?;
     let first = cores.get(..args.shards).context("too few cores")?.to_vec();
-    let (stop, stopped) = tokio::sync::oneshot::channel();
+    let (stop, mut stopped) = tokio::sync::oneshot::channel();
     thread::spawn(move || {
         pin_this_thread(&first).expect("these cores are allowed");
         drop(stop.send(tidewater_server::serve(flags)));
@@ -86,12 +87,16 @@ fn main() -> anyhow::Result<()> {
     let runtime = Builder::new_current_thread()
         .enable_all()
         .build_local(LocalOptions::default())?;
-    runtime.block_on(async {
+    let outcome = runtime.block_on(async {
         tokio::select! {
-            outcome = run(&args, &cluster, access) => outcome,
-            outcome = stopped => outcome?.and(Err(anyhow!("the node was stopped"))),
+            outcome = run(&args, &cluster, access) => Ok(outcome),
+            outcome = &mut stopped => outcome?.and(Err(anyhow!("the node was stopped"))),
         }
-    })
+    })?;
+    // Its folder is about to go.
+    drop(runtime);
+    kill_process(getpid(), Signal::TERM)?;
+    outcome.and(stopped.blocking_recv()?)
 }
 
 async fn run(args: &Args, cluster: &Cluster, access: Access) -> anyhow::Result<()> {

@@ -345,3 +345,26 @@ fn of_the_watches_that_resume_on_a_quiet_range_only_the_first_needs_the_disk() {
     rig.create(second, &watch("quiet/", "quiet0", written.0));
     assert_eq!(revisions(&rig.drain(second)), [written.0]);
 }
+
+#[test]
+fn a_late_watch_gets_whole_revisions_from_its_group_in_few_messages() {
+    let mut rig = Rig::new();
+    let [late, prompt] = [0, 1].map(|number| rig.hub.open(number));
+    for stream in [late, prompt] {
+        rig.create(stream, &watch("a/", "a0", 0));
+        rig.drain(stream);
+    }
+    let mut owed = Vec::new();
+    for _ in 0..1000 {
+        let revision = rig.write([("a/1", 100), ("a/2", 100), ("a/3", 100)]).0;
+        rig.follow();
+        assert_eq!(revisions(&rig.drain(prompt)), [revision; 3]);
+        owed.extend([revision; 3]);
+    }
+    rig.history.compact(rig.history.head());
+    rig.maintain();
+    let messages = rig.drain(late);
+    assert_eq!(revisions(&messages), owed);
+    assert!((5..8).contains(&messages.len()), "{}", messages.len());
+    assert!(messages.iter().all(|it| it.events.len() % 3 == 0));
+}
