@@ -82,6 +82,7 @@ func (r *Router) dialAny(ctx context.Context) *Link {
 			at := slices.Index(inFlight, result.address)
 			if result.err == nil {
 				r.nodes.demote(inFlight[:at]...)
+				r.willQueue.CompareAndSwap(false, r.wasDown[result.address])
 				r.wasDown = nil
 				return result.link
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,8 +40,8 @@ func (r *Router) keepLearning() {
 			continue
 		}
 		replicas, members := reachable(list.Members, r.TLS != nil, isLocal(call.Link.address))
-		r.nodes.learn(list.Header.GetClusterId(), replicas, members)
-		r.Log.Debug("learnt of the cluster's nodes")
+		r.nodes.learn(list.Header.GetClusterId(), slices.Clone(replicas), slices.Clone(members))
+		r.Log.Debug("learnt of the cluster's nodes", "replicas", replicas, "members", members)
 	}
 }
 

@@ -55,8 +55,17 @@ func (l *Link) close() {
 	_ = l.conn.Close()
 }
 
-func (l *Link) checkHealth(ctx context.Context) error {
-	_, err := grpc_health_v1.NewHealthClient(l.conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+// checkHealth returns once the node has answered, if only with an error.
+//
+// Tidewater takes a Check from a new client that waits in its line for a readiness to go elsewhere,
+// and may send it away. Any node answers a List at once, whether or not it has that call.
+func (l *Link) checkHealth(ctx context.Context) (err error) {
+	health := grpc_health_v1.NewHealthClient(l.conn)
+	if l.router.willQueue.Load() {
+		_, err = health.List(ctx, &grpc_health_v1.HealthListRequest{})
+	} else {
+		_, err = health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	}
 	return err
 }
 

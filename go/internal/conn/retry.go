@@ -65,6 +65,7 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 		link.login.forget(f.token)
 	case turnedAway:
 		link.router.nodes.avoid(link.address, f.hint)
+		link.router.willQueue.CompareAndSwap(false, f.hint > 0)
 		r.turnedAway(link, f)
 	case broken:
 		link.leaveAfter(f)

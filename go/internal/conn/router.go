@@ -47,6 +47,9 @@ type Router struct {
 	start func()
 	// hasLoggedIn tells a password that has been changed from one that was never right.
 	hasLoggedIn atomic.Bool
+	// willQueue means that the other nodes are probably as full as this one, since one has refused
+	// the client or the store has just come up. Going round them would cost each a handshake.
+	willQueue atomic.Bool
 	// Unreachable is set once every node has been dialled in vain.
 	Unreachable *wake.Outcome
 

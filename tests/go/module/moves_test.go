@@ -58,6 +58,24 @@ func TestAClientFallsBackOnMembersThatItHasLearnt(t *testing.T) {
 	must(client.Get(s.ctx, "any"))
 }
 
+func TestAClientLearnsOfReplicas(t *testing.T) {
+	skipOnEtcd(t, "etcd has no replicas")
+	s := start(t, 1)
+	voter := s.Endpoints()
+	replica := must(s.NewReplica(s.Nodes()))
+	require.NoError(t, replica.Start())
+	require.NoError(t, replica.WaitReady(s.ctx))
+
+	s.until("a client is told of the replica", func() bool {
+		book, log := s.newLog()
+		client := s.client(tidewater.Config{Endpoints: voter, Logger: log})
+		defer client.Close()
+		must(client.Get(s.ctx, "any"))
+		s.until("it has learnt", func() bool { return strings.Contains(book.String(), "learnt") })
+		return strings.Contains(book.String(), "replicas=["+cluster.Address(replica.ClientURL)+"]")
+	})
+}
+
 func TestAClientStaysWithANodeThatIsSlowButAlive(t *testing.T) {
 	s := start(t, 1)
 	slow := func(_ *proxy, c call) error {
@@ -103,6 +121,22 @@ func TestAHintIsObeyedWhereThereIsNoOtherNode(t *testing.T) {
 	must(s.client(through(p)).Put(s.ctx, "key", "value"))
 	require.GreaterOrEqual(t, time.Since(began), 1500*time.Millisecond)
 	require.Equal(t, 2, p.count("Put"))
+}
+
+// A node sends away only new clients that check its health, so one that went on checking would go
+// round a cluster that is full all over.
+func TestAClientThatWasRefusedKeepsItsPlaceInTheNextLine(t *testing.T) {
+	s := start(t, 1)
+	p := s.proxy(func(p *proxy, c call) error {
+		if c.kind == "Put" && p.count(c.kind) == 1 {
+			return c.refuse("100")
+		}
+		for p.count("List") == 0 && c.ctx.Err() == nil {
+			time.Sleep(poll)
+		}
+		return c.forward()
+	})
+	must(s.client(through(p)).Put(s.ctx, "key", "value"))
 }
 
 func TestAWriteWithAnUnknownOutcomeIsNotRepeated(t *testing.T) {

@@ -60,7 +60,7 @@ func (s *site) proxy(meddle func(*proxy, call) error) *proxy {
 			kind = "Write"
 		}
 		// A node that is starved for a moment must not move the client, or calls would be repeated.
-		if p.note(kind); kind == "Check" {
+		if p.note(kind); kind == "Check" || kind == "List" {
 			return client.SendMsg(&reply)
 		}
 		if err := meddle(p, call{kind, client.Context(), func() error { return node.Invoke(s.ctx, method, &request, &reply) }}); err != nil {
