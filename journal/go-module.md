@@ -48,6 +48,10 @@ The third dial first came 1.6 s after the second, on the argument that a node gr
 instances held 97,000 connections, which is every node's limit, and 22,000 were closed under their clients. All were ready after 23 s, with no session lost. Head starts now grow fourfold, and
 once more for a node that was refusing connections a moment ago, since that one is not paused.
 
+The next run, with a newer server too, stayed under the limit but took 45 s. A node sends away a new client that checks its health, and means it to stay away. The hint binds only that node, so each
+client went round the others: 129,000 connections were closed, and the nodes' cores went on handshakes. A client that has had one hint, or saw the store come up, now probes with a call that does not ask to be
+sent away. That change has had no run at full size.
+
 ## A grant is one unbroken hold
 
 A Go context cannot be uncancelled, and that is the right model: doubt ends a grant for good, and `Lead` or `Resume` hands out the next. An instance that stood again by itself after
