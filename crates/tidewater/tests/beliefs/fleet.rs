@@ -28,6 +28,8 @@ pub const GO_SUBJECT: &str = "BELIEFS_GO_SUBJECT";
 pub enum Kind {
     /// [`crate::subjects::service`].
     Library,
+    /// The same through `join`: [`crate::subjects::joined_service`].
+    Joined,
     /// The same on the Go module: the program in [`GO_SUBJECT`].
     Go,
     /// `tidewater elect` around a shell around [`crate::subjects::job`].
@@ -39,7 +41,7 @@ pub enum Kind {
 
 impl Kind {
     pub fn is_contender(self) -> bool {
-        matches!(self, Self::Library | Self::Go | Self::Elect)
+        matches!(self, Self::Library | Self::Joined | Self::Go | Self::Elect)
     }
 }
 
@@ -104,7 +106,7 @@ impl Member {
     pub fn scopes(&self) -> Vec<Scope> {
         let own = Scope::Instance(self.name.clone());
         match self.kind {
-            Kind::Library | Kind::Go => vec![Scope::Leader, Scope::Instances, own],
+            Kind::Library | Kind::Joined | Kind::Go => vec![Scope::Leader, Scope::Instances, own],
             Kind::Elect => Vec::new(),
             Kind::Register => vec![own],
             Kind::Discover => vec![Scope::Instances],
@@ -169,9 +171,16 @@ fn spawn(kind: Kind, name: &str, relay: &Relay) -> Child {
     let script = r#"timeout 1h "$0" --play job; true"#;
     let program = this_program.to_str().unwrap();
     let mut command = match kind {
-        Kind::Library => {
+        Kind::Library | Kind::Joined => {
             let mut command = Command::new(program);
-            command.args(["--play", name]);
+            command.args([
+                if kind == Kind::Joined {
+                    "--join"
+                } else {
+                    "--play"
+                },
+                name,
+            ]);
             command
         }
         Kind::Go => {

@@ -46,17 +46,23 @@ fn main() {
     match args[..] {
         ["--play", "job"] => Runtime::new().unwrap().block_on(subjects::job()),
         ["--play", name] => Runtime::new().unwrap().block_on(subjects::service(name)),
+        ["--join", name] => Runtime::new()
+            .unwrap()
+            .block_on(subjects::joined_service(name)),
         _ if args.contains(&"--list") => println!("{NAME}: test"),
         _ if filters.peek().is_none() || filters.any(|f| NAME.contains(f)) != is_skipping => {
-            let victims: &[Kind] = match env::var_os(GO_SUBJECT) {
-                Some(_) => &[Kind::Go],
-                None => &[Kind::Library, Kind::Elect],
+            // Two cores have room for two trials at a time.
+            let sittings: &[&[Kind]] = match env::var_os(GO_SUBJECT) {
+                Some(_) => &[&[Kind::Go]],
+                None => &[&[Kind::Library, Kind::Elect], &[Kind::Joined]],
             };
-            thread::scope(|scope| {
-                for &victim in victims {
-                    scope.spawn(move || Runtime::new().unwrap().block_on(run(victim)));
-                }
-            });
+            for &victims in sittings {
+                thread::scope(|scope| {
+                    for &victim in victims {
+                        scope.spawn(move || Runtime::new().unwrap().block_on(run(victim)));
+                    }
+                });
+            }
         }
         _ => {}
     }
@@ -89,7 +95,7 @@ async fn run(victim: Kind) {
         trial.cluster.start_all().await;
         let holder = trial.settle("a paused node and an outage").await;
 
-        if victim == Kind::Go {
+        if matches!(victim, Kind::Joined | Kind::Go) {
             trial.compact_behind(holder).await;
             trial.settle("a compaction").await;
         }

@@ -3,8 +3,8 @@
 use std::{env, time::Duration};
 
 use tidewater_client::{
-    Client, Config, Error, Fence, Grant, GrantState, Operation, RegistrationState, Result,
-    Revision, Session, Txn,
+    Client, Config, Error, Fence, Grant, GrantState, KeyRange, Operation, Plan, RegistrationState,
+    Result, Revision, Service, Session, Txn,
 };
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -102,6 +102,45 @@ pub async fn service(name: &str) {
     }
 }
 
+/// Does what [`service`] does, with one call.
+pub async fn joined_service(name: &str) {
+    let mut terminated = signal(SignalKind::terminate()).unwrap();
+    let (client, queue) = (client(), KeyRange::prefix(format!("{ELECTION}/").into()));
+    let plan = Plan::new(TTL)
+        .register(SERVICE, name, name)
+        .discover(SERVICE)
+        .follow(queue.clone())
+        .elect(ELECTION, name)
+        // Other nodes would be a way round the relay.
+        .only_given_endpoints();
+    let instance = tokio::select! {
+        instance = client.join(plan) => instance.unwrap(),
+        _ = terminated.recv() => return,
+    };
+    let stand = async {
+        loop {
+            lead(&client, &instance.campaign(ELECTION).await?).await;
+        }
+    };
+    let observe = async {
+        let mut queue = instance.view(&queue)?;
+        loop {
+            let tokens = queue.entries().values().map(|kv| kv.create_revision);
+            show_leader(tokens.min(), || queue.is_stale());
+            timeout(STEP, queue.updated()).await.unwrap_or(Ok(()))?;
+        }
+    };
+    let failure = tokio::select! {
+        failure = stand => failure,
+        failure = show_state(name, || instance.state()) => failure,
+        failure = observe => failure,
+        failure = show_instances(instance.service(SERVICE).unwrap()) => failure,
+        _ = terminated.recv() => Ok(()),
+    };
+    failure.unwrap();
+    instance.leave(async {}).await.unwrap();
+}
+
 async fn stand(client: &Client, name: &str, session: &mut Option<Session>) -> Result<()> {
     loop {
         let session = session.insert(client.wait_for_session(TTL).await?);
@@ -137,9 +176,13 @@ async fn register(client: &Client, name: &str) -> Result<()> {
             outcome => break outcome?,
         }
     };
+    show_state(name, || registration.state()).await
+}
+
+async fn show_state(name: &str, state: impl Fn() -> RegistrationState) -> Result<()> {
     loop {
         show(Scope::Instance(name.into()), || {
-            let is_listed = registration.state() == RegistrationState::Listed;
+            let is_listed = state() == RegistrationState::Listed;
             is_listed.then(|| [(name.into(), name.into())].into())
         });
         sleep(STEP).await;
@@ -149,17 +192,24 @@ async fn register(client: &Client, name: &str) -> Result<()> {
 async fn observe(client: &Client) -> Result<()> {
     let mut leaders = client.observe(ELECTION).await?;
     loop {
-        show(Scope::Leader, || {
-            let tokens = leaders.current().map(|kv| kv.create_revision.to_string());
-            let facts = tokens.into_iter().map(|token| (LEADER.into(), token));
-            (!leaders.is_stale()).then(|| facts.collect())
-        });
+        let token = leaders.current().map(|kv| kv.create_revision);
+        show_leader(token, || leaders.is_stale());
         timeout(STEP, leaders.updated()).await.unwrap_or(Ok(()))?;
     }
 }
 
+fn show_leader(token: Option<i64>, is_stale: impl Fn() -> bool) {
+    let facts = token
+        .into_iter()
+        .map(|token| (LEADER.into(), token.to_string()));
+    show(Scope::Leader, || (!is_stale()).then(|| facts.collect()));
+}
+
 async fn discover(client: &Client) -> Result<()> {
-    let mut service = client.discover(SERVICE).await?;
+    show_instances(client.discover(SERVICE).await?).await
+}
+
+async fn show_instances(mut service: Service) -> Result<()> {
     loop {
         show(Scope::Instances, || {
             let instances = service.instances().into_iter();
