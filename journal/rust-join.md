@@ -32,6 +32,10 @@ etcd drops a request for progress while any watch on the stream starts beyond it
 on an idle store, so the other views would have gone stale for good. Watches on a shared stream start one revision early
 and drop what they have seen. The Go module met this first.
 
+Checking health while in a node's line invites being sent away, and a hint binds one node only. With 40,000 instances of the
+Go module after an outage, each went round all five nodes. This client had the same loop, by reading. For a minute after a
+refusal or a failed round of dials it probes with the health service's Watch, which keeps its place. That is not measured at scale.
+
 ## Not done
 
 A node that refuses work is left before the next has answered; only a silent one is left make-before-break. A view file from

@@ -33,6 +33,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(3);
 const PATIENCE_RESETS_AFTER: Duration = Duration::from_secs(30);
 
+const CROWDS_LAST: Duration = Duration::from_secs(60);
+
 pub(crate) struct Dialler {
     pub options: Options,
     state: Mutex<State>,
@@ -46,6 +48,8 @@ struct State {
     spare: Option<Connection>,
     /// And when it last grew.
     patience: (Duration, Instant),
+    /// When a node last asked the client to stay away, or none could be reached.
+    last_sign_of_crowds: Option<Instant>,
 }
 
 struct Node {
@@ -69,6 +73,7 @@ impl Dialler {
             in_use: None,
             spare: None,
             patience: (FIRST_PATIENCE, not_before),
+            last_sign_of_crowds: None,
         };
         Self {
             options,
@@ -151,6 +156,13 @@ impl Dialler {
         state.patience = (LONGEST_PATIENCE.min(state.patience() * 2), Instant::now());
     }
 
+    /// Whether the other nodes are probably as full as this one, because one has refused the client
+    /// or the cluster has just come up. Going round them would cost each a handshake.
+    pub fn will_queue(&self) -> bool {
+        let last_sign = self.state().last_sign_of_crowds;
+        last_sign.is_some_and(|at| at.elapsed() < CROWDS_LAST)
+    }
+
     /// Has the next [`Self::dial`] return this connection.
     pub fn keep_spare(&self, connection: Connection) {
         self.state().spare = Some(connection);
@@ -158,7 +170,12 @@ impl Dialler {
 
     /// Does not dial `endpoint` again before `until`.
     pub fn defer(&self, endpoint: &Endpoint, until: Instant) {
-        let nodes = &mut self.state().nodes;
+        let State {
+            nodes,
+            last_sign_of_crowds,
+            ..
+        } = &mut *self.state();
+        *last_sign_of_crowds = Some(Instant::now());
         for node in nodes.iter_mut().filter(|node| node.endpoint == *endpoint) {
             node.not_before = node.not_before.max(until);
         }
@@ -195,7 +212,10 @@ impl Dialler {
                     let options = self.options.clone();
                     attempts.spawn(async move { (connect(&endpoint, &options).await, endpoint) });
                 }
-                None if attempts.is_empty() => return Err(failure),
+                None if attempts.is_empty() => {
+                    self.state().last_sign_of_crowds = Some(Instant::now());
+                    return Err(failure);
+                }
                 None => {}
             }
             match timeout(DIAL_STAGGER, attempts.join_next()).await {
@@ -244,7 +264,9 @@ async fn connect(endpoint: &Endpoint, options: &Options) -> Result<Connection, S
         let socket = tidewater_dial::connect(host, port, options.bind, DIAL_TIMEOUT).await?;
         let greeting = async {
             let connection = Connection::over(socket, endpoint, options).await?;
-            probe(&connection).await.map_err(|status| status.message)?;
+            probe(&connection, false)
+                .await
+                .map_err(|status| status.message)?;
             Ok::<_, Box<dyn std::error::Error + Send + Sync>>(connection)
         };
         timeout(DIAL_TIMEOUT, greeting)

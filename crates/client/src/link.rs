@@ -14,7 +14,7 @@ use std::{
 };
 
 use tidewater_wire::{
-    Code, Method, Status,
+    Code, Method, Status, frame,
     healthpb::{self, health_check_response::ServingStatus},
 };
 use tokio::{
@@ -165,7 +165,7 @@ impl Link {
         runtime.spawn(async move {
             let verdict = tokio::select! {
                 biased;
-                answer = probe(&link.connection) => answer,
+                answer = probe(&link.connection, link.dialler.will_queue()) => answer,
                 verdict = link.outwait_silence() => verdict,
                 _ = link.ended() => Ok(()),
             };
@@ -207,13 +207,24 @@ impl Drop for Unanswered<'_> {
     }
 }
 
-pub(crate) async fn probe(connection: &Connection) -> Result<(), Status> {
-    let request = healthpb::HealthCheckRequest::default();
-    let reply: Result<healthpb::HealthCheckResponse, _> = connection
-        .unary(Method::HealthCheck, &request, &Metadata::default())
-        .await;
+/// Tidewater takes a Check from a client in its line for a readiness to go elsewhere, and may send it
+/// away. The first reply to a Watch says the same of the node, and keeps the client's place.
+pub(crate) async fn probe(connection: &Connection, will_queue: bool) -> Result<(), Status> {
+    let method = if will_queue {
+        Method::HealthWatch
+    } else {
+        Method::HealthCheck
+    };
+    let request = frame::encode(&healthpb::HealthCheckRequest::default());
+    let mut replies = connection.request(method, request, &Metadata::default())?;
+    let reply = replies.next::<healthpb::HealthCheckResponse>().await;
+    // A Check that is dropped before its status would be reset.
+    let reply = match reply {
+        Ok(first) if !will_queue => replies.next_raw().await.map(|_| first),
+        reply => reply,
+    };
     match reply {
-        Ok(reply) if reply.status() == ServingStatus::NotServing => Err(Status::constant(
+        Ok(Some(reply)) if reply.status() == ServingStatus::NotServing => Err(Status::constant(
             Code::Unavailable,
             "the node is catching up or has no leader",
         )),

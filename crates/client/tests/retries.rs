@@ -33,6 +33,7 @@ struct Script {
     /// Which node got each call, and when.
     calls: Vec<(usize, Instant)>,
     frozen: Option<usize>,
+    probes: Vec<Method>,
 }
 
 type Shared = Arc<Mutex<Script>>;
@@ -62,7 +63,10 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
         let (request, mut respond) = connection.accept().await?.ok()?;
         let answer = if script.lock().unwrap().frozen == Some(node) {
             Some(Answer::Silence)
-        } else if request.uri().path() == Method::HealthCheck.path() {
+        } else if let Some(probe @ (Method::HealthCheck | Method::HealthWatch)) =
+            Method::from_path(request.uri().path())
+        {
+            script.lock().unwrap().probes.push(probe);
             None
         } else {
             let mut script = script.lock().unwrap();
@@ -344,4 +348,22 @@ async fn a_learned_node_of_another_cluster_is_forgotten_before_it_is_used() {
     assert_eq!(client.get("k").await, Ok(None));
     let asked: Vec<_> = calls(&script).into_iter().map(|(node, _)| node).collect();
     assert_eq!(asked, [0, 0, 1, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_client_that_has_been_refused_waits_without_offering_to_go_elsewhere() {
+    let refusal = Answer::Fail(errors::refused(Duration::from_millis(10)));
+    let (config, script) = nodes(1, [refusal, Answer::Silence]).await;
+    let client = Client::new(config)
+        .unwrap()
+        .with_timeout(Duration::from_secs(60));
+    let has_probed_in_line = async {
+        while !script.lock().unwrap().probes.contains(&Method::HealthWatch) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        outcome = client.put("k", "v") => panic!("{outcome:?}"),
+        () = has_probed_in_line => {}
+    }
 }

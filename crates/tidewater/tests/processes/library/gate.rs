@@ -102,7 +102,10 @@ async fn forward(
     shared: Arc<Shared>,
 ) -> Option<()> {
     let method = Method::from_path(request.uri().path())?;
-    let is_held = !matches!(method, Method::HealthCheck | Method::LeaseKeepAlive);
+    let is_held = !matches!(
+        method,
+        Method::HealthCheck | Method::HealthWatch | Method::LeaseKeepAlive
+    );
     shared.calls.lock().unwrap().push(method);
     let (mut requests, mut replies) = node.stream(method, &Metadata::default()).ok()?;
     let (mut body, mut deframer) = (request.into_body(), Deframer::new(usize::MAX));
