@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -93,9 +94,13 @@ func TestWatchAndWaiterThatRequireALeaderOutliveALaggingNode(t *testing.T) {
 	client, other := r.client(slow), r.client(leader)
 	w := r.startWaiting(clientv3.WithRequireLeader(r.ctx), client, other)
 	r.SetLink(leader, slow, cluster.Link{BytesPerSecond: 200_000})
-	for i := range 200 {
-		r.put(other, fmt.Sprint("bulk/", i), mebibyte[:10_000])
-	}
+	// One writer on a busy disk would be no faster than the link.
+	atOnce(8, func(writer int) {
+		for i := range 25 {
+			_, err := other.Put(r.ctx, fmt.Sprint("bulk/", writer, "/", i), mebibyte[:10_000])
+			assert.NoError(t, err)
+		}
+	})()
 	r.await("the node to fall behind", func() bool {
 		serving, err := slow.Metric("tidewater_serving")
 		return err == nil && serving == 0
