@@ -143,6 +143,7 @@ impl Subscription {
             Some((state.get(key)?.mod_revision(), state.revision()))
         });
         drop(hub);
+        self.shard().wake_due();
         self.recount();
         Ok(())
     }
