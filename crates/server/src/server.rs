@@ -33,7 +33,6 @@ pub(crate) struct Server {
     pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
     pub memory: Arc<Budget>,
-    pub matcher: Arc<tidewater_watch::Matcher>,
     pub lists: ListCache,
     pub connection_limit: ConnectionLimit,
     pub load: Load,
@@ -49,7 +48,6 @@ impl Server {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let shards = cores.min(MAX_SHARDS);
         Ok(Self {
-            matcher: tidewater_watch::Matcher::new(node.history().head()),
             metrics: Metrics::new(&node),
             verifier: tls::client_verifier(&config).map_err(io::Error::other)?,
             node,

@@ -25,7 +25,6 @@ pub(crate) struct Group {
     /// touches each watch once.
     pub waiting: Vec<usize>,
     pub members: usize,
-    pub joined: Revision,
 }
 
 #[derive(Debug)]
@@ -59,7 +58,6 @@ impl Groups {
                 latest: Latest::default(),
                 waiting: Vec::new(),
                 members: 0,
-                joined: head,
             });
             self.index.insert(&self.groups[id].range, id);
             id
@@ -80,14 +78,16 @@ impl Groups {
         }
     }
 
-    /// Whether the group still wants a change that was matched for its id.
-    pub fn wants(&self, id: GroupId, revision: Revision) -> bool {
-        self.groups
-            .get(id)
-            .is_some_and(|it| it.members > 0 && revision > it.joined)
+    pub fn is_empty(&self) -> bool {
+        self.index.is_empty()
     }
 
-    pub fn keep(&mut self, id: GroupId, change: Change) {
+    /// Appends the groups whose range holds `key`.
+    pub fn matching(&self, key: &[u8], found: &mut Vec<GroupId>) {
+        self.index.matching(key, found);
+    }
+
+    pub fn keep(&mut self, id: GroupId, change: &Change) {
         let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire_len());
         let bytes = KEPT_OVERHEAD_BYTES + change.record.wire().len() + prev_len;
         let bytes = bytes + self.groups[id].latest.push(change);

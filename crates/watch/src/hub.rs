@@ -18,7 +18,6 @@ use crate::{
     Output, Resumption, WatchSpec,
     groups::{GroupId, Groups},
     large_records::LargeRecords,
-    matcher::{Inbox, Matcher, Seat},
     output::NO_WATCH,
     spec::Options,
 };
@@ -40,8 +39,6 @@ pub struct Hub<T> {
     /// A client whose place is before this is owed a progress notice.
     horizon: Revision,
     groups: Groups,
-    seat: Seat,
-    inbox: Inbox,
     large_records: LargeRecords,
     watches: Slab<Watch>,
     streams: Slab<Stream<T>>,
@@ -102,16 +99,13 @@ enum Position {
 impl<T> Hub<T> {
     /// A hub that will deliver the changes after `head`.
     pub fn new(head: Revision) -> Self {
-        Self::keeping(&Matcher::new(head), USUAL_KEPT_BYTES)
+        Self::keeping(head, USUAL_KEPT_BYTES)
     }
 
     /// One that keeps `kept_bytes` of the latest changes. A cursor that is further back reads
     /// history, which costs several times as much.
-    pub fn keeping(matcher: &std::sync::Arc<Matcher>, kept_bytes: usize) -> Self {
-        let (seat, head) = Seat::take(matcher);
+    pub fn keeping(head: Revision, kept_bytes: usize) -> Self {
         Self {
-            seat,
-            inbox: Inbox::default(),
             head,
             horizon: Revision(0),
             groups: Groups::new(kept_bytes),
@@ -215,20 +209,12 @@ impl<T> Hub<T> {
         if sent < Revision(0) || sent.next() < oldest {
             return out.compacted(id, self.head, oldest.max(Revision(1)));
         }
-        let group = self.groups.join(&spec.range, self.head);
-        if let new = &mut self.groups[group]
-            && new.members == 1
-        {
-            let head = self.seat.join(&new.range, group, &mut self.inbox);
-            (new.floor, new.joined) = (head, head);
-            self.take_inbox(head);
-        }
         let slot = self.watches.insert(Watch {
             sent,
             told: sent,
             id,
             stream,
-            group,
+            group: self.groups.join(&spec.range, self.head),
             position: Position::Queued,
             options: Options {
                 compacted: oldest,
@@ -311,9 +297,6 @@ impl<T> Hub<T> {
         } else {
             watch.position = Position::Ended;
             self.streams[watch.stream.0].ended += 1;
-        }
-        if self.groups[group].members == 1 {
-            self.seat.leave(&self.groups[group].range);
         }
         self.groups.leave(group);
     }

@@ -88,7 +88,6 @@ impl RangeIndex {
         };
     }
 
-    #[cfg(test)]
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty() && self.prefixes.is_empty() && self.spans.is_empty()
     }

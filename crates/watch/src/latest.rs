@@ -96,19 +96,19 @@ impl Latest {
     }
 
     /// Returns the bytes that were encoded.
-    pub fn push(&mut self, change: Change) -> usize {
-        let (before, position) = (self.events.len(), self.base + self.events.len());
-        match change.record.wire().len() {
-            ..LARGE_RECORD_BYTES => encode_event(&change, Options::PLAIN, &mut self.events),
-            _ => self.forget_events(),
-        }
-        let revision = change.record.mod_revision();
+    pub fn push(&mut self, change: &Change) -> usize {
+        let before = self.events.len();
         self.kept.push_back(Kept {
-            revision,
-            position,
-            change,
+            revision: change.record.mod_revision(),
+            position: self.base + before,
+            change: change.clone(),
         });
-        self.events.len().saturating_sub(before)
+        if change.record.wire().len() >= LARGE_RECORD_BYTES {
+            self.forget_events();
+            return 0;
+        }
+        encode_event(change, Options::PLAIN, &mut self.events);
+        self.events.len() - before
     }
 
     /// Keeps the changes, which a cursor that still needs them must then encode for itself.

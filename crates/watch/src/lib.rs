@@ -27,11 +27,9 @@ mod hub;
 mod index;
 mod large_records;
 mod latest;
-mod matcher;
 mod output;
 mod spec;
 
 pub use hub::{Fetch, Hub, Lane, StreamId};
-pub use matcher::Matcher;
 pub use output::Output;
 pub use spec::{Resumption, WatchSpec};

@@ -66,7 +66,7 @@ impl Shard {
             rounds: Rounds::start(node, credit, index, note_delay),
             purse: Purse::new(Arc::clone(&server.memory)),
             lines: Rc::default(),
-            hub: RefCell::new(Hub::keeping(&server.matcher, kept_bytes)),
+            hub: RefCell::new(Hub::keeping(server.node.history().head(), kept_bytes)),
             spare_output: Cell::new(None),
             scheduling: Rc::new(Scheduling::new()),
             calls_in_progress: Rc::default(),

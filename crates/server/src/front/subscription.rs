@@ -143,7 +143,6 @@ impl Subscription {
             Some((state.get(key)?.mod_revision(), state.revision()))
         });
         drop(hub);
-        self.shard().wake_due();
         self.recount();
         Ok(())
     }

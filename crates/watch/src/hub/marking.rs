@@ -1,10 +1,17 @@
 //! Reads the change feed, and marks the watches and streams that are owed something.
 
+use tidewater_state::Change;
 use tidewater_storage::History;
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{Hub, Position};
 use crate::groups::GroupId;
+
+/// Changes matched in one call, so that a burst of them cannot keep the thread from its requests.
+const FEED_SLICE: usize = 1024;
+/// Matches made in one call. Thousands of overlapping ranges, or one vast revision, could
+/// otherwise hold the thread for seconds.
+const MAX_MATCHES: usize = 100_000;
 
 /// A single key with at most this many watches is [`Lane::Direct`].
 const DIRECT_GROUP_MEMBERS: usize = 2;
@@ -28,25 +35,37 @@ impl<T> Hub<T> {
         if newest <= self.head {
             return false;
         }
-        let head = self.seat.follow(history, &mut self.inbox);
-        self.take_inbox(head);
+        if self.groups.is_empty() {
+            self.head = newest;
+            return false;
+        }
+        let matched = history.feed(self.head, FEED_SLICE, |changes, through| {
+            (self.match_all(changes), through)
+        });
+        match matched {
+            Some((true, through)) => self.head = through,
+            Some((false, through)) => self.skip_to(newest.max(through)),
+            // The feed has moved on, a snapshot has replaced it, or the next revision is vast.
+            None => self.skip_to(newest),
+        }
         self.head < newest
     }
 
-    pub(super) fn take_inbox(&mut self, head: Revision) {
-        let mut inbox = std::mem::take(&mut self.inbox);
-        if std::mem::take(&mut inbox.has_skipped) {
-            inbox.matches.clear();
-            self.skip_to(head);
-        }
-        for (group, change) in inbox.matches.drain(..) {
-            let revision = change.record.mod_revision();
-            if self.groups.wants(group, revision) {
-                self.mark(group, revision.previous());
+    /// Returns false if it gave up at [`MAX_MATCHES`].
+    fn match_all(&mut self, changes: &[&Change]) -> bool {
+        let (mut matched, mut matches) = (Vec::new(), 0);
+        for change in changes {
+            self.groups.matching(change.record.key(), &mut matched);
+            matches += matched.len();
+            if matches > MAX_MATCHES {
+                return false;
+            }
+            for group in matched.drain(..) {
+                self.mark(group, change.record.mod_revision().previous());
                 self.groups.keep(group, change);
             }
         }
-        (self.inbox, self.head) = (inbox, head);
+        true
     }
 
     /// Moves the head without matching. Every cursor reads the stretch that was missed from

@@ -36,7 +36,7 @@ impl Rig {
         let history = History::open(MemDisk::new().disk(), options, Revision(1), Revision(-1));
         Self {
             history: history.unwrap(),
-            hub: Hub::keeping(&tidewater_watch::Matcher::new(Revision(1)), kept_bytes),
+            hub: Hub::keeping(Revision(1), kept_bytes),
             log: Vec::new(),
             live: BTreeMap::new(),
             now: Duration::from_secs(1),
