@@ -30,7 +30,6 @@ use crate::{
 /// A hold shrinks this many times more slowly than time passes. One that shrinks sends extra
 /// writes, so falling as fast as it rose would fill the link again.
 const FALL: u32 = 4;
-const SLACK_PARTS: u32 = 16;
 
 #[derive(Debug)]
 pub struct Deliveries<T> {
@@ -146,12 +145,6 @@ impl<T> Deliveries<T> {
     pub(crate) fn due(&self) -> Option<Instant> {
         let dues = self.classes.iter().map(|class| self.due_in(class));
         dues.flatten().min()
-    }
-
-    /// When to wake for it. Passes come often on a shard that holds events, so with a little slack a
-    /// delivery seldom needs a timer of its own.
-    pub(crate) fn wake_at(&self) -> Option<Instant> {
-        Some(self.due()? + self.key_hold / SLACK_PARTS)
     }
 
     fn due_in(&self, class: &Class<T>) -> Option<Instant> {

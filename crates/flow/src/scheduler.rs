@@ -140,7 +140,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         // After a long pass, only a short one can show that there is room again.
         self.pass_began = (turns.len() > before || is_crowded).then_some(now);
         let tick = self.tick_due();
-        let rest_until = self.deliveries.wake_at().map_or(tick, |due| due.min(tick));
+        let rest_until = self.deliveries.due().map_or(tick, |due| due.min(tick));
         self.pass_began.is_none().then_some(rest_until)
     }
 
