@@ -3,7 +3,7 @@
 //! A *pass* is the time until everything that was ready to run has run once, and a renewal waits for
 //! several. More turns in a pass would get no more done, since the next pass follows at once. They
 //! would only make renewals late, and clients repeat a late renewal, which can fill a shard by itself.
-//! So a pass has one admission and a few turns of each other kind, however many wait. Those numbers
+//! So a pass has a few turns of each kind, however many wait. Those numbers
 //! are the kinds' shares of the time that running clients leave.
 
 use std::time::{Duration, Instant};
@@ -132,7 +132,13 @@ impl<C: Clone, D> Scheduler<C, D> {
         turns.extend(self.starts.lapsed().map(Turn::Greet));
         let count = self.deliveries.turns(last_pass);
         turns.extend(from_fn(|| self.deliveries.next(now).map(Turn::Deliver)).take(count));
-        turns.extend(self.starts.admit(now, is_crowded).map(Turn::Admit));
+        // Starts that run together share rounds, but a handshake may be bringing a session.
+        let count = match self.handshakes.waiting() > tuning.handshake_turns {
+            true => 1,
+            false => tuning.usual_turns,
+        };
+        let admissions = from_fn(|| self.starts.admit(now, is_crowded).map(Turn::Admit));
+        turns.extend(admissions.take(count));
         let greetings = from_fn(|| self.starts.overdue_greeting(now).map(Turn::Greet));
         turns.extend(greetings.take(tuning.usual_turns));
         (self.handshakes).serve(now, |client| turns.push(Turn::Handshake(client)));

@@ -50,9 +50,9 @@ pub struct Tuning {
     /// A connection with no more than this is likely a monitor or a controller, not one of a fleet.
     pub few_watches: usize,
 
-    /// The deliveries in a pass, beside its one admission.
+    /// The admissions in a pass, and the deliveries.
     pub usual_turns: usize,
-    /// And no more than this, however long it is.
+    /// No pass has more deliveries than this, however long it is.
     pub most_turns: usize,
     /// However long a pass is, it earns a delivery for each of these.
     pub slowest_delivery: Duration,
