@@ -11,10 +11,9 @@ use std::{
     collections::VecDeque,
     future::poll_fn,
     task::{Context, Poll, Waker},
-    time::Instant,
 };
 
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 /// Sockets that are read before the work that they began has its turn.
 const BATCH: usize = 32;
@@ -110,6 +109,7 @@ async fn next_in_queue() {
 mod tests {
     use std::{rc::Rc, time::Duration};
 
+    use futures_util::FutureExt;
     use tokio::task::{LocalSet, spawn_local};
 
     use super::*;
@@ -144,23 +144,23 @@ mod tests {
         line
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn work_that_has_begun_ends_before_the_backlog_is_read_and_all_are_read_in_order() {
         let (order, read_by_then) = (LocalSet::new())
             .run_until(async { read_all(running()).await })
             .await;
         assert_eq!(order, Vec::from_iter(0..READERS));
-        // Even if every batch doubled.
-        assert!(read_by_then <= BATCH << 6, "{read_by_then}");
+        assert!(read_by_then <= 8 * BATCH, "{read_by_then}");
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn long_tasks_do_not_hold_reading_to_a_batch_each() {
         let turns = Rc::new(Cell::new(0));
         let counted = Rc::clone(&turns);
         let long_task = async move {
             loop {
-                std::thread::sleep(Duration::from_millis(20));
+                // The clock moves before the first wait.
+                tokio::time::advance(Duration::from_millis(20)).now_or_never();
                 counted.update(|turns| turns + 1);
                 next_in_queue().await;
             }
@@ -170,6 +170,6 @@ mod tests {
             read_all(running()).await
         };
         LocalSet::new().run_until(beside_it).await;
-        assert!(turns.get() < READERS / BATCH / 2, "{}", turns.get());
+        assert!(turns.get() < READERS / BATCH / 4, "{}", turns.get());
     }
 }
