@@ -65,6 +65,9 @@ impl Listener {
         socket.set_tcp_congestion(b"reno")?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
+        // Otherwise each of a connection's first packets is acknowledged by a packet of its own, just
+        // before the answer that would have done it. Listening resets this.
+        socket.set_tcp_quickack(false)?;
         Ok(Self {
             socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
             tls: tls.map(TlsAcceptor::from),
