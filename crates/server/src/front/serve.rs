@@ -15,7 +15,7 @@ use super::{
     greeting, grpc,
     listener::AcceptedSocket,
     shard::{Service, Shard},
-    socket::{Io, Socket},
+    socket::{Io, Socket, UnderTls},
     start::Start,
 };
 use crate::{auth::Credentials, web};
@@ -63,7 +63,7 @@ async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocke
                 if stream.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
-                let secured = Box::pin(acceptor.accept(stream)).await?;
+                let secured = Box::pin(acceptor.accept(UnderTls(stream))).await?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
                 (Box::new(secured), credentials)

@@ -38,9 +38,60 @@ impl Io for TcpStream {
     }
 }
 
-impl Io for TlsStream<TcpStream> {
+impl Io for TlsStream<UnderTls> {
     fn tcp(&self) -> &TcpStream {
-        self.get_ref().0
+        &self.get_ref().0.0
+    }
+}
+
+/// rustls always writes a list of records, and nearly always of one.
+pub(super) struct UnderTls(pub TcpStream);
+
+impl AsyncRead for UnderTls {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buf)
+    }
+}
+
+impl AsyncWrite for UnderTls {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        poll_send(&mut self.0, cx, slices)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}
+
+fn poll_send(
+    io: &mut (impl AsyncWrite + Unpin),
+    cx: &mut Context<'_>,
+    slices: &[IoSlice<'_>],
+) -> Poll<io::Result<usize>> {
+    match slices {
+        // A plain send costs the kernel less.
+        [only] => Pin::new(io).poll_write(cx, only),
+        _ => Pin::new(io).poll_write_vectored(cx, slices),
     }
 }
 
@@ -152,12 +203,7 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         // The write would fail, and end the connection out of turn.
         ready!(self.poll_turn_to_end(cx));
-        let io = Pin::new(&mut self.io);
-        let written = ready!(match slices {
-            // A plain send costs the kernel less.
-            [only] => io.poll_write(cx, only),
-            _ => io.poll_write_vectored(cx, slices),
-        })?;
+        let written = ready!(poll_send(&mut self.io, cx, slices))?;
         self.connection.shard.load().bytes_sent.add(written as u64);
         Poll::Ready(Ok(written))
     }

@@ -6,6 +6,7 @@
 
 mod identity;
 mod reloading;
+mod remembered;
 mod trust;
 mod verify;
 
@@ -115,6 +116,7 @@ fn server_config(tls: &TlsConfig, urls: &[Url]) -> Result<ServerConfig, TlsError
         .with_cert_resolver(OwnCertificate::new(&tls.identity, urls, &provider)?);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
+    server.ignore_client_order = true;
     Ok(server)
 }
 
@@ -152,6 +154,8 @@ fn provider(tls: &TlsConfig) -> Result<Arc<CryptoProvider>, TlsError> {
         }
         provider.cipher_suites = [modern, chosen].concat();
     }
+    // As Go's servers choose. Processors have instructions for its SHA-256, and few for SHA-384.
+    (provider.cipher_suites).sort_by_key(|suite| !name(suite).contains("AES_128"));
     Ok(Arc::new(provider))
 }
 

@@ -7,7 +7,6 @@ use std::{collections::HashSet, ops::RangeInclusive, path::Path, sync::Arc, time
 
 use rustls::{
     CertificateError, OtherError,
-    crypto::WebPkiSupportedAlgorithms,
     pki_types::{CertificateDer, CertificateRevocationListDer, TrustAnchor, UnixTime},
 };
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath, anchor_from_trusted_cert};
@@ -15,7 +14,7 @@ use x509_parser::{
     certificate::X509Certificate, parse_x509_certificate, parse_x509_crl, x509::X509Version,
 };
 
-use super::{TlsError, read_pem};
+use super::{TlsError, read_pem, remembered};
 
 /// The certificates of a `--trusted-ca-file`.
 pub struct Authorities(Vec<Authority>);
@@ -44,7 +43,6 @@ pub enum Side {
 pub struct Trust<'a> {
     pub authorities: &'a Authorities,
     pub revocations: &'a Revocations,
-    pub algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Trust<'_> {
@@ -77,11 +75,10 @@ impl Trust<'_> {
             Side::Client => KeyUsage::client_auth(),
             Side::Server => KeyUsage::server_auth(),
         };
-        let algorithms = self.algorithms.all;
         EndEntityCert::try_from(leaf)
             .map_err(explain)?
             .verify_for_usage(
-                algorithms,
+                &remembered::ALGORITHMS,
                 &anchors,
                 intermediates,
                 at,

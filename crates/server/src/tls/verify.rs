@@ -126,7 +126,6 @@ impl Verifier {
         Some(judge(Trust {
             authorities: &self.authorities.as_ref()?.get(),
             revocations: &self.revocations.get(),
-            algorithms: self.algorithms,
         }))
     }
 
