@@ -101,3 +101,6 @@ slower recovery from loss for a large transfer over a long path.
 The drill's `bad-link` had a ready p99 of 6.6 s, which is a whole start over the late link. A stream was ended only when no
 renewal was pending, and the drill repeats one every 500 ms until all are answered, so with answers 850 ms late it was never
 sent away. Repeats of the renewal that was just answered now do not count.
+In one pair of runs with 3,000 instances on a crowded machine, the p99 of each second after the change of leader fell from 5.6 s to
+2.7 s, and that of the whole run from 7.5 s to 5.7 s. The rest is those who start before the leader has given way, and asking a busy
+leader for more evidence made that longer: 3.3 s against 2.2, and 4.0 s at the full fleet's rate of starts.

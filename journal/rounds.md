@@ -89,7 +89,12 @@ from 1.7 to 1.1 ms at no cost that showed, so they share the rule.
 | Forwards that ride on acknowledgements | Not built. By count it saves 1.5 sends of 24, and a follower that is late misses the entry |
 | Syncing or applying on the consensus thread | Not built. It saves a hand-off each, but a slow disk or reader would then stop heartbeats |
 
+A write that just misses a lone one now gets an entry at once ([raw.md](raw.md) says why that matters). In one run each on a crowded
+machine, 1,000 clients handed a lock over 516 times a second with it and 343 without. In three pairs of the drill on a machine with
+five times more work than cores, all four changes together showed no difference. They have not been timed in a full blip on a quiet one.
+
 None of this helps where a commit takes over 1.5 ms. There nobody is spare, and entries are 1.5 ms apart instead of 1.
+On separate machines the packets and the consensus threads' CPU did not change.
 
 ## Longer gaps on a slow network
 

@@ -73,3 +73,10 @@ renewal waits behind their answers, so that limit came back. Three pairs with 4,
 
 One run without it passed the benchmark's limit of 55 s, and the host withheld CPU in the bracketed one. The gain is
 likely, but so few runs do not prove it.
+
+## Why other clients' puts take seconds in `overload`
+
+By arithmetic, not by a trace. The drill's background puts use one connection to each node, at 600 a second. Each of the 1,000
+flooders offers three thousandths of the peak, which is 435 to 555 a second. So the background asks for as much as a flooder, and is
+delayed as one. When the flood ends, up to 256,000 puts are outstanding, which take 1.8 s to serve at 145,000 a second. With 2,000
+instances, nodes of 2 cores and a flood of 8 s, one run served 95.6% of a peak of 186,000 and was normal again after 1.5 s. Nothing was changed.
