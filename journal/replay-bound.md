@@ -51,6 +51,19 @@ write twice as many, and was not measured. In one warm blip they began about 1 s
 
 The shapes in `docs/node.md` were filled side by side, and then started one at a time. Their tails held 6 to 31 s of the fleet's writes.
 
+## Keeping turns
+So turns had two faults: a load put every member's off until one moment, and on busy cores a gentle checkpoint lasted through four of them.
+
+| Option | Verdict |
+|---|---|
+| Keep every turn during a load | Twice the checkpoints, each sealing history that is written again |
+| Slots on the lease clock | That clock is held in just these storms, and stands still when idle |
+| Longer turns | The heeded count would trail by more than a period, which the bound on replay does not have |
+| **Let every other turn go during a load, and press once the next member's turn comes** | Chosen |
+
+In the model in `cadence.rs`, starts are a second apart and at most two overlap, wherever the expiry and the end of the load fall.
+It assumes the times above: a second if pressing, and four if not. The price is that in a storm most checkpoints end at the higher priority.
+
 ## The roofline of a start
 The program, 32 to 48 MB of log and 35 MB of index are 0.65 to 0.75 s of the disk. Replay adds 0.1 to 0.55 s. Three traces of `a0ec98a`:
 

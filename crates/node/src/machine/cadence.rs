@@ -15,13 +15,12 @@
 //! at once. So the count that is heeded rises by one member's share a second at most, and trails the
 //! true one by up to a period.
 //!
-//! What a start would replay is held to five periods:
+//! A checkpoint gives way to clients until the next member's turn comes. Then it is *pressing*: it
+//! waits for nothing, and outranks clients for cores and the disk, or on busy cores it would last
+//! through everyone's turn. During a load a member lets every other turn go, and presses in the rest.
 //!
-//! | Periods behind | |
-//! |---|---|
-//! | 1 | A checkpoint is due, and gives way to clients. During a load it waits |
-//! | 2 | It is *pressing*: it waits for nothing, and outranks clients for cores and the disk |
-//! | 3 | Write credit [paces writes](tidewater_flow::sealing), so that the rest lasts until it is done |
+//! A flood leaves no time for turns, and two periods' work makes a checkpoint pressing. From three,
+//! write credit [paces writes](tidewater_flow::sealing), which holds what a start would replay to five.
 
 use std::time::Duration;
 
@@ -38,7 +37,7 @@ const TURN: Duration = Duration::from_secs(1);
 const FLOOD_PERIOD: Duration = Duration::from_secs(2);
 /// The rate of writes is taken over this long.
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
-/// A checkpoint is written gently until the last one is this many periods' work behind.
+/// In a flood, a checkpoint is written gently until the last one is this many periods' work behind.
 const PRESSING_PERIODS: u64 = 2;
 /// Writes are paced from this many periods behind, to stay within the limit.
 const PACED_PERIODS: u64 = 3;
@@ -51,9 +50,18 @@ pub(super) struct Cadence {
     heeded: u64,
     raised_at: Duration,
     heeded_then: u64,
+    /// Whether the first turn since then came during a load.
+    has_passed: bool,
     /// When the rate of writes was last taken, and the work by then.
     sampled: (Duration, u64),
     pub flooded: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    None,
+    Due,
+    Pressing,
 }
 
 /// One member's marks.
@@ -69,6 +77,7 @@ impl Cadence {
             heeded: work,
             raised_at: Duration::ZERO,
             heeded_then: work,
+            has_passed: false,
             sampled: (Duration::ZERO, work),
             flooded: false,
         }
@@ -83,7 +92,10 @@ impl Cadence {
             self.flooded = (now - then).div_duration_f64(FLOOD_PERIOD) < periods;
             self.sampled = (now, work);
         }
-        self.heed(work, &Marks::of(store), now)
+        let is_loading = store.history.values().is_loading();
+        let need = self.heed(work, &Marks::of(store), is_loading, now);
+        store.notes().checkpoint_is_late = need == Need::Pressing;
+        need != Need::None
     }
 
     /// Call when a checkpoint begins.
@@ -93,23 +105,36 @@ impl Cadence {
 
     /// Call with that stamp once it is durable.
     pub fn cover(&mut self, stamp: u64) {
-        self.heeded_then = stamp;
+        (self.heeded_then, self.has_passed) = (stamp, false);
     }
 
-    fn heed(&mut self, work: u64, marks: &Marks, now: Duration) -> bool {
+    fn heed(&mut self, work: u64, marks: &Marks, is_loading: bool, now: Duration) -> Need {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.raised_at, now));
-        let rise = elapsed.div_duration_f64(TURN) * (marks.period / marks.members).max(1) as f64;
+        let share = (marks.period / marks.members).max(1);
+        let rise = elapsed.div_duration_f64(TURN) * share as f64;
         let least = work.saturating_sub(marks.period);
         self.heeded = self.heeded.saturating_add(rise as u64).clamp(least, work);
-        let passed = |work: u64| (work + marks.phase) / marks.period;
-        passed(self.heeded) > passed(self.heeded_then)
+        let marks_by = |work: u64| (work + marks.phase) / marks.period;
+        let turns_by = |work: u64| marks_by(work).saturating_sub(marks_by(self.heeded_then));
+        // A restarting fleet needs the cores, and history that is sealed now is written twice. A
+        // turn that was only put off would come to every member at the end of the load.
+        self.has_passed |= is_loading && turns_by(self.heeded) > 0;
+        if turns_by(self.heeded) <= self.has_passed.into() {
+            return Need::None;
+        }
+        let is_late = match self.heeded == least && self.flooded {
+            true => (self.heeded - self.heeded_then) / PRESSING_PERIODS >= marks.period,
+            false => turns_by(self.heeded.saturating_sub(share)) > 0,
+        };
+        if is_late { Need::Pressing } else { Need::Due }
     }
 }
 
 impl Store {
-    /// Whether a start would now replay so much that clients' latency matters less.
+    /// Whether finishing a checkpoint now matters more than clients' latency.
     pub fn is_checkpoint_pressing(&self) -> bool {
-        self.uncovered_work() / PRESSING_PERIODS >= period(self)
+        let periods = self.uncovered_work() / period(self).max(1);
+        periods >= PACED_PERIODS || (periods > 0 && self.notes().checkpoint_is_late)
     }
 
     /// What a start would replay, in the weight of write credit.
@@ -158,33 +183,63 @@ fn period(store: &Store) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
-    #[test]
-    fn a_mass_expiry_leaves_the_members_a_second_apart() {
-        const PERIOD: u64 = 400;
-        // A fleet's ordinary work, and from the tenth second on a period's worth in two.
-        let work = |tenths: u64| 2 * tenths + 20 * tenths.saturating_sub(100).min(20);
-        let mut starts = Vec::new();
+    const PERIOD: u64 = 400_000;
+
+    /// When five members on busy cores write checkpoints, in tenths of a second. One takes a second
+    /// if it is pressing, and otherwise four.
+    fn checkpoints(expiry: u64, load_ends: u64) -> Vec<Range<u64>> {
+        // A fleet's ordinary work, and a period's worth in two seconds.
+        let work = |tenths: u64| 4000 * tenths + 20_000 * tenths.saturating_sub(expiry).min(20);
+        let mut all = Vec::new();
         for rank in 0..5 {
             let marks = Marks {
-                period: PERIOD * 1000,
-                phase: PERIOD * 1000 / 5 * rank,
+                period: PERIOD,
+                phase: PERIOD / 5 * rank,
                 members: 5,
             };
-            let (mut cadence, mut covered) = (Cadence::new(0), 0);
-            for tenths in 0..300 {
-                let work = 1000 * work(tenths);
-                if cadence.heed(work, &marks, Duration::from_millis(100 * tenths)) {
-                    assert!(work - covered <= 2 * marks.period);
-                    cadence.cover(cadence.stamp());
-                    covered = work;
-                    starts.push(tenths);
+            let (mut cadence, mut covered, mut job) = (Cadence::new(0), 0, None);
+            for tenths in 0..600 {
+                let now = Duration::from_millis(100 * tenths);
+                let need = cadence.heed(work(tenths), &marks, tenths < load_ends, now);
+                if job.is_none() && need != Need::None {
+                    assert!(work(tenths) - covered <= PACED_PERIODS * PERIOD);
+                    job = Some((tenths, cadence.stamp(), 0));
+                }
+                if let Some((began, stamp, done)) = &mut job {
+                    *done += if need == Need::Pressing { 4 } else { 1 };
+                    if *done >= 40 {
+                        cadence.cover(*stamp);
+                        covered = work(*began);
+                        all.push(*began..tenths + 1);
+                        job = None;
+                    }
                 }
             }
         }
-        starts.sort_unstable();
-        assert!(starts.len() >= 10, "{starts:?}");
-        assert!(starts.is_sorted_by(|a, b| a + 10 <= *b), "{starts:?}");
+        all.sort_unstable_by_key(|span| span.start);
+        all
+    }
+
+    #[test]
+    fn members_keep_their_turns_through_a_mass_expiry_and_the_end_of_a_load() {
+        for expiry in (0..200).step_by(7) {
+            for load_ends in [0, 150, 270, 600] {
+                let all = checkpoints(expiry, load_ends);
+                let case = format!("expiry at {expiry}, load until {load_ends}: {all:?}");
+                assert!(all.len() >= 15, "{case}");
+                assert!(all.is_sorted_by(|a, b| a.start + 9 <= b.start), "{case}");
+                let at_once = |time| all.iter().filter(|span| span.contains(&time)).count();
+                assert!((0..600).all(|time| at_once(time) <= 2), "{case}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_load_halves_the_checkpoints() {
+        assert!(checkpoints(90, 600).len() <= checkpoints(90, 0).len() / 2);
     }
 }

@@ -258,8 +258,7 @@ impl Checkpointer {
             return Ok(false);
         }
         let is_resting = self.cadence.flooded && now < self.rest_until && !is_pressing;
-        // A restarting fleet needs the cores, and history that is sealed now is written twice.
-        let is_due = is_pressing || (is_due && !is_loading);
+        let is_due = is_due || is_pressing;
         let (applied, checkpointed) = {
             let notes = self.store.notes();
             (notes.applied, notes.checkpointed)

@@ -59,6 +59,8 @@ pub(crate) struct Notes {
     pub checkpointed: LogIndex,
     /// The work that the newest checkpoint covers.
     pub covered_work: u64,
+    /// Whether one is due, and has had its turn.
+    pub checkpoint_is_late: bool,
     pub checkpoint_bytes: u64,
     pub(super) contents: Contents,
     /// Until every value has been written anew.
