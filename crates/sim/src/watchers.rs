@@ -137,8 +137,8 @@ impl World {
         }
         let process = self.machines[stream.machine].process.as_ref();
         let lost = process
-            .filter(|_| self.nemesis.reckless)
-            .and_then(|process| process.store.history.given_up());
+            .and_then(|process| process.store.history.given_up())
+            .filter(|lost| self.nemesis.reckless || Some(*lost) <= self.overdue_history);
         let mut messages = Deframer::new(usize::MAX);
         messages.push(out.into_bytes().freeze());
         while let Some(message) = messages.next_message().expect("the hub framed it") {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::Limits;
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, Revision};
 
 use crate::clients::Clients;
 use crate::copies::Copies;
@@ -86,6 +86,8 @@ pub struct World {
     pub operator: Operator,
     pub clients: Clients,
     pub watchers: Vec<Watcher>,
+    /// The newest revision that a checkpoint has covered on a disk with no room for its history.
+    pub overdue_history: Option<Revision>,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -135,6 +137,7 @@ impl World {
             nemesis: Nemesis::default(),
             operator: Operator::default(),
             clients: Clients::default(),
+            overdue_history: None,
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
             oracle: Oracle::default(),
             copies: Copies::default(),

@@ -474,9 +474,12 @@ impl Checkpointer {
         );
         let through = job.needs_history.min(store.history.head());
         match store.history.seal_at(pace, through) {
-            // History may need the very room that this frees. After a crash it is then a gap.
+            // History may need the very room that this frees.
             Err(StorageError::Full(_))
-                if matches!(job.source, Source::Peer(_)) || self.would_free_room()? => {}
+                if matches!(job.source, Source::Peer(_)) || self.would_free_room()? =>
+            {
+                store.history.seal_when_it_fits(through);
+            }
             sealed => sealed?,
         }
         // From here on the new index may be in place, even after an error.

@@ -71,6 +71,8 @@ pub struct History {
     oldest: AtomicI64,
     /// See [`give_up`](Self::give_up).
     given_up: AtomicI64,
+    /// See [`seal_when_it_fits`](Self::seal_when_it_fits).
+    overdue: AtomicI64,
     /// Of everything ever appended, as [`tail::weight`] counts it.
     weight: AtomicU64,
     view: ArcSwap<View>,
@@ -187,6 +189,7 @@ impl History {
             head: head.0.into(),
             oldest: oldest.0.into(),
             given_up: i64::MIN.into(),
+            overdue: 0.into(),
             weight: 0.into(),
             view: ArcSwap::from_pointee(View {
                 segments,

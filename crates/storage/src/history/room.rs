@@ -7,8 +7,11 @@
 //! |---|---|
 //! | Under two segments | Compacted files go at once, with no grace |
 //! | Under a third of one, after the write | Is not written. The rest is for the log and checkpoints |
+//! | The same, and the log needs a checkpoint | That goes ahead. History follows as soon as it fits, and until then a crash makes it a gap |
 //! | The same, and writes would have to wait | The oldest unsealed changes become a gap |
 //! | None, and the log or the live data needs it | The oldest segment is removed, and becomes a gap |
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_state::Change;
 use tidewater_wire::Revision;
@@ -39,6 +42,18 @@ impl History {
             tracing::warn!(%first, %last, "the history of these revisions cannot be written, so it becomes a gap");
             self.skip_through(last);
         }
+    }
+
+    /// Call before finishing a checkpoint at `through` whose seal did not fit. Replay will not bring
+    /// those changes back, so they must not wait for a whole segment, which may take days.
+    pub fn seal_when_it_fits(&self, through: Revision) {
+        tracing::warn!(%through, "history up to this revision does not fit on the disk, and a crash before it does would make it a gap");
+        self.overdue.fetch_max(through.0, Relaxed);
+    }
+
+    /// The newest such revision, until it is sealed or dropped.
+    pub fn overdue(&self) -> Option<Revision> {
+        Some(Revision(self.overdue.load(Relaxed))).filter(|at| !self.is_sealed_through(*at))
     }
 
     /// Call while writes are refused for lack of room. A compaction keeps its own revision, which

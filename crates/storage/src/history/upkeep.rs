@@ -208,6 +208,8 @@ impl History {
                 _ => Pace::Gentle,
             };
             self.seal_next(upkeep, Revision::MAX, pace)?;
+        } else if let Some(through) = self.overdue() {
+            self.seal_next(upkeep, through, Pace::Gentle)?;
         } else {
             self.scrub(upkeep, now);
         }

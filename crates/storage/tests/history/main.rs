@@ -336,6 +336,25 @@ fn the_tail_leaves_memory_and_a_full_disk_shows_as_a_backlog() {
 }
 
 #[test]
+fn history_that_a_checkpoint_went_ahead_of_is_sealed_as_soon_as_it_fits() {
+    let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
+    let history = open(&disk, OPTIONS, START);
+    disk.set_capacity(Some(100));
+    history.append(model.write(10));
+    assert!(history.seal_through(model.head).is_err());
+    history.seal_when_it_fits(model.head);
+    assert!(history.maintain(seconds(0)).is_err());
+    history.shed();
+    assert_eq!(history.overdue(), Some(model.head));
+
+    disk.set_capacity(None);
+    history.maintain(seconds(1)).unwrap();
+    assert_eq!(history.overdue(), None);
+    disk.power_loss(1);
+    assert_complete(&open(&disk, OPTIONS, model.head), &model);
+}
+
+#[test]
 fn a_jump_leaves_a_gap_that_a_peer_fills() {
     let mut model = Model::new(1, 300);
     let (disk, history) = sealed(&mut model, 500);
