@@ -16,6 +16,7 @@ use tidewater_state::Record;
 use super::{
     Segment,
     read::{Footer, Marks},
+    read_around::ReadAround,
 };
 use crate::{Disk, DiskFile, error::Result, files::Extent};
 
@@ -32,6 +33,7 @@ pub(super) type CachedItem = (Record, Option<Extent>);
 
 pub(in crate::history) struct Shelf {
     pub disk: Arc<dyn Disk>,
+    pub read_around: ReadAround,
     files: Weighed<Arc<dyn DiskFile>>,
     pub(super) footers: Weighed<Arc<Footer>>,
     pub(super) marks: Weighed<Arc<Marks>>,
@@ -44,6 +46,7 @@ impl Shelf {
         let sixteenth = cache_bytes / 16;
         Self {
             disk,
+            read_around: ReadAround::default(),
             files: Weighed::new(MAX_OPEN_FILES, 1, |_| 1),
             footers: Weighed::new(6 * sixteenth, 32 << 10, |footer| bytes(footer.heap_bytes())),
             marks: Weighed::new(sixteenth, 32 << 10, |marks| bytes(size_of_val(&**marks))),

@@ -17,6 +17,7 @@
 mod cache;
 mod item;
 mod read;
+mod read_around;
 mod salvage;
 mod write;
 

@@ -126,15 +126,17 @@ pub(in crate::history) struct SegmentReader<'a> {
     shelf: &'a Shelf,
     pub(super) segment: &'a Segment,
     file: OnceCell<Arc<dyn DiskFile>>,
+    /// Where the items and leaves end, once the footer has been seen.
+    indexed_bytes: OnceCell<u64>,
 }
 
 impl<'a> SegmentReader<'a> {
     pub fn new(shelf: &'a Shelf, segment: &'a Segment) -> Self {
-        let file = OnceCell::new();
         Self {
             shelf,
             segment,
-            file,
+            file: OnceCell::new(),
+            indexed_bytes: OnceCell::new(),
         }
     }
 
@@ -313,7 +315,10 @@ impl<'a> SegmentReader<'a> {
         extent: Extent,
         mut visit: impl FnMut(&[u8], Items) -> Result<bool>,
     ) -> Result<()> {
-        let load = || Ok(files::read_block(self.file()?, extent, self.segment.seed())?.into());
+        let load = || {
+            self.read_around(extent);
+            Ok(files::read_block(self.file()?, extent, self.segment.seed())?.into())
+        };
         let cache_key = (self.segment.serial, extent.offset);
         let leaf = self.shelf.leaves.get_or_load(cache_key, load)?;
         let (mut entries, mut key) = (Decoder(&leaf), Vec::new());
@@ -359,10 +364,21 @@ impl<'a> SegmentReader<'a> {
     fn item(&self, extent: Extent) -> Result<CachedItem> {
         let cache_key = (self.segment.serial, extent.offset);
         self.shelf.items.get_or_load(cache_key, || {
+            self.read_around(extent);
             let bytes = self.file()?.read(extent.offset, extent.len as usize)?;
             let item = self.decode(&bytes, extent.offset)?;
             Ok((item.record(), item.prev))
         })
+    }
+
+    /// Call before a small read. It may fail on bytes that the read does not need, so it says nothing.
+    fn read_around(&self, wanted: Extent) {
+        if let (Some(&size), Ok(file)) = (self.indexed_bytes.get(), self.file())
+            && let Some(block) =
+                (self.shelf.read_around).block_for(self.segment.serial, size, wanted)
+        {
+            _ = file.read(block.offset, block.len as usize);
+        }
     }
 
     pub(super) fn decode<'b>(&self, bytes: &'b [u8], offset: u64) -> Result<Item<'b>> {
@@ -385,6 +401,7 @@ impl<'a> SegmentReader<'a> {
                 files::read_footer(self.file()?, FORMAT, self.segment.seed(), Footer::decode)
                     .map(Arc::new)
             })
+            .inspect(|footer| _ = self.indexed_bytes.set(footer.marks.offset))
     }
 
     pub(super) fn marks(&self, footer: &Footer) -> Result<Arc<Marks>> {
