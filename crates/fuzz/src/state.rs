@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use prost::Message;
 use tidewater_state::{
     AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Op, Past, Proposal, Record, State,
+    Undone,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
@@ -104,12 +104,11 @@ fn load(base: &[Vec<u8>], delta: &[Vec<u8>]) -> Option<State> {
 struct Forgotten;
 
 impl Past for Forgotten {
-    fn undo(
-        &self,
-        _: &KeyRange,
-        _: Revision,
-        _: Revision,
-    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
+    fn undo(&self, _: &KeyRange, _: Revision, _: Revision, _: usize) -> Result<Undone, Status> {
+        Err(errors::COMPACTED)
+    }
+
+    fn growth(&self, _: &KeyRange, _: Revision, _: Revision) -> Result<i64, Status> {
         Err(errors::COMPACTED)
     }
 }

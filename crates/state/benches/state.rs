@@ -8,7 +8,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tidewater_state::{Caller, Chunk, Command, Op, Past, Record, State, Terms};
+use tidewater_state::{Caller, Chunk, Command, Op, Past, State, Terms, Undone};
 use tidewater_wire::{KeyRange, LeaseId, Revision, Status, pb};
 
 #[global_allocator]
@@ -20,12 +20,11 @@ const LOAD_THREADS: usize = 3;
 struct NoPast;
 
 impl Past for NoPast {
-    fn undo(
-        &self,
-        _: &KeyRange,
-        _: Revision,
-        _: Revision,
-    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
+    fn undo(&self, _: &KeyRange, _: Revision, _: Revision, _: usize) -> Result<Undone, Status> {
+        unreachable!("only the present is read")
+    }
+
+    fn growth(&self, _: &KeyRange, _: Revision, _: Revision) -> Result<i64, Status> {
         unreachable!("only the present is read")
     }
 }

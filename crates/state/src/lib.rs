@@ -35,7 +35,6 @@ mod keys;
 mod lease;
 mod lease_map;
 mod list_cache;
-mod listings;
 mod lookahead;
 mod past;
 mod range;
@@ -59,8 +58,7 @@ pub use command::{
 };
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;
-pub use listings::Listings;
-pub use past::Past;
+pub use past::{Past, Undone};
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use state::State;

@@ -3,7 +3,9 @@
 //! A read that touches few keys is answered at once. Any other takes a snapshot of the tree and
 //! is finished later, so that no read holds up apply for longer than [`Budget`] allows.
 
-use std::{cmp::Ordering, iter, ops::RangeInclusive, sync::Arc};
+mod rewind;
+
+use std::{cmp::Ordering, iter, ops::RangeInclusive};
 
 use bytes::Bytes;
 use tidewater_wire::{
@@ -14,11 +16,11 @@ use tidewater_wire::{
     },
 };
 
+use self::rewind::Rewind;
 use crate::{
-    Body, Listings, Past, Record, Reply,
+    Body, Past, Record, Reply,
     body::RecordField,
     list_cache::Allowance,
-    listings::Listing,
     reply::Content,
     tree::{Span, Tree},
 };
@@ -148,60 +150,14 @@ impl DeferredRange {
             let span = keys.span(&query.range);
             return query.load_and_select(keys.records(span.clone()), span.len(), budget, past);
         }
-        let listings = past.listings();
-        if let Some(listings) = listings
-            && let Some(listing) = listings.find(&query.range, self.wanted)
-        {
-            let records = listing.within(&query.range);
-            if records.len() <= query.limit && query.range.end() == listing.range.end() {
-                // The last page.
-                listings.forget(&listing);
-            }
-            return query.load_and_select(records.iter(), records.len(), budget, past);
-        }
-        let undone = past.undo(&query.range, self.wanted, self.current)?;
-        let span = keys.span(&query.range);
-        let restored = undone.iter().filter(|(_, old)| old.is_some()).count();
-        let replaced = undone.iter().filter(|(key, _)| keys.get(key).is_some());
-        let count = span.len() + restored - replaced.count();
-        let records = overlay(keys.records(span), &undone);
-        let wanted = |all: &&Listings| {
-            count / 2 > query.limit && all.wants(&query.range, count, undone.len())
+        let rewind = Rewind {
+            keys,
+            current: self.current,
+            wanted: self.wanted,
+            past,
         };
-        let Some(listings) = listings.filter(wanted) else {
-            return query.load_and_select(records, count, budget, past);
-        };
-        let old = undone.iter().filter_map(|(_, old)| old.as_ref());
-        let old_bytes: usize = old.map(|old| old.wire_len()).sum();
-        let listing = Arc::new(Listing {
-            range: query.range.clone(),
-            revision: self.wanted,
-            records: records.cloned().collect(),
-            bytes: count * size_of::<Record>() + old_bytes,
-        });
-        listings.keep(Arc::clone(&listing));
-        query.load_and_select(listing.records.iter(), count, budget, past)
+        rewind.read(query, budget)
     }
-}
-
-/// The live records with the undone ones in their place.
-fn overlay<'a>(
-    live: impl Iterator<Item = &'a Record>,
-    undone: &'a [(Bytes, Option<Record>)],
-) -> impl Iterator<Item = &'a Record> {
-    let mut live = live.peekable();
-    let mut undone = undone.iter().peekable();
-    let versions = iter::from_fn(move || {
-        let due = |(key, _): &&(Bytes, _)| live.peek().is_none_or(|next| &key[..] <= next.key());
-        match undone.next_if(due) {
-            Some((key, old)) => {
-                live.next_if(|next| next.key() == key);
-                Some(old.as_ref())
-            }
-            None => live.next().map(Some),
-        }
-    });
-    versions.flatten()
 }
 
 impl Query {
@@ -279,6 +235,11 @@ impl Query {
         self.created != ANY_REVISION || self.modified != ANY_REVISION
     }
 
+    fn passes(&self, record: &Record) -> bool {
+        self.created.contains(&record.create_revision())
+            && self.modified.contains(&record.mod_revision())
+    }
+
     /// Filters, sorts and limits `records`, which come in key order.
     fn select<'a>(
         &self,
@@ -292,15 +253,11 @@ impl Query {
             (false, true) => self.limit.saturating_add(1),
             (false, false) => usize::MAX,
         };
-        let passes = |record: &&Record| {
-            self.created.contains(&record.create_revision())
-                && self.modified.contains(&record.mod_revision())
-        };
         let mut chosen = Vec::with_capacity(needed.min(count));
-        chosen.extend(records.filter(passes).take(needed));
+        chosen.extend(records.filter(|record| self.passes(record)).take(needed));
         let more = chosen.len() > self.limit;
         if !in_order && chosen.len() > 1 {
-            chosen = self.sort(&chosen);
+            chosen = self.sort(&chosen, self.limit);
         }
         chosen.truncate(self.limit);
         self.encode(&chosen, more, count, budget)
@@ -309,7 +266,7 @@ impl Query {
     /// The first `limit` of `records` in the order asked for. Ties stay in key order, in both
     /// directions. It sorts ranks that lie side by side: following two pointers in each comparison
     /// takes several times as long.
-    fn sort<'a>(&self, records: &[&'a Record]) -> Vec<&'a Record> {
+    fn sort<'a>(&self, records: &[&'a Record], limit: usize) -> Vec<&'a Record> {
         let shared = match self.target {
             SortTarget::Value => shared_value_bytes(records),
             _ => 0,
@@ -334,9 +291,9 @@ impl Query {
             by_rank.then_with(by_whole_value).then(a.1.cmp(&b.1))
         };
         let mut ranked: Vec<_> = records.iter().enumerate().map(rank).collect();
-        if ranked.len() > self.limit {
-            ranked.select_nth_unstable_by(self.limit, order);
-            ranked.truncate(self.limit);
+        if ranked.len() > limit {
+            ranked.select_nth_unstable_by(limit, order);
+            ranked.truncate(limit);
         }
         ranked.sort_unstable_by(order);
         ranked.iter().map(|&(_, place)| records[place]).collect()

@@ -40,6 +40,11 @@ impl Change {
             prev: Some(prev),
         }
     }
+
+    /// What it adds to the number of live keys.
+    pub fn growth(&self) -> i8 {
+        i8::from(!self.record.is_tombstone()) - i8::from(self.prev.is_some())
+    }
 }
 
 /// The bytes are not an `mvccpb.KeyValue` with its fields in order and its zeros left out.

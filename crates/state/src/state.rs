@@ -363,17 +363,22 @@ impl State {
     /// A hash of the keys as of `revision`, or of the present ones for 0. An old revision reads
     /// all history since, so ask a snapshot.
     pub fn hash_keys(&self, revision: Revision, past: &dyn Past) -> Result<u64, Status> {
+        const HASHED_BATCH_KEYS: usize = 65_536;
         self.check_readable(revision.0)?;
         let mut totals = self.keys.totals;
         if revision.0 > 0 && revision < self.revision {
-            let everything = KeyRange::prefix(Bytes::new());
-            for (key, old) in past.undo(&everything, revision, self.revision)? {
-                if let Some(live) = self.get(&key) {
-                    totals.subtract(live);
+            let mut rest = Some(KeyRange::prefix(Bytes::new()));
+            while let Some(range) = rest {
+                let undone = past.undo(&range, revision, self.revision, HASHED_BATCH_KEYS)?;
+                for (key, old) in &undone.keys {
+                    if let Some(live) = self.get(key) {
+                        totals.subtract(live);
+                    }
+                    if let Some(old) = old {
+                        totals.add(old);
+                    }
                 }
-                if let Some(old) = &old {
-                    totals.add(old);
-                }
+                rest = undone.resume_at().map(KeyRange::From);
             }
         }
         Ok(totals.digest)

@@ -229,8 +229,8 @@ impl Store {
             let is_it = |record: &Record| record.mod_revision().0 == modified;
             let mut found = state.get(&key).cloned();
             if !found.as_ref().is_some_and(is_it) && then < state.revision() {
-                match history.undo(&KeyRange::Key(key.clone()), then, state.revision()) {
-                    Ok(mut undone) => found = undone.pop().map_or(found, |(_, old)| old),
+                match history.undo(&KeyRange::Key(key.clone()), then, state.revision(), 1) {
+                    Ok(mut undone) => found = undone.keys.pop().map_or(found, |(_, old)| old),
                     Err(_) => continue,
                 }
             }

@@ -1,9 +1,9 @@
 //! Lists that are sorted, or read in pages at an old revision.
 
-use std::{cell::Cell, time::Duration};
+use std::cell::Cell;
 
 use bytes::Bytes;
-use tidewater_state::{Caller, Listings, Op, Past, Record};
+use tidewater_state::{Caller, Op, Past, Undone};
 use tidewater_wire::{
     KeyRange, Revision, Status,
     pb::{
@@ -16,110 +16,139 @@ use crate::store::{Store, put};
 
 const KEYS: usize = 1000;
 
-/// A store's history with listings in front, which counts the visits that get past them.
-#[derive(Default)]
-struct Paged {
+/// A store in which keys have been replaced, added and deleted, and the state from before that.
+/// It counts the keys that are undone.
+struct Churned {
     store: Store,
-    listings: Listings,
-    visits: Cell<usize>,
+    before: Store,
+    undone: Cell<usize>,
 }
 
-impl Past for Paged {
+impl Past for Churned {
     fn undo(
         &self,
         range: &KeyRange,
         after: Revision,
         through: Revision,
-    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
-        self.visits.update(|visits| visits + 1);
-        self.store.undo(range, after, through)
+        max_keys: usize,
+    ) -> Result<Undone, Status> {
+        let undone = self.store.undo(range, after, through, max_keys)?;
+        self.undone.update(|count| count + undone.keys.len());
+        Ok(undone)
     }
 
-    fn listings(&self) -> Option<&Listings> {
-        Some(&self.listings)
+    fn growth(&self, range: &KeyRange, after: Revision, through: Revision) -> Result<i64, Status> {
+        self.store.growth(range, after, through)
     }
 }
 
-impl Paged {
-    /// Also returns the revision after which keys were replaced, added and deleted.
-    fn churned() -> (Self, i64) {
-        let mut paged = Self::default();
-        for number in 0..KEYS {
-            paged.put(&format!("k{number:04}"));
-        }
-        paged.put("a");
-        paged.put("z");
-        let old = paged.store.state.revision().0;
-        for number in (0..KEYS).step_by(5) {
-            paged.put(&format!("k{number:04}"));
-            paged.put(&format!("k{number:04}+"));
-            let delete = pb::DeleteRangeRequest {
-                key: format!("k{:04}", number + 1).into(),
-                ..Default::default()
-            };
-            paged.store.apply(Op::DeleteRange(delete)).unwrap();
-        }
-        (paged, old)
-    }
-
-    fn put(&mut self, key: &str) {
-        self.store.apply(Op::Put(put(key, "v", 0))).unwrap();
-    }
-
-    /// Reads a page, and checks it against the same read without listings.
-    fn page(&self, from: &[u8], end: &'static str, revision: i64) -> pb::RangeResponse {
-        let request = pb::RangeRequest {
-            key: Bytes::copy_from_slice(from),
-            range_end: end.into(),
-            revision,
-            limit: 30,
-            ..Default::default()
+impl Churned {
+    fn new() -> Self {
+        let key = |number: usize| format!("k{number:04}");
+        let write = |store: &mut Store, key: &str, value: usize| {
+            store
+                .apply(Op::Put(put(key, &value.to_string(), 0)))
+                .unwrap();
         };
-        let read = || self.store.state.range(&Caller::Server, &request).unwrap();
-        let page = read().finish(self).unwrap().decode().unwrap();
-        assert_eq!(page, self.store.decode::<pb::RangeResponse>(read()));
-        page
+        let mut store = Store::default();
+        for number in 0..KEYS + KEYS / 3 {
+            write(&mut store, &key(number * 7 % KEYS), number % 50);
+        }
+        write(&mut store, "a", 0);
+        write(&mut store, "z", 0);
+        let before = store.clone();
+        for number in 0..KEYS {
+            if number % 5 == 1 || (400..600).contains(&number) {
+                let delete = pb::DeleteRangeRequest {
+                    key: key(number).into(),
+                    ..Default::default()
+                };
+                store.apply(Op::DeleteRange(delete)).unwrap();
+            } else if number % 5 == 2 {
+                write(&mut store, &(key(number) + "+"), 0);
+            } else if number % 5 != 3 {
+                write(&mut store, &key(number), 0);
+            }
+        }
+        let undone = Cell::new(0);
+        Self {
+            store,
+            before,
+            undone,
+        }
+    }
+
+    /// Reads at the old revision, checks that against the old state, and says how many keys it undid.
+    fn read(&self, mut request: pb::RangeRequest) -> (pb::RangeResponse, usize) {
+        let then = self.before.state.range(&Caller::Server, &request).unwrap();
+        let then: pb::RangeResponse = self.before.decode(then);
+        request.revision = self.before.state.revision().0;
+        let reply = self.store.state.range(&Caller::Server, &request).unwrap();
+        let page: pb::RangeResponse = reply.finish(self).unwrap().decode().unwrap();
+        let answer = |page: &pb::RangeResponse| (page.kvs.clone(), page.more, page.count);
+        assert_eq!(answer(&page), answer(&then), "{request:?}");
+        (page, self.undone.take())
+    }
+}
+
+fn page(from: &[u8], limit: i64) -> pb::RangeRequest {
+    pb::RangeRequest {
+        key: Bytes::copy_from_slice(from),
+        range_end: "l".into(),
+        limit,
+        ..Default::default()
     }
 }
 
 #[test]
-fn a_whole_list_visits_history_once_while_writes_go_on() {
-    let (mut paged, old) = Paged::churned();
-    let (mut from, mut seen) = (b"k".to_vec(), 0);
-    while seen < KEYS {
-        let page = paged.page(&from, "l", old);
-        assert_eq!(page.count as usize, KEYS - seen);
-        seen += page.kvs.len();
-        from = [&page.kvs.last().unwrap().key[..], &[0]].concat();
-        paged.put(&format!("k{:04}", seen + 7));
+fn a_page_at_an_old_revision_undoes_about_as_many_keys_as_it_has() {
+    let churned = Churned::new();
+    for limit in [1, 30] {
+        let (mut from, mut seen) = (b"k".to_vec(), 0);
+        while seen < KEYS {
+            let (page, undone) = churned.read(page(&from, limit));
+            assert!(undone as i64 <= 3 * (limit + 1), "{undone} for {limit}");
+            seen += page.kvs.len();
+            from = [&page.kvs.last().unwrap().key[..], &[0]].concat();
+        }
     }
-    assert_eq!(paged.visits.get(), 1);
-    paged.page(b"k", "l", old);
-    assert_eq!(paged.visits.get(), 2, "the last page lets the listing go");
+    let last = pb::RangeRequest {
+        sort_order: SortOrder::Descend.into(),
+        ..page(b"k", 1)
+    };
+    assert!(churned.read(last).1 <= 6);
+    let count = pb::RangeRequest {
+        count_only: true,
+        ..page(b"k", 0)
+    };
+    assert_eq!(churned.read(count).1, 0);
 }
 
 #[test]
-fn a_listing_answers_only_for_its_own_keys_and_revision_and_not_for_ever() {
-    for (from, end, later, visits) in [
-        ("k0100", "k0900", 0, 1),
-        ("k0200", "k0300", 0, 1),
-        ("k0300", "k0200", 0, 1),
-        ("k0099", "k0900", 0, 2),
-        ("k0100", "k0901", 0, 2),
-        ("k0100", "\0", 0, 2),
-        ("k0900", "", 0, 2),
-        ("k0100", "k0900", 300, 2),
-    ] {
-        let (paged, old) = Paged::churned();
-        paged.page(b"k0100", "k0900", old);
-        paged.page(from.as_bytes(), end, old + later);
-        assert_eq!(paged.visits.get(), visits, "{from} to {end:?}");
-    }
-    let (paged, old) = Paged::churned();
-    for (seconds, visits) in [(100, 1), (101, 1), (200, 1), (201, 2)] {
-        paged.page(b"k", "l", old);
-        assert_eq!(paged.visits.get(), visits);
-        paged.listings.expire(Duration::from_secs(seconds));
+fn every_order_limit_and_filter_at_an_old_revision_answers_as_it_did_then() {
+    use SortTarget::{Create, Key, Mod, Value, Version};
+    let churned = Churned::new();
+    for target in [Key, Version, Create, Mod, Value] {
+        for order in [SortOrder::Ascend, SortOrder::Descend] {
+            for limit in [0, 1, 7, 450, 999, 1000] {
+                for (from, end, min_mod_revision, keys_only) in [
+                    ("k", "l", 0, false),
+                    ("k0450", "\0", 1300, true),
+                    ("k0390", "k0610", 700, false),
+                    ("k0450", "", 0, true),
+                    ("k0300", "k0200", 0, false),
+                ] {
+                    churned.read(pb::RangeRequest {
+                        range_end: end.into(),
+                        sort_target: target.into(),
+                        sort_order: order.into(),
+                        min_mod_revision,
+                        keys_only,
+                        ..page(from.as_bytes(), limit)
+                    });
+                }
+            }
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use prost::Message;
-use tidewater_state::{Caller, Change, Chunk, Command, Op, Past, Record, Reply, State, Terms};
+use tidewater_state::{Caller, Change, Chunk, Command, Op, Past, Reply, State, Terms, Undone};
 use tidewater_wire::{
     KeyRange, Revision, Status,
     pb::{self, request_op::Request},
@@ -75,7 +75,8 @@ impl Past for Store {
         range: &KeyRange,
         after: Revision,
         through: Revision,
-    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
+        max_keys: usize,
+    ) -> Result<Undone, Status> {
         let mut undone = BTreeMap::new();
         for Change { record, prev } in self.history.iter().rev() {
             if (after.next()..=through).contains(&record.mod_revision())
@@ -84,7 +85,19 @@ impl Past for Store {
                 undone.insert(Bytes::copy_from_slice(record.key()), prev.clone());
             }
         }
-        Ok(undone.into_iter().collect())
+        Ok(Undone {
+            more: undone.len() > max_keys,
+            keys: undone.into_iter().take(max_keys).collect(),
+        })
+    }
+
+    fn growth(&self, range: &KeyRange, after: Revision, through: Revision) -> Result<i64, Status> {
+        let matches = |change: &&Change| {
+            (after.next()..=through).contains(&change.record.mod_revision())
+                && range.contains(change.record.key())
+        };
+        let changes = self.history.iter().filter(matches);
+        Ok(changes.map(|change| i64::from(change.growth())).sum())
     }
 }
 

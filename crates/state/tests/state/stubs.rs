@@ -5,7 +5,7 @@ use std::cell::Cell;
 use bytes::Bytes;
 use proptest::prelude::*;
 use prost::encoding::encode_varint;
-use tidewater_state::{Caller, Chunk, IndexEncoder, ListCache, Op, Past, Record, State};
+use tidewater_state::{Caller, Chunk, IndexEncoder, ListCache, Op, Past, Record, State, Undone};
 use tidewater_wire::{
     KeyRange, Revision, Status,
     pb::{self, compare::*, request_op::Request},
@@ -121,8 +121,13 @@ impl Past for Cold {
         range: &KeyRange,
         after: Revision,
         through: Revision,
-    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
-        self.store.undo(range, after, through)
+        max_keys: usize,
+    ) -> Result<Undone, Status> {
+        self.store.undo(range, after, through, max_keys)
+    }
+
+    fn growth(&self, range: &KeyRange, after: Revision, through: Revision) -> Result<i64, Status> {
+        self.store.growth(range, after, through)
     }
 
     fn load(&self, stubs: &[Record]) -> Result<(), Status> {

@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -46,6 +47,7 @@ struct Volume {
     /// How many noticed copies lie between this and a new disk.
     generation: u64,
     device: Option<SlowDevice>,
+    reads: Option<Vec<(String, Range<u64>)>>,
 }
 
 #[derive(Clone, Default)]
@@ -210,6 +212,12 @@ impl MemDisk {
     /// had died there. `None` or a power loss ends that.
     pub fn crash_after(&self, steps: Option<u64>) {
         self.volume.lock().steps_until_crash = steps;
+    }
+
+    /// Runs `work`, and also returns the file and the offsets of each read meanwhile.
+    pub fn reads_during<T>(&self, work: impl FnOnce() -> T) -> (T, Vec<(String, Range<u64>)>) {
+        self.volume.lock().reads = Some(Vec::new());
+        (work(), self.volume.lock().reads.take().unwrap_or_default())
     }
 
     /// Makes syncs take time, and reads of files that a power cut has left cold.
@@ -412,6 +420,9 @@ impl DiskFile for MemFile {
         let stalls = |(at, guard): &(u64, Weak<()>)| *at == offset && guard.strong_count() > 0;
         while volume.inode(self.id).stall.as_ref().is_some_and(stalls) {
             MutexGuard::unlocked(&mut volume, || std::thread::sleep(Duration::from_millis(1)));
+        }
+        if let Some(reads) = &mut volume.reads {
+            reads.push((self.path.clone(), offset..offset + len as u64));
         }
         if volume.inode(self.id).is_cold {
             volume.spend(Work::Read(len as u64), len);

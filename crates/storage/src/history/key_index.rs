@@ -81,11 +81,24 @@ impl<P: Copy + Default> KeyIndex<P> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[P])> {
-        (0..self.len()).map(|number| (self.key(number), self.places(number..number + 1)))
+        self.entries(0..self.len())
     }
 
     /// The places of every key in `range`, key by key.
     pub fn find(&self, range: &KeyRange) -> &[P] {
+        self.places(self.numbers(range))
+    }
+
+    /// The keys in `range`, in order, each with its places.
+    pub fn within(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], &[P])> {
+        self.entries(self.numbers(range))
+    }
+
+    fn entries(&self, numbers: Range<usize>) -> impl Iterator<Item = (&[u8], &[P])> {
+        numbers.map(|number| (self.key(number), self.places(number..number + 1)))
+    }
+
+    fn numbers(&self, range: &KeyRange) -> Range<usize> {
         let start = partition_point(0..self.len(), |number| self.key(number) < range.start());
         let is_inside = |number| number < self.len() && range.contains(self.key(number));
         // Most ranges are narrow, so gallop.
@@ -94,7 +107,7 @@ impl<P: Copy + Default> KeyIndex<P> {
             inside += step;
             step *= 2;
         }
-        self.places(start..partition_point(inside..inside + step - 1, is_inside))
+        start..partition_point(inside..inside + step - 1, is_inside)
     }
 
     fn len(&self) -> usize {

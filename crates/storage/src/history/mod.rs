@@ -27,6 +27,7 @@ mod room;
 mod segment;
 mod tail;
 mod transfer;
+mod undo;
 mod upkeep;
 
 use std::{
@@ -39,7 +40,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidewater_state::{Change, Listings, Sweep};
+use tidewater_state::{Change, Sweep};
 use tidewater_wire::Revision;
 
 use self::{
@@ -86,7 +87,6 @@ pub struct History {
     /// Damaged or replaced, and no longer read. Each file goes once its span is not a gap.
     condemned: Mutex<Vec<Condemned>>,
     timeline: Mutex<Timeline>,
-    listings: Listings,
     values: Values,
     kept: Mutex<Kept>,
     /// Taken before `upkeep`.
@@ -201,7 +201,6 @@ impl History {
             upkeep: Mutex::new(upkeep),
             condemned: Mutex::new(condemned),
             timeline,
-            listings: Listings::default(),
             values: Values::default(),
             kept: Mutex::default(),
             repayment: Mutex::default(),
@@ -266,6 +265,21 @@ impl History {
         }
         self.weight.store(weight, Ordering::Relaxed);
         self.head.store(head.0, Ordering::Release);
+        self.close_if_vast(&mut chunk);
+    }
+
+    /// The chunk being filled is not indexed, and every read at an old revision would scan this one.
+    fn close_if_vast(&self, chunk: &mut Arc<Chunk>) {
+        if chunk.vast_revision().is_some() {
+            let (weight, capacity) = (self.appended_weight(), self.chunk_capacity());
+            *chunk = Arc::new(Chunk::new(
+                chunk.next_number(),
+                self.head(),
+                weight,
+                capacity,
+            ));
+            self.update(|view| view.tail.loose.push(chunk.clone()));
+        }
     }
 
     /// Publishes a [vast](Self::is_vast) deletion, in a time that does not depend on its size.
@@ -281,6 +295,7 @@ impl History {
         self.update(|view| view.tail.loose.push(chunk.clone()));
         self.weight.store(weight + added, Ordering::Relaxed);
         self.head.store(next.0, Ordering::Release);
+        self.close_if_vast(&mut chunk);
     }
 
     /// Moves the head to a later revision, for a checkpoint that came from a peer. The revisions

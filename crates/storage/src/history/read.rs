@@ -1,16 +1,12 @@
-//! The ways to read history: the feed, pages of a range, and old values.
+//! The ways to read history: the feed, and pages of a range.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use tidewater_state::{Change, Listings, Past, Record};
-use tidewater_wire::{Code, KeyRange, Revision, Status, errors};
+use tidewater_state::Change;
+use tidewater_wire::{Code, Revision, Status, errors};
 
 use super::{
-    EMPTY_STORE, Gap, History, Page, Query, View, floor,
+    EMPTY_STORE, History, Page, Query, View, floor,
     page::{Pager, cold_prev, revision},
     segment::{self, Segment, SegmentReader},
-    tail::Tail,
 };
 use crate::StorageError;
 
@@ -154,7 +150,7 @@ impl History {
     }
 
     /// Runs `read` on the current view, and again if a segment was replaced under it.
-    fn with_view<T>(
+    pub(super) fn with_view<T>(
         &self,
         read: impl Fn(&View, Revision) -> Result<T, Failure>,
     ) -> Result<T, HistoryError> {
@@ -194,7 +190,7 @@ pub(super) fn is_loss(error: &StorageError) -> bool {
     }
 }
 
-enum Failure {
+pub(super) enum Failure {
     /// Nothing here has the revision after this one.
     Absent(Revision),
     Segment(Segment, StorageError),
@@ -204,75 +200,4 @@ impl From<(Segment, StorageError)> for Failure {
     fn from((segment, error): (Segment, StorageError)) -> Self {
         Self::Segment(segment, error)
     }
-}
-
-impl Past for History {
-    fn undo(
-        &self,
-        range: &KeyRange,
-        after: Revision,
-        through: Revision,
-    ) -> Result<Vec<(Bytes, Option<Record>)>, Status> {
-        let found = self.with_view(|view, head| {
-            let mut found = BTreeMap::new();
-            let (after, through) = (after.max(EMPTY_STORE), through.min(head));
-            let mut span = Gap { after, through };
-            let is_settled =
-                |found: &BTreeMap<_, _>| matches!(range, KeyRange::Key(_)) && !found.is_empty();
-            while span.after < through.min(view.tail.after()) && !is_settled(&found) {
-                let next = segment::segments_after(&view.segments, span.after).first();
-                let segment = next.filter(|segment| segment.after <= span.after);
-                let segment = segment.ok_or(Failure::Absent(span.after))?;
-                SegmentReader::new(&self.shelf, segment)
-                    .undo(range, span, &mut found)
-                    .map_err(|error| (*segment, error))?;
-                span.after = segment.through;
-            }
-            while span.after < through && !is_settled(&found) {
-                span.after = undo_page(&view.tail, range, span, &mut found);
-            }
-            Ok(found)
-        })?;
-        Ok(found.into_iter().collect())
-    }
-
-    fn load(&self, stubs: &[Record]) -> Result<(), Status> {
-        match self.values.fill_all(stubs) {
-            Ok(true) => Ok(()),
-            Ok(false) | Err(_) => Err(errors::TIMED_OUT),
-        }
-    }
-
-    fn listings(&self) -> Option<&Listings> {
-        Some(&self.listings)
-    }
-}
-
-/// Adds one page of the tail to `found`, and returns how far that got.
-fn undo_page(
-    tail: &Tail,
-    range: &KeyRange,
-    span: Gap,
-    found: &mut BTreeMap<Bytes, Option<Record>>,
-) -> Revision {
-    let query = Query {
-        range: range.clone(),
-        after: span.after,
-        through: span.through,
-        // One key is settled by its first change.
-        max_bytes: match range {
-            KeyRange::Key(_) => 1,
-            _ => usize::MAX,
-        },
-        want_prev: true,
-    };
-    let mut pager = Pager::new(&query, span.through);
-    tail.read(&mut pager);
-    let page = pager.finish();
-    for Change { record, prev } in page.changes {
-        if !found.contains_key(record.key()) {
-            found.insert(Bytes::copy_from_slice(record.key()), prev);
-        }
-    }
-    page.through
 }

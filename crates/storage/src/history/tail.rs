@@ -11,17 +11,22 @@
 //! an index by key, and small runs merge into larger ones. A query is a binary search in each run
 //! that it spans, plus a scan of the one or two chunks that are too new to be indexed.
 
-use std::sync::{
-    Arc, LazyLock, OnceLock,
-    atomic::{AtomicU64, AtomicUsize, Ordering},
+use std::{
+    ops::Range,
+    sync::{
+        Arc, LazyLock, OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
 };
 
 use tidewater_state::{Change, Record, Sweep};
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
+    Gap,
     key_index::KeyIndex,
     page::{Pager, revision, wire_bytes},
+    undo::{FirstChanges, Replaced},
 };
 
 /// What a change costs in memory beyond its encoded records: their headers, a slot, an index entry.
@@ -220,6 +225,8 @@ fn push(pager: &mut Pager, change: &Change) {
 struct Place {
     chunk: u32,
     slot: u32,
+    /// Copied from the change, so that counting keys reads no record.
+    growth: i8,
 }
 
 /// Consecutive full chunks, with an index by key.
@@ -238,7 +245,17 @@ impl Run {
         let changes = chunks.iter().flat_map(|chunk| {
             let changes = chunk.changes_after(chunk.after).zip(0..);
             let chunk = chunk.number;
-            changes.map(move |(change, slot)| (change.record.key(), Place { chunk, slot }))
+            changes.map(move |(change, slot)| {
+                let growth = change.growth();
+                (
+                    change.record.key(),
+                    Place {
+                        chunk,
+                        slot,
+                        growth,
+                    },
+                )
+            })
         });
         Self {
             len: chunks.iter().map(|c| c.len.load(Ordering::Acquire)).sum(),
@@ -257,6 +274,45 @@ impl Run {
             len: runs.iter().map(|run| run.len).sum(),
             weight: runs.iter().map(|run| run.weight).sum(),
         }
+    }
+
+    /// The numbers of its chunk among these, and of its slot. They order places by revision.
+    fn position(&self, place: Place) -> (usize, usize) {
+        let chunk = place.chunk.wrapping_sub(self.chunks[0].number);
+        (chunk as usize, place.slot as usize)
+    }
+
+    /// The positions of the changes during `span`.
+    fn positions(&self, span: Gap) -> Range<(usize, usize)> {
+        let first_after = |revision| {
+            let chunks = chunks_after(&self.chunks, revision);
+            let earlier =
+                chunks[0].len.load(Ordering::Acquire) - chunks[0].changes_after(revision).len();
+            (self.chunks.len() - chunks.len(), earlier)
+        };
+        first_after(span.after)..first_after(span.through)
+    }
+
+    fn find_first_changes(&self, range: &KeyRange, span: Gap, first: &mut FirstChanges) {
+        let during = self.positions(span);
+        for (key, places) in self.index.within(range) {
+            if !first.has_room_for(key) {
+                return;
+            }
+            let earlier = places.partition_point(|place| self.position(*place) < during.start);
+            let position = places.get(earlier).map(|place| self.position(*place));
+            if let Some((chunk, slot)) = position.filter(|at| *at < during.end) {
+                let prev = || filled(&self.chunks[chunk].slots[slot]).prev.clone();
+                first.offer(key, || Replaced::Known(prev()));
+            }
+        }
+    }
+
+    fn growth(&self, range: &KeyRange, span: Gap) -> i64 {
+        let (during, places) = (self.positions(span), self.index.find(range).iter());
+        let places =
+            places.filter(|place| place.growth != 0 && during.contains(&self.position(**place)));
+        places.map(|place| i64::from(place.growth)).sum()
     }
 
     fn read(&self, pager: &mut Pager) {
@@ -360,6 +416,36 @@ impl Tail {
             return;
         }
         scan(&self.loose, pager);
+    }
+
+    /// Offers each key in `range` with its first change during `span`.
+    pub fn find_first_changes(&self, range: &KeyRange, span: Gap, first: &mut FirstChanges) {
+        for run in self.runs_after(span.after) {
+            run.find_first_changes(range, span, first);
+        }
+        for change in self.loose_changes(range, span) {
+            first.offer(change.record.key(), || Replaced::Known(change.prev.clone()));
+        }
+    }
+
+    /// How many keys `range` gained during `span`.
+    pub fn growth(&self, range: &KeyRange, span: Gap) -> i64 {
+        let indexed = self
+            .runs_after(span.after)
+            .iter()
+            .map(|run| run.growth(range, span));
+        let loose = self
+            .loose_changes(range, span)
+            .map(|change| i64::from(change.growth()));
+        indexed.chain(loose).sum()
+    }
+
+    fn loose_changes(&self, range: &KeyRange, span: Gap) -> impl Iterator<Item = &Change> {
+        (chunks_after(&self.loose, span.after).iter())
+            .filter(|chunk| chunk.vast.get().is_none_or(|vast| vast.may_touch(range)))
+            .flat_map(move |chunk| chunk.changes_after(span.after))
+            .take_while(move |change| revision(change) <= span.through)
+            .filter(|change| range.contains(change.record.key()))
     }
 
     /// Leaves out vast revisions, which most ranges skip.

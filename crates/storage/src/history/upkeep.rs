@@ -135,7 +135,6 @@ impl History {
     pub fn maintain(&self, now: Duration) -> Result<()> {
         self.timeline.lock().record(now, self.head());
         self.index_tail();
-        self.listings.expire(now);
         self.shelf.read_around.expire(now);
         // Whoever has the lock is writing a segment, and indexing must not wait for that.
         let Some(mut upkeep) = self.upkeep.try_lock() else {

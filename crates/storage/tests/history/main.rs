@@ -1,5 +1,6 @@
 //! History against a model, through sealing, merging, compaction, crashes, gaps and damage.
 
+mod costs;
 mod model;
 mod stubs;
 
@@ -509,7 +510,7 @@ fn a_quiet_range_in_a_long_history_takes_several_bounded_pages() {
 #[test]
 fn a_newer_format_is_refused() {
     let (disk, _) = sealed(&mut Model::new(1, 300), 10);
-    let mut preamble = [&b"tidewater-hs"[..], &2u32.to_le_bytes()].concat();
+    let mut preamble = [&b"tidewater-hs"[..], &3u32.to_le_bytes()].concat();
     preamble.extend(xxhash_rust::xxh3::xxh3_64(&preamble).to_le_bytes());
     disk.open(&disk.files()[0].0)
         .unwrap()
@@ -518,6 +519,6 @@ fn a_newer_format_is_refused() {
     let opened = History::open(disk.disk(), OPTIONS, START, Revision(0));
     assert!(matches!(
         opened,
-        Err(StorageError::NewerFormat { found: 2, .. })
+        Err(StorageError::NewerFormat { found: 3, .. })
     ));
 }

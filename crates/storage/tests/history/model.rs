@@ -168,8 +168,24 @@ impl Model {
         for Change { record, prev } in self.answer(&query).into_iter().rev() {
             oldest_values.insert(Bytes::copy_from_slice(record.key()), prev);
         }
-        let undone = history.undo(&query.range, after, query.through).unwrap();
-        assert_eq!(undone, Vec::from_iter(oldest_values));
+        let max_keys = [1, 5, usize::MAX][self.rng.random_range(0..3)];
+        let undone = history
+            .undo(&query.range, after, query.through, max_keys)
+            .unwrap();
+        assert!(undone.more || oldest_values.len() <= max_keys);
+        assert_eq!(
+            undone.keys,
+            Vec::from_iter(oldest_values.into_iter().take(max_keys))
+        );
+        let growth = self
+            .answer(&query)
+            .iter()
+            .map(|it| i64::from(it.growth()))
+            .sum();
+        assert_eq!(
+            history.growth(&query.range, after, query.through),
+            Ok(growth)
+        );
 
         let copy =
             |fed: &[&Change], through| (Vec::from_iter(fed.iter().copied().cloned()), through);

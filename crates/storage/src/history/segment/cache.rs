@@ -13,11 +13,7 @@ use quick_cache::{
 };
 use tidewater_state::Record;
 
-use super::{
-    Segment,
-    read::{Footer, Marks},
-    read_around::ReadAround,
-};
+use super::{Segment, footer::Footer, read::Marks, read_around::ReadAround};
 use crate::{Disk, DiskFile, error::Result, files::Extent};
 
 const MAX_OPEN_FILES: u64 = 128;

@@ -102,6 +102,11 @@ impl<'a> Item<'a> {
         })
     }
 
+    /// As [`Change::growth`](tidewater_state::Change::growth).
+    pub fn growth(&self) -> i8 {
+        i8::from(self.version != 0) - i8::from(self.prev.is_some())
+    }
+
     pub fn record(&self) -> Record {
         if let Some(stub) = &self.stub {
             return stub.clone();

@@ -6,8 +6,11 @@
 //! change items    in revision order, each pointing at the item that it replaced
 //! leaves          sorted keys, each with where its change items are
 //! marks           the offset of a revision, about every 16 KiB
-//! footer          where the above are; each leaf's first key and number of changes
+//! footer          where the above are; each leaf's outer keys, changes, creations and deletions
 //! ```
+//!
+//! A leaf also says which changes create or delete their key, so an old count reads no item. In
+//! version 1 neither leaves nor the footer do, and the footer does not begin with a zero.
 //!
 //! Every item has its own checksum, so delivering one event reads one item and not a block. A
 //! previous value is stored only if the segment does not have it anyway, which is once for each
@@ -15,10 +18,12 @@
 //! a load [borrows](super::borrowing) some previous values until that is over.
 
 mod cache;
+mod footer;
 mod item;
 mod read;
 mod read_around;
 mod salvage;
+mod undo;
 mod write;
 
 use std::{sync::Arc, time::Duration};
@@ -36,7 +41,7 @@ use crate::codec::Format;
 
 const FORMAT: Format = Format {
     magic: *b"tidewater-hs",
-    version: 1,
+    version: 2,
 };
 const SUFFIX: &str = ".history";
 const BORROWS: &str = "-borrows";

@@ -3,28 +3,20 @@
 //! The footer knows how many changes each leaf has, so the choice needs no I/O. Either way the
 //! cost is within a constant of what is delivered, plus one probe.
 
-use std::{
-    cell::OnceCell,
-    collections::{BTreeMap, btree_map::Entry},
-    ops::Range,
-    sync::Arc,
-};
+use std::{cell::OnceCell, ops::Range, sync::Arc};
 
-use bytes::Bytes;
 use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
-use super::{FORMAT, Segment, Shelf, cache::CachedItem, item::Item};
+use super::{FORMAT, Segment, Shelf, cache::CachedItem, footer::Footer, item::Item};
 use crate::{
     DiskFile,
     codec::{Decoder, PREAMBLE_BYTES},
     error::{Result, StorageError},
     files::{self, Extent},
-    history::{Gap, key_index::partition_point, page::Pager},
+    history::{Gap, page::Pager},
 };
 
-/// Reading one item by itself costs about as much as scanning past this many.
-const SCAN_RATIO: u64 = 24;
 /// A scan reads one stretch between marks at first, and doubles that up to this many.
 const MAX_STRETCHES_PER_READ: usize = 16;
 // Efforts, in the pager's unit.
@@ -33,93 +25,6 @@ const SCANNED_ITEM_EFFORT: usize = 4;
 
 /// The revision of the item at an offset. The first mark is at the first change.
 pub(super) type Marks = [(Revision, u64)];
-
-pub(super) struct Footer {
-    pub changes: Range<u64>,
-    marks: Extent,
-    /// Each leaf's first and last key, back to back.
-    keys: Vec<u8>,
-    /// Where each leaf starts, and then where the last one ends.
-    edges: Vec<Edge>,
-}
-
-#[derive(Clone, Copy)]
-struct Edge {
-    offset: u64,
-    changes_before: u64,
-    first_key: usize,
-    /// Where the previous leaf's last key starts. It ends at `first_key`.
-    previous_key: usize,
-}
-
-impl Footer {
-    fn decode(mut footer: Decoder) -> Option<Self> {
-        let changes = footer.varint()?..footer.varint()?;
-        let (offset, len) = (footer.varint()?, footer.varint()?);
-        let mut keys = Vec::with_capacity(footer.0.len());
-        let mut edge = Edge {
-            offset: changes.end,
-            changes_before: 0,
-            first_key: 0,
-            previous_key: 0,
-        };
-        let mut edges = vec![edge];
-        while !footer.is_empty() {
-            edge.offset = edge.offset.checked_add(footer.varint()?)?;
-            edge.changes_before = edge.changes_before.checked_add(footer.varint()?)?;
-            keys.extend_from_slice(footer.sized()?);
-            edge.previous_key = keys.len();
-            keys.extend_from_slice(footer.sized()?);
-            edge.first_key = keys.len();
-            edges.push(edge);
-        }
-        edges.shrink_to_fit();
-        Some(Self {
-            changes,
-            marks: Extent { offset, len },
-            keys,
-            edges,
-        })
-    }
-
-    pub fn heap_bytes(&self) -> usize {
-        self.keys.capacity() + size_of_val(&self.edges[..])
-    }
-
-    pub fn leaf_count(&self) -> usize {
-        self.edges.len() - 1
-    }
-
-    /// The leaves that can hold a key in `range`.
-    fn leaves(&self, range: &KeyRange) -> Range<usize> {
-        let edges = &self.edges;
-        let first_key = |n: usize| &self.keys[edges[n].first_key..edges[n + 1].previous_key];
-        let last_key = |n: usize| &self.keys[edges[n + 1].previous_key..edges[n + 1].first_key];
-        let start = partition_point(0..self.leaf_count(), |n| last_key(n) < range.start());
-        let reaches = |n| first_key(n) < range.start() || range.contains(first_key(n));
-        start..partition_point(start..self.leaf_count(), reaches)
-    }
-
-    /// Whether these leaves have so many of the changes that a scan beats the index.
-    fn is_dense(&self, leaves: &Range<usize>) -> bool {
-        // The leaves at either end may hold mostly other keys.
-        let matches = match leaves.len() {
-            ..=2 => 0,
-            _ => self.changes_in(&(leaves.start + 1..leaves.end - 1)),
-        };
-        matches.saturating_mul(SCAN_RATIO) > self.changes_in(&(0..self.leaf_count()))
-    }
-
-    fn changes_in(&self, leaves: &Range<usize>) -> u64 {
-        self.edges[leaves.end].changes_before - self.edges[leaves.start].changes_before
-    }
-
-    pub fn leaf(&self, number: usize) -> Extent {
-        let offset = self.edges[number].offset;
-        let len = self.edges[number + 1].offset - offset;
-        Extent { offset, len }
-    }
-}
 
 /// One call's use of one segment. It opens the file only if the caches fall short.
 pub(in crate::history) struct SegmentReader<'a> {
@@ -151,7 +56,7 @@ impl<'a> SegmentReader<'a> {
         }
         let (after, through) = (pager.after(), pager.through());
         let window = self.window(&footer, Gap { after, through })?;
-        if footer.is_dense(&leaves) {
+        if footer.is_dense(&query.range, &leaves) {
             return self.scan(&footer, window, |item| {
                 if !pager.reach(item.revision) {
                     return Ok(false);
@@ -165,13 +70,12 @@ impl<'a> SegmentReader<'a> {
         }
 
         let mut extents = Vec::new();
-        self.visit_keys(&footer, &query.range, |_, items| {
-            extents.extend(items.filter(|extent| window.contains(&extent.offset)));
-            Ok(())
+        self.visit_keys(&footer, leaves, &query.range, |_, items| {
+            extents.extend(items.within(&window).map(|(extent, _)| extent));
+            Ok(true)
         })?;
         extents.sort_unstable();
-        pager.spend(extents.len());
-        for extent in extents {
+        for &extent in &extents {
             let (record, prev) = self.item(extent)?;
             if !pager.reach(record.mod_revision()) {
                 break;
@@ -180,46 +84,9 @@ impl<'a> SegmentReader<'a> {
                 self.push(pager, record, prev)?;
             }
         }
+        // Only now, or a long list would end the page before any of it was delivered.
+        pager.spend(extents.len());
         Ok(())
-    }
-
-    /// For each key in `range` that changed during `span` and is not in `found` yet, adds the
-    /// record that its first such change replaced.
-    pub fn undo(
-        &self,
-        range: &KeyRange,
-        span: Gap,
-        found: &mut BTreeMap<Bytes, Option<Record>>,
-    ) -> Result<()> {
-        let footer = self.footer()?;
-        let window = self.window(&footer, span)?;
-        if footer.is_dense(&footer.leaves(range)) {
-            return self.scan(&footer, window, |item| {
-                let is_due = span.after < item.revision && item.revision <= span.through;
-                if is_due
-                    && range.contains(item.key)
-                    && let Entry::Vacant(entry) = found.entry(Bytes::copy_from_slice(item.key))
-                {
-                    entry.insert(self.prev(item.prev)?);
-                }
-                Ok(item.revision <= span.through)
-            });
-        }
-        self.visit_keys(&footer, range, |key, items| {
-            if found.contains_key(key) {
-                return Ok(());
-            }
-            for extent in items.filter(|extent| window.contains(&extent.offset)) {
-                let (record, prev) = self.item(extent)?;
-                if record.mod_revision() > span.after {
-                    if record.mod_revision() <= span.through {
-                        found.insert(Bytes::copy_from_slice(key), self.prev(prev)?);
-                    }
-                    break;
-                }
-            }
-            Ok(())
-        })
     }
 
     /// Fails if this build cannot read the file.
@@ -252,7 +119,7 @@ impl<'a> SegmentReader<'a> {
     }
 
     /// Visits the changes in `window`, until `visit` returns false.
-    fn scan(
+    pub(super) fn scan(
         &self,
         footer: &Footer,
         window: Range<u64>,
@@ -273,7 +140,7 @@ impl<'a> SegmentReader<'a> {
     }
 
     /// Visits whole items with one read, until `visit` returns false. Returns whether it never did.
-    fn visit_items(
+    pub(super) fn visit_items(
         &self,
         offsets: Range<u64>,
         mut visit: impl FnMut(Item) -> Result<bool>,
@@ -291,30 +158,34 @@ impl<'a> SegmentReader<'a> {
         Ok(true)
     }
 
-    /// Visits the keys in `range`, in order, each with where its changes are.
-    fn visit_keys(
+    /// Visits the keys of `range` in these leaves, in order, until `visit` returns false.
+    pub(super) fn visit_keys(
         &self,
         footer: &Footer,
+        leaves: impl IntoIterator<Item = usize>,
         range: &KeyRange,
-        mut visit: impl FnMut(&[u8], Items) -> Result<()>,
+        mut visit: impl FnMut(&[u8], Items) -> Result<bool>,
     ) -> Result<()> {
-        for number in footer.leaves(range) {
-            self.visit_leaf(footer.leaf(number), |key, items| {
-                match range.contains(key) {
-                    true => visit(key, items).map(|()| true),
-                    false => Ok(key < range.start()),
-                }
-            })?;
+        for number in leaves {
+            let visit = |key: &[u8], items: Items| match range.contains(key) {
+                true => visit(key, items),
+                false => Ok(key < range.start()),
+            };
+            if !self.visit_leaf(footer, number, visit)? {
+                break;
+            }
         }
         Ok(())
     }
 
-    /// Visits one leaf's keys, until `visit` returns false.
+    /// Visits one leaf's keys, until `visit` returns false. Returns whether it never did.
     pub(super) fn visit_leaf(
         &self,
-        extent: Extent,
+        footer: &Footer,
+        number: usize,
         mut visit: impl FnMut(&[u8], Items) -> Result<bool>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        let extent = footer.leaf(number);
         let load = || {
             self.read_around(extent);
             Ok(files::read_block(self.file()?, extent, self.segment.seed())?.into())
@@ -327,16 +198,20 @@ impl<'a> SegmentReader<'a> {
             let (shared, suffix, items) = next().ok_or_else(|| self.damaged(extent.offset))?;
             key.truncate(shared as usize);
             key.extend_from_slice(suffix);
-            let encoded = Decoder(items);
-            if !visit(&key, Items { encoded, end: 0 })? {
-                break;
+            let items = Items {
+                encoded: Decoder(items),
+                end: 0,
+                tells_growth: footer.tells_growth,
+            };
+            if !visit(&key, items)? {
+                return Ok(false);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Offsets that take in every change during `span`, and a few more on each side.
-    fn window(&self, footer: &Footer, span: Gap) -> Result<Range<u64>> {
+    pub(super) fn window(&self, footer: &Footer, span: Gap) -> Result<Range<u64>> {
         let mut window = footer.changes.clone();
         if self.segment.after < span.after || span.through < self.segment.through {
             let marks = self.marks(footer)?;
@@ -361,7 +236,7 @@ impl<'a> SegmentReader<'a> {
         extent.map(|extent| Ok(self.item(extent)?.0)).transpose()
     }
 
-    fn item(&self, extent: Extent) -> Result<CachedItem> {
+    pub(super) fn item(&self, extent: Extent) -> Result<CachedItem> {
         let cache_key = (self.segment.serial, extent.offset);
         self.shelf.items.get_or_load(cache_key, || {
             self.read_around(extent);
@@ -427,20 +302,31 @@ impl<'a> SegmentReader<'a> {
     }
 }
 
-/// Where one key's changes are, oldest first.
+/// Where one key's changes are, oldest first, each with its growth if the index tells that.
 pub(super) struct Items<'a> {
     encoded: Decoder<'a>,
     end: u64,
+    tells_growth: bool,
+}
+
+impl Items<'_> {
+    pub fn within(self, window: &Range<u64>) -> impl Iterator<Item = (Extent, Option<i8>)> {
+        self.skip_while(|(extent, _)| extent.offset < window.start)
+            .take_while(|(extent, _)| extent.offset < window.end)
+    }
 }
 
 impl Iterator for Items<'_> {
-    type Item = Extent;
+    type Item = (Extent, Option<i8>);
 
-    fn next(&mut self) -> Option<Extent> {
+    fn next(&mut self) -> Option<Self::Item> {
         let offset = self.end.saturating_add(self.encoded.varint()?);
-        let len = self.encoded.varint()?;
+        let (len, growth) = match self.encoded.varint()? {
+            both if self.tells_growth => (both / 3, Some((both % 3) as i8 - 1)),
+            len => (len, None),
+        };
         // An absurd extent fails when it is read. Ending here would pass for a shorter history.
         self.end = offset.saturating_add(len);
-        Some(Extent { offset, len })
+        Some((Extent { offset, len }, growth))
     }
 }

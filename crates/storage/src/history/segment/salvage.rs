@@ -96,10 +96,10 @@ impl SegmentReader<'_> {
             starts.extend(marks.iter().map(|mark| mark.1));
             for number in 0..footer.leaf_count() {
                 let mut note = |_: &[u8], items: super::read::Items| {
-                    starts.extend(items.map(|item| item.offset));
+                    starts.extend(items.map(|(item, _)| item.offset));
                     Ok(true)
                 };
-                unless_lost(self.visit_leaf(footer.leaf(number), &mut note))?;
+                unless_lost(self.visit_leaf(footer, number, &mut note))?;
             }
         }
 

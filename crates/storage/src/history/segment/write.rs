@@ -15,6 +15,8 @@ use crate::{
 
 /// A probe reads, checks and walks one leaf.
 const LEAF_BYTES: usize = 2048;
+/// The footer has two keys for each leaf, and must stay small enough to be cached.
+const LEAF_BYTES_PER_KEY_BYTE: usize = 32;
 /// A read that starts inside a segment passes over at most this much.
 const MARK_EVERY_BYTES: u64 = 16 << 10;
 const PAUSE_EVERY_BYTES: u64 = 512 << 10;
@@ -41,7 +43,7 @@ pub(in crate::history) fn write_segment(
         file: NewFile::create(disk, &segment.name(), FORMAT)?,
         seed: segment.seed(),
         encoder: ItemEncoder::default(),
-        footer: Vec::new(),
+        footer: vec![0],
         next_pause: 0,
         pause,
     };
@@ -56,6 +58,9 @@ pub(in crate::history) fn write_segment(
     writer.file.install()?;
     Ok(Segment { bytes, ..segment })
 }
+
+/// Where a change is, and its growth.
+type Written = (Extent, i8);
 
 struct Writer<'a> {
     file: NewFile,
@@ -73,7 +78,7 @@ impl Writer<'_> {
         &mut self,
         changes: &[&Change],
         index: &KeyIndex<usize>,
-    ) -> Result<(Vec<Extent>, Vec<u8>)> {
+    ) -> Result<(Vec<Written>, Vec<u8>)> {
         let mut predecessors = vec![None; changes.len()];
         for pair in index.iter().flat_map(|(_, numbers)| numbers.windows(2)) {
             predecessors[pair[1]] = Some(pair[0]);
@@ -90,7 +95,7 @@ impl Writer<'_> {
         }
 
         self.footer.varint(self.file.len());
-        let mut extents = Vec::with_capacity(changes.len());
+        let mut extents: Vec<Written> = Vec::with_capacity(changes.len());
         let mut marks = Vec::new();
         let mut next_mark = 0;
         for (number, change) in changes.iter().enumerate() {
@@ -99,8 +104,9 @@ impl Writer<'_> {
                 marks.varint(self.file.len());
                 next_mark = self.file.len() + MARK_EVERY_BYTES;
             }
-            let prev = predecessors[number].map(|earlier| extents[earlier]);
-            extents.push(self.write_item(&change.record, prev.or(carried[number]))?);
+            let prev = predecessors[number].map(|earlier| extents[earlier].0);
+            let extent = self.write_item(&change.record, prev.or(carried[number]))?;
+            extents.push((extent, change.growth()));
         }
         self.footer.varint(self.file.len());
         Ok((extents, marks))
@@ -119,21 +125,25 @@ impl Writer<'_> {
     }
 
     /// An entry is: how much of the previous key it shares, the rest of the key, and its items as
-    /// gaps and lengths. Returns the footer's line for each leaf.
-    fn write_leaves(&mut self, index: &KeyIndex<usize>, extents: &[Extent]) -> Result<Vec<u8>> {
+    /// gaps, and lengths with their growth. Returns the footer's line for each leaf.
+    fn write_leaves(&mut self, index: &KeyIndex<usize>, extents: &[Written]) -> Result<Vec<u8>> {
         let mut lines = Vec::new();
         let mut leaf = Leaf::default();
         let mut items = Vec::new();
         for (key, numbers) in index.iter() {
             items.clear();
-            let mut end = 0;
-            for extent in numbers.iter().map(|&number| extents[number]) {
+            let (mut end, mut created, mut deleted) = (0, 0, 0);
+            for (extent, growth) in numbers.iter().map(|&number| extents[number]) {
                 items.varint(extent.offset - end);
-                items.varint(extent.len);
+                items.varint(3 * extent.len + (growth + 1) as u64);
+                created += u64::from(growth > 0);
+                deleted += u64::from(growth < 0);
                 end = extent.end();
             }
             // A busy key gets a leaf to itself, so that its quiet neighbours stay cheap.
-            if leaf.entries.len() + items.len() > LEAF_BYTES {
+            let longest = key.len().max(leaf.first_key.len());
+            if leaf.entries.len() + items.len() > LEAF_BYTES.max(LEAF_BYTES_PER_KEY_BYTE * longest)
+            {
                 self.write_leaf(std::mem::take(&mut leaf), &mut lines)?;
             }
             if leaf.entries.is_empty() {
@@ -146,6 +156,8 @@ impl Writer<'_> {
             leaf.entries.sized(&items);
             leaf.last_key = key;
             leaf.changes += numbers.len() as u64;
+            leaf.created += created;
+            leaf.deleted += deleted;
         }
         self.write_leaf(leaf, &mut lines)?;
         Ok(lines)
@@ -155,6 +167,8 @@ impl Writer<'_> {
         if !leaf.entries.is_empty() {
             lines.varint(self.file.write_block(&leaf.entries, self.seed)?.len);
             lines.varint(leaf.changes);
+            lines.varint(leaf.created);
+            lines.varint(leaf.deleted);
             lines.sized(leaf.first_key);
             lines.sized(leaf.last_key);
         }
@@ -166,6 +180,8 @@ impl Writer<'_> {
 struct Leaf<'a> {
     entries: Vec<u8>,
     changes: u64,
+    created: u64,
+    deleted: u64,
     first_key: &'a [u8],
     last_key: &'a [u8],
 }
