@@ -1,6 +1,7 @@
 //! History against a model, through sealing, merging, compaction, crashes, gaps and damage.
 
 mod costs;
+mod formats;
 mod model;
 mod stubs;
 
