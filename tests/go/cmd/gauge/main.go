@@ -1,11 +1,10 @@
 // Command gauge times one node on inputs that the drill never sends.
 //
-//	gauge -server target/release/tidewater               each feature through each interface
-//	gauge -server etcd -tidewater target/release/tidewater
-//	gauge -server target/release/tidewater -neighbours   what one greedy client costs the others
+//	gauge -server tidewater -etcd etcd   every call through gRPC and JSON, beside etcd
+//	gauge -server tidewater -commands    the command line and etcdctl
+//	gauge -server tidewater -neighbours  what one greedy client costs the others
 //
-// It prints a table's rows as they finish. Each case checks how much it was given, so that a short
-// answer cannot pass for a fast one.
+// Each case checks what it was given, so that a wrong or short answer cannot pass for a fast one.
 package main
 
 import (
@@ -34,11 +33,15 @@ const (
 
 var (
 	server     = flag.String("server", os.Getenv(cluster.BinaryEnv), "the tidewater or etcd `binary` to start")
+	etcd       = flag.String("etcd", "", "the etcd `binary` to compare with")
+	shapeNames = flag.String("shapes", "", "compare only on the shapes whose names match this `pattern`")
+	lane       = flag.Bool("lane", false, "compare on one shape and print JSON (internal)")
+	commands   = flag.Bool("commands", false, "time the command line")
 	tidewater  = flag.String("tidewater", os.Getenv(cluster.BinaryEnv), "the `binary` whose client commands are timed")
 	etcdctl    = flag.String("etcdctl", "etcdctl", "etcd's client `binary`")
-	keys       = flag.Int("keys", 1_000_000, "keys in the store")
+	keys       = flag.Int("keys", 1_000_000, "keys in the store, for -commands and -neighbours")
 	valueBytes = flag.Int("value-bytes", 100, "size of their values")
-	firstCore  = flag.Int("first-core", 0, "the first of the node's three cores")
+	firstCore  = flag.Int("first-core", 0, "the first core to use")
 	limit      = flag.Duration("limit", 20*time.Second, "the time after which a case is given up")
 	only       = flag.String("only", "", "run only the cases whose names match this `pattern`")
 	neighbours = flag.Bool("neighbours", false, "measure a bystander beside each kind of greedy client")
@@ -78,15 +81,15 @@ func run() error {
 	if *server == "" || *keys < 10*txnOps || *valueBytes < 0 {
 		return fmt.Errorf("give -server, at least %d -keys, and -value-bytes of zero or more", 10*txnOps)
 	}
+	if !*commands && !*neighbours {
+		return compare(chosen)
+	}
 	dir, err := os.MkdirTemp("", "gauge-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	c, err := cluster.Start(cluster.Config{
-		Command: cluster.Command(*server), Size: 1, Dir: dir, Cores: nodeCores, FirstCore: *firstCore,
-		Flags: []string{"--quota-backend-bytes=8589934592"},
-	})
+	c, err := startNode(*server, dir, *firstCore)
 	if err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func run() error {
 	if err := b.load(); err != nil {
 		return err
 	}
-	jobs, measure := b.features(), elapsed
+	jobs, measure := b.commands(), elapsed
 	if *neighbours {
 		jobs, measure = b.greedyClients(), b.beside
 	}
@@ -109,6 +112,13 @@ func run() error {
 		}
 	}
 	return b.node.Crashed()
+}
+
+func startNode(binary, dir string, firstCore int) (*cluster.Cluster, error) {
+	return cluster.Start(cluster.Config{
+		Command: cluster.Command(binary), Size: 1, Dir: dir, Cores: nodeCores, FirstCore: firstCore,
+		Flags: []string{"--quota-backend-bytes=8589934592"},
+	})
 }
 
 func (b *bench) load() error {

@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
 	"os/exec"
 	"strings"
 )
@@ -17,51 +15,6 @@ const (
 	dataMark       = dataPrefix
 	dataMarkBase64 = "L2RhdGEv"
 )
-
-type object = map[string]any
-
-func (b *bench) gatewayCalls() []job {
-	all := object{"key": []byte(dataPrefix), "range_end": []byte(dataEnd)}
-	watch := object{"create_request": object{"key": all["key"], "range_end": all["range_end"], "start_revision": 1}}
-	var puts []object
-	for i := range txnOps {
-		puts = append(puts, object{"request_put": object{"key": []byte(key("/txn/", i)), "value": []byte("v")}})
-	}
-	small, large := []byte("/small"), []byte("/large")
-	return []job{
-		{"JSON: 500 small puts", times(500, b.post("kv/put", object{"key": small, "value": small}, "revision", 1))},
-		{"JSON: 500 small gets", times(500, b.post("kv/range", object{"key": small}, "count", 1))},
-		{"JSON: 50 puts of 1 MiB", times(50, b.post("kv/put", object{"key": large, "value": []byte(largeValue)}, "revision", 1))},
-		{"JSON: 50 gets of 1 MiB", times(50, b.post("kv/range", object{"key": large}, "count", 1))},
-		{"JSON: 100 transactions of 128 puts", times(100, b.post("kv/txn", object{"success": puts}, "response_put", txnOps))},
-		{"JSON: list all", b.post("kv/range", all, dataMarkBase64, *keys)},
-		{"JSON: watch all from the start", b.post("watch", watch, dataMarkBase64, *keys)},
-	}
-}
-
-func (b *bench) post(path string, body object, mark string, want int) func(context.Context) error {
-	encoded, encodeErr := json.Marshal(body)
-	return func(ctx context.Context) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, b.node.ClientURL+"/v3/"+path, bytes.NewReader(encoded))
-		if err := errors.Join(encodeErr, err); err != nil {
-			return err
-		}
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			text, err := io.ReadAll(response.Body)
-			return errors.Join(errors.New(string(text)), err)
-		}
-		if err := readMarks(response.Body, mark, want); err != nil || path == "watch" {
-			return err
-		}
-		// Only a connection that was read to the end is used again.
-		return errorOf(io.Copy(io.Discard, response.Body))
-	}
-}
 
 func (b *bench) commands() []job {
 	var jobs []job
