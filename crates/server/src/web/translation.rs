@@ -1,7 +1,8 @@
 //! Turns a response into JSON a field at a time, as its bytes come. Neither form is ever whole.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, io::Write};
 
+use base64::{display::Base64Display, prelude::BASE64_STANDARD};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::encoding::{WireType, decode_key, decode_varint};
 use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor};
@@ -170,6 +171,15 @@ impl Translation {
                 object.begin(field, out);
                 out.push(b'"');
                 self.value_left = len;
+            }
+            // A lease may list millions of keys, and reflection is slow over each.
+            Some((field, Kind::Bytes)) if field.is_list() => {
+                let Some(bytes) = input.take(head_len + len) else {
+                    return Ok(false);
+                };
+                object.begin(field, out);
+                let text = Base64Display::new(&bytes[head_len..], &BASE64_STANDARD);
+                write!(out, "\"{text}\"").expect("a vector grows");
             }
             _ => match input.take(head_len + len) {
                 Some(bytes) => object.write_scalar(field, bytes, out)?,
