@@ -196,8 +196,9 @@ func (s scenario) takeTurn(on *store, via string) (waits []wait, runs int64, _ e
 	for _, c := range on.clients {
 		waits = append(waits, c.waits...)
 	}
-	if err != nil {
-		err = errors.Join(err, ctx.Err())
+	// The server may see the deadline pass before the context does.
+	if deadline, _ := ctx.Deadline(); err != nil && time.Now().After(deadline) {
+		err = errors.Join(err, context.DeadlineExceeded)
 	}
 	return waits, runs, err
 }
