@@ -34,6 +34,9 @@ The drill's busiest generator used 86 to 100% of a core in those runs. The large
 With 40,000 real Go clients on separate machines, in one run each, ready p99 went from 2.77 s to 2.06 s.
 Other changes came between those two builds.
 
+From 500 to 3,000 running instances, one node's peak memory grew by 91 KiB for each with h2, and by 32 KiB
+without, in one run of each.
+
 I had expected the tasks to be a good part of the cost. By themselves they were none of it that I could
 measure. Calls stay in the connection's task because a reply can then go straight into the write.
 
@@ -48,6 +51,13 @@ measure. Calls stay in the connection's task because a reply can then go straigh
 
 Two million damaged inputs went to both servers. In none did ours make a request that h2 read otherwise.
 h2 ended the connection and ours went on in 2.9%; the reverse in 0.05%.
+
+## What is left of a call
+
+An instance still makes over 500 allocations, and the allocator is about 2% of a shard. A unary call has
+one for its future of 2.3 KB, one for its request's bytes, and those of its handler. The profile is flat:
+the kernel is nearly half, and the busiest lines of our own are first touches of a call's or a
+connection's memory. On separate machines the cost follows the number of packets, which framing does not change.
 
 ## Spare connections
 
