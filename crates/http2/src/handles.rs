@@ -41,7 +41,13 @@ impl<B: Buf> Connection<B> {
     }
 
     /// Call it until `None` after each input. A stream that was reset in the same input is left out.
+    ///
+    /// A few bytes can ask for a long answer, so requests wait here, as input does in the socket,
+    /// until [`Connection::wants_input`]. Call it again then.
     pub fn accept(&self) -> Option<Accepted<B>> {
+        if !self.wants_input() {
+            return None;
+        }
         let mut session = self.0.borrow_mut();
         while let Some((id, request)) = session.arrived.pop_front() {
             if session.is_open(id) {

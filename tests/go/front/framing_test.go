@@ -29,6 +29,7 @@ const (
 type framer struct {
 	*http2.Framer
 	r         *rig
+	conn      net.Conn
 	authority string
 	stream    uint32
 	widest    int
@@ -45,7 +46,7 @@ func (r *rig) framer(authority string) *framer {
 	r.must(conn.SetDeadline(time.Now().Add(time.Minute)))
 	_, err = io.WriteString(conn, http2.ClientPreface)
 	r.must(err)
-	f := &framer{Framer: http2.NewFramer(conn, conn), r: r, authority: authority, stream: 1, widest: defaultWindow}
+	f := &framer{Framer: http2.NewFramer(conn, conn), r: r, conn: conn, authority: authority, stream: 1, widest: defaultWindow}
 	f.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 	r.must(f.WriteSettings())
 	return f
@@ -89,19 +90,22 @@ func (f *framer) settle() {
 	}
 }
 
+func (f *framer) encodeHead(encoder *hpack.Encoder, path string) {
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":path", path},
+		{":authority", f.authority}, {"content-type", "application/grpc"},
+	} {
+		f.r.must(encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+}
+
 // put returns the call's gRPC status.
 func (f *framer) put(value string) string {
 	message, err := proto.Marshal(&pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
 	f.r.must(err)
 	rest := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 	var block bytes.Buffer
-	encoder := hpack.NewEncoder(&block)
-	for _, field := range [][2]string{
-		{":method", "POST"}, {":scheme", "http"}, {":path", "/etcdserverpb.KV/Put"},
-		{":authority", f.authority}, {"content-type", "application/grpc"},
-	} {
-		f.r.must(encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
-	}
+	f.encodeHead(hpack.NewEncoder(&block), "/etcdserverpb.KV/Put")
 	f.stream, f.streamCredit, f.status = f.stream+2, 0, ""
 	window := f.widest
 	f.r.must(f.WriteHeaders(http2.HeadersFrameParam{StreamID: f.stream, BlockFragment: block.Bytes(), EndHeaders: true}))
@@ -137,5 +141,30 @@ func TestCallMayHaveAnyAuthority(t *testing.T) {
 		"http://10.0.0.1:2379", "outbound|2379||etcd", "/run/etcd.sock", "",
 	} {
 		require.Equal(t, "0", r.framer(authority).put("value"), authority)
+	}
+}
+
+// Each refusal repeats a path that its request names in one byte, so one read asks for 13 MB.
+func TestFloodOfLongRefusalsIsAnsweredAsItIsRead(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	r.count(r.client(r.first), "key")
+	client := r.framer("localhost")
+	client.settle()
+	const calls = 1500
+	var flood, block bytes.Buffer
+	frames, encoder := http2.NewFramer(&flood, nil), hpack.NewEncoder(&block)
+	for range calls {
+		block.Reset()
+		client.encodeHead(encoder, "/"+strings.Repeat("%", 3000))
+		client.stream += 2
+		r.must(frames.WriteHeaders(http2.HeadersFrameParam{StreamID: client.stream, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true}))
+	}
+	_, err := client.conn.Write(flood.Bytes())
+	r.must(err)
+	for range calls {
+		for client.status = ""; client.status == ""; {
+			client.read()
+		}
+		require.Equal(t, "12", client.status)
 	}
 }

@@ -53,6 +53,27 @@ fn pings_may_go_on_for_ever_but_not_unread() {
 }
 
 #[test]
+fn short_requests_for_long_answers_wait_while_those_are_unread() {
+    let now = Instant::now();
+    let connection = opened(now);
+    let input: Vec<u8> = (0..LIMITS.streams)
+        .flat_map(|n| frame(HEADERS, END_HEADERS | END_STREAM, 1 + 2 * n, POST))
+        .collect();
+    connection.receive(&input, now).unwrap();
+    let long = ("long".parse().unwrap(), "x".repeat(16_000).parse().unwrap());
+    let trailers: http::HeaderMap = [long].into_iter().collect();
+    let mut answered = 0;
+    for _ in 0..4 {
+        while let Some(accepted) = connection.accept() {
+            accepted.response.finish_grpc(Some(trailers.clone()));
+        }
+        assert!(connection.owed_bytes() < (512 + 16) << 10);
+        answered += written(&connection).len();
+    }
+    assert_eq!(answered, LIMITS.streams as usize);
+}
+
+#[test]
 fn a_header_block_is_bounded_in_frames_and_in_bytes() {
     for (fragment, most) in [(vec![], 64), (vec![0x84; 16 << 10], 4)] {
         let now = Instant::now();

@@ -120,7 +120,16 @@ fn poll_input(
 ) -> Poll<()> {
     connection.begin_turn();
     let most = connection.intake.turn_bytes().min(READ_BYTES);
-    while link.http2.wants_input() {
+    loop {
+        while let Some(accepted) = link.http2.accept() {
+            match is_grpc(&accepted.request.headers) {
+                true => start_call(connection, calls, accepted),
+                false => web::http2::spawn(connection, accepted),
+            }
+        }
+        if !link.http2.wants_input() {
+            return Poll::Pending;
+        }
         let is_sound = ready!(INPUT.with_borrow_mut(|input| {
             let mut input = ReadBuf::new(&mut input[..most]);
             let read = ready!(Pin::new(&mut *link.socket.borrow_mut()).poll_read(cx, &mut input));
@@ -133,14 +142,7 @@ fn poll_input(
         if !is_sound {
             return Poll::Ready(());
         }
-        while let Some(accepted) = link.http2.accept() {
-            match is_grpc(&accepted.request.headers) {
-                true => start_call(connection, calls, accepted),
-                false => web::http2::spawn(connection, accepted),
-            }
-        }
     }
-    Poll::Pending
 }
 
 /// gRPC says 200 whatever the outcome, which any other client would take for success.
