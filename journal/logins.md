@@ -14,6 +14,8 @@ etcd's Go client logs in again for every stream, and etcd runs bcrypt for each l
 
 A stateless token cannot be extended by use, as etcd's simple tokens are, and some clients never log in twice. The last good token is kept on each connection anyway, to skip the HMAC, so its expiry slides there. Such a client still fails if it reconnects after the TTL; that is the price.
 
+That price was too high: a library that logs in once was locked out by every rolling restart. Three ways to share a token's use were weighed, and only the last was built. Asking the peers about an expired token fails just when it matters, as the node that knew has stopped. One "last used" time for each user would keep a stolen token alive for as long as anybody used that account. So nodes report used tokens through the log, at most one write a second each, and the user's record lists them at about 16 bytes a token. A login still writes nothing, and a token is first reported at a sixth of its TTL, which is after a blip is over. Each write rehashes that user's list. It has one entry for each second in which a live token was issued, so 40,000 at the very worst; that cost was not measured.
+
 A token can reach a node that has not yet applied the user or the secret. Rejecting it would be a wrong answer, so a token that is not recognised costs one read confirmation first.
 
 ## Passwords

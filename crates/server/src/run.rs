@@ -1,11 +1,17 @@
 //! The life of a `tidewater serve` process, from its flags to its exit.
 
-use std::{fs, sync::Arc};
+use std::{
+    env, fs,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+    sync::Arc,
+};
 
 use anyhow::Context;
 use futures_util::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sd_notify::NotifyState;
 use tidewater_node::{Node, NodeConfig};
 use tokio::{
     net::TcpListener,
@@ -14,6 +20,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use crate::{
+    auth,
     config::{Config, ConfigError, ServeArgs, Url},
     front::{Front, Listener},
     logging, metrics,
@@ -78,6 +85,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
             tls,
         ));
     }
+    tokio::spawn(auth::extend_used_tokens(Arc::clone(&server)));
     tokio::spawn(metrics::measure_expiry_lag(Arc::clone(&server)));
 
     let outcome = tokio::select! {
@@ -90,7 +98,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         }
     };
     info!("stopping");
-    notify_systemd(NotifyState::Stopping);
+    notify_systemd("STOPPING=1\n");
     let wind_down = async {
         node.hand_over().await;
         front.drain().await;
@@ -134,7 +142,7 @@ async fn announce_ready(server: &Server) -> Result<(), ConfigError> {
     }
     // Whoever waits for this may go on to take the next member away.
     let _ = (server.node.health().wait_for(|health| !health.recovering)).await;
-    notify_systemd(NotifyState::Ready);
+    notify_systemd("READY=1\n");
     Ok(())
 }
 
@@ -164,8 +172,16 @@ fn raise_descriptor_limit() {
     }
 }
 
-fn notify_systemd(state: NotifyState<'_>) {
-    if let Err(error) = sd_notify::notify(&[state]) {
+fn notify_systemd(state: &str) {
+    let Some(socket) = env::var_os("NOTIFY_SOCKET") else {
+        return;
+    };
+    let address = match socket.as_encoded_bytes().strip_prefix(b"@") {
+        Some(name) => SocketAddr::from_abstract_name(name),
+        None => SocketAddr::from_pathname(&socket),
+    };
+    let send = |address| UnixDatagram::unbound()?.send_to_addr(state.as_bytes(), &address);
+    if let Err(error) = address.and_then(send) {
         warn!(%error, "cannot notify systemd");
     }
 }

@@ -8,7 +8,7 @@ use tidewater_state::ListCache;
 use tokio::sync::watch;
 
 use crate::{
-    auth::Passwords,
+    auth::{Passwords, TokenUses},
     config::Config,
     front::{
         connection_limit::ConnectionLimit, load::Load, workers::Workers, write_queue::SharedCredit,
@@ -29,6 +29,7 @@ pub(crate) struct Server {
     pub node: Node,
     pub config: Config,
     pub passwords: Passwords,
+    pub token_uses: TokenUses,
     /// Judges the certificates of open connections.
     pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
@@ -53,6 +54,7 @@ impl Server {
             node,
             config,
             passwords: Passwords::start()?,
+            token_uses: TokenUses::default(),
             memory: Arc::new(Budget::new(Tuning::DEFAULT)),
             lists: ListCache::new(LIST_CACHE_BYTES),
             connection_limit: ConnectionLimit::within_descriptor_limit(),

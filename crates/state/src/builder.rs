@@ -107,7 +107,7 @@ impl Builder {
                 password_hash: user.password.into(),
                 no_password: user.options.is_some_and(|options| options.no_password),
                 roles: user.roles,
-                password_revision: 0,
+                ..User::default()
             });
         }
         roles.into_iter().for_each(|role| auth.put_role(role));

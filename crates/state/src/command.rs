@@ -89,7 +89,7 @@ impl Op {
 #[derive(Clone, PartialEq, Message)]
 #[prost(skip_debug)]
 pub struct AuthChange {
-    #[prost(oneof = "AuthOp", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    #[prost(oneof = "AuthOp", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
     pub(crate) op: Option<AuthOp>,
 }
 
@@ -124,6 +124,9 @@ pub enum AuthOp {
     /// Carries the next secret, and ends every token. A node of format 1 cannot read it.
     #[prost(bytes = "bytes", tag = "12")]
     RotateSecret(Bytes),
+    /// Build with [`AuthOp::extend_tokens`]. It changes no rule. A node of format 1 cannot read it.
+    #[prost(message, tag = "13")]
+    ExtendTokens(crate::auth::TokenExtension),
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -24,16 +24,18 @@ const (
 	poll     = 100 * time.Millisecond
 )
 
-// rig is a cluster of five under one test.
+// rig is a cluster under one test.
 type rig struct {
 	*cluster.Cluster
 	t   *testing.T
 	ctx context.Context
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigOf(t, 5) }
+
+func newRigOf(t *testing.T, size int) *rig {
 	t.Parallel()
-	nodes := cluster.StartT(t, cluster.Config{Size: 5})
+	nodes := cluster.StartT(t, cluster.Config{Size: size})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	return &rig{nodes, t, ctx}

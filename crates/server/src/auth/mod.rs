@@ -5,6 +5,7 @@
 
 mod passwords;
 pub(crate) mod token;
+mod uses;
 
 use std::{
     cell::{Cell, RefCell},
@@ -21,6 +22,7 @@ use tidewater_wire::{Code, KeyRange, Status, errors};
 
 pub(crate) use passwords::Passwords;
 pub(crate) use token::{Claims, ClusterTime, Expiry};
+pub(crate) use uses::{TokenUses, extend_used_tokens};
 
 use crate::{config::AuthConfig, tls};
 
@@ -52,10 +54,11 @@ pub(crate) struct Credentials {
     lacks_certificate: bool,
     /// Nothing but the store's access rules stands between this client and the data.
     exposed: bool,
-    /// How long a token lives on here after each use.
+    /// How long a token lives on after each use.
     token_slide: Duration,
     /// The latest good token, so that most calls cost a comparison and not a signature.
     checked: RefCell<Option<Box<CheckedToken>>>,
+    is_report_due: Cell<bool>,
 }
 
 struct CheckedToken {
@@ -64,6 +67,8 @@ struct CheckedToken {
     /// The secret that signed it changes only along with this.
     at_auth_revision: u64,
     good_until: Instant,
+    /// When the cluster should next hear that it is in use.
+    report_at: Instant,
 }
 
 /// What a call shows, besides its connection's certificate.
@@ -104,6 +109,7 @@ impl Credentials {
             exposed: config.exposed_url.is_some() && !is_local,
             token_slide: config.token_ttl * u32::from(config.tokens_slide),
             checked: RefCell::new(None),
+            is_report_due: Cell::new(false),
         }
     }
 
@@ -186,6 +192,28 @@ impl Credentials {
                 .any(|user| !auth.has_user(user))
     }
 
+    /// The latest token, if it is time to tell the cluster that it is in use.
+    pub fn take_token_to_report(&self) -> Option<Claims> {
+        let checked = self.is_report_due.take().then(|| self.checked.borrow())?;
+        checked.as_ref().map(|checked| checked.claims.clone())
+    }
+
+    fn report_interval(&self) -> Duration {
+        self.token_slide / uses::REPORTS_PER_TTL
+    }
+
+    fn time_left(
+        &self,
+        claims: &Claims,
+        auth: &Auth,
+        now: ClusterTime,
+    ) -> Result<Duration, Status> {
+        let extended = (auth.token_extended_until(&claims.user, claims.expires.id()))
+            .filter(|_| !self.token_slide.is_zero())
+            .and_then(|until| until.checked_sub(now.lease_clock));
+        (claims.expires.left(now).max(extended)).ok_or(errors::INVALID_AUTH_TOKEN)
+    }
+
     fn check(
         &self,
         token: &Bytes,
@@ -204,13 +232,12 @@ impl Credentials {
                 let claims = Claims::verify(bare, auth.token_secret())
                     .filter(|claims| claims.auth_revision <= auth.revision())
                     .ok_or(errors::INVALID_AUTH_TOKEN)?;
-                let good_until = match known {
-                    Some(checked) => checked.good_until,
+                let (good_until, report_at) = match known {
+                    Some(checked) => (checked.good_until, checked.report_at),
                     None => {
-                        now + claims
-                            .expires
-                            .left(time())
-                            .ok_or(errors::INVALID_AUTH_TOKEN)?
+                        let left = self.time_left(&claims, auth, time())?;
+                        let fresh = self.token_slide - self.report_interval();
+                        (now + left, now + left.saturating_sub(fresh))
                     }
                 };
                 slot.insert(Box::new(CheckedToken {
@@ -218,11 +245,16 @@ impl Credentials {
                     claims,
                     at_auth_revision: auth.revision(),
                     good_until,
+                    report_at,
                 }))
             }
         };
         // etcd's simple tokens live on while they are used, and several clients never log in again.
         checked.good_until = checked.good_until.max(now + self.token_slide);
+        if now >= checked.report_at && !self.token_slide.is_zero() {
+            checked.report_at = now + self.report_interval();
+            self.is_report_due.set(true);
+        }
         Ok(Caller::Token {
             user: Arc::clone(&checked.claims.user),
             auth_revision: checked.claims.auth_revision,

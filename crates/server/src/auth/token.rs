@@ -1,5 +1,5 @@
 //! Login tokens. Each is signed with a secret that the cluster shares, so any node can check one
-//! and no node stores them.
+//! and a login stores nothing.
 //!
 //! A token is the URL-safe base64 of `signature | auth revision | expiry | user name`. Changing
 //! the user's password or the secret, deleting the user or turning authentication off ends it early.
@@ -51,6 +51,11 @@ impl Expiry {
             .div_ceil(1000);
         let seconds = u32::try_from(seconds).unwrap_or(u32::MAX);
         Self(cluster_bits(now.cluster) | u64::from(seconds))
+    }
+
+    /// Tells a user's tokens apart. Those that were issued in the same second count as one.
+    pub fn id(self) -> u64 {
+        self.0
     }
 
     /// `None` if it has passed, or belongs to another cluster.

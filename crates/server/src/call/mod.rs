@@ -114,6 +114,9 @@ impl Call {
             .connection
             .credentials
             .identify(shown, &self.node().auth(), || cluster_time(self.node()))?;
+        if let Some(claims) = self.connection.credentials.take_token_to_report() {
+            self.server().token_uses.report(claims);
+        }
         Ok(self.caller.get_or_init(|| found).clone())
     }
 
@@ -180,10 +183,10 @@ impl Call {
 
     /// The status for a reply that cannot be sent. A refusal would claim that nothing was applied.
     pub fn never_denying_a_write(&self, status: Status) -> Status {
-        if self.has_proposed.get() {
-            errors::TIMED_OUT
-        } else {
-            status
+        match self.has_proposed.get() {
+            true if status == outbound::TOO_LONG => outbound::APPLIED_BUT_TOO_LONG,
+            true => errors::TIMED_OUT,
+            false => status,
         }
     }
 

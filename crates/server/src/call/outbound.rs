@@ -22,9 +22,15 @@ const SHORT_CHUNK_BYTES: usize = 16 << 10;
 /// The field that holds the header in every response.
 const HEADER: u32 = 1;
 
-const TOO_LONG: Status = Status::constant(
-    Code::ResourceExhausted,
+/// Not `ResourceExhausted`: clients and proxies repeat that, and the gateway's 429 asks them to.
+pub(super) const TOO_LONG: Status = Status::constant(
+    Code::OutOfRange,
     "tidewater: the reply exceeds gRPC's 4 GiB limit; read it in pages or with RangeStream",
+);
+
+pub(super) const APPLIED_BUT_TOO_LONG: Status = Status::constant(
+    Code::OutOfRange,
+    "tidewater: the request was applied, but its reply exceeds gRPC's 4 GiB limit; do not repeat it",
 );
 
 /// One response message. Its body is encoded only as it is sent.

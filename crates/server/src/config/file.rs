@@ -5,8 +5,18 @@ use std::{fs, path::Path};
 use yaml_rust2::{Yaml, YamlLoader};
 
 use super::{ConfigError, flags::Flag, settings::Setting};
+use crate::web::spelling::in_digits;
 
-pub fn read(path: &Path) -> Result<Vec<Setting>, ConfigError> {
+/// A name this few edits from a vital setting's is taken for a slip.
+const SLIP_EDITS: usize = 2;
+
+#[derive(Default)]
+pub struct Contents {
+    pub settings: Vec<Setting>,
+    pub notices: Vec<String>,
+}
+
+pub fn read(path: &Path) -> Result<Contents, ConfigError> {
     let fail = |problem: String| ConfigError::File {
         path: path.to_owned(),
         problem,
@@ -15,28 +25,28 @@ pub fn read(path: &Path) -> Result<Vec<Setting>, ConfigError> {
     parse(&text, path).map_err(fail)
 }
 
-pub fn parse(text: &str, path: &Path) -> Result<Vec<Setting>, String> {
+pub fn parse(text: &str, path: &Path) -> Result<Contents, String> {
     let documents = YamlLoader::load_from_str(text.trim_start_matches('\u{feff}'))
         .map_err(|error| format!("not valid YAML: {error}"))?;
     let documents: Vec<_> = documents
         .iter()
         .filter(|document| !matches!(document, Yaml::Null | Yaml::BadValue))
         .collect();
-    let mut settings = Vec::new();
+    let mut contents = Contents::default();
     match documents[..] {
         // A failed deployment leaves an empty file, and the defaults would found a new cluster.
         [] => return Err("holds no settings".into()),
-        [document] => collect(document, None, path, &mut settings)?,
+        [document] => collect(document, None, path, &mut contents)?,
         _ => return Err("holds more than one YAML document".into()),
     }
-    Ok(settings)
+    Ok(contents)
 }
 
 fn collect(
     mapping: &Yaml,
     section: Option<&str>,
     path: &Path,
-    settings: &mut Vec<Setting>,
+    contents: &mut Contents,
 ) -> Result<(), String> {
     let entries = mapping.as_hash().ok_or_else(|| {
         format!(
@@ -48,25 +58,52 @@ fn collect(
         let key = key.as_str().ok_or("a setting's name must be text")?;
         if section.is_none() && SECTIONS.contains(&key) {
             if !value.is_null() {
-                collect(value, Some(key), path, settings)?;
+                collect(value, Some(key), path, contents)?;
             }
             continue;
         }
         let shown = section.map_or_else(|| key.to_owned(), |section| format!("{section}.{key}"));
-        let flag = flag_for(section, key).ok_or_else(|| format!("unknown setting `{shown}`"))?;
+        let origin = format!("`{shown}` in {}", path.display());
+        let Some(flag) = flag_for(section, key) else {
+            // etcd ignores what it does not know.
+            if section.is_some_and(|it| it.ends_with("security")) || seems_vital(key, value) {
+                return Err(format!(
+                    "unknown setting `{shown}`, which may be unsafe to ignore"
+                ));
+            }
+            (contents.notices).push(format!("{origin} is not a known setting and is ignored"));
+            continue;
+        };
         let mut text =
             as_text(value).ok_or_else(|| format!("`{shown}` must be a value or a list"))?;
         // etcd's file gives durations in nanoseconds.
-        if flag.name.ends_with("watch-progress-notify-interval") && value.as_i64().is_some() {
-            text.push_str("ns");
+        if flag.name.ends_with("watch-progress-notify-interval")
+            && value.as_str().is_none()
+            && let Some(nanos) = in_digits(&text)
+        {
+            text = nanos + "ns";
         }
-        settings.push(Setting {
-            flag,
-            text,
-            origin: format!("`{shown}` in {}", path.display()),
-        });
+        let is_repeat = |earlier: &Setting| earlier.flag.name == flag.name && earlier.text == text;
+        if !contents.settings.iter().any(is_repeat) {
+            contents.settings.push(Setting { flag, text, origin });
+        }
     }
     Ok(())
+}
+
+/// Whether an unknown entry was probably meant to protect the node, or to say where its data and
+/// its cluster are. Without those it would start open, or found a new cluster.
+fn seems_vital(key: &str, value: &Yaml) -> bool {
+    let places = |name: &str| name.ends_with("-dir") || name.starts_with("initial-cluster");
+    let flags = Flag::all().filter(|flag| flag.affects_safety() || places(flag.name));
+    let mut vital = flags
+        .map(|flag| flag.name)
+        .chain(SECTIONS)
+        .chain(["config-file"]);
+    let key = key.to_ascii_lowercase().replace('_', "-");
+    let mut inner = value.as_hash().into_iter().flatten();
+    vital.any(|name| strsim::osa_distance(name, &key) <= SLIP_EDITS.min(name.len() / 4))
+        || inner.any(|(key, value)| key.as_str().is_some_and(|key| seems_vital(key, value)))
 }
 
 const SECTIONS: [&str; 4] = [
@@ -81,7 +118,7 @@ fn flag_for(section: Option<&str>, key: &str) -> Option<Flag> {
         (None, "config-file") => return None,
         (Some("client-transport-security"), "allowed-cn" | "allowed-hostname") => "client-cert-",
         (Some("peer-transport-security"), "allowed-cn" | "allowed-hostname") => "peer-cert-",
-        (Some("peer-transport-security"), _) => "peer-",
+        (Some("peer-transport-security"), _) if !key.starts_with("peer-") => "peer-",
         (Some("socket-options"), _) => "socket-",
         _ => "",
     };

@@ -13,7 +13,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 
-use std::{env, path::PathBuf, time::Duration};
+use std::{collections::HashSet, env, path::PathBuf, time::Duration};
 
 use tidewater_node::NodeConfig;
 use tracing::Level;
@@ -113,6 +113,7 @@ impl Config {
         let advertise_client_urls =
             advertised_urls(&settings, "advertise-client-urls", &listen_client_urls)?;
         listen_client_urls.extend(listen_urls(&settings, "listen-client-http-urls", None)?);
+        let listen_client_urls = without_repeats(listen_client_urls);
         let listen_metrics_urls = listen_urls(&settings, "listen-metrics-urls", None)?;
         let client_tls = TlsConfig::for_clients(
             &settings,
@@ -239,7 +240,14 @@ fn listen_urls(
             port,
         }));
     }
-    Ok(urls)
+    Ok(without_repeats(urls))
+}
+
+/// `localhost` repeats `127.0.0.1`.
+fn without_repeats(mut urls: Vec<Url>) -> Vec<Url> {
+    let mut seen = HashSet::new();
+    urls.retain(|url| seen.insert((url.tls, url.socket_addr())));
+    urls
 }
 
 fn advertised_urls(

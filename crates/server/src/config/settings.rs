@@ -12,6 +12,7 @@ use super::{
     ConfigError, ServeArgs, file,
     flags::{Effect, Flag},
 };
+use crate::web::spelling::in_digits;
 
 /// A value as the operator wrote it.
 pub struct Setting {
@@ -62,8 +63,9 @@ impl Settings {
             .find(|setting| setting.flag.name == "config-file")
         {
             let in_file = file::read(Path::new(&file.text))?;
+            settings.notices.extend(in_file.notices);
             given = settings.keep_beside_file(given)?;
-            given.extend(in_file);
+            given.extend(in_file.settings);
         }
         for setting in given {
             settings.add(setting)?;
@@ -168,8 +170,9 @@ impl Settings {
         range: RangeInclusive<T>,
     ) -> Result<Option<T>, ConfigError> {
         self.get(name, |text| {
-            text.parse()
-                .ok()
+            // Helm writes large numbers as floats.
+            (text.parse().ok())
+                .or_else(|| in_digits(text)?.parse().ok())
                 .filter(|number| range.contains(number))
                 .ok_or_else(|| {
                     format!(

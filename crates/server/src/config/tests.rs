@@ -241,3 +241,46 @@ fn a_jwt_keeps_its_ttl_and_its_keys_get_a_notice() {
     assert_eq!(config.auth.token_ttl, Duration::from_mins(10));
     assert!(config.notices[0].contains("keys in --auth-token are ignored"));
 }
+
+#[test]
+fn a_file_that_etcd_starts_with_starts() {
+    let text = "\
+listen-client-urls: http://127.0.0.1:2379,http://localhost:2379
+listen-client-http-urls: http://127.0.0.1:2379
+listen-peer-urls: https://127.0.0.1:2380,https://127.0.0.1:2380
+quota-backend-bytes: 1.048576e+08
+watch-progress-notify-interval: 5e+09
+favourite-colour: {shade: blue}
+peer-transport-security:
+  cert-file: c
+  key-file: k
+  trusted-ca-file: ca
+  client-cert-auth: true
+  peer-client-cert-auth: true
+";
+    let config = load_file(text, "").unwrap();
+    assert_eq!(config.listen_client_urls.len(), 1);
+    assert_eq!(config.node.listen_peer_urls.len(), 1);
+    assert_eq!(config.node.quota_with(0), 100 << 20);
+    assert_eq!(config.limits.watch_progress_interval.as_secs(), 5);
+    assert_eq!(config.notices.len(), 1);
+    assert!(config.notices[0].contains("favourite-colour"));
+}
+
+#[test]
+fn a_file_is_refused_where_ignoring_a_line_would_be_unsafe() {
+    for (text, expected) in [
+        ("data_dir: /srv", "data_dir"),
+        ("initial-clustr: a=http://a:1", "initial-clustr"),
+        ("client-transport-securty: {}", "client-transport-securty"),
+        ("tls: {trusted-ca-file: ca}", "tls"),
+        ("max-txn-ops: 1.5", "whole number"),
+        (
+            "peer-transport-security: {peer-client-cert-auth: true}",
+            "needs --peer-trusted-ca-file",
+        ),
+    ] {
+        let error = load_file(text, "").unwrap_err();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+}

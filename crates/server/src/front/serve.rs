@@ -18,7 +18,7 @@ use super::{
     socket::{Io, Socket, UnderTls},
     start::Start,
 };
-use crate::{auth::Credentials, web};
+use crate::{auth::Credentials, tls::log_refusal, web};
 
 /// Handshakes started between two passes over a shard's other work.
 const HANDSHAKES_PER_PASS: usize = 32;
@@ -63,7 +63,9 @@ async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocke
                 if stream.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
-                let secured = Box::pin(acceptor.accept(UnderTls(stream))).await?;
+                let secured = Box::pin(acceptor.accept(UnderTls(stream)))
+                    .await
+                    .inspect_err(|error| log_refusal(address, error))?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
                 (Box::new(secured), credentials)

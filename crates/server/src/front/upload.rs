@@ -5,6 +5,7 @@
 //! a time arrive and finish, and renewals pass them all.
 
 use std::{
+    io,
     pin::Pin,
     rc::Rc,
     task::{Context, Poll, ready},
@@ -34,7 +35,7 @@ const RESET: Status = Status::constant(Code::Cancelled, "the client ended the ca
 pub(crate) enum Transport {
     Http2(RequestStream<Chunk>),
     /// Its client is held back by not reading.
-    Http1(LocalBoxStream<'static, Result<Bytes, hyper::Error>>),
+    Http1(LocalBoxStream<'static, io::Result<Bytes>>),
 }
 
 /// The body of one call, which may have many messages.

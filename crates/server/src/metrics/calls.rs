@@ -106,12 +106,14 @@ impl Collector for Calls {
 
         let mut family = encoder.encode_descriptor(
             "grpc_server_handling_seconds",
-            "Time to answer a unary call.",
+            "Time to answer a unary call, other than Lock and Campaign.",
             None,
             MetricType::Histogram,
         )?;
         for (method, counts) in all().filter(|(method, counts)| {
-            method.kind() == MethodKind::Unary && counts.started.get() > 0
+            // Waiting in line is no slowness, and would set off etcd's alert for that.
+            let waits = matches!(method, Method::Lock | Method::Campaign);
+            method.kind() == MethodKind::Unary && !waits && counts.started.get() > 0
         }) {
             let bounds = (0..BOUNDED_BUCKETS)
                 .map(|doublings| (FIRST_BOUND_MICROS << doublings) as f64 / 1e6)

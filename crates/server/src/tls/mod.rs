@@ -5,6 +5,7 @@
 //! the check against the current files. Open connections are checked again when those change.
 
 mod identity;
+mod refusals;
 mod reloading;
 mod remembered;
 mod trust;
@@ -29,6 +30,7 @@ use tidewater_node::PeerTls;
 
 use crate::config::{Config, TlsConfig, TlsVersion, Url};
 use identity::OwnCertificate;
+pub(crate) use refusals::log_refusal;
 pub use verify::{Verifier, common_name};
 
 #[derive(Debug, thiserror::Error)]

@@ -3,7 +3,7 @@
 //! webpki checks the path. It takes an anchor for a bare name and key, so what the anchor's own
 //! certificate says is checked here: its dates, and whether and how deeply it may sign.
 
-use std::{collections::HashSet, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
+use std::{collections::HashSet, fs, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
 
 use rustls::{
     CertificateError, OtherError,
@@ -166,7 +166,13 @@ impl Revocations {
     /// The operator vouches for the file, so a list counts whatever its scope, dates or signature.
     pub fn read(path: &Path) -> Result<Arc<Self>, TlsError> {
         let mut revoked = HashSet::new();
-        for der in read_pem::<CertificateRevocationListDer>(path, "revocation list")? {
+        let bytes = fs::read(path).map_err(|error| TlsError::file(path, error))?;
+        // etcd takes one list in DER.
+        let lists = match parse_x509_crl(&bytes) {
+            Ok(([], _)) => vec![CertificateRevocationListDer::from(bytes.clone())],
+            _ => read_pem(path, "revocation list")?,
+        };
+        for der in lists {
             let (_, list) = parse_x509_crl(&der).map_err(|error| TlsError::file(path, error))?;
             let issuer = list.issuer().as_raw();
             let entries = list.iter_revoked_certificates();

@@ -8,7 +8,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
     client::{
@@ -246,19 +246,51 @@ pub async fn names_address(certificate: &CertificateDer<'_>, address: IpAddr) ->
         .iter()
         .filter_map(look_up)
         .collect();
-    let mut answers: FuturesUnordered<_> = hosts
-        .iter()
-        .map(|host| tidewater_dial::resolve(host))
-        .collect();
-    while let Some(found) = answers.next().await {
-        if found.is_ok_and(|found| found.iter().any(|found| found.ip() == address)) {
-            return true;
-        }
+    let (wildcards, hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|it| it.starts_with("*."));
+    let resolves = async |host: &String| {
+        let found = tidewater_dial::resolve(host).await;
+        found.is_ok_and(|found| found.iter().any(|found| found.ip() == address))
+    };
+    let answers: FuturesUnordered<_> = hosts.into_iter().map(|it| resolves(it).boxed()).collect();
+    if !wildcards.is_empty() {
+        let covered = name_of(address).map(|name| {
+            name.is_some_and(|name| wildcards.iter().any(|wildcard| covers(wildcard, &name)))
+        });
+        answers.push(covered.boxed());
     }
-    false
+    answers.any(std::future::ready).await
+}
+
+/// Reverse DNS. Not on the runtime's blocking pool, which the end of a runtime waits for.
+async fn name_of(address: IpAddr) -> Option<String> {
+    let (sender, answer) = tokio::sync::oneshot::channel();
+    let look_up = move || drop(sender.send(dns_lookup::lookup_addr(&address)));
+    std::thread::Builder::new().spawn(look_up).ok()?;
+    answer.await.ok()?.ok()
+}
+
+/// As in etcd, the star stands for any number of labels.
+fn covers(wildcard: &str, name: &str) -> bool {
+    let name = name.trim_end_matches('.').to_ascii_lowercase();
+    name.ends_with(&wildcard[1..].to_ascii_lowercase())
 }
 
 fn is_valid_for(certificate: &CertificateDer<'_>, host: &ServerName<'_>) -> bool {
     ParsedCertificate::try_from(certificate)
         .is_ok_and(|parsed| verify_server_name(&parsed, host).is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wildcard_covers_the_names_below_it() {
+        for name in ["a.store.example", "A.b.Store.example."] {
+            assert!(covers("*.store.example", name), "{name}");
+        }
+        for name in ["store.example", "bookstore.example", "a.store.example.org"] {
+            assert!(!covers("*.store.example", name), "{name}");
+        }
+    }
 }

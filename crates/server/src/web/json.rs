@@ -12,6 +12,7 @@ use prost_reflect::{
 use tidewater_wire::{Code, DESCRIPTOR_SET, Method, Status, mvccpb::KeyValue};
 
 use super::{
+    spelling,
     text::{Draft, Text},
     translation::{Input, MALFORMED, Translation},
 };
@@ -91,13 +92,18 @@ pub fn method_at(path: &str) -> Option<Method> {
 /// Reads one JSON object as `method`'s request, and encodes it.
 pub fn request_from_json(method: Method, json: &[u8]) -> Result<Bytes, Status> {
     let options = DeserializeOptions::new().deny_unknown_fields(false);
+    let kind = METHODS[method as usize].input();
     let mut parser = serde_json::Deserializer::from_slice(json);
-    let request = DynamicMessage::deserialize_with_options(
-        METHODS[method as usize].input(),
-        &mut parser,
-        &options,
-    )
-    .map_err(|error| Status::new(Code::InvalidArgument, format!("bad JSON request: {error}")))?;
+    let request = DynamicMessage::deserialize_with_options(kind.clone(), &mut parser, &options)
+        // Few requests need this slower way.
+        .or_else(|_| {
+            let mut value = serde_json::from_slice(json)?;
+            spelling::normalize(&kind, &mut value);
+            DynamicMessage::deserialize_with_options(kind, value, &options)
+        })
+        .map_err(|error| {
+            Status::new(Code::InvalidArgument, format!("bad JSON request: {error}"))
+        })?;
     Ok(request.encode_to_vec().into())
 }
 

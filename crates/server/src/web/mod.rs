@@ -9,21 +9,19 @@ pub(crate) mod objects;
 pub(crate) mod porch;
 mod probes;
 mod replies;
+pub(crate) mod spelling;
 mod text;
 mod translation;
+mod websocket;
 
-use std::{
-    convert::Infallible,
-    future::poll_fn,
-    io,
-    pin::{Pin, pin},
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::Cell, convert::Infallible, future::poll_fn, io, pin::Pin, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use http::{HeaderValue, Method, Request, Response, StatusCode, header::CONTENT_TYPE};
+use futures_util::{StreamExt, TryStreamExt};
+use http::{
+    HeaderValue, Method, Request, Response, StatusCode,
+    header::{CONTENT_TYPE, UPGRADE},
+};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -45,27 +43,50 @@ const BUFFER_BYTES: usize = 64 << 10;
 type Body = Pin<Box<dyn hyper::body::Body<Data = Text, Error = io::Error>>>;
 
 pub(crate) async fn serve(connection: Rc<Connection>, socket: Socket) {
+    let upgrade = Cell::new(None);
     let service = service_fn(|request: Request<Incoming>| async {
         let request = request.map(|body| {
-            RequestBody::new(
-                &connection.uploads,
-                Transport::Http1(body.into_data_stream().boxed_local()),
-            )
+            let body = body.into_data_stream().map_err(io::Error::other);
+            RequestBody::new(&connection.uploads, Transport::Http1(body.boxed_local()))
         });
-        Ok::<_, Infallible>(route(&connection, request).await)
+        let mut response = route(&connection, request).await;
+        upgrade.set(response.extensions_mut().remove::<websocket::Upgrade>());
+        Ok::<_, Infallible>(response)
     });
-    let mut serving = pin!(http1().serve_connection(TokioIo::new(socket), service));
+    let mut serving = http1().serve_connection(TokioIo::new(socket), service);
+    let served = drive(&connection, Pin::new(&mut serving), |serving| {
+        serving.graceful_shutdown()
+    });
+    if let (Some(Ok(())), Some(upgrade)) = (served.await, upgrade.take()) {
+        let http1::Parts { io, read_buf, .. } = serving.into_parts();
+        let mut call = Box::pin(websocket::serve(
+            &connection,
+            upgrade,
+            io.into_inner(),
+            read_buf,
+        ));
+        // It has only the one call.
+        drive(&connection, call.as_mut(), |_| {}).await;
+    }
+}
+
+/// Runs what reads the connection's socket. `None` if the shard closes the connection first.
+async fn drive<F: Future>(
+    connection: &Connection,
+    mut serving: Pin<&mut F>,
+    wind_down: impl Fn(Pin<&mut F>),
+) -> Option<F::Output> {
     loop {
         let driving = poll_fn(|cx| {
             connection.begin_turn();
             serving.as_mut().poll(cx)
         });
         tokio::select! {
-            _ = driving => return,
+            outcome = driving => return Some(outcome),
             order = connection.next_order() => match order {
                 Order::Ping => {}
-                Order::WindDown => serving.as_mut().graceful_shutdown(),
-                Order::Close => return,
+                Order::WindDown => wind_down(serving.as_mut()),
+                Order::Close => return None,
             },
         }
     }
@@ -92,6 +113,9 @@ async fn route(connection: &Rc<Connection>, request: Request<RequestBody>) -> Re
     let mut response = match (request.method(), call) {
         (&Method::OPTIONS, _) => whole(page(StatusCode::OK, TEXT, "")),
         (&Method::POST, Some(method)) => gateway::respond(connection, method, request).await,
+        (&Method::GET, Some(method)) if request.headers().contains_key(UPGRADE) => {
+            whole(websocket::handshake(method, &request))
+        }
         (_, Some(_)) => whole(page(
             StatusCode::METHOD_NOT_ALLOWED,
             JSON,

@@ -16,7 +16,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use super::{http1, probes};
-use crate::server::Server;
+use crate::{server::Server, tls::log_refusal};
 
 /// These come out of the descriptors that are kept back for disks and peers.
 pub(super) const MAX_CONNECTIONS: usize = 32;
@@ -68,7 +68,15 @@ pub(super) async fn answer(
 ) {
     let answering = async {
         let io: Box<dyn Duplex> = match tls {
-            Some(acceptor) => Box::new(acceptor.accept(stream).await.ok()?),
+            Some(acceptor) => {
+                let address = stream.peer_addr().ok()?;
+                let secured = acceptor.accept(stream).await;
+                Box::new(
+                    secured
+                        .inspect_err(|error| log_refusal(address, error))
+                        .ok()?,
+                )
+            }
             None => Box::new(stream),
         };
         let serving = http1()

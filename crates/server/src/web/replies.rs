@@ -29,7 +29,7 @@ const MAX_MESSAGE_BYTES: usize = 128 << 20;
 const LONG_MESSAGE_BYTES: usize = 16 << 10;
 
 const TOO_LONG: Status = Status::constant(
-    Code::ResourceExhausted,
+    Code::OutOfRange,
     "tidewater: a streamed message exceeds the JSON gateway's 128 MiB limit; ask for fragments, or use gRPC",
 );
 

@@ -17,6 +17,10 @@ impl Auth {
                 self.settings.token_secret.clear();
             }
             AuthOp::RotateSecret(secret) => self.rotate_secret(&secret)?,
+            AuthOp::ExtendTokens(extension) => {
+                self.extend_tokens(extension);
+                return Ok(());
+            }
             AuthOp::UserAdd(credentials) => self.add_user(credentials)?,
             AuthOp::UserDelete(request) => {
                 self.protect_root(request.name == ROOT)?;

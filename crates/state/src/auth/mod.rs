@@ -6,6 +6,7 @@
 
 mod change;
 mod coverage;
+mod extensions;
 mod writes;
 
 use bytes::Bytes;
@@ -18,7 +19,8 @@ use tidewater_wire::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::coverage::Coverage;
+pub use self::extensions::TokenExtension;
+use self::{coverage::Coverage, extensions::ExtendedToken};
 use crate::{Caller, tree::Tree, validate::require};
 
 /// The user who must exist while authentication is on, and the role that may do anything.
@@ -60,6 +62,9 @@ pub(crate) struct User {
     /// The auth revision that last set the password or the secret. Older tokens are invalid.
     #[prost(uint64, tag = "5")]
     pub password_revision: u64,
+    /// Sorted by id.
+    #[prost(message, repeated, tag = "6")]
+    pub extended_tokens: Vec<ExtendedToken>,
 }
 
 #[derive(Clone)]

@@ -10,7 +10,7 @@ use tidewater_client::wire::{Method, Status, errors};
 
 use crate::{
     calls::{Caller, password, under},
-    support::{TestCluster, eventually, spec},
+    support::{TestCluster, spec},
     web_client::{base64, get},
 };
 
@@ -263,6 +263,17 @@ async fn a_token_dies_with_its_secret_even_on_a_connection_that_knew_it() {
     );
 }
 
+/// Leaves a token unused for longer and longer, since a try that comes too soon extends it.
+pub async fn lapses_unused(is_refused: impl AsyncFn() -> bool) {
+    for seconds in [5, 10, 20] {
+        tokio::time::sleep(std::time::Duration::from_secs(seconds)).await;
+        if is_refused().await {
+            return;
+        }
+    }
+    panic!("the token outlived its TTL unused");
+}
+
 #[tokio::test]
 async fn a_token_expires_but_the_calls_that_it_opened_go_on() {
     let (cluster, anonymous) = secured(1, &["--auth-token-ttl=3"]).await;
@@ -270,7 +281,7 @@ async fn a_token_expires_but_the_calls_that_it_opened_go_on() {
     let lock = json!({"name": base64("/owner/lock")});
     let held = owner.ok(Method::Lock, lock.clone()).await;
     let mut waiting = owner.open(Method::Lock, &lock).unwrap();
-    eventually(async || {
+    lapses_unused(async || {
         let elsewhere = Caller {
             token: owner.token.clone(),
             ..Caller::at(&cluster, 0).await

@@ -189,7 +189,7 @@ async fn a_token_from_a_clock_that_is_behind_works_everywhere_and_after_the_step
 async fn a_token_from_a_clock_that_is_ahead_ends_at_its_ttl() {
     let cluster = secured_with_clocks("--auth-token-ttl=2", [365, 0, 0]).await;
     let root = Caller::at(&cluster, 0).await.log_in("root").await;
-    eventually(async || !is_accepted(&cluster, 1, &root).await).await;
+    crate::access::lapses_unused(async || !is_accepted(&cluster, 1, &root).await).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,56 @@
+//! Keeps tokens alive on every node for as long as they are used on any.
+//!
+//! A connection reports its token each time that a sixth of the TTL has passed. The node gathers
+//! the reports into one write, which gives those tokens a whole TTL again. A login writes nothing.
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidewater_state::{AuthOp, Caller, Op, Proposal};
+use tokio::{sync::Notify, time::sleep};
+
+use super::Claims;
+use crate::server::Server;
+
+pub(super) const REPORTS_PER_TTL: u32 = 6;
+/// The longest pause between two writes.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// Later reports are dropped, and made again a sixth of the TTL later.
+const MAX_REPORTS: usize = 16_384;
+
+/// The tokens that have been reported since the last write.
+#[derive(Default)]
+pub(crate) struct TokenUses {
+    reported: Mutex<BTreeSet<(Arc<str>, u64)>>,
+    any: Notify,
+}
+
+impl TokenUses {
+    pub fn report(&self, claims: Claims) {
+        let mut reported = self.reported.lock();
+        if reported.len() < MAX_REPORTS {
+            reported.insert((claims.user, claims.expires.id()));
+        }
+        self.any.notify_one();
+    }
+}
+
+/// Never returns.
+pub(crate) async fn extend_used_tokens(server: Arc<Server>) {
+    let (node, uses, ttl) = (
+        &server.node,
+        &server.token_uses,
+        server.config.auth.token_ttl,
+    );
+    loop {
+        uses.any.notified().await;
+        let tokens = mem::take(&mut *uses.reported.lock());
+        if !tokens.is_empty() && node.is_upgraded() {
+            let now = node.read(|state| state.lease_clock()).await;
+            let op = Op::auth(AuthOp::extend_tokens(tokens, now, ttl));
+            // If it fails, the tokens are reported five more times before they end.
+            _ = node.write(Proposal::of(Caller::Server, [op])).await;
+        }
+        sleep(MAX_PAUSE.min(ttl / REPORTS_PER_TTL)).await;
+    }
+}
