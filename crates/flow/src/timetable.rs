@@ -21,10 +21,14 @@ impl Timetable {
         }
     }
 
+    pub(crate) fn is_full(&self, now: Instant) -> bool {
+        self.next.is_some_and(|next| next - now > self.longest)
+    }
+
     /// No wait is over the longest. Those who do not fit share the times of its second half.
     pub fn book(&mut self, now: Instant) -> Duration {
         let wait = self.next.map_or(Duration::ZERO, |next| next - now);
-        if wait <= self.longest {
+        if !self.is_full(now) {
             self.next = Some(now + wait + self.spacing);
             return wait;
         }
