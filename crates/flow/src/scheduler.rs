@@ -126,7 +126,11 @@ impl<C: Clone, D> Scheduler<C, D> {
         let fading = self.tuning.fading(passed);
         let busy = busy.div_duration_f64(passed).min(1.0);
         self.busy = self.busy * fading + busy * (1.0 - fading);
-        (self.deliveries).tick(passed, link, self.busy, self.starts.recent());
+        let starts = match self.starts.starting() {
+            0 => 0.0,
+            _ => self.starts.recent(),
+        };
+        self.deliveries.tick(passed, link, self.busy, starts);
     }
 
     /// Adds this pass's turns to `turns`, in the order of service. Returns when to call again, or
