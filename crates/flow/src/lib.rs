@@ -39,6 +39,6 @@ mod timetable;
 mod tuning;
 
 pub use line::Ticket;
-pub use scheduler::{Gauges, Scheduler, SentAway, Turn};
+pub use scheduler::{Gauges, Scheduler, Turn};
 pub use timetable::Timetable;
 pub use tuning::Tuning;

@@ -56,14 +56,6 @@ pub enum Turn<C, D> {
     Handshake(C),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SentAway {
-    pub wait: Duration,
-    /// That lets it try another node, but costs a handshake. So a shard hangs up only as fast as it
-    /// admits, and the others keep their connections and their places.
-    pub hang_up: bool,
-}
-
 /// Where the loops stand.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gauges {
@@ -162,14 +154,12 @@ impl<C: Clone, D> Scheduler<C, D> {
         self.pass_began.is_none().then_some(rest_until)
     }
 
-    /// For a new client that checks health as it waits, if it had better leave the line.
-    pub fn send_away(&mut self, now: Instant) -> Option<SentAway> {
+    /// When a new client that checks health as it waits should come back, if it had better leave.
+    pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
+        let is_worth_leaving = self.starts.is_worth_leaving(now);
         let pace = self.tuning.memory.div_f64(self.starts.recent().max(1.0));
         self.retries.spacing = pace.min(self.tuning.retry_spacing);
-        self.starts.is_worth_leaving(now).then(|| SentAway {
-            hang_up: !self.retries.is_full(now),
-            wait: self.tuning.patience + self.retries.book(now),
-        })
+        is_worth_leaving.then(|| self.tuning.patience + self.retries.book(now))
     }
 
     pub fn gauges(&self, now: Instant) -> Gauges {

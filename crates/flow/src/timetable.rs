@@ -21,14 +21,10 @@ impl Timetable {
         }
     }
 
-    pub(crate) fn is_full(&self, now: Instant) -> bool {
-        self.next.is_some_and(|next| next - now > self.longest)
-    }
-
     /// No wait is over the longest. Those who do not fit share the times of its second half.
     pub fn book(&mut self, now: Instant) -> Duration {
         let wait = self.next.map_or(Duration::ZERO, |next| next - now);
-        if !self.is_full(now) {
+        if wait <= self.longest {
             self.next = Some(now + wait + self.spacing);
             return wait;
         }

@@ -61,7 +61,6 @@ pub struct Tuning {
     /// Clients that are asked to come back are given times as far apart as admissions have been, and
     /// at most this. Any who come faster cost a handshake, only to be sent away again.
     pub retry_spacing: Duration,
-    /// A client cannot be called back, so a node that has room again may be idle for this long.
     pub longest_retry: Duration,
     /// Between ended connections. Clearing one away can mean a write, such as a candidate's
     /// withdrawal, and a dead fleet's would all stand ahead of the new fleet's.
@@ -95,7 +94,7 @@ impl Tuning {
         slowest_delivery: Duration::from_millis(1),
         handshake_turns: 6,
         retry_spacing: Duration::from_millis(20),
-        longest_retry: Duration::from_secs(8),
+        longest_retry: Duration::from_secs(20),
         teardown_spacing: Duration::from_micros(400),
     }
     .checked();

@@ -71,7 +71,6 @@ pub struct Connection {
     has_called: bool,
     heard: Duration,
     unanswered: u32,
-    refusals: u32,
     held: Vec<Call>,
     watches: usize,
     /// For each [`Topic`], whether its next event is on the agenda.

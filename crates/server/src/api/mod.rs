@@ -134,11 +134,9 @@ async fn admit(call: &Call) -> Result<(), Status> {
 async fn wait_for_admission(call: &Call) -> Result<(), Status> {
     let (connection, asks_for_lease) = (&call.connection, call.method == Method::LeaseGrant);
     let turn = connection.start.turn_for_call(asks_for_lease).await;
-    turn.map_err(|away| {
-        if away.hang_up {
-            connection.wind_down();
-        }
-        errors::refused(away.wait)
+    turn.map_err(|come_back_in| {
+        connection.wind_down();
+        errors::refused(come_back_in)
     })
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use tidewater_flow::{Gauges, Scheduler, SentAway, Ticket, Tuning, Turn};
+use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn};
 use tidewater_node::Node;
 use tokio::{
     runtime::Handle,
@@ -46,8 +46,8 @@ pub(super) enum Stage {
     /// And not admitted, since this time.
     Greeted(Instant),
     Admitted,
-    /// Until its waiting calls have been told.
-    SentAway(SentAway),
+    /// It is to come back after this long.
+    SentAway(Duration),
 }
 
 /// Some of one connection's streams, which are owed events and can share a write.

@@ -4,11 +4,11 @@ use std::{
     cell::{Cell, OnceCell},
     net::IpAddr,
     rc::Rc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use tidewater_flow::{
-    SentAway, Ticket, Tuning,
+    Ticket, Tuning,
     starts::{self, Waiting},
 };
 
@@ -72,7 +72,7 @@ impl Start {
     }
 
     /// Waits until the connection is admitted, or is told how long to stay away.
-    pub async fn turn_for_call(&self, asks_for_lease: bool) -> Result<(), SentAway> {
+    pub async fn turn_for_call(&self, asks_for_lease: bool) -> Result<(), Duration> {
         if let Stage::Greeted(at) = self.progress.stage.get()
             && !self.has_checked_health.get()
             && starts::shows_a_start_elsewhere(&Tuning::DEFAULT, at.elapsed(), asks_for_lease)
@@ -83,7 +83,7 @@ impl Start {
         loop {
             match self.progress.stage.get() {
                 Stage::Admitted => return Ok(()),
-                Stage::SentAway(away) => return Err(away),
+                Stage::SentAway(wait) => return Err(wait),
                 _ => place.get_or_insert_with(|| self.stand_in_line(self.line_for_calls())),
             };
             self.progress.changed.notified().await;
@@ -104,10 +104,10 @@ impl Start {
         if !self.is_in_line() || self.has_begun.get() {
             return;
         }
-        let away = self.scheduling.flow().send_away(Instant::now());
-        if let Some(away) = away {
+        let retry_after = self.scheduling.flow().retry_after(Instant::now());
+        if let Some(wait) = retry_after {
             self.leave();
-            self.progress.reach(Stage::SentAway(away));
+            self.progress.reach(Stage::SentAway(wait));
         }
     }
 
@@ -139,10 +139,6 @@ impl Start {
             self.waiters.update(|count| count - 1);
             if self.waiters.get() == 0 {
                 self.leave();
-                if let Stage::SentAway(SentAway { hang_up: false, .. }) = self.progress.stage.get()
-                {
-                    self.progress.reach(Stage::Greeted(Instant::now()));
-                }
             }
         })
     }
@@ -162,8 +158,6 @@ impl Start {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures_util::FutureExt;
     use tidewater_flow::Turn;
 
@@ -186,7 +180,7 @@ mod tests {
         [(); N].map(|()| Start::new(Rc::clone(&scheduling)))
     }
 
-    fn call(start: &Start) -> impl Future<Output = Result<(), SentAway>> + Unpin {
+    fn call(start: &Start) -> impl Future<Output = Result<(), Duration>> + Unpin {
         let mut call = Box::pin(start.turn_for_call(false));
         assert_eq!((&mut call).now_or_never(), None);
         call
@@ -224,16 +218,10 @@ mod tests {
     }
 
     #[test]
-    fn every_call_of_a_client_that_is_sent_away_gets_the_one_time_and_it_comes_back_to_its_place() {
-        let (starts, wait) = (starts::<2>(), Duration::from_secs(3));
-        let (calls, _later) = ([call(&starts[0]), call(&starts[0])], call(&starts[1]));
-        let away = SentAway {
-            wait,
-            hang_up: false,
-        };
-        starts[0].progress.reach(Stage::SentAway(away));
-        assert_eq!(calls.map(FutureExt::now_or_never), [Some(Err(away)); 2]);
-        let _back = call(&starts[0]);
-        assert_eq!(admitted(&starts), [0, 1]);
+    fn every_call_of_a_client_that_is_sent_away_gets_the_one_time() {
+        let ([start], wait) = (starts(), Duration::from_secs(3));
+        let calls = [call(&start), call(&start)];
+        start.progress.reach(Stage::SentAway(wait));
+        assert_eq!(calls.map(FutureExt::now_or_never), [Some(Err(wait)); 2]);
     }
 }

@@ -18,8 +18,6 @@ use crate::{
 const READ: Duration = Duration::from_micros(18);
 const LIST: Duration = Duration::from_micros(13);
 const LIST_BYTES: f64 = 4200.0;
-/// Then a client tries another node.
-const REFUSALS_BORNE: u32 = 5;
 const LOG_BYTES: u64 = 250;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,21 +105,10 @@ impl World {
         if call.kind == Kind::Health
             && self.policy.sends_away
             && !(connection.held.is_empty() || connection.has_begun)
-            && let Some(away) = scheduler.send_away(now)
+            && let Some(hint) = scheduler.retry_after(now)
         {
-            connection.refusals += 1;
-            let (instance, has_given_up) =
-                (connection.instance, connection.refusals > REFUSALS_BORNE);
             let told = self.transmit(self.node_of(id), 100.0, true);
-            if away.hang_up || has_given_up {
-                return self.close(id, told, Some(away.wait));
-            }
-            self.compute(shard, 2 * WRITE);
-            self.cancel(id);
-            return self.at(
-                self.now + told + away.wait,
-                Event::Client(instance, Act::Retry),
-            );
+            return self.close(id, told, Some(hint));
         }
         if connection.is_admitted || matches!(call.kind, Kind::Renewal | Kind::Health) {
             return self.execute(call);
