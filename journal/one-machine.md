@@ -43,7 +43,25 @@ From the second sitting on, one node's metrics were read every 2 s in the newer 
 The 28 s did not come back after `e60f1dc`, which keeps shards from waiting for a worker, but I did not isolate that change. What remains is
 that the queue is inside the node. Its `start_window` reached 1,300 to 3,000 in every run, while `shard_queue_seconds` read 13 to 210 ms. A median
 instance spent 1.5 to 1.8 s on its watches, against 0.2 s in 0.1.0, and renewals and leaders wait in the same passes. My guess is that
-the window grows whenever a sample of the standing delay is low, faster than the instances that it admitted show their cost. It is not mended.
+the window grows whenever a sample of the standing delay is low, faster than the instances that it admitted show their cost.
+
+The window was only the permission. The scheduler used it 64 admissions at a time, and [now gives a few in each pass](two-cut-off.md#the-root), so a
+shard admits no faster than it finishes. These runs have 50,000 data keys, a warm-up of 8 to 10 s and no whole-program optimisation. The first two
+rows were alternated, and the first run of 0.1.0 had 8% steal. The generator was near its limit in all.
+
+| Build | All ready, s | Leadership lag, s | Renewal p99 | Delivery p99 |
+|---|---|---|---|---|
+| 0.1.0 | 21.0, 15.1, 13.7 | 0.76, 0.52, 0.92 | 465 to 758 | 7,307 to 9,044 |
+| One admission in a pass | 15.9, 13.6, 14.6 | 0.36, 0.30, 0.27 | 80 to 90 | 1,409 to 1,499 |
+| And one delivery in a pass | 14.9 | 0.45 | 83 | 2,605 |
+| Four admissions | 12.9 | 0.34 | 105 | 2,343 |
+| Four, and next to no deliveries | 12.9 | 0.32 | 92 | 7,897 |
+| Another sitting: three admissions, with the cheaper framing, deliveries and rounds | 9.0 | 0.24 | 90 | 2,540 |
+| That with six admissions and six deliveries, at 5% steal | 11.1 | 0.34 | 108 | 2,703 |
+
+So starving events gains nothing that shows, and the rest is the cost of a start. In that second sitting `two-down` took 30.2 s. A hold of 200 ms in
+`blip`, with a tenth of the shard's time kept spare, took the nodes from 10.4 to 10.2 cores and delivery p99 from 186 to 222 ms, so the hold stays at 160.
+In `steady` the global key took 165 ms. The scheduler is about 2% of a shard there, and the kernel's writes are most of the rest.
 
 ## A busy client in a flood
 

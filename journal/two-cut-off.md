@@ -94,7 +94,18 @@ The table of handshake turns above measured their *share* of a pass, and I had r
 | Few turns in every pass | 0 | 0 | 332 | 9,848 | 2.5 s | 8.3 s | 1 |
 | And sockets read in a line; clients asked back at the pace of admission | 0 | 0 | 1,167 | 3,453 | 0.48 s | 3.2 s | 0 |
 
-These are single runs, and the last two are from another sitting than the first two.
+These are single runs, and the last two are from another sitting than the first two. Later in that sitting, none lost a session or a view:
+
+| Build | Never ready | All ready | Ready p99 | Renewal p99 | Refusals |
+|---|---|---|---|---|---|
+| Release | 1,654 | | 53 s | 0.38 s | 71,280 |
+| With HTTP/2 framing of our own and new rounds; straight after another run | 1,085 | | 41 s | 0.49 s | 25,678 |
+| **And three admissions in a pass; on fresh data** | 0 | 52.8 s | 27 s | 0.34 s | 14,357 |
+| And most refused clients keep their connections, for waits of 8 s at most; on fresh data | 0 | 52.8 s | 28 s | 0.35 s | 10,391 |
+
+The third passed every check, and ships. It was also quicker before the cut, so the fresh data may explain more than the admissions do.
+The fourth gained 3 to 7 s in the model and nothing here, and shorter waits would send our Rust client round the nodes faster. It is the
+commit "Hang up on refused clients only as fast as a shard admits", and its revert.
 
 | For reading in a line | Verdict |
 |---|---|
@@ -110,7 +121,8 @@ the line gives. So no scenario guards the line. Two unit tests do.
 
 ## What is left
 
-- Three such voters start about 620 instances a second, so the last are ready just after the drill's 60 s. A node that sends
-  clients away can then be idle while they wait. A longest wait of 10 s is worse in the model, 87 s against 70, since each return
-  costs a handshake.
+- The margin is 7 s, and a slower sitting can miss it. After the peak the three start about half as many as they could, since a node that
+  sent clients away is idle while they wait or dial the dead voters.
+- In the model, a cut at 20 s loses 1 to 4 sessions of 10,000 with 5 seeds of 32; with one admission in a pass, 2 to 6 with 2 seeds. It
+  assumes that the lease clock stops for only 2 s. No real run cut that late.
 - A node never stops admitting. A fleet whose renewals alone fill it would still lose sessions.
