@@ -423,7 +423,9 @@ impl Tail {
         for run in self.runs_after(span.after) {
             run.find_first_changes(range, span, first);
         }
-        for change in self.loose_changes(range, span) {
+        let mut loose = Vec::from_iter(self.loose_changes(range, span));
+        loose.sort_by_key(|change| change.record.key());
+        for change in loose {
             first.offer(change.record.key(), || Replaced::Known(change.prev.clone()));
         }
     }

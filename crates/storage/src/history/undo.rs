@@ -3,7 +3,7 @@
 //! Both come from the indexes alone, oldest part of history first. Only then are values read, and
 //! only those of the keys that were asked for.
 
-use std::collections::BTreeMap;
+use std::{collections::VecDeque, mem};
 
 use bytes::Bytes;
 use tidewater_state::{Past, Record, Undone};
@@ -27,31 +27,50 @@ pub(super) enum Replaced {
 }
 
 /// The lowest keys that have changed, out of those offered so far. Offer older changes first.
+///
+/// Each index offers its keys in rising order, so this merges them in. A key out of order starts a
+/// new pass, which costs as much as all the keys so far.
 pub(super) struct FirstChanges {
-    found: BTreeMap<Bytes, Replaced>,
+    /// Those that this pass has reached.
+    passed: Vec<(Bytes, Replaced)>,
+    /// Later keys, from earlier passes.
+    ahead: VecDeque<(Bytes, Replaced)>,
     max_keys: usize,
 }
 
 impl FirstChanges {
-    fn is_full(&self) -> bool {
-        self.found.len() >= self.max_keys
+    fn new(max_keys: usize) -> Self {
+        Self {
+            passed: Vec::new(),
+            ahead: VecDeque::new(),
+            max_keys: max_keys.max(1),
+        }
+    }
+
+    fn len(&self) -> usize {
+        (self.passed.len() + self.ahead.len()).min(self.max_keys)
+    }
+
+    fn take_all(&mut self) -> Vec<(Bytes, Replaced)> {
+        self.passed.extend(self.ahead.drain(..));
+        self.passed.truncate(self.max_keys);
+        mem::take(&mut self.passed)
     }
 
     /// If not, it has none for any later key either.
-    pub fn has_room_for(&self, key: &[u8]) -> bool {
-        !self.is_full()
-            || self
-                .found
-                .last_key_value()
-                .is_some_and(|(last, _)| key < last)
+    pub fn has_room_for(&mut self, key: &[u8]) -> bool {
+        if self.passed.last().is_some_and(|(last, _)| key < last) {
+            self.ahead = self.take_all().into();
+        }
+        while self.ahead.front().is_some_and(|(next, _)| next <= key) {
+            self.passed.extend(self.ahead.pop_front());
+        }
+        self.passed.len() < self.max_keys
     }
 
     pub fn offer(&mut self, key: &[u8], replaced: impl FnOnce() -> Replaced) {
-        if self.has_room_for(key) && !self.found.contains_key(key) {
-            if self.is_full() {
-                self.found.pop_last();
-            }
-            self.found.insert(Bytes::copy_from_slice(key), replaced());
+        if self.has_room_for(key) && self.passed.last().is_none_or(|(last, _)| last != key) {
+            self.passed.push((Bytes::copy_from_slice(key), replaced()));
         }
     }
 }
@@ -94,22 +113,19 @@ impl Past for History {
     ) -> Result<Undone, Status> {
         let is_one_key = matches!(range, KeyRange::Key(_));
         let undone = self.with_view(|view, head| {
-            let mut first = FirstChanges {
-                found: BTreeMap::new(),
-                max_keys: max_keys.max(1),
-            };
+            let mut first = FirstChanges::new(max_keys);
             let span = span_of(after, through, head);
             let rest = self.visit_segments(view, span, |reader, span| {
                 reader.find_first_changes(range, span, &mut first)?;
-                Ok(!is_one_key || first.found.is_empty())
+                Ok(!is_one_key || first.len() == 0)
             })?;
             if let Some(span) = rest {
                 view.tail.find_first_changes(range, span, &mut first);
             }
 
             let (mut keys, mut bytes) = (Vec::new(), 0);
-            let (is_full, count) = (first.is_full(), first.found.len());
-            for (key, replaced) in first.found {
+            let (is_full, count) = (first.len() == first.max_keys, first.len());
+            for (key, replaced) in first.take_all() {
                 let old = match replaced {
                     Replaced::Known(old) => old,
                     Replaced::By(..) if bytes >= MAX_READ_BYTES => break,
