@@ -213,6 +213,12 @@ impl Body {
         open_field(number, len, &mut self.tail);
     }
 
+    pub(crate) fn push_bytes(&mut self, number: u32, bytes: &[u8]) {
+        self.open_field(number, bytes.len());
+        self.tail.extend_from_slice(bytes);
+        self.len += bytes.len();
+    }
+
     pub(crate) fn append(&mut self, other: Self) {
         if !other.pieces.is_empty() {
             self.seal_tail();

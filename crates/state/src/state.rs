@@ -8,7 +8,7 @@ use tidewater_wire::{KeyRange, LeaseId, NodeId, Revision, Status, errors, pb};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Auth, Caller, ListCache, Past, Record, Reply,
+    Auth, Body, Caller, ListCache, Past, Record, Reply,
     auth::Access,
     keys::Keys,
     lease::Leases,
@@ -297,6 +297,8 @@ impl State {
         caller: &Caller,
         request: &pb::LeaseTimeToLiveRequest,
     ) -> Result<Reply, Status> {
+        /// `LeaseTimeToLiveResponse.keys`.
+        const KEYS: u32 = 5;
         let id = LeaseId(request.id);
         let listed = self.leases.keys(id).filter(|_| request.keys);
         self.auth
@@ -307,13 +309,13 @@ impl State {
             id: id.0,
             ttl: lease.map_or(-1, |lease| lease.remaining(self.leases.clock_ms)),
             granted_ttl: lease.map_or(0, |lease| lease.ttl),
-            keys: listed
-                .into_iter()
-                .flat_map(Tree::iter)
-                .map(|record| Bytes::copy_from_slice(record.key()))
-                .collect(),
+            keys: Vec::new(),
         };
-        Ok(Reply::of(self.revision, &response))
+        let mut body = Body::of(&response);
+        for record in listed.into_iter().flat_map(Tree::iter) {
+            body.push_bytes(KEYS, record.key());
+        }
+        Ok(Reply::ready(self.revision, body))
     }
 
     /// In id order. As in etcd, this takes read access to every leased key.
