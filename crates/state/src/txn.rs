@@ -71,6 +71,14 @@ impl<'a> Plan<'a> {
         }
         puts
     }
+
+    pub fn reads_the_past(&self) -> bool {
+        self.steps.iter().any(|step| match step {
+            Step::Range(range) => range.revision > 0,
+            Step::Txn(nested) => nested.reads_the_past(),
+            Step::Put(_) | Step::Delete(_) => false,
+        })
+    }
 }
 
 impl State {

@@ -7,6 +7,7 @@ use crate::{
     body::RecordField,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
+    tree::Tree,
     txn::{Plan, Step},
 };
 
@@ -96,18 +97,29 @@ impl<'a> Writer<'a> {
     }
 
     pub fn txn(&mut self, plan: &Plan) -> Reply {
+        // History undoes whole revisions, so a read of the past cannot start from half of one.
+        let before = (self.want_reply && plan.reads_the_past())
+            .then(|| (self.state.keys.tree.clone(), self.state.revision));
+        self.steps(plan, before.as_ref())
+    }
+
+    fn steps(&mut self, plan: &Plan, before: Option<&(Tree, Revision)>) -> Reply {
         let mut responses = Vec::new();
         for step in &plan.steps {
             let response = match step {
                 Step::Range(_) if !self.want_reply => continue,
                 Step::Range(request) => {
-                    let State { keys, revision, .. } = &*self.state;
-                    let reply = range::read(&keys.tree, *revision, request, &mut self.budget);
+                    let (keys, shown) = match before {
+                        Some((keys, shown)) if request.revision > 0 => (keys, *shown),
+                        _ => (&self.state.keys.tree, self.state.revision),
+                    };
+                    let mut reply = range::read(keys, shown, request, &mut self.budget);
+                    reply.revision = self.state.revision;
                     (ResponseKind::Range, reply)
                 }
                 Step::Put(put) => (ResponseKind::Put, self.put(put)),
                 Step::Delete(delete) => (ResponseKind::DeleteRange, self.delete(delete)),
-                Step::Txn(nested) => (ResponseKind::Txn, self.txn(nested)),
+                Step::Txn(nested) => (ResponseKind::Txn, self.steps(nested, before)),
             };
             if self.want_reply {
                 responses.push(response);

@@ -9,10 +9,12 @@ use tidewater_wire::{
     pb::{
         self,
         range_request::{SortOrder, SortTarget},
+        request_op::Request,
+        response_op::Response,
     },
 };
 
-use crate::store::{Store, put};
+use crate::store::{Store, put, range, txn};
 
 const KEYS: usize = 1000;
 
@@ -185,4 +187,27 @@ fn values_that_differ_late_or_only_in_length_are_sorted_in_full() {
         let keys: Vec<_> = list.kvs.iter().map(|entry| entry.key[0]).collect();
         assert_eq!(keys, expected.as_bytes());
     }
+}
+
+#[test]
+fn an_old_count_between_two_writes_of_a_transaction_ignores_both() {
+    let mut store = Store::default();
+    store.apply(Op::Put(put("a", "", 0))).unwrap();
+    let count = pb::RangeRequest {
+        revision: store.state.revision().0,
+        count_only: true,
+        ..range("a", "z")
+    };
+    store.apply(Op::Put(put("b", "", 0))).unwrap();
+    let steps = [
+        Request::RequestPut(put("c", "", 0)),
+        Request::RequestRange(count),
+        Request::RequestPut(put("d", "", 0)),
+    ];
+    let reply = store.apply(Op::Txn(txn(steps, []))).unwrap();
+    let reply: pb::TxnResponse = store.decode(reply);
+    let Some(Response::ResponseRange(read)) = &reply.responses[1].response else {
+        panic!("no read in {reply:?}");
+    };
+    assert_eq!(read.count, 1);
 }
