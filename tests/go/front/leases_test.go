@@ -1,9 +1,13 @@
 package front
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,6 +36,18 @@ func (r *rig) awaitAged(client *clientv3.Client, lease int64) {
 	r.await("the lease to age", func() bool {
 		left := r.secondsLeft(client, lease)
 		return left > 0 && left <= longTTL-agedBy
+	})
+}
+
+// awaitStopped follows Pause. On a busy machine, threads go on until the one that got the signal runs.
+func (r *rig) awaitStopped(node *cluster.Node) {
+	r.await("every thread to stop", func() bool {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.PID()))
+		r.must(err)
+		return !slices.ContainsFunc(threads, func(path string) bool {
+			status, err := os.ReadFile(path) // It fails for a thread that has ended.
+			return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+		})
 	})
 }
 
@@ -135,6 +151,7 @@ func TestRenewalThatWaitedOutASuspendHasItsTTL(t *testing.T) {
 	r.must(renewals.Send(request))
 	time.Sleep(40 * time.Millisecond)
 	node.Pause()
+	r.awaitStopped(node)
 	r.Heal()
 	r.awaitAged(client, lease)
 	since := time.Now()
