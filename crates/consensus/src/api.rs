@@ -192,6 +192,8 @@ pub struct ApplyTime {
     pub expiring: Duration,
     /// How far past them the leader may move the clock, if very many leases are about to end.
     pub runway: Option<Duration>,
+    /// Nothing waits for the clock in the next minute, so an idle leader may log it seldom.
+    pub is_quiet: bool,
 }
 
 impl ApplyTime {

@@ -34,7 +34,8 @@ impl Summary {
             leases: state.lease_count() as u64,
             alarms: state.alarms().to_vec(),
             grants_held: state.grants_held(),
-            lease_clock: state.needs_ticks().then(|| state.lease_clock()),
+            lease_clock: (state.needs_ticks() && !state.is_clock_quiet())
+                .then(|| state.lease_clock()),
         }
     }
 }

@@ -79,7 +79,7 @@ mod tests {
                 advance: Duration::from_millis(50),
                 busy: expiring,
                 expiring,
-                runway: None,
+                ..ApplyTime::default()
             };
             meter.record(time.advance, time);
             meter.need(Duration::from_millis(waited_millis))

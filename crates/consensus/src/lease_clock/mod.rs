@@ -26,8 +26,11 @@ pub use self::loads::Loads;
 use self::stretch::Stretch;
 use crate::ApplyTime;
 
-/// A longer gap between entries means that the leader was not taking renewals.
+/// A longer gap between measurements means that the leader was not taking renewals.
 const MAX_ADVANCE: Duration = Duration::from_millis(200);
+/// While the clock is quiet, an idle leader logs about this much at a time. A lease's time to live is
+/// told in whole seconds, from the logged clock.
+const QUIET_ADVANCE: Duration = Duration::from_millis(900);
 /// The budget for holds, in election timeouts.
 const BUDGET_TIMEOUTS: u32 = 3;
 /// Pacing leaves this many of them, since a node may die in the middle of an expiry.
@@ -44,11 +47,12 @@ pub struct Stamper {
     budget: Duration,
     max_budget: Duration,
     reserve: Duration,
-    /// Less than a millisecond, still to be logged.
+    /// Measured, and still to be logged.
     carry: Duration,
     /// Stamped, and not yet applied here.
     ahead: Duration,
     runway: Option<Duration>,
+    is_quiet: bool,
 }
 
 /// How slowly the clock should run.
@@ -96,20 +100,35 @@ impl Stamper {
             carry,
             ahead: Duration::ZERO,
             runway: None,
+            is_quiet: false,
         }
     }
 
     pub fn note_applied(&mut self, time: ApplyTime) {
         self.ahead = self.ahead.saturating_sub(time.advance);
-        self.runway = time.runway;
+        (self.runway, self.is_quiet) = (time.runway, time.is_quiet);
     }
 
     pub fn stamped_at(&self) -> Duration {
         self.stamped_at
     }
 
+    /// Whether a tick may be [measured](Self::measure) and left for a later entry.
+    pub fn may_defer(&self) -> bool {
+        self.is_quiet && self.carry < QUIET_ADVANCE
+    }
+
     /// The advance, in milliseconds, for an entry made now.
     pub fn stamp(&mut self, now: Duration, hold: Hold) -> u64 {
+        self.measure(now, hold);
+        let advance_ms = self.carry.as_millis() as u64;
+        self.carry -= Duration::from_millis(advance_ms);
+        self.ahead += Duration::from_millis(advance_ms);
+        advance_ms
+    }
+
+    /// Adds the time until now to the next entry's advance.
+    pub fn measure(&mut self, now: Duration, hold: Hold) {
         let mut passed = (now - self.stamped_at).min(MAX_ADVANCE);
         self.stamped_at = now;
         let paced = hold.pace.advance_in(passed);
@@ -128,9 +147,5 @@ impl Stamper {
         }
         self.budget = (self.budget + passed / REFILL_DIVISOR).min(self.max_budget);
         self.carry += passed - passed / DRIFT_DIVISOR;
-        let advance_ms = self.carry.as_millis() as u64;
-        self.carry -= Duration::from_millis(advance_ms);
-        self.ahead += Duration::from_millis(advance_ms);
-        advance_ms
     }
 }

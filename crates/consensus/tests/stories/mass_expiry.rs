@@ -68,7 +68,7 @@ impl Replica {
                 advance: entry.advance,
                 busy: work,
                 expiring: work,
-                runway: None,
+                ..ApplyTime::default()
             };
             node.core.report_apply(time, now);
             node.core

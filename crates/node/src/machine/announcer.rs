@@ -67,6 +67,7 @@ impl<W, R> Announcer<W, R> {
         time.busy = busy;
         if leads {
             time.runway = self.runway.after(time.advance, &state);
+            time.is_quiet = self.runway.is_quiet;
         }
         drop(state);
 

@@ -13,6 +13,8 @@ pub struct Runway {
     window: usize,
     left: Option<Duration>,
     next_look_in: Duration,
+    /// [`State::is_clock_quiet`], or false if that began since the last look.
+    pub is_quiet: bool,
 }
 
 impl Runway {
@@ -21,11 +23,16 @@ impl Runway {
             window,
             left: None,
             next_look_in: Duration::ZERO,
+            is_quiet: false,
         }
     }
 
     /// What is left now that `advance` more of the clock is in `state`.
     pub fn after(&mut self, advance: Duration, state: &State) -> Option<Duration> {
+        // Any entry may end the quiet, and until one does there is nothing to look through.
+        if self.is_quiet || advance >= self.next_look_in {
+            self.is_quiet = state.is_clock_quiet();
+        }
         if advance < self.next_look_in {
             self.next_look_in -= advance;
             self.left = self.left.map(|left| left - advance);

@@ -49,3 +49,37 @@ async fn the_leader_stops_the_clock_where_a_mass_expiry_begins() {
     }
     panic!("the clock ran past every expiry");
 }
+
+#[tokio::test]
+async fn a_long_lease_costs_an_entry_a_second_and_a_short_one_still_ends_on_time() {
+    let cluster = Cluster::start_members(1, |member| {
+        member.tuning.checkpoint_work = u64::MAX / 4;
+    })
+    .await;
+    let node = cluster.node(0);
+    let last_steps = |count| {
+        let readings = clock_readings(&cluster.members[0]);
+        Vec::from_iter(
+            readings
+                .array_windows()
+                .rev()
+                .take(count)
+                .map(|[a, b]| *b - *a),
+        )
+    };
+    let is_long = |step: &Duration| *step >= Duration::from_millis(900);
+    run(node, grant_op(1, 3600)).await.unwrap();
+    eventually("the clock moves in long steps", || {
+        last_steps(2).iter().all(is_long)
+    })
+    .await;
+
+    let before = clock_readings(&cluster.members[0]).len();
+    node.write(proposal([grant_op(2, 2), leased_put_op("key", 2)]))
+        .await
+        .unwrap();
+    eventually("the lease has ended", || node.state().key_count() == 0).await;
+    // No step is over 200 ms, however slow the machine.
+    let readings = clock_readings(&cluster.members[0]).split_off(before);
+    assert!(readings.len() >= 8, "{readings:?}");
+}

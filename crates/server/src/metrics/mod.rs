@@ -35,7 +35,7 @@ pub(crate) async fn measure_expiry_lag(server: Arc<Server>) {
         tokio::time::sleep(Duration::from_secs(1)).await;
         let clock = server.summary().await.lease_clock;
         let (clock, is_running) = (clock.unwrap_or_default(), clock.is_some());
-        // With no lease alive the clock rests, and delays nothing.
+        // With no lease near its end the clock rests or moves in steps, and delays nothing.
         if !is_running {
             samples.clear();
         }

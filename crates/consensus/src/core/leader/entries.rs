@@ -38,7 +38,7 @@ impl Core {
                 .pacer
                 .next_round(unfinished && !leading.pacer.allows_a_pair(now))
         } else if self.delivery.needs_ticks && !stalled {
-            self.lead().stamper.stamped_at() + TICK
+            self.next_tick()
         } else {
             return;
         };
@@ -89,6 +89,17 @@ impl Core {
                 return;
             }
         }
+    }
+
+    /// Each tick is a sync on every node, which one long lease is not worth.
+    fn next_tick(&mut self) -> Duration {
+        let (now, is_applied) = (self.now, self.delivery.applied == self.last_index());
+        let stamper = &self.lead().stamper;
+        if is_applied && stamper.may_defer() && now >= stamper.stamped_at() + TICK {
+            let hold = self.loads.hold(now);
+            self.lead().stamper.measure(now, hold);
+        }
+        self.lead().stamper.stamped_at() + TICK
     }
 
     fn some_voter_serves(&self) -> bool {
