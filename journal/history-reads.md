@@ -17,3 +17,10 @@ A range's reply has the count of all its keys, whatever the limit. That is why e
 | **Say in the index which changes create or delete, and sum that in the footer** | Chosen. The count is the live count less the growth since. It removed the listings |
 
 The price is version 2 of the segment. Version 1 is counted from its items, until retention has removed it.
+
+One node with 200,000 keys of 1 KiB, all rewritten once. One run of each build on a busy machine, so the times are the node's CPU.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Three reads with `limit=1` | 2.45 s, and 581 MiB more memory | 0.02 s, and none |
+| 60 readers of keys only, in pages of 500, under puts | None finished in 25 s; 27 ms a page | All finished; 0.7 ms a page |
