@@ -7,7 +7,7 @@ While any lease existed, the leader logged the lease clock every 50 ms. Each ent
 | Log nothing until the next deadline | Every election would restart a long lease, and its time to live would stand still |
 | Steps in proportion to the nearest deadline | About 900 entries for an hour's lease, but a time to live up to 28 s too high, unless asking became a write |
 | Longer gaps between measurements | A leader that was paused could not be told from one that was idle |
-| **Measure every 50 ms as before, and log once a second while no lease ends within a minute** | Chosen: a twentieth of the writes. A time to live is in whole seconds anyway |
+| **Measure every 50 ms as before, and log once a second while no lease ends within a minute** | Chosen: 0.71 GB a day against 7.05, over 15 s each. A twentieth of the entries, but each also moves `log/synced`. A time to live is in whole seconds anyway |
 
 etcd writes nothing here, and pays by restarting leases at an election. With authentication on nothing has changed: tokens expire
 by the same clock, and the state does not know how short their life is.
