@@ -64,6 +64,18 @@ So turns had two faults: a load put every member's off until one moment, and on 
 In the model in `cadence.rs`, starts are a second apart and at most two overlap, wherever the expiry and the end of the load fall.
 It assumes the times above: a second if pressing, and four if not. The price is that in a storm most checkpoints end at the higher priority.
 
+On separate machines, one power cut each. The builds differ in other commits too.
+
+| | Before | After |
+|---|---|---|
+| A warm fleet's start: longest checkpoint; most at once | 6.5 s; 4 | 3.6 s; 2 |
+| During the load, at the expiry: all five began within; most at once | 1.8 s; 2 | 1.6 s; 2 |
+| Calls timed out | 0 | 0 |
+| Ready p99 after the cut | 3.1 s | 2.4 s |
+
+So the timeouts had gone before this change, and the model is too kind to a real expiry: the starts are not a second apart.
+It is probably more than the period by which the heeded count may trail.
+
 ## The roofline of a start
 The program, 32 to 48 MB of log and 35 MB of index are 0.65 to 0.75 s of the disk. Replay adds 0.1 to 0.55 s. Three traces of `a0ec98a`:
 
