@@ -24,3 +24,17 @@ One node with 200,000 keys of 1 KiB, all rewritten once. One run of each build o
 |---|---|---|
 | Three reads with `limit=1` | 2.45 s, and 581 MiB more memory | 0.02 s, and none |
 | 60 readers of keys only, in pages of 500, under puts | None finished in 25 s; 27 ms a page | All finished; 0.7 ms a page |
+
+## Cold catch-up
+It delivered 53,000 events a second, one small read for each. On a busy machine the disk gave 5,500 reads of 4 KiB a second one at a time,
+35,000 with 64 queued, and 1.1 GB a second in reads of 1 MiB. The rest is arithmetic, not measurement. Each of five nodes has about 140 segments with
+32 MB of changes, and its clients want one change in 20, which touches three pages in four.
+
+| Option | Roofline, five nodes on that disk | Verdict |
+|---|---|---|
+| More threads, or queued reads | 3.5 million reads: over 60 s | The disk's operations were the limit already |
+| **Read in blocks once a segment is in demand** | 22 GB: 20 s | Chosen. No change of format, and a lone reader makes no large read until small ones have cost a quarter as much |
+| Sort a segment's changes by key, or into bands of keys | 3 to 5 GB: 5 to 10 s | Not built. A wide watch would read at random or merge, and a bad sector would cost scattered revisions |
+
+So the chosen one can at best just meet the target there, and the last is the next step if it does not.
+`costs.rs` counts what it gains: of a crowd's reads, under one in 20 needs the disk.
