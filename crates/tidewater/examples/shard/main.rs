@@ -174,13 +174,14 @@ async fn run(args: &Args, cluster: &Cluster, access: Access) -> anyhow::Result<(
         percentile(&mut tally.delays, 99),
     );
     println!(
-        "each: {:.1} writes, {:.0} KB, {:.0} events, {:.0} allocations; the node's other threads {:.2} ms",
+        "each: {:.1} writes, {:.0} KB, {:.0} events, {:.0} allocations, {:.2} page faults",
         each(traffic.packets),
         each(traffic.bytes) / 1000.0,
         each(traffic.events),
         each(used.allocations),
-        ms(used.others),
+        each(used.page_faults),
     );
+    println!("the node's other threads {:.2} ms", ms(used.others));
     println!(
         "user {:.2} ms, system {:.2} ms: {:.3} ms of a shard for each instance",
         ms(used.user),

@@ -1,4 +1,4 @@
-//! The CPU time and the allocations of this process's shards, and the packets that reach a socket.
+//! The CPU time, allocations and page faults of this process's shards, and a socket's packets.
 
 #![allow(unsafe_code, reason = "an allocator and a socket option")]
 
@@ -78,6 +78,7 @@ pub struct Reading {
     pub user: Duration,
     pub system: Duration,
     pub allocations: u64,
+    pub page_faults: u64,
     /// Consensus, the log, apply and the rest of the node.
     pub others: Duration,
 }
@@ -98,6 +99,7 @@ impl Reading {
                 reading.shards += cpu;
                 reading.user += tick * field(fields, 11).context("user time")? as u32;
                 reading.system += tick * field(fields, 12).context("system time")? as u32;
+                reading.page_faults += field(fields, 7).context("page faults")?;
                 let own = COUNTERS.iter().filter(|it| it.0.load(Relaxed) == thread);
                 reading.allocations += own.map(|it| it.1.load(Relaxed)).sum::<u64>();
             } else if thread != gettid().as_raw_pid() && !name.ends_with(crate::rest::THREAD) {
@@ -113,6 +115,7 @@ impl Reading {
             user: self.user - earlier.user,
             system: self.system - earlier.system,
             allocations: self.allocations - earlier.allocations,
+            page_faults: self.page_faults - earlier.page_faults,
             others: self.others.saturating_sub(earlier.others),
         }
     }
