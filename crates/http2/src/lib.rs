@@ -24,6 +24,7 @@
 mod bandwidth_probe;
 mod frame;
 mod handles;
+mod received;
 mod request;
 mod response;
 mod session;

@@ -10,7 +10,7 @@ use std::{
     time::Instant,
 };
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use foldhash::HashMap;
 
 use crate::{
@@ -86,7 +86,7 @@ enum Parting {
 }
 
 struct Stream<B> {
-    received: Vec<u8>,
+    received: BytesMut,
     /// What is left of the stream's window, as the client will see it.
     receive_window: i64,
     /// What `content-length` still promises.
@@ -238,7 +238,7 @@ impl<B: Buf> Session<B> {
         if !stream.received.is_empty() {
             let data = std::mem::take(&mut stream.received);
             self.note_taken(data.len());
-            return Poll::Ready(Some(Ok(data.into())));
+            return Poll::Ready(Some(Ok(data.freeze())));
         }
         if stream.has_request_ended {
             return Poll::Ready(None);

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Buf;
+use bytes::{Buf, BytesMut};
 use http::{HeaderMap, StatusCode};
 
 use super::{LIVENESS_PING, PARTING_PING, Parting, Session, Stage, Stream};
@@ -16,6 +16,7 @@ use crate::{
         self, DEFAULT_WINDOW, HEADER_LEN, Header, MAX_31_BITS, MAX_PAYLOAD, PREFACE, exactly, flag,
         kind, read_31_bits, setting,
     },
+    received,
     request::{Block, Decoder, MAX_HEADER_BYTES},
 };
 
@@ -178,10 +179,7 @@ impl<B: Buf> Session<B> {
             return self.fault(id, ErrorCode::Protocol);
         }
         let kept = if stream.has_reader { data } else { &[] };
-        if stream.received.is_empty() {
-            stream.received.reserve_exact(kept.len());
-        }
-        stream.received.extend_from_slice(kept);
+        received::append(&mut stream.received, kept);
         self.untaken += kept.len() as u32;
         stream.note_input(ends);
         self.count_idle((data.is_empty() && !ends).into())
@@ -272,7 +270,7 @@ impl<B: Buf> Session<B> {
             return self.fault(id, ErrorCode::RefusedStream);
         }
         let mut stream = Stream {
-            received: Vec::new(),
+            received: BytesMut::new(),
             receive_window: self.limits.stream_window.into(),
             promised: None,
             has_request_ended: ends,
