@@ -56,6 +56,11 @@ impl Body {
         self.tail.len() + pieces.sum::<usize>()
     }
 
+    /// All that is still to come, if it is a few bytes that need no encoding.
+    pub fn encoded(&self) -> Option<&[u8]> {
+        (self.tail.len() == self.len).then_some(&self.tail)
+    }
+
     /// The stubs that must be filled before any byte is taken.
     pub fn cold(&self) -> Vec<Record> {
         if !self.has_stubs {
@@ -174,8 +179,10 @@ impl Body {
     }
 
     pub(crate) fn push_message_fields(&mut self, message: &impl Message) {
-        self.len += message.encoded_len();
-        message.encode(&mut self.tail).expect("a vector grows");
+        let len = message.encoded_len();
+        self.len += len;
+        self.tail.reserve(len);
+        message.encode_raw(&mut self.tail);
     }
 
     /// Adds `records`. They are copied now if they fit in `copy_budget`, which is cheaper than

@@ -8,6 +8,7 @@ mod rewind;
 use std::{cmp::Ordering, iter, ops::RangeInclusive};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidewater_wire::{
     KeyRange, Revision, Status,
     pb::{
@@ -253,11 +254,11 @@ impl Query {
             (false, true) => self.limit.saturating_add(1),
             (false, false) => usize::MAX,
         };
-        let mut chosen = Vec::with_capacity(needed.min(count));
+        let mut chosen = SmallVec::<[_; 4]>::with_capacity(needed.min(count));
         chosen.extend(records.filter(|record| self.passes(record)).take(needed));
         let more = chosen.len() > self.limit;
         if !in_order && chosen.len() > 1 {
-            chosen = self.sort(&chosen, self.limit);
+            chosen = self.sort(&chosen, self.limit).into();
         }
         chosen.truncate(self.limit);
         self.encode(&chosen, more, count, budget)

@@ -168,5 +168,8 @@ fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &
         id: lease.0,
         ttl,
     };
-    out.put_slice(&frame::encode(&response));
+    let len = response.encoded_len();
+    out.reserve(frame::PREFIX_LEN + len);
+    out.put_slice(&frame::prefix(len));
+    response.encode_raw(out);
 }

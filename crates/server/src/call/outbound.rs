@@ -4,6 +4,7 @@ use std::{cell::OnceCell, future::poll_fn, rc::Rc};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use prost::{Message, encoding};
+use smallvec::{SmallVec, smallvec};
 use tidewater_http2::ResponseStream;
 use tidewater_state::Body;
 use tidewater_watch::Output;
@@ -21,6 +22,8 @@ const CHUNK_BYTES: usize = 128 << 10;
 const SHORT_CHUNK_BYTES: usize = 16 << 10;
 /// The field that holds the header in every response.
 const HEADER: u32 = 1;
+/// With its tag and length, at the most.
+const HEADER_BYTES: usize = 46;
 
 /// Not `ResourceExhausted`: clients and proxies repeat that, and the gateway's 429 asks them to.
 pub(super) const TOO_LONG: Status = Status::constant(
@@ -36,7 +39,7 @@ pub(super) const APPLIED_BUT_TOO_LONG: Status = Status::constant(
 /// One response message. Its body is encoded only as it is sent.
 #[derive(Debug)]
 pub(crate) struct Answer {
-    head: Vec<u8>,
+    head: SmallVec<[u8; HEADER_BYTES]>,
     /// The start of the body, if that is already encoded. Many replies may share it.
     block: Bytes,
     body: Body,
@@ -44,8 +47,8 @@ pub(crate) struct Answer {
 
 impl Answer {
     pub fn with_header(header: pb::ResponseHeader, mut body: Body) -> Self {
-        let mut head = Vec::with_capacity(encoding::message::encoded_len(HEADER, &header));
-        encoding::message::encode(HEADER, &header, &mut head);
+        let mut head = smallvec![0; encoding::message::encoded_len(HEADER, &header)];
+        encoding::message::encode(HEADER, &header, &mut &mut head[..]);
         let block = body.take_block(usize::MAX).unwrap_or_default();
         Self { head, block, body }
     }
@@ -60,6 +63,7 @@ impl Answer {
         let mut head = Vec::new();
         frame::open_field(field, self.len(), &mut head);
         head.extend(self.head);
+        let head = head.into();
         Self { head, ..self }
     }
 
@@ -76,7 +80,7 @@ impl Answer {
 impl<M: Message> From<M> for Answer {
     fn from(message: M) -> Self {
         Self {
-            head: message.encode_to_vec(),
+            head: message.encode_to_vec().into(),
             block: Bytes::new(),
             body: Body::default(),
         }
@@ -164,9 +168,9 @@ impl Outbound {
             mut block,
             mut body,
         } = answer;
-        if body.is_empty()
+        if let Some(rest) = body.encoded()
             && self.has_room()
-            && self.write_framed(&[&frame::prefix(len), &head, &block])
+            && self.write_framed(&[&frame::prefix(len), &head, &block, rest])
         {
             return Ok(());
         }
