@@ -9,7 +9,7 @@ use tidewater_wire::{Status, errors};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 /// Consensus gathers rounds too. A request that also waited here would take two of its trips.
-const ROUNDS_OUT: usize = 8;
+pub(super) const ROUNDS_OUT: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Limits {
@@ -66,9 +66,7 @@ impl<I, O: 'static> Batcher<I, O> {
             self.filled.notified().await;
             let slot = Arc::clone(&slots).acquire_owned().await;
             launch(self.waiting.take(), &round, || drop(slot));
-            if !self.limits.spacing.is_zero() {
-                let _ = tokio::time::timeout(self.limits.spacing, self.hurried.notified()).await;
-            }
+            let _ = tokio::time::timeout(self.limits.spacing, self.hurried.notified()).await;
         }
     }
 }

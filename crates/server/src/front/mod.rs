@@ -9,6 +9,7 @@
 
 pub(crate) mod admission;
 mod batcher;
+mod confirmations;
 pub(crate) mod connection;
 pub(crate) mod connection_limit;
 mod fan_out;

@@ -15,14 +15,11 @@ use tokio::{sync::oneshot, task::spawn_local};
 
 use super::{
     batcher::{Batcher, Limits},
+    confirmations::Confirmations,
     uptime::uptime,
     write_queue::{SharedCredit, WriteQueue},
 };
 
-const READS: Limits = Limits {
-    spacing: Duration::ZERO,
-    waiting: 65_536,
-};
 const RENEWALS: Limits = Limits {
     // Each round is a sync on every voter, and nobody waits for a periodic renewal.
     spacing: Duration::from_millis(30),
@@ -33,7 +30,7 @@ pub(crate) struct Rounds {
     node: Node,
     writes: WriteQueue<(Command, Option<LateReply>), Fresh<Reply>>,
     renewals: Batcher<LeaseId, Fresh<i64>>,
-    reads: Batcher<(), ()>,
+    reads: Confirmations,
     slack: RefCell<Slack>,
     currency: RefCell<Currency>,
 }
@@ -60,7 +57,7 @@ impl Rounds {
             node,
             writes: WriteQueue::new(credit, shard),
             renewals: Batcher::new(RENEWALS),
-            reads: Batcher::new(READS),
+            reads: Confirmations::default(),
             slack: RefCell::default(),
             currency: RefCell::default(),
         });
@@ -74,10 +71,7 @@ impl Rounds {
             for_renewals.renewals.run(round).await;
         });
         spawn_local(async move {
-            let round = |reads: Vec<()>| {
-                let confirmed = for_reads.node.confirm_for(reads.len());
-                async { confirmed.await.map(|()| std::iter::repeat(Ok(()))) }
-            };
+            let round = |reads| for_reads.node.confirm_for(reads);
             for_reads.reads.run(round).await;
         });
         rounds
@@ -104,7 +98,7 @@ impl Rounds {
 
     /// Returns once this node's state holds everything that was committed before the call.
     pub async fn confirm(&self) -> Result<(), Status> {
-        self.reads.submit(()).await
+        self.reads.wait().await
     }
 
     /// Whether an acknowledgement from `window` may still be written. If not, the lease must be
