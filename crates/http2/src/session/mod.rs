@@ -24,8 +24,9 @@ use receive::PartialBlock;
 
 /// Frames that crossed one of this many last resets are dropped in silence.
 const REMEMBERED_RESETS: usize = 128;
-/// Room for this many streams is kept when a flock of them has ended.
-const KEPT_STREAMS: usize = 32;
+/// Room for this many streams is kept when a flock of them has ended. The next client to start
+/// then gets memory that is still in the cache.
+const KEPT_STREAMS: usize = 1;
 const LIVENESS_PING: [u8; 8] = *b"anybody?";
 const PARTING_PING: [u8; 8] = *b"goodbye.";
 

@@ -17,7 +17,8 @@ use tokio::task::{spawn_local, unconstrained};
 /// Calls may wake each other this many times in one turn.
 const PASSES: usize = 4;
 /// Room for this many calls is kept when a flock of them has ended.
-const KEPT_CALLS: usize = 32;
+const KEPT_CALLS: usize = 4;
+const KEPT_WAKE_UPS: usize = 32;
 
 /// Poll its owner [`unconstrained`]: tokio's budget is for one call, and past it every call that
 /// was woken would be polled in vain, again and again.
@@ -79,7 +80,7 @@ impl Running {
                 self.poll_slot(self.pass[at]);
             }
             self.pass.clear();
-            self.pass.shrink_to(KEPT_CALLS);
+            self.pass.shrink_to(KEPT_WAKE_UPS);
         }
         if self.wakers.len() > KEPT_CALLS + 4 * self.calls.len() {
             self.shrink();
