@@ -37,6 +37,9 @@ impl From<HistoryError> for Status {
     }
 }
 
+/// More changes than most rounds bring.
+const USUAL_FEED: usize = 128;
+
 impl History {
     /// The change feed: lends `read` whole revisions later than `after`, up to the one that makes
     /// `max` changes or more, and the last revision covered. `None` if `after` has left memory,
@@ -58,7 +61,7 @@ impl History {
         if after < view.tail.after() {
             return None;
         }
-        let (mut changes, mut reached) = (Vec::new(), after);
+        let (mut changes, mut reached) = (Vec::with_capacity(max.min(USUAL_FEED)), after);
         for chunk in view.tail.chunks_after(after) {
             match chunk.vast_revision() {
                 Some(vast) if vast > head => break,
