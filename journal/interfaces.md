@@ -103,3 +103,18 @@ only for the page would close the gap and bound the memory.
 
 The gateway builds a reply whole and refuses one over 128 MiB of protobuf. The list above is just
 under that.
+
+## Beside etcd, in nine shapes
+
+The gRPC and JSON rows above gave way to [a comparison](../docs/calls.md) that alternates the two servers and checks answers
+against a model. The command line's rows are now `-commands`. On a machine with a load average of 50 to 300, wall times
+showed only what recurred in every shape, so each row also has the CPU time of its scenario.
+
+| Found | Change | By itself |
+|---|---|---|
+| HashKV at an old revision took 2 to 5 times etcd's time | Changed keys are merged from the indexes, not looked up in a tree | CPU with 100,000 revisions, six runs each: 38 to 86 ms became 19 to 35. A first single pair of runs showed a loss, and nearly had it reverted. What is left is cache misses on records |
+| TimeToLive with 20,000 keys, through JSON: 128 ms against 30 | No reflection for each key, and no copy of each | Not separated from the noise. On the quiet machine, with 2,000 keys: 1.5 ms against 2.7 |
+| A lone renewal is slower | None: etcd's speed comes from forgetting deadlines at each election | |
+
+Meanwhile the state's model test caught an old count that was wrong between two writes of one transaction. Undoing a key
+twice is harmless, so half a revision had been a safe place to start from; subtracting growth is not. Such reads now start from before the transaction.
