@@ -54,8 +54,7 @@ h2 ended the connection and ours went on in 2.9%; the reverse in 0.05%.
 
 ## What is left of a call
 
-An instance still makes over 500 allocations, and the allocator is about 2% of a shard. A unary call has
-one for its future of 2.3 KB, one for its request's bytes, and those of its handler. The profile is flat:
+Its allocations have [an entry of their own](calls.md). The profile is flat:
 the kernel is nearly half, and the busiest lines of our own are first touches of a call's or a
 connection's memory. On separate machines the cost follows the number of packets, which framing does not change.
 
