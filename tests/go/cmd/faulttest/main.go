@@ -40,6 +40,7 @@ var (
 	duration  = flag.Duration("duration", 5*time.Minute, "how long the load runs")
 	pause     = flag.Duration("pause", 10*time.Millisecond, "mean rest of each reader and writer between calls")
 	instances = flag.Int("instances", 100, "number of clients with a session, watches and an election")
+	joined    = flag.Int("joined", 30, "number of instances of the Go module, whose views and leaderships are recorded")
 	parent    = flag.String("dir", "", "`folder` under which a failed run leaves its logs, data and record (default: the system's for temporary files)")
 )
 
@@ -90,6 +91,7 @@ func startWorkloads(l *load.Load, dir string) {
 		l.Commands(*commands, dir)
 	}
 	l.Mix(*pause, *instances)
+	l.Joined(*joined)
 	l.Tree(*pause)
 	l.OldValues(*ballast)
 	if *compact {

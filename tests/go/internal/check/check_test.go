@@ -133,6 +133,20 @@ func (st *story) jobs(tokens ...int64) {
 	}
 }
 
+// believe adds what a client believed at a time.
+func (st *story) believe(at h.Time, op h.Op) {
+	op.Call, op.Return, op.Outcome = at, at, h.OK
+	st.ops["belief"] = &op
+}
+
+func (st *story) look(at h.Time, revision int64, kv h.KeyValue) {
+	st.believe(at, h.Op{Kind: h.Look, Range: a, Revision: revision, KVs: []h.KeyValue{kv}})
+}
+
+func (st *story) hold(at h.Time, holder string, token int64) {
+	st.believe(at, h.Op{Kind: h.Hold, Queue: "/q/", Holder: holder, Token: token})
+}
+
 func TestCorrectRecordsPass(t *testing.T) {
 	for name, vary := range map[string]func(*story){
 		"as told":                  func(*story) {},
@@ -142,6 +156,8 @@ func TestCorrectRecordsPass(t *testing.T) {
 		"a range is deleted":       func(st *story) { st.ops["delete"].Range = h.Range{Key: "/", End: "/b"} },
 		"the last page":            func(st *story) { st.page(h.Shape{Descending: true, Limit: 1}, created("/q/2", "", 8, 2)) },
 		"a page of new keys":       func(st *story) { st.page(h.Shape{KeysOnly: true, MinMod: 8, Limit: 1}, created("/a", "", 11, 0)) },
+		"a view says it is old":    func(st *story) { st.look(3*s, 2, a1) },
+		"a holder acts in time":    func(st *story) { st.hold(27*s, "/q/1", 7) },
 		"jobs take turns":          func(st *story) { st.jobs(7, 7, 8) },
 		"a lock is released":       func(st *story) { st.tell(h.Op{Kind: h.Release, Holder: "/q/1", Revision: 11}) },
 		"leaders take turns":       func(st *story) { st.views(h.View{Term: 1, Leader: 1}, h.View{Term: 2}, h.View{Term: 2, Leader: 2}) },
@@ -195,6 +211,11 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a past revision is called future", revisionsFollowRealTime, func(st *story) { st.ops["get"].At, st.ops["get"].Outcome = 3, h.FutureRevision }},
 		{"a value is stale", registersAreLinearizable, func(st *story) { st.ops["get"].KVs[0] = a1 }},
 		{"a swap ignores its condition", registersAreLinearizable, func(st *story) { st.ops["swap"].Expect = "x" }},
+
+		{"a view differs from its revision", viewsAreAsFreshAsTheySay, func(st *story) { st.look(5*s, 2, a2) }},
+		{"a view is older than it says", viewsAreAsFreshAsTheySay, func(st *story) { st.look(5*s, 2, a1) }},
+		{"a holder acts after its key went", holdersStopInTime, func(st *story) { st.hold(29*s, "/q/1", 7) }},
+		{"a waiter acts", holdersStopInTime, func(st *story) { st.hold(18*s, "/q/2", 8) }},
 
 		{"an event is dropped", watchesAreComplete, func(st *story) { st.watch.Replies[1] = reply(41*s, a3) }},
 		{"a filter is ignored", watchesAreComplete, func(st *story) { st.watch.NoDeletes = true }},

@@ -54,6 +54,20 @@ func (m *model) token(op history.Op) int64 {
 	return 0
 }
 
+// holdersStopInTime checks that no client called itself the holder before its key was the oldest,
+// or once anybody had seen that key gone.
+func holdersStopInTime(m *model, report reporter) {
+	for _, op := range m.Ops {
+		if op.Kind != history.Hold {
+			continue
+		}
+		from, until := m.tenure(op)
+		if _, early := m.precedes(op.Return, from); early || until <= max(from, m.floor.before(op.Call)) {
+			report("a client acted outside its tenure, from revision %d to %d: %v", from, until, op)
+		}
+	}
+}
+
 // fencesHold checks that a write guarded by a token passes exactly while its key lives, and
 // that its writer then held the lock.
 func fencesHold(m *model, report reporter) {

@@ -46,6 +46,9 @@ const (
 	Get Kind = "get"
 	// WatchNow opens a watch with no start revision and notes the revision where it starts.
 	WatchNow Kind = "watch-now"
+	// Look is no call: a view showed the range at Revision, and said that it had every change
+	// from before Call.
+	Look Kind = "look"
 	// Compact discards history before At.
 	Compact Kind = "compact"
 
@@ -62,6 +65,8 @@ const (
 	// Fenced puts Value if the key Holder still has the creation revision Token.
 	Fenced  Kind = "fenced"
 	Release Kind = "release"
+	// Hold is no call: a client said that it was safe to act as the holder with the Token.
+	Hold Kind = "hold"
 	// Work is no call: a job showed that it was running under the lock Queue with the Token. The
 	// jobs of one lock write to one pipe, so these are recorded in their true order.
 	Work Kind = "work"
