@@ -72,7 +72,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Events take over a second to leave {{ $labels.instance }}. Add cores or replicas."
+          summary: "Events take over a second to leave {{ $labels.instance }}. A client is not reading, or the node needs more cores or replicas."
       - alert: TidewaterCatchUpBacklog
         expr: tidewater_catch_up_backlog > 1000
         for: 5m
@@ -91,3 +91,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} will soon turn clients away. Raise its limit on open files, or add replicas."
+      - alert: TidewaterCertificateExpiring
+        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The --{{ $labels.flag }} of {{ $labels.instance }} expires within 14 days. Replace the file in place."
+      - alert: TidewaterClientHandshakesFailing
+        expr: rate(tidewater_client_handshakes_failed_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients keep failing their TLS handshakes with {{ $labels.instance }}. Its log says who and why."
+      - alert: TidewaterPeerHandshakesFailing
+        expr: rate(tidewater_peer_handshakes_failed_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A peer keeps failing to connect to {{ $labels.instance }}. Its log says who and why."
+      - alert: TidewaterVersionsMixed
+        expr: count by (job) (count by (job, version, format) (tidewater_build_info)) > 1
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes of {{ $labels.job }} run different versions. Finish the upgrade."

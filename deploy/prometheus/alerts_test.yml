@@ -49,3 +49,49 @@ tests:
           - exp_labels: {severity: critical, job: wiped}
             exp_annotations:
               summary: No running node of wiped has all of the history, so watches and lock waiters may hang. Start every member, or compact.
+  - name: a renewed certificate, one bad handshake and a finished upgrade page nobody
+    interval: 1m
+    input_series:
+      - series: tidewater_certificate_expiry_timestamp_seconds{instance="renewed", flag="cert-file"}
+        values: 86400x5 31536000x20
+      - series: tidewater_certificate_expiry_timestamp_seconds{instance="old", flag="cert-file"}
+        values: 86400x25
+      - series: tidewater_client_handshakes_failed_total{instance="once"}
+        values: 0x5 1x20
+      - series: tidewater_client_handshakes_failed_total{instance="often"}
+        values: 0+5x25
+      - series: tidewater_peer_handshakes_failed_total{instance="often"}
+        values: 0+5x25
+      - series: tidewater_build_info{job="mixed", instance="a", version="1", format="2"}
+        values: 1x250
+      - series: tidewater_build_info{job="mixed", instance="b", version="2", format="2"}
+        values: 1x250
+      - series: tidewater_build_info{job="upgraded", instance="a", version="1", format="2"}
+        values: 1x30
+      - series: tidewater_build_info{job="upgraded", instance="b", version="2", format="2"}
+        values: 1x250
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TidewaterCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: old, flag: cert-file}
+            exp_annotations:
+              summary: The --cert-file of old expires within 14 days. Replace the file in place.
+      - eval_time: 20m
+        alertname: TidewaterClientHandshakesFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: often}
+            exp_annotations:
+              summary: Clients keep failing their TLS handshakes with often. Its log says who and why.
+      - eval_time: 20m
+        alertname: TidewaterPeerHandshakesFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: often}
+            exp_annotations:
+              summary: A peer keeps failing to connect to often. Its log says who and why.
+      - eval_time: 245m
+        alertname: TidewaterVersionsMixed
+        exp_alerts:
+          - exp_labels: {severity: warning, job: mixed}
+            exp_annotations:
+              summary: The nodes of mixed run different versions. Finish the upgrade.

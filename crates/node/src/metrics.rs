@@ -25,6 +25,7 @@ pub(crate) struct Metrics {
     pub leader_changes: Counter,
     pub proposals_failed: Counter,
     pub snapshots_installed: Counter,
+    pub handshakes_failed: Counter,
     pub lock_wait: Counter<f64, AtomicU64>,
     pub log_sync: Histogram,
     pub apply: Histogram,
@@ -62,6 +63,7 @@ impl Default for Metrics {
             leader_changes: Counter::default(),
             proposals_failed: Counter::default(),
             snapshots_installed: Counter::default(),
+            handshakes_failed: Counter::default(),
             lock_wait: Counter::default(),
             log_sync: seconds(),
             apply: seconds(),
@@ -128,6 +130,7 @@ impl Metrics {
             leader_changes: "etcd_server_leader_changes_seen", "Leaders that this node has seen take office";
             proposals_failed: "etcd_server_proposals_failed", "Writes refused or timed out";
             snapshots_installed: "tidewater_snapshots_installed", "Snapshots fetched from peers and installed";
+            handshakes_failed: "tidewater_peer_handshakes_failed", "Connections to the peer port that either side refused";
             lock_wait: "tidewater_state_lock_wait_seconds", "Time that the front end's threads have stood still, waiting for apply";
             log_sync: "etcd_disk_wal_fsync_duration_seconds", "Time to write and sync a group of log entries";
             apply: "etcd_disk_backend_commit_duration_seconds", "Time to apply a group of committed entries";

@@ -276,9 +276,17 @@ impl Node {
 
     /// The members in order of id. One that has never started has no name or client URLs.
     pub fn members(&self) -> Vec<pb::Member> {
+        self.members_named_in(&self.state())
+    }
+
+    /// As [`Node::members`], unless that would mean waiting for the state.
+    pub fn try_members(&self) -> Option<Vec<pb::Member>> {
+        Some(self.members_named_in(&*self.try_state()?))
+    }
+
+    fn members_named_in(&self, state: &State) -> Vec<pb::Member> {
         let membership = self.shared.store.membership();
         let members = membership.roster().into_iter();
-        let state = self.state();
         members
             .map(|(id, member)| pb::Member {
                 id: id.0,

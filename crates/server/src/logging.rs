@@ -1,10 +1,10 @@
 //! Where log lines go, and in what form.
 
+mod file;
 mod outlet;
 
 use std::{
     backtrace::Backtrace,
-    fs::File,
     io::{self, IsTerminal},
     sync::{Arc, OnceLock},
     thread,
@@ -17,8 +17,8 @@ use tracing_subscriber::{
     Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt,
 };
 
-use self::outlet::Outlet;
-pub(crate) use self::outlet::dropped_lines;
+use self::{file::LogFile, outlet::Outlet};
+pub(crate) use self::{file::reopen_files, outlet::dropped_lines};
 use crate::config::LogConfig;
 
 /// How long a process that is ending waits for its last words to be read.
@@ -83,10 +83,7 @@ fn open(output: &str) -> anyhow::Result<(Arc<Outlet>, bool)> {
         }
         "stdout" => (Outlet::start(io::stdout())?, io::stdout().is_terminal()),
         path => {
-            let file = File::options()
-                .create(true)
-                .append(true)
-                .open(path)
+            let file = LogFile::open(path.into())
                 .with_context(|| format!("--log-outputs: cannot open {path}"))?;
             (Outlet::start(file)?, false)
         }

@@ -60,6 +60,7 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
 }
 
 async fn run(config: Config) -> anyhow::Result<()> {
+    tokio::spawn(reopen_logs(signal(SignalKind::hangup())?));
     // Everything that can be wrong with the flags shows before the data folder is touched.
     let node_config = NodeConfig {
         peer_tls: tls::peer_port(&config)?,
@@ -109,6 +110,13 @@ async fn run(config: Config) -> anyhow::Result<()> {
         () = stop.next() => warn!("stopped without draining"),
     }
     outcome
+}
+
+async fn reopen_logs(mut hangups: Signal) {
+    while hangups.recv().await.is_some() {
+        logging::reopen_files();
+        info!("SIGHUP: log files are reopened");
+    }
 }
 
 /// Whether authentication is on is known only once the node has caught up.

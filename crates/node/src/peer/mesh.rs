@@ -267,6 +267,16 @@ impl Tasks {
 
     async fn greet(&self, socket: TcpStream, from: SocketAddr, secure: bool) -> Option<Connection> {
         let greeted = self.credentials.accept(socket, secure).await;
+        // One that only hangs up is a TCP health check, or a peer that has just stopped.
+        let has_failed = |error: &io::Error| {
+            !matches!(
+                error.kind(),
+                io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
+            )
+        };
+        if greeted.as_ref().is_err_and(has_failed) {
+            self.metrics.handshakes_failed.inc();
+        }
         greeted
             .inspect_err(|error| self.complain("refused a peer", &from, error))
             .ok()

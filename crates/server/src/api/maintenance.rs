@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_node::Role;
+use tidewater_node::{FORMAT, Role};
 use tidewater_state::{Op, State};
 use tidewater_wire::{
     NodeId, Revision, Status, errors,
@@ -52,6 +52,9 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             alarm.alarm().as_str_name()
         )
     });
+    // An empty node does not know yet whether its caller needs a login.
+    let stands_in = status.health.leader.is_none() && status.applied.0 > 0;
+    let members = stands_in.then(|| node.try_members()).flatten();
     let response = pb::StatusResponse {
         header: call.current_header(),
         version: API_VERSION.into(),
@@ -72,11 +75,14 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             leases: summary.leases,
             connections: server.connection_limit.taken() as u64,
             watches: server.load.sum(|shard| &shard.watches),
-            lagging_watches: server.load.sum(|shard| &shard.lagging_watches),
+            lagging_watches: server.metrics.lagging_watches.get() as u64,
             keys: summary.keys,
             oldest_revision: oldest.0,
             oldest_revision_age_seconds: oldest_age.unwrap_or_default().as_secs() as i64,
             grants_held_seconds: summary.grants_held.as_secs_f64().ceil() as u64,
+            version: env!("CARGO_PKG_VERSION").into(),
+            format: FORMAT.into(),
+            members: members.unwrap_or_default(),
         }),
     };
     Ok(response.into())

@@ -26,8 +26,8 @@ pub(crate) struct Load {
 pub(crate) struct ShardLoad {
     pub calls: Calls,
     pub watches: Gauge,
-    /// Watches that are owed an event from at least a second ago.
-    pub lagging_watches: Gauge,
+    /// How far behind the slowest watch is, once that is a second or more.
+    pub straggler_lag_ms: Gauge,
     pub flow: Mutex<Gauges>,
     pub calls_in_progress: Gauge,
     /// How long the last round of renewals took.

@@ -1,6 +1,13 @@
 //! A shard's thread, and the tasks that run on it for as long as the node does.
 
-use std::{io, rc::Rc, sync::Arc, time::Duration};
+mod stragglers;
+
+use std::{
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tidewater_node::Priority;
 use tokio::{
@@ -9,6 +16,7 @@ use tokio::{
     task::{spawn_local, yield_now},
 };
 
+use self::stragglers::Stragglers;
 use super::{
     connection::CHECK_EVERY,
     fan_out,
@@ -82,7 +90,10 @@ async fn beat(shard: Rc<Shard>) {
         pinning.iter_mut().for_each(Pinning::beat);
         let load = shard.load();
         load.watches.set(shard.hub.borrow().total_watches() as u64);
-        *load.flow.lock() = shard.scheduling.gauges();
+        let mut gauges = shard.scheduling.gauges();
+        let straggling = Duration::from_millis(load.straggler_lag_ms.get());
+        gauges.delivery_lag = gauges.delivery_lag.max(straggling);
+        *load.flow.lock() = gauges;
         load.calls_in_progress
             .set(shard.calls_in_progress.get() as u64);
         tokio::time::sleep(BEAT).await;
@@ -91,11 +102,17 @@ async fn beat(shard: Rc<Shard>) {
 }
 
 async fn count_lagging_watches(shard: Rc<Shard>) {
+    let (mut stragglers, mut counted) = (Stragglers::default(), 0);
     loop {
         let head = shard.hub.borrow().head();
+        stragglers.note(Instant::now(), head);
         tokio::time::sleep(LAGGING_AFTER).await;
-        let lagging = shard.hub.borrow().lagging(head);
-        shard.load().lagging_watches.set(lagging as u64);
+        let hub = shard.hub.borrow();
+        let lagging = hub.lagging(head) as i64;
+        let change = lagging - std::mem::replace(&mut counted, lagging);
+        shard.server.metrics.lagging_watches.inc_by(change);
+        let lag = stragglers.lag(Instant::now(), |head| lagging > 0 && hub.lagging(head) > 0);
+        shard.load().straggler_lag_ms.set(lag.as_millis() as u64);
     }
 }
 

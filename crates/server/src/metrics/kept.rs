@@ -2,22 +2,46 @@
 
 use std::time::SystemTime;
 
-use prometheus_client::registry::Registry;
-use tidewater_node::Node;
+use prometheus_client::{
+    metrics::{family::Family, gauge::Gauge as SharedGauge},
+    registry::Registry,
+};
+use tidewater_node::{FORMAT, Node};
 
-use crate::gauge::Gauge;
+use crate::{gauge::Gauge, tls};
 
 pub(crate) struct Metrics {
     pub(super) registry: Registry,
     pub(super) expiry_lag_ms: Gauge,
     pub(super) started: SystemTime,
+    /// Watches that are owed an event from at least a second ago. Each shard adds its own.
+    pub lagging_watches: SharedGauge,
 }
 
 impl Metrics {
     pub fn new(node: &Node) -> Self {
         let mut registry = Registry::default();
         node.register_metrics(&mut registry);
+        tls::register_metrics(&mut registry);
+        let build = Family::<[(&str, String); 2], SharedGauge>::default();
+        let labels = [
+            ("version", env!("CARGO_PKG_VERSION").into()),
+            ("format", FORMAT.to_string()),
+        ];
+        build.get_or_create(&labels).set(1);
+        registry.register(
+            "tidewater_build_info",
+            "This node's version, and the newest format that it knows",
+            build,
+        );
+        let lagging_watches = SharedGauge::default();
+        registry.register(
+            "tidewater_lagging_watches",
+            "Watches that are over a second behind",
+            lagging_watches.clone(),
+        );
         Self {
+            lagging_watches,
             registry,
             expiry_lag_ms: Gauge::default(),
             started: SystemTime::now(),

@@ -41,6 +41,15 @@ impl OwnCertificate {
         };
         Ok(Arc::new(Self(key?)))
     }
+
+    /// The Unix time at which the first of its chain expires.
+    pub fn expiry(&self) -> Option<i64> {
+        let pair = self.0.get();
+        let chain = pair.cert.iter().flat_map(|der| parse_x509_certificate(der));
+        chain
+            .map(|(_, link)| link.validity().not_after.timestamp())
+            .min()
+    }
 }
 
 fn read_pair(

@@ -4,6 +4,7 @@
 //! so rotating them needs no restart. Sessions are never resumed: a resumed session would skip
 //! the check against the current files. Open connections are checked again when those change.
 
+mod expiry;
 mod identity;
 mod refusals;
 mod reloading;
@@ -18,6 +19,7 @@ use std::{
     sync::Arc,
 };
 
+use prometheus_client::registry::Registry;
 use rustls::{
     ClientConfig, ServerConfig, SupportedCipherSuite, SupportedProtocolVersion,
     client::Resumption,
@@ -59,7 +61,7 @@ pub fn client_port(config: &Config) -> Result<Option<Arc<ServerConfig>>, TlsErro
     let Some(tls) = &config.client_tls else {
         return Ok(None);
     };
-    let mut server = server_config(tls, &config.advertise_client_urls)?;
+    let mut server = server_config(tls, &config.advertise_client_urls, "cert-file")?;
     server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(Some(Arc::new(server)))
 }
@@ -79,12 +81,16 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
     let urls = &[];
     let provider = provider(tls)?;
     let identity = tls.dial_identity.as_ref().unwrap_or(&tls.identity);
+    let mut certificate = OwnCertificate::new(identity, urls, &provider)?;
+    if tls.dial_identity.is_some() {
+        certificate = expiry::track("peer-client-cert-file", certificate);
+    }
     let verifier = Verifier::new(tls, &provider)?;
     let mut client = ClientConfig::builder_with_provider(Arc::clone(&provider))
         .with_protocol_versions(&versions(tls))?
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
-        .with_client_cert_resolver(OwnCertificate::new(identity, urls, &provider)?);
+        .with_client_cert_resolver(certificate);
     client.resumption = Resumption::disabled();
     // Where one authority signs for clients and peers alike, any client could otherwise dial the
     // peer port and bypass access control. A list of allowed names closes that door too.
@@ -92,7 +98,7 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
         && tls.allowed_common_names.is_empty()
         && tls.allowed_hostnames.is_empty();
     Ok(Some(PeerTls {
-        server: Arc::new(server_config(tls, urls)?),
+        server: Arc::new(server_config(tls, urls, "peer-cert-file")?),
         client: Arc::new(client),
         admits: Arc::new(move |certificate, address| {
             let certificate = certificate.clone().into_owned();
@@ -110,12 +116,26 @@ pub fn peer_port(config: &Config) -> Result<Option<PeerTls>, TlsError> {
     }))
 }
 
-fn server_config(tls: &TlsConfig, urls: &[Url]) -> Result<ServerConfig, TlsError> {
+pub(crate) fn register_metrics(registry: &mut Registry) {
+    registry.register_collector(Box::new(expiry::Expiries));
+    registry.register(
+        "tidewater_client_handshakes_failed",
+        "Clients' TLS handshakes that either side refused",
+        refusals::REFUSALS.clone(),
+    );
+}
+
+fn server_config(
+    tls: &TlsConfig,
+    urls: &[Url],
+    flag: &'static str,
+) -> Result<ServerConfig, TlsError> {
     let provider = provider(tls)?;
+    let certificate = OwnCertificate::new(&tls.identity, urls, &provider)?;
     let mut server = ServerConfig::builder_with_provider(Arc::clone(&provider))
         .with_protocol_versions(&versions(tls))?
         .with_client_cert_verifier(Verifier::new(tls, &provider)?)
-        .with_cert_resolver(OwnCertificate::new(&tls.identity, urls, &provider)?);
+        .with_cert_resolver(expiry::track(flag, certificate));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     server.ignore_client_order = true;

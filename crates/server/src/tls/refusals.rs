@@ -3,13 +3,17 @@
 use std::{
     io, mem,
     net::SocketAddr,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 
 const WINDOW: Duration = Duration::from_secs(10);
 const LINES_PER_WINDOW: u32 = 20;
+
+pub(super) static REFUSALS: LazyLock<Counter> = LazyLock::new(Counter::default);
 
 static ALLOWANCE: Mutex<Allowance> = Mutex::new(Allowance {
     since: None,
@@ -28,6 +32,7 @@ pub(crate) fn log_refusal(address: SocketAddr, error: &io::Error) {
     if error.kind() != io::ErrorKind::InvalidData {
         return;
     }
+    REFUSALS.inc();
     let mut allowance = ALLOWANCE.lock();
     if allowance.since.is_none_or(|since| since.elapsed() > WINDOW) {
         (allowance.since, allowance.lines) = (Some(Instant::now()), 0);

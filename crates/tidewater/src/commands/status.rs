@@ -19,6 +19,9 @@ use crate::{
 /// One dead node should not keep the operator waiting for the whole `--timeout`.
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// With less room than the largest request takes by default, some writes are refused.
+const LARGEST_WRITE_BYTES: i64 = 3 << 19;
+
 #[derive(clap::Args)]
 pub struct StatusArgs {
     /// Show who holds and who waits for this lock or election instead
@@ -41,6 +44,8 @@ struct Node {
     endpoint: String,
     name: Option<String>,
     id: String,
+    version: Option<String>,
+    format: Option<u32>,
     role: &'static str,
     term: u64,
     revision: i64,
@@ -63,7 +68,8 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
         return show_queue(&client, name, args.format).await;
     }
     let client = client.with_timeout(args.connect.timeout().min(NODE_TIMEOUT));
-    let (answers, gaps) = ask_all(&client, &args).await;
+    let (answers, members, mut gaps) = ask_all(&client, &args).await;
+    gaps.extend(lost_majority(&answers, &members));
     for gap in &gaps {
         eprintln!("warning: {gap}");
     }
@@ -89,8 +95,26 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
                     Error::Unavailable(status) => format!("unreachable: {}", status.message),
                     error => error.to_string(),
                 };
-                rows.push(vec![endpoint.to_string(), escape(cause.as_bytes())]);
-                json!({ "endpoint": endpoint.to_string(), "problems": [cause] })
+                let is_at = |url: &String| {
+                    url.parse()
+                        .is_ok_and(|url| args.connect.secured(url) == endpoint)
+                };
+                let member = members
+                    .iter()
+                    .find(|member| member.client_ur_ls.iter().any(is_at));
+                let (name, id) = member
+                    .map(|member| (&member.name, NodeId(member.id).to_string()))
+                    .unzip();
+                let remark = id
+                    .as_ref()
+                    .map_or(cause.clone(), |id| format!("member {id}: {cause}"));
+                let name_cell = name.map_or("-".into(), |name| escape(name.as_bytes()));
+                rows.push(vec![
+                    endpoint.to_string(),
+                    name_cell,
+                    escape(remark.as_bytes()),
+                ]);
+                json!({ "endpoint": endpoint.to_string(), "name": name, "id": id, "problems": [cause] })
             }
         };
         if args.format.json {
@@ -108,9 +132,12 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// The given endpoints, then each member that none of them turned out to be. Also says why any
-/// members could not be asked.
-async fn ask_all(client: &Client, args: &StatusArgs) -> (Vec<Answer>, Vec<String>) {
+/// The given endpoints, then each member that none of them turned out to be. Also returns the
+/// members, and why any could not be asked.
+async fn ask_all(
+    client: &Client,
+    args: &StatusArgs,
+) -> (Vec<Answer>, Vec<pb::Member>, Vec<String>) {
     let ask = async |endpoint: Endpoint| {
         let status = client
             .ask(&endpoint, Method::Status, &pb::StatusRequest {})
@@ -121,16 +148,21 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> (Vec<Answer>, Vec<String
     let mut answers: Vec<Answer> = join_all(given.iter().cloned().map(ask)).await;
     let reachable = answers
         .iter()
-        .filter_map(|(endpoint, status)| Some((endpoint, status.as_ref().ok()?.header?.member_id)));
-    let (sources, seen): (Vec<_>, HashSet<_>) = reachable.unzip();
-    let Some(source) = sources.first().filter(|_| !args.only_endpoints) else {
-        return (answers, Vec::new());
+        .filter_map(|(endpoint, status)| Some((endpoint, status.as_ref().ok()?)));
+    let seen: HashSet<_> = reachable.clone().map(|(_, status)| id_of(status)).collect();
+    let best_informed =
+        reachable.max_by_key(|(_, status)| (status.leader != 0, status.raft_applied_index));
+    let Some((source, status)) = best_informed.filter(|_| !args.only_endpoints) else {
+        return (answers, Vec::new(), Vec::new());
     };
     let mut gaps = Vec::new();
     let request = pb::MemberListRequest::default();
-    let list: Result<pb::MemberListResponse, _> =
-        client.ask(source, Method::MemberList, &request).await;
-    let members = list.map(|list| list.members).unwrap_or_else(|error| {
+    let list = match &status.node {
+        Some(node) if !node.members.is_empty() => Ok(node.members.clone()),
+        _ => (client.ask(source, Method::MemberList, &request).await)
+            .map(|list: pb::MemberListResponse| list.members),
+    };
+    let members = list.unwrap_or_else(|error| {
         gaps.push(format!("cannot list the other members: {error}"));
         Vec::new()
     });
@@ -144,11 +176,42 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> (Vec<Answer>, Vec<String
     others.retain(|endpoint| !given.contains(endpoint));
     others.sort_by_key(Endpoint::to_string);
     answers.extend(join_all(others.into_iter().map(ask)).await);
-    (answers, gaps)
+    (answers, members, gaps)
+}
+
+fn id_of(status: &pb::StatusResponse) -> u64 {
+    status.header.unwrap_or_default().member_id
+}
+
+/// Says why there is no leader, if too few voters answer with data to elect one.
+fn lost_majority(answers: &[Answer], members: &[pb::Member]) -> Option<String> {
+    let statuses = answers.iter().flat_map(|(_, status)| status);
+    if members.is_empty() || statuses.clone().any(|status| status.leader != 0) {
+        return None;
+    }
+    let voters = members.iter().filter(|member| !member.is_learner);
+    let all = voters.clone().count();
+    let (empty, sound): (Vec<_>, Vec<_>) = voters
+        .filter_map(|voter| statuses.clone().find(|status| id_of(status) == voter.id))
+        .partition(|status| status.raft_term == 0 && status.raft_index == 0);
+    let (empty, sound, majority) = (empty.len(), sound.len(), all / 2 + 1);
+    let cause = if all - empty < majority {
+        format!("{empty} of {all} voters have empty disks, so waiting will not help. Mount them")
+    } else if sound < majority {
+        format!(
+            "{sound} of {all} voters answer with their data, and a leader takes {majority}. One \
+             that runs without answering says in its log whether disks are lost. Start the others"
+        )
+    } else {
+        return None;
+    };
+    Some(format!(
+        "{cause}, or see \"Recover from a lost majority\" in docs/operations.md"
+    ))
 }
 
 impl Node {
-    const HEADINGS: [&str; 12] = [
+    const HEADINGS: [&str; 13] = [
         "ENDPOINT",
         "NAME",
         "ROLE",
@@ -160,6 +223,7 @@ impl Node {
         "CLIENTS",
         "WATCHES",
         "HISTORY FROM",
+        "VERSION",
         "",
     ];
 
@@ -170,7 +234,14 @@ impl Node {
         if status.leader == 0 && problems.is_empty() {
             problems.push("no leader".into());
         }
+        let (used, quota) = (status.db_size, status.db_size_quota);
+        if quota > 0 && quota - used < LARGEST_WRITE_BYTES.min(quota / 10) {
+            problems.push(format!("the quota is full ({used} of {quota} bytes): delete keys, or raise --quota-backend-bytes"));
+        }
+        let build = extra.filter(|node| node.format > 0);
         Self {
+            version: build.map(|node| node.version.clone()),
+            format: build.map(|node| node.format),
             endpoint: endpoint.to_string(),
             name: extra.map(|node| node.name.clone()),
             id: NodeId(header.member_id).to_string(),
@@ -228,6 +299,14 @@ impl Node {
             cell(self.connections),
             watches,
             history,
+            cell(
+                self.version
+                    .as_ref()
+                    .zip(self.format)
+                    .map(|(version, format)| {
+                        format!("{} (format {format})", escape(version.as_bytes()))
+                    }),
+            ),
             escape(remarks.join("; ").as_bytes()),
         ]
     }
@@ -267,4 +346,44 @@ async fn show_queue(client: &Client, name: &str, format: Format) -> anyhow::Resu
         },
     )?;
     Ok(ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_voters_are_told_from_absent_ones() {
+        let members = [1, 2, 3].map(|id| pb::Member {
+            id,
+            ..Default::default()
+        });
+        let diagnose = |terms: &[u64]| {
+            let answer = |(member_id, &raft_term)| {
+                let header = Some(pb::ResponseHeader {
+                    member_id,
+                    ..Default::default()
+                });
+                let status = pb::StatusResponse {
+                    header,
+                    raft_term,
+                    ..Default::default()
+                };
+                ("node:2379".parse().unwrap(), Ok(status))
+            };
+            let answers: Vec<Answer> = (1..).zip(terms).map(answer).collect();
+            lost_majority(&answers, &members)
+        };
+        assert_eq!(diagnose(&[7, 7, 0]), None);
+        assert!(
+            diagnose(&[7, 0])
+                .unwrap()
+                .starts_with("1 of 3 voters answer")
+        );
+        assert!(
+            diagnose(&[7, 0, 0])
+                .unwrap()
+                .starts_with("2 of 3 voters have empty disks")
+        );
+    }
 }

@@ -21,6 +21,7 @@ mod reports;
 mod serve;
 mod service;
 mod shortcuts;
+mod signals;
 mod status;
 mod support;
 mod surroundings;

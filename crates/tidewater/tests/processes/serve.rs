@@ -206,9 +206,10 @@ async fn a_node_without_a_majority_is_alive_but_not_ready() {
 async fn the_metrics_port_has_every_series_that_the_alerts_and_dashboard_use_and_no_data() {
     let mut cluster = TestCluster::stopped(spec(1));
     let address = spare_address(&cluster);
-    cluster
-        .extra_flags_mut()
-        .push(format!("--listen-metrics-urls=http://{address}").into());
+    // Only a node with a certificate reports an expiry.
+    let secured = format!("https://{}:12382", address.ip());
+    let urls = format!("--listen-metrics-urls=http://{address},{secured}");
+    (cluster.extra_flags_mut()).extend([urls.into(), "--auto-tls".into()]);
     cluster.start_all().await;
     cluster.client().put("key", "value").await.unwrap();
 

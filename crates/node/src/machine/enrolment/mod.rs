@@ -248,7 +248,7 @@ impl Enrolment {
         let (foreign, own): (Vec<_>, Vec<_>) = (self.clusters(heard).into_iter())
             .partition(|peer| names.is_foreign_to(&peer.identity));
         // A node with a log may be needed to elect a leader.
-        if let Some(step) = self.join_best(&own, !used, entropy)? {
+        if let Some(step) = self.join_best(heard, &own, !used, entropy)? {
             return Ok(step);
         }
         if foreign.iter().any(|peer| peer.stage == Stage::Led) {
@@ -299,6 +299,7 @@ impl Enrolment {
     /// another could never join the right one.
     fn join_best(
         &self,
+        heard: &Heard,
         peers: &[&Description],
         needs_leader: bool,
         entropy: u64,
@@ -310,8 +311,9 @@ impl Enrolment {
         };
         if needs_leader && best.stage != Stage::Led {
             return Ok(Some(Step::Waiting(format!(
-                "waiting for cluster {} to have a leader, which takes a majority without this node",
-                best.identity.cluster
+                "waiting for cluster {} to have a leader, which takes a majority without this node{}",
+                best.identity.cluster,
+                self.lost_disks(heard, &best.identity).unwrap_or_default()
             ))));
         }
         let identity = best.identity.clone().join(&self.config, entropy)?;
@@ -322,6 +324,21 @@ impl Enrolment {
             false => Tenure::Kept,
         };
         Ok(Some(self.ready(identity, tenure, entropy)))
+    }
+
+    /// What to add if this empty node, and others like it, leave `cluster` without a majority.
+    fn lost_disks(&self, heard: &Heard, cluster: &Identity) -> Option<String> {
+        let is_empty = |peer: &&Description| !peer.is_founded() && !peer.has_data;
+        let voters = cluster.membership.voters().count();
+        let lost = 1 + heard.contacts.iter().filter(is_empty).count();
+        (self.config.replica_of.is_empty() && voters < lost + cluster.membership.majority()).then(
+            || {
+                format!(
+                    "; {lost} of {voters} voters have empty disks, so waiting will not help: mount \
+                 them, or see \"Recover from a lost majority\" in docs/operations.md"
+                )
+            },
+        )
     }
 
     fn ready(&self, identity: Identity, tenure: Tenure, entropy: u64) -> Step {
