@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::text::number;
+use super::text::{number, tally_targets};
 use super::{Report, Second};
 
 const STYLE: &str = "\
@@ -43,6 +43,11 @@ fn section(f: &mut Formatter<'_>, report: &Report) -> fmt::Result {
         if report.passed { "passed" } else { "failed" },
         escape(&report.verdict())
     )?;
+    if let Some((met, tally)) = tally_targets(&report.figures) {
+        let class = if met { "passed" } else { "failed" };
+        writeln!(f, "<h2 class={class}>{tally}</h2>")?;
+    }
+    writeln!(f, "<p>{}</p>", escape(&report.origin.to_string()))?;
     let figures = |headline| {
         let chosen = report
             .figures

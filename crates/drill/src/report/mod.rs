@@ -4,6 +4,7 @@ mod host;
 mod html;
 mod meters;
 mod observations;
+mod origin;
 mod put_log;
 mod targets;
 mod text;
@@ -20,6 +21,7 @@ use crate::fleet::{Fleet, Shape};
 pub use html::Page;
 pub use meters::{Meters, NodeUsage};
 pub use observations::Observations;
+use origin::Origin;
 pub use put_log::PutLog;
 pub use targets::{ALL_CAUGHT_UP, GAVE_WAY, RECOVERY};
 
@@ -29,6 +31,7 @@ const SECOND: Duration = Duration::from_secs(1);
 pub struct Report {
     /// Whether every check passed. A missed target does not fail a run.
     pub passed: bool,
+    pub origin: Origin,
     pub seed: u64,
     pub fleet: Shape,
     pub figures: Vec<Figure>,
@@ -45,6 +48,7 @@ impl Report {
     pub fn new(fleet: &Fleet, findings: Findings) -> Self {
         Self {
             passed: findings.checks.iter().all(Check::passed),
+            origin: Origin::now(),
             seed: fleet.seed,
             fleet: fleet.shape.clone(),
             figures: findings.figures,
@@ -120,6 +124,14 @@ impl Figure {
             headline: false,
             target: None,
         }
+    }
+
+    /// None without a target. What never happened has missed its target.
+    pub fn meets_target(&self) -> Option<bool> {
+        Some(match self.target? {
+            Target::AtMost(limit) => self.value.is_some_and(|value| value <= limit),
+            Target::AtLeast(limit) => self.value.is_some_and(|value| value >= limit),
+        })
     }
 
     pub fn headline(self) -> Self {

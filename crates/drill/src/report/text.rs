@@ -53,7 +53,11 @@ impl Display for Report {
         for note in &self.notes {
             writeln!(f, "  {note}")?;
         }
-        writeln!(f, "\n{}", self.verdict())?;
+        writeln!(f, "  {}\n", self.origin)?;
+        if let Some((_, tally)) = tally_targets(&self.figures) {
+            writeln!(f, "{tally}")?;
+        }
+        writeln!(f, "{}", self.verdict())?;
         for check in self.checks.iter().filter(|check| !check.passed()) {
             writeln!(f, "  FAILED {}: {}", check.name, check.tally())?;
             check
@@ -87,6 +91,19 @@ impl Report {
     }
 }
 
+/// Whether every target was met, and a line that says so. None if there are no targets.
+pub(super) fn tally_targets(figures: &[Figure]) -> Option<(bool, String)> {
+    let outcomes = figures.iter().filter_map(Figure::meets_target);
+    match (
+        outcomes.clone().filter(|met| !met).count(),
+        outcomes.count(),
+    ) {
+        (_, 0) => None,
+        (0, all) => Some((true, format!("TARGETS MET: all {all}"))),
+        (missed, all) => Some((false, format!("TARGETS NOT MET: {missed} of {all}"))),
+    }
+}
+
 impl Check {
     pub(super) fn tally(&self) -> String {
         format!("{} of {} {} wrong", self.failed, self.examined, self.unit)
@@ -112,19 +129,19 @@ impl Figure {
     }
 
     pub(super) fn judgement(&self) -> String {
-        let (sign, limit, met) = match self.target {
+        let (sign, limit) = match self.target {
             None => return String::new(),
-            Some(Target::AtMost(limit)) => {
-                ('≤', limit, self.value.is_some_and(|value| value <= limit))
-            }
-            Some(Target::AtLeast(limit)) => {
-                ('≥', limit, self.value.is_some_and(|value| value >= limit))
-            }
+            Some(Target::AtMost(limit)) => ('≤', limit),
+            Some(Target::AtLeast(limit)) => ('≥', limit),
         };
         format!(
             "target {sign} {limit}{}: {}",
             self.unit.suffix(),
-            if met { "met" } else { "MISSED" }
+            if self.meets_target() == Some(true) {
+                "met"
+            } else {
+                "MISSED"
+            }
         )
     }
 }
@@ -159,4 +176,29 @@ pub(super) fn number(value: f64) -> String {
         .filter(|&bound| value.abs() < bound)
         .count();
     format!("{value:.decimals$}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_is_missed_by_a_bad_figure_or_by_none() {
+        let figure = |value| Figure::new("figure", value, Unit::Count);
+        let figures = [
+            figure(Some(9.0)),
+            figure(Some(1.0)).at_most(1.0),
+            figure(Some(1.0)).at_least(2.0),
+            figure(None).at_most(1.0),
+        ];
+        assert_eq!(tally_targets(&figures[..1]), None);
+        assert_eq!(
+            tally_targets(&figures[..2]),
+            Some((true, "TARGETS MET: all 1".into()))
+        );
+        assert_eq!(
+            tally_targets(&figures),
+            Some((false, "TARGETS NOT MET: 2 of 3".into()))
+        );
+    }
 }

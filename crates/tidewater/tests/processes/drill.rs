@@ -147,6 +147,11 @@ async fn a_split_drill_leaves_a_given_cluster_as_it_found_it() {
         [1, 2].map(|part| Background::start(role(format!("--join {meeting} --part {part}/2"))));
     let report = succeed(&mut role(format!("--listen {meeting} --generators 2")));
     assert!(report.contains("PASSED steady of 20 instances"), "{report}");
+    let origin = concat!("Z, tidewater drill ", env!("CARGO_PKG_VERSION"), " on ");
+    assert!(
+        report.contains(origin) && report.contains("\nTARGETS "),
+        "{report}"
+    );
     assert_eq!(generators.map(Background::finish), [Some(0); 2]);
     assert_eq!(
         json_lines(&cluster.run(&["get", "--prefix", "/", "--json"])).len(),
