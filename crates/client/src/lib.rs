@@ -78,7 +78,7 @@ pub use grant::{Fence, Grant, GrantState};
 pub use join::Joined;
 pub use kv::{Listing, Scan};
 pub use leaders::Leaders;
-pub use login::Credentials;
+pub use login::{Credentials, read_password};
 pub use plan::Plan;
 pub use registration::{Registration, RegistrationState};
 pub use service::{Instance, Service};

@@ -92,7 +92,8 @@ impl Credentials {
 }
 
 /// Editors add a line ending, and some a byte order mark. Neither is part of the password.
-fn read_password(path: &Path) -> Result<String> {
+/// The text of a password file, without a byte order mark or final line ends.
+pub fn read_password(path: &Path) -> Result<String> {
     let unusable = |cause: &dyn fmt::Display| {
         Error::Invalid(format!(
             "cannot read a password from {}: {cause}",

@@ -13,7 +13,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    backup, completions, dev, found, keys, lock, revoke, rotate_secret, service, status, watch,
+    Admin, access, backup, completions, dev, found, keys, lock, member, revoke, rotate_secret,
+    service, status, watch,
 };
 
 #[global_allocator]
@@ -53,6 +54,14 @@ enum Command {
     Restore(found::RestoreArgs),
     /// Make a member's data folder from an etcd snapshot
     Import(found::FoundArgs),
+    /// Add, remove and list members, or move the leadership
+    Member(Admin<member::Member>),
+    /// Manage users
+    User(Admin<access::User>),
+    /// Manage roles and their permissions
+    Role(Admin<access::Role>),
+    /// Switch authentication on or off
+    Auth(Admin<access::Auth>),
     /// Replace the secret that signs login tokens, which ends them all
     RotateSecret(rotate_secret::RotateSecretArgs),
     /// Print a completion script for a shell
@@ -84,6 +93,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),
+        Command::Member(args) => block_on(member::run(args)),
+        Command::User(args) => block_on(access::user(args)),
+        Command::Role(args) => block_on(access::role(args)),
+        Command::Auth(args) => block_on(access::auth(args)),
         Command::RotateSecret(args) => block_on(rotate_secret::run(args)),
         Command::Completions { shell } => completions::print(shell, &Command::command()),
         Command::Supervise(args) => block_on(job::supervisor::run(args)),

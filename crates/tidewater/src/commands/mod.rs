@@ -1,11 +1,13 @@
 //! The commands, each with its arguments.
 
+pub mod access;
 pub mod backup;
 pub mod completions;
 pub mod dev;
 pub mod found;
 pub mod keys;
 pub mod lock;
+pub mod member;
 mod position;
 pub mod revoke;
 pub mod rotate_secret;
@@ -23,7 +25,22 @@ use tidewater_client::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::connect::{ConnectArgs, parse_duration};
+use crate::{
+    connect::{ConnectArgs, parse_duration},
+    output::Format,
+};
+
+/// A command with several actions. Its flags may come before or after the action.
+#[derive(clap::Args)]
+#[command(mut_args = |flag: clap::Arg| flag.global(true))]
+pub struct Admin<Action: clap::Subcommand> {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
 
 /// One key, or the keys under a prefix.
 #[derive(clap::Args)]

@@ -3,6 +3,7 @@
 //! `TIDEWATER_TEST_SERVER=/path/to/etcd` runs the `library` and `commands` tests against etcd.
 
 mod access;
+mod admin;
 mod calls;
 mod certificates;
 mod cold_start;
