@@ -189,6 +189,14 @@ mod tests {
 
     const PERIOD: u64 = 400_000;
 
+    fn marks(rank: u64) -> Marks {
+        Marks {
+            period: PERIOD,
+            phase: PERIOD / 5 * rank,
+            members: 5,
+        }
+    }
+
     /// When five members on busy cores write checkpoints, in tenths of a second. One takes a second
     /// if it is pressing, and otherwise four.
     fn checkpoints(expiry: u64, load_ends: u64) -> Vec<Range<u64>> {
@@ -196,17 +204,15 @@ mod tests {
         let work = |tenths: u64| 4000 * tenths + 20_000 * tenths.saturating_sub(expiry).min(20);
         let mut all = Vec::new();
         for rank in 0..5 {
-            let marks = Marks {
-                period: PERIOD,
-                phase: PERIOD / 5 * rank,
-                members: 5,
-            };
+            let marks = marks(rank);
             let (mut cadence, mut covered, mut job) = (Cadence::new(0), 0, None);
             for tenths in 0..600 {
                 let now = Duration::from_millis(100 * tenths);
                 let need = cadence.heed(work(tenths), &marks, tenths < load_ends, now);
                 if job.is_none() && need != Need::None {
-                    assert!(work(tenths) - covered <= PACED_PERIODS * PERIOD);
+                    // Only a load lets a turn go.
+                    let periods = if load_ends == 0 { 2 } else { PACED_PERIODS };
+                    assert!(work(tenths) - covered <= periods * PERIOD);
                     job = Some((tenths, cadence.stamp(), 0));
                 }
                 if let Some((began, stamp, done)) = &mut job {
@@ -225,13 +231,35 @@ mod tests {
     }
 
     #[test]
+    fn a_mass_expiry_leaves_the_members_a_second_apart() {
+        // A fleet's ordinary work, and from the tenth second on a period's worth in two.
+        let work = |tenths: u64| 2000 * tenths + 20_000 * tenths.saturating_sub(100).min(20);
+        let mut starts = Vec::new();
+        for rank in 0..5 {
+            let (mut cadence, mut covered) = (Cadence::new(0), 0);
+            for tenths in 0..300 {
+                let (work, now) = (work(tenths), Duration::from_millis(100 * tenths));
+                if cadence.heed(work, &marks(rank), false, now) != Need::None {
+                    assert!(work - covered <= 2 * PERIOD);
+                    cadence.cover(cadence.stamp());
+                    covered = work;
+                    starts.push(tenths);
+                }
+            }
+        }
+        starts.sort_unstable();
+        assert!(starts.len() >= 10, "{starts:?}");
+        assert!(starts.is_sorted_by(|a, b| a + 10 <= *b), "{starts:?}");
+    }
+
+    #[test]
     fn members_keep_their_turns_through_a_mass_expiry_and_the_end_of_a_load() {
         for expiry in (0..200).step_by(7) {
             for load_ends in [0, 150, 270, 600] {
                 let all = checkpoints(expiry, load_ends);
                 let case = format!("expiry at {expiry}, load until {load_ends}: {all:?}");
                 assert!(all.len() >= 15, "{case}");
-                assert!(all.is_sorted_by(|a, b| a.start + 9 <= b.start), "{case}");
+                assert!(all.is_sorted_by(|a, b| a.start + 10 <= b.start), "{case}");
                 let at_once = |time| all.iter().filter(|span| span.contains(&time)).count();
                 assert!((0..600).all(|time| at_once(time) <= 2), "{case}");
             }
