@@ -234,6 +234,9 @@ impl World {
             self.step(index, task)
         };
         self.machines[index].volumes.crash_after(None);
+        if matches!(task, Task::Checkpoint | Task::History) {
+            self.check_lost_history(index);
+        }
         if let Err(fatal) = result {
             self.die(index, task, ambush.is_some(), fatal);
         }

@@ -138,7 +138,7 @@ impl World {
         let process = self.machines[stream.machine].process.as_ref();
         let lost = process
             .and_then(|process| process.store.history.given_up())
-            .filter(|lost| self.nemesis.reckless || Some(*lost) <= self.overdue_history);
+            .filter(|lost| self.may_have_lost(*lost));
         let mut messages = Deframer::new(usize::MAX);
         messages.push(out.into_bytes().freeze());
         while let Some(message) = messages.next_message().expect("the hub framed it") {
@@ -156,6 +156,34 @@ impl World {
         } else {
             self.process(stream.machine).hub.close(stream.id);
         }
+    }
+
+    /// Call after a step that can seal history, leave it unsealed or give it up, even one that failed.
+    pub fn check_lost_history(&mut self, machine: usize) {
+        let Some(process) = &self.machines[machine].process else {
+            return;
+        };
+        let (origin, history) = (process.driver.core.origin(), &process.store.history);
+        match history.overdue() {
+            Some(span) => self.overdue_history.insert(origin, span),
+            None => self.overdue_history.remove(&origin),
+        };
+        // A node that is behind may miss what the others have compacted.
+        let compacted = self.oracle.compacted();
+        if let Some(lost) = history.given_up().filter(|lost| *lost >= compacted) {
+            assert!(
+                self.may_have_lost(lost),
+                "P5: the history of revision {lost} was given up, though it is retained from {compacted}"
+            );
+            let is_ordinary = !self.nemesis.reckless;
+            (self.coverage).add("node: history lost on a full disk", is_ordinary.into());
+        }
+    }
+
+    /// Within the limit, only a stop on a full disk takes the last copy of a revision's history.
+    fn may_have_lost(&self, revision: Revision) -> bool {
+        let mut spans = self.overdue_history.values();
+        self.nemesis.reckless || spans.any(|span| span.after < revision && revision <= span.through)
     }
 
     fn open_stream(&mut self, index: usize, out: &mut Output) -> Option<Stream> {

@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::Limits;
-use tidewater_wire::{NodeId, Revision};
+use tidewater_consensus::{Limits, Origin};
+use tidewater_storage::Gap;
+use tidewater_wire::NodeId;
 
 use crate::clients::Clients;
 use crate::copies::Copies;
@@ -86,8 +87,9 @@ pub struct World {
     pub operator: Operator,
     pub clients: Clients,
     pub watchers: Vec<Watcher>,
-    /// The newest revision that a checkpoint has covered on a disk with no room for its history.
-    pub overdue_history: Option<Revision>,
+    /// For each process, what a checkpoint has covered while a full disk kept it out of history.
+    /// Sealing removes the entry, so one that stays shows what its process lost by stopping.
+    pub overdue_history: BTreeMap<Origin, Gap>,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -137,7 +139,7 @@ impl World {
             nemesis: Nemesis::default(),
             operator: Operator::default(),
             clients: Clients::default(),
-            overdue_history: None,
+            overdue_history: BTreeMap::new(),
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
             oracle: Oracle::default(),
             copies: Copies::default(),

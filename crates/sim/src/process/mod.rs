@@ -302,20 +302,16 @@ impl World {
         );
         let process = self.process(machine);
         let progress = if process.offering {
-            Ok(Progress::Idle)
+            Progress::Idle
         } else {
-            process.checkpointer.step(&peers, now)
+            process.checkpointer.step(&peers, now)?
         };
-        // The power may fail within the step.
-        let overdue = process.store.history.overdue();
-        self.overdue_history = self.overdue_history.max(overdue);
-        let progress = progress?;
         let idle = matches!(progress, Progress::Idle);
         match progress {
             Progress::Idle | Progress::Busy => {}
             Progress::Written(_) => self.count("node: checkpoint written"),
             Progress::Fetched(point) => {
-                self.process(machine).offering = true;
+                process.offering = true;
                 self.give(machine, Input::Snapshot(point));
             }
         }

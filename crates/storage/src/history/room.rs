@@ -17,8 +17,9 @@ use tidewater_state::Change;
 use tidewater_wire::Revision;
 
 use super::{
-    History,
+    Gap, History,
     segment::{Segment, segments_after},
+    upkeep::unsealed,
 };
 use crate::{
     error::{Result, StorageError},
@@ -51,9 +52,11 @@ impl History {
         self.overdue.fetch_max(through.0, Relaxed);
     }
 
-    /// The newest such revision, until it is sealed or dropped.
-    pub fn overdue(&self) -> Option<Revision> {
-        Some(Revision(self.overdue.load(Relaxed))).filter(|at| !self.is_sealed_through(*at))
+    /// Such revisions, until they are sealed or dropped.
+    pub fn overdue(&self) -> Option<Gap> {
+        let through = Revision(self.overdue.load(Relaxed)).min(self.head());
+        let Gap { after, .. } = unsealed(&self.view.load(), through)?;
+        Some(Gap { after, through })
     }
 
     /// Call while writes are refused for lack of room. A compaction keeps its own revision, which

@@ -208,7 +208,7 @@ impl History {
                 _ => Pace::Gentle,
             };
             self.seal_next(upkeep, Revision::MAX, pace)?;
-        } else if let Some(through) = self.overdue() {
+        } else if let Some(Gap { through, .. }) = self.overdue() {
             self.seal_next(upkeep, through, Pace::Gentle)?;
         } else {
             self.scrub(upkeep, now);
@@ -501,7 +501,7 @@ fn changes_in(view: &View, span: Gap) -> impl Iterator<Item = &Change> {
 }
 
 /// The oldest revisions up to `through` that are in memory, and are yet to go to disk.
-fn unsealed(view: &View, through: Revision) -> Option<Gap> {
+pub(super) fn unsealed(view: &View, through: Revision) -> Option<Gap> {
     let after = view.tail.after().max(view.skipped);
     let gaps = segment::uncovered(&view.segments, Gap { after, through });
     gaps.first().copied()

@@ -347,13 +347,44 @@ fn history_that_a_checkpoint_went_ahead_of_is_sealed_as_soon_as_it_fits() {
     history.seal_when_it_fits(model.head);
     assert!(history.maintain(seconds(0)).is_err());
     history.shed();
-    assert_eq!(history.overdue(), Some(model.head));
+    let (after, through) = (START, model.head);
+    assert_eq!(history.overdue(), Some(Gap { after, through }));
 
     disk.set_capacity(None);
     history.maintain(seconds(1)).unwrap();
     assert_eq!(history.overdue(), None);
     disk.power_loss(1);
     assert_complete(&open(&disk, OPTIONS, model.head), &model);
+}
+
+#[test]
+fn history_lost_to_a_crash_on_a_full_disk_is_missing_and_then_compacted_but_never_skipped() {
+    let mut model = Model::new(1, 300);
+    let (disk, history) = sealed(&mut model, 10);
+    let kept = model.head;
+    disk.set_capacity(Some(disk.used_bytes()));
+    history.append(model.write(10));
+    assert!(history.seal_through(model.head).is_err());
+    history.seal_when_it_fits(model.head);
+    let lost = history.overdue().unwrap();
+    assert_eq!((lost.after, lost.through), (kept, model.head));
+
+    disk.power_loss(1);
+    let history = open(&disk, OPTIONS, model.head);
+    assert_eq!(history.gaps(), [lost]);
+    let cursors = || (START.0..lost.through.0).map(Revision);
+    let watch = |after| read_all(&history, query(all_keys(), after));
+    assert!(cursors().all(|after| matches!(watch(after), Err(HistoryError::Missing))));
+
+    history.give_up(lost.through);
+    history.compact(lost.through);
+    history.append(model.write(10));
+    let first = lost.through.next();
+    assert!(cursors().all(
+        |after| matches!(watch(after), Err(HistoryError::Compacted { oldest }) if oldest == first)
+    ));
+    let resumed = model.answer(&query(all_keys(), lost.through));
+    assert_eq!(watch(lost.through).unwrap(), resumed);
 }
 
 #[test]
