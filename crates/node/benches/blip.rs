@@ -4,6 +4,8 @@
 //! sealed, checkpoints hold snapshots, and two threads follow the change feed. It writes about
 //! 6 GB to `TMPDIR`. Set `_RJEM_MALLOC_CONF=thp:always` for huge pages, which the server uses.
 //! The final hash depends only on the number of instances.
+//!
+//! With `-- large-lease [KEYS]` it times the end of one lease with that many keys instead.
 
 use std::{
     hint::black_box,
@@ -47,8 +49,7 @@ const STEPS: u64 = 5;
 static VALUE: [u8; 1024] = [7; 1024];
 
 fn main() {
-    let instances = std::env::args().find_map(|arg| arg.parse().ok());
-    let size = instances.unwrap_or(400_000);
+    let size = std::env::args().find_map(|arg| arg.parse().ok());
     let folder = tempfile::tempdir().unwrap();
     let disks = Disks::new(RealDisk::open(folder.path()).unwrap()).unwrap();
     let identity =
@@ -91,17 +92,34 @@ fn main() {
             };
             repeat("feed", Box::new(follow));
         }
-        blip(store, size);
+        if std::env::args().any(|arg| arg == "large-lease") {
+            large_lease(store, size.unwrap_or(5_000_000));
+        } else {
+            blip(store, size.unwrap_or(400_000));
+        }
         done.store(true, Relaxed);
     });
 }
 
+/// The keys come in no order, and a fifth as many without a lease lie among them.
+fn large_lease(store: &Arc<Store>, keys: u64) {
+    let mut log = Log::new(store);
+    log.commands(vec![Op::LeaseGrant(pb::LeaseGrantRequest {
+        id: 1,
+        ttl: 8,
+    })]);
+    for first in (0..keys * 6 / 5).step_by(1000) {
+        let puts = (first..first + 1000)
+            .map(|number| put(data_key(scatter(number)), 16, (number % 6 > 0).into()));
+        log.commands(puts.map(Op::Put).collect());
+    }
+    let cpu = log.apply(Duration::from_secs(9), Vec::new());
+    assert_eq!(store.state().lease_count(), 0);
+    println!("hash {:016x}\nexpire  {cpu:.2?}", store.state().hash());
+}
+
 fn blip(store: &Arc<Store>, size: u64) {
-    let mut log = Log {
-        store,
-        applier: Applier::new(Arc::clone(store), Origin::default()),
-        position: Position::default(),
-    };
+    let mut log = Log::new(store);
     for first in (0..DATA_KEYS).step_by(1000) {
         let puts = (first..first + 1000).map(|number| put(data_key(number), 1024, 0));
         log.commands(puts.map(Op::Put).collect());
@@ -168,7 +186,15 @@ struct Log<'a> {
     position: Position,
 }
 
-impl Log<'_> {
+impl<'a> Log<'a> {
+    fn new(store: &'a Arc<Store>) -> Self {
+        Self {
+            store,
+            applier: Applier::new(Arc::clone(store), Origin::default()),
+            position: Position::default(),
+        }
+    }
+
     fn commands(&mut self, ops: Vec<Op>) -> Cost {
         self.propose(&ops, |ops| Proposal {
             commands: (ops.iter().cloned())
