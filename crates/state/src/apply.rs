@@ -10,16 +10,12 @@ use tidewater_wire::{
 use crate::{
     Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
     state::LEASE_BYTES,
-    tree::Tree,
     validate::{requests, require},
     write::Writer,
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
 const MAX_HOLD_HINT: Duration = Duration::from_secs(1);
-/// How much of an expiry is done at a time, while readers wait.
-const EXPIRY_LEASES: usize = 16;
-const EXPIRY_KEYS: usize = 128;
 
 impl State {
     /// Moves the lease clock by whole milliseconds, rounding down.
@@ -46,23 +42,6 @@ impl State {
         self.leases.renew(id, slack).unwrap_or(0)
     }
 
-    /// Ends the lease that is longest overdue, in one revision. False if none is due.
-    pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
-        self.expire(1, changes) > 0
-    }
-
-    /// Does what some calls of [`State::expire_next`] would, at less cost, and returns how many.
-    /// 0 if no lease is due.
-    pub fn expire_some(&mut self, changes: &mut Vec<Change>) -> usize {
-        self.expire(EXPIRY_LEASES, changes)
-    }
-
-    fn expire(&mut self, max: usize, changes: &mut Vec<Change>) -> usize {
-        let ended = self.leases.remove_due(max, EXPIRY_KEYS);
-        self.delete_leased(&ended, changes);
-        ended.len()
-    }
-
     /// Applies one command, and appends what it did to keys to `changes`. Without `want_reply`
     /// the reply is empty, and the effect and any error are the same.
     pub fn apply(
@@ -78,8 +57,8 @@ impl State {
         reply
     }
 
-    /// As [`State::apply`], but if the command's only write deletes a range, that goes in `sweep`
-    /// instead of `changes`. It must be empty before.
+    /// As [`State::apply`], but if the command's only write deletes a range or ends a large lease,
+    /// that goes in `sweep` instead of `changes`. It must be empty before.
     pub fn apply_or_sweep(
         &mut self,
         command: Command,
@@ -116,7 +95,7 @@ impl State {
                 let id = LeaseId(request.id);
                 self.may_renew(&caller, id)?;
                 let keys = self.leases.remove(id).ok_or(errors::LEASE_NOT_FOUND)?;
-                self.delete_leased(&[keys], changes);
+                self.delete_leased(vec![keys], changes, sweep);
             }
             Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
             Op::Auth(change) => {
@@ -160,21 +139,6 @@ impl State {
             ttl: self.leases.grant(id, request.ttl, terms.slack),
             ..Default::default()
         })
-    }
-
-    /// Deletes the keys of leases that have been removed, in one revision for each that has any.
-    fn delete_leased(&mut self, ended: &[Tree], changes: &mut Vec<Change>) {
-        if ended.is_empty() {
-            return;
-        }
-        let mut removed = self.keys.tree.remove_all(ended.iter()).into_iter();
-        for keys in ended.iter().filter(|keys| keys.len() > 0) {
-            self.revision = self.revision.next();
-            for prev in removed.by_ref().take(keys.len()) {
-                self.keys.totals.subtract(&prev);
-                changes.push(Change::deletion(prev, self.revision));
-            }
-        }
     }
 
     /// Refuses puts that would grow the live data past the quota. Nothing latches, so writes

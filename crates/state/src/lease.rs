@@ -168,7 +168,7 @@ impl Leases {
     }
 
     /// Removes up to `max` overdue leases, longest first, and returns the keys of each. It stops
-    /// early once they have `enough_keys`.
+    /// early once they have `enough_keys`, so a lease with that many can only be the last.
     pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {
         // The clock must have passed the deadline, because it counts in whole milliseconds.
         let due = (self.by_deadline).first_before(self.clock_ms, max, is_live(&self.by_id));

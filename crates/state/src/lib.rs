@@ -31,6 +31,7 @@ mod body;
 mod builder;
 mod checkpoint;
 mod command;
+mod expiry;
 mod keys;
 mod lease;
 mod lease_map;

@@ -148,6 +148,7 @@ impl<'a> Writer<'a> {
             revision: self.revision,
             removed,
             bytes: bytes_before - self.state.keys.totals.bytes,
+            _leased: None,
         });
     }
 

@@ -284,15 +284,20 @@ impl Writer<'_> {
                 self.store.auth.store(Arc::new(self.state.auth().clone()));
             }
             applied.replies.extend(ours.then_some(reply));
-            let mut count = self.changes.len() - before;
-            if let Some(sweep) = sweep {
-                count += sweep.removed.len();
-                self.add_sweep(sweep);
-            }
-            self.spend(COMMAND_WORK, count);
+            self.finish_step(COMMAND_WORK, before, sweep);
         }
         applied.revision = self.state.revision();
         applied
+    }
+
+    /// Follows a step that made the changes from `before` on, and then `sweep`.
+    fn finish_step(&mut self, work: u64, before: usize, sweep: Option<Sweep>) {
+        let mut count = self.changes.len() - before;
+        if let Some(sweep) = sweep {
+            count += sweep.removed.len();
+            self.add_sweep(sweep);
+        }
+        self.spend(work, count);
     }
 
     /// The tombstones of a vast deletion are left to other threads.
@@ -305,9 +310,9 @@ impl Writer<'_> {
     }
 
     fn expire(&mut self) {
-        let mut before = self.changes.len();
-        while let ended @ 1.. = self.state.expire_some(&mut self.changes) {
-            self.spend(COMMAND_WORK * ended as u64, self.changes.len() - before);
+        let (mut before, mut sweep) = (self.changes.len(), None);
+        while let ended @ 1.. = self.state.expire_some(&mut self.changes, &mut sweep) {
+            self.finish_step(COMMAND_WORK * ended as u64, before, sweep.take());
             before = self.changes.len();
         }
     }

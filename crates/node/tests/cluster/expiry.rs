@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tidewater_consensus::{Committed, Entry};
+use tidewater_state::{Op, Record};
 use tidewater_storage::Log;
-use tidewater_wire::LogIndex;
+use tidewater_wire::{LogIndex, Revision, pb};
 
 use crate::support::*;
 
@@ -82,4 +83,35 @@ async fn a_long_lease_costs_an_entry_a_second_and_a_short_one_still_ends_on_time
     // No step is over 200 ms, however slow the machine.
     let readings = clock_readings(&cluster.members[0]).split_off(before);
     assert!(readings.len() >= 8, "{readings:?}");
+}
+
+#[tokio::test]
+async fn vast_leases_end_in_order_among_small_ones_on_every_node() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node(cluster.leader().await);
+    let sizes = [(1, 3), (2, 600), (3, 2), (4, 200), (5, 700)];
+    let keys = |(lease, count)| (0..count).map(move |number| format!("{number:03}/{lease}"));
+    let mut ops = Vec::new();
+    for (lease, count) in sizes {
+        ops.push(grant_op(lease, 2));
+        ops.extend(keys((lease, count)).map(|key| leased_put_op(&key, lease)));
+    }
+    ops.push(Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 5 }));
+    let revoked = node.write(proposal(ops)).await.unwrap().revision;
+    eventually("the leases have ended", || node.state().lease_count() == 0).await;
+    cluster.converge().await;
+
+    let ended = [4, 0, 1, 2, 3].map(|at| sizes[at]).into_iter();
+    let expected: Vec<_> = (ended.zip(revoked.0..))
+        .flat_map(|(lease, revision)| {
+            keys(lease).map(move |key| Record::tombstone(key.as_bytes(), Revision(revision)))
+        })
+        .map(|tombstone| tombstone.wire().to_vec())
+        .collect();
+    for node in cluster.running() {
+        eventually("history ends with the deletions", || {
+            history(node).is_some_and(|history| history.ends_with(&expected))
+        })
+        .await;
+    }
 }

@@ -16,6 +16,7 @@
 
 mod batch;
 mod heads;
+mod subset;
 
 use std::{
     hint::select_unpredictable,
@@ -117,14 +118,18 @@ impl Tree {
         self.records(0..self.len())
     }
 
-    pub fn records(&self, mut span: Span) -> impl Iterator<Item = &Record> + Clone {
+    pub fn records(&self, span: Span) -> impl Iterator<Item = &Record> + Clone {
+        self.entries(span).map(|entry| &entry.record)
+    }
+
+    fn entries(&self, mut span: Span) -> impl Iterator<Item = &Entry> + Clone {
         let leaves = std::iter::from_fn(move || {
             let entries = (!span.is_empty()).then(|| self.leaf_from(span.start))?;
             let wanted = entries.len().min(span.len());
             span.start += wanted;
             Some(&entries[..wanted])
         });
-        leaves.flatten().map(|entry| &entry.record)
+        leaves.flatten()
     }
 
     /// Stores what `make` returns for the present record of `key`, and returns the replaced one.
@@ -328,19 +333,13 @@ impl Tree {
             Node::Leaf(entries) => removed.extend(entries.drain(span).map(|entry| entry.record)),
             Node::Branch(children, heads) => {
                 let mut next = 0;
-                children.retain_mut(|Child { tree, .. }| {
+                for Child { tree, .. } in children.iter_mut() {
                     let part = part_of(&span, &mut next, tree);
                     if !part.is_empty() {
                         tree.remove_span_below(part, removed);
                     }
-                    tree.len() > 0
-                });
-                while children.len() > 1
-                    && let Some(at) = children.iter().position(Child::is_sparse)
-                {
-                    merge(children, at.saturating_sub(1));
                 }
-                **heads = Heads::new(children);
+                tidy(children, heads);
             }
         }
         self.summary = node.summary();
@@ -420,6 +419,17 @@ fn part_of(span: &Span, next: &mut usize, child: &Tree) -> Span {
     let first = *next;
     *next += child.len();
     span.start.saturating_sub(first)..span.end.min(*next).saturating_sub(first)
+}
+
+/// Mends a branch whose children have lost any number of records.
+fn tidy(children: &mut Vec<Child>, heads: &mut Heads) {
+    children.retain(|child| child.tree.len() > 0);
+    while children.len() > 1
+        && let Some(at) = children.iter().position(Child::is_sparse)
+    {
+        merge(children, at.saturating_sub(1));
+    }
+    *heads = Heads::new(children);
 }
 
 /// Joins the children at `left` and `left + 1`, and halves the result if it is too wide.

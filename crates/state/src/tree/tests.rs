@@ -104,6 +104,15 @@ proptest! {
                 prop_assert_eq!(tree.remove_span(tree.span(&range)), gone);
                 check_shape(&tree);
             }
+            if other % 3 == 0 {
+                // From one key in 64 to all of them, over some part of the tree.
+                let chosen = |key: &[u8]| fingerprint(key) % 64 <= u64::from(count % 80);
+                let gone = model.extract_if(key(first / 2).., |key, _| chosen(key));
+                let gone: Vec<_> = gone.map(|(_, record)| record).collect();
+                let subset = Tree::from_leaves(Tree::pack(gone.clone()));
+                prop_assert_eq!(tree.remove_subset(&subset), gone);
+                check_shape(&tree);
+            }
             let through = Revision(revision - i64::from(other) % revision);
             check_queries(&tree, &model, (first, other), through);
             check_queries(&tree, &model, (0, KEYS - 1), through);
@@ -149,7 +158,12 @@ proptest! {
             }
             let records = subsets.iter().flat_map(Tree::iter);
             let gone: Vec<_> = records.map(|record| model.remove(record.key()).unwrap()).collect();
-            prop_assert_eq!(tree.remove_all(subsets.iter()), gone);
+            let removed = if subsets_at_once % 2 == 0 {
+                tree.remove_all(subsets.iter())
+            } else {
+                subsets.iter().flat_map(|subset| tree.remove_subset(subset)).collect()
+            };
+            prop_assert_eq!(removed, gone);
             check_shape(&tree);
             prop_assert!(tree.iter().eq(model.values()));
         }

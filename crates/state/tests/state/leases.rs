@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_state::{Caller, MAX_TTL, Op, State};
+use tidewater_state::{Caller, Command, MAX_TTL, Op, State, Sweep};
 use tidewater_wire::{LeaseId, Revision, errors, pb};
 
 use crate::store::{Store, put, range, reload};
@@ -59,12 +59,54 @@ fn leases_that_end_together_end_as_they_would_one_by_one() {
     let mut together = store.clone();
     let ended = store.pass(6500);
     together.state.advance_clock(Duration::from_millis(6500));
-    let batches = std::iter::repeat_with(|| together.state.expire_some(&mut together.history));
+    let batches = std::iter::repeat_with(|| {
+        let mut sweep = None;
+        let ended = (together.state).expire_some(&mut together.history, &mut sweep);
+        (together.history).extend(sweep.iter().flat_map(Sweep::changes));
+        ended
+    });
     let batches: Vec<_> = batches.take_while(|ended| *ended > 0).collect();
     assert!((2..ended / 2).contains(&batches.len()) && ended < 500);
     assert_eq!(batches.iter().sum::<usize>(), ended);
     assert_eq!(together.history, store.history);
     assert_eq!(together.state.hash(), store.state.hash());
+}
+
+#[test]
+fn a_large_lease_ends_in_one_piece_as_if_its_keys_were_deleted() {
+    let mut store = Store::default();
+    store.grant(1, 2).unwrap();
+    store.grant(2, 9).unwrap();
+    for number in 0..6000 {
+        let key = format!("/{:04}", number * 7919 % 6000);
+        let lease = [1, 1, 2, 0][number / 5 % 4];
+        store.apply(Op::Put(put(&key, "v", lease))).unwrap();
+    }
+    let revision = store.state.revision().next();
+    let all = |state: &State| state.records_from(0).cloned().collect::<Vec<_>>();
+    let (gone, kept): (Vec<_>, Vec<_>) =
+        (all(&store.state).into_iter()).partition(|record| record.lease() == LeaseId(1));
+    store.state.advance_clock(Duration::from_secs(3));
+    for is_revoked in [false, true] {
+        let (mut state, mut changes, mut sweep) = (store.state.clone(), Vec::new(), None);
+        if is_revoked {
+            let command = Command {
+                caller: Caller::Server,
+                op: Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 1 }),
+            };
+            let reply = state.apply_or_sweep(command, store.terms, true, &mut changes, &mut sweep);
+            assert_eq!(reply.unwrap().revision, revision);
+        } else {
+            assert_eq!(state.expire_some(&mut changes, &mut sweep), 1);
+        }
+        let sweep = sweep.expect("no tombstone is made yet");
+        assert_eq!((sweep.revision, state.revision()), (revision, revision));
+        assert!(changes.is_empty() && sweep.removed == gone && all(&state) == kept);
+        assert_eq!(sweep.bytes, 3000 * (5 + 1 + 64));
+        let reloaded = reload(&state);
+        assert_eq!(reloaded.hash(), state.hash());
+        assert_eq!(reloaded.live_bytes(), state.live_bytes());
+    }
 }
 
 #[test]

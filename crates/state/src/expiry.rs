@@ -1,0 +1,75 @@
+//! Ending leases. Each one that has keys takes one revision, with its deletions in key order.
+
+use crate::{Change, State, Sweep, tree::Tree};
+
+/// How much of an expiry is done at a time, while readers wait.
+const EXPIRY_LEASES: usize = 16;
+/// A lease with this many keys by itself is large, and is swept.
+const EXPIRY_KEYS: usize = 128;
+
+impl State {
+    /// Ends the lease that is longest overdue, in one revision. False if none is due.
+    pub fn expire_next(&mut self, changes: &mut Vec<Change>) -> bool {
+        let mut sweep = None;
+        let ended = self.expire(1, changes, &mut sweep);
+        changes.extend(sweep.iter().flat_map(Sweep::changes));
+        ended > 0
+    }
+
+    /// Does what some calls of [`State::expire_next`] would, at less cost, and returns how many.
+    /// 0 if no lease is due. If the last is large, its revision goes in `sweep`, which must be
+    /// empty before.
+    pub fn expire_some(&mut self, changes: &mut Vec<Change>, sweep: &mut Option<Sweep>) -> usize {
+        self.expire(EXPIRY_LEASES, changes, sweep)
+    }
+
+    fn expire(
+        &mut self,
+        max: usize,
+        changes: &mut Vec<Change>,
+        sweep: &mut Option<Sweep>,
+    ) -> usize {
+        let ended = self.leases.remove_due(max, EXPIRY_KEYS);
+        let count = ended.len();
+        self.delete_leased(ended, changes, sweep);
+        count
+    }
+
+    /// Deletes the keys of leases that have been removed, in one revision for each that has any.
+    pub(crate) fn delete_leased(
+        &mut self,
+        mut ended: Vec<Tree>,
+        changes: &mut Vec<Change>,
+        sweep: &mut Option<Sweep>,
+    ) {
+        let large = ended.pop_if(|keys| keys.len() >= EXPIRY_KEYS);
+        if !ended.is_empty() {
+            self.bury_leased(&ended, changes);
+        }
+        *sweep = large.map(|keys| self.sweep_leased(keys));
+    }
+
+    fn bury_leased(&mut self, ended: &[Tree], changes: &mut Vec<Change>) {
+        let mut removed = self.keys.tree.remove_all(ended.iter()).into_iter();
+        for keys in ended.iter().filter(|keys| keys.len() > 0) {
+            self.revision = self.revision.next();
+            for prev in removed.by_ref().take(keys.len()) {
+                self.keys.totals.subtract(&prev);
+                changes.push(Change::deletion(prev, self.revision));
+            }
+        }
+    }
+
+    fn sweep_leased(&mut self, keys: Tree) -> Sweep {
+        let removed = self.keys.tree.remove_subset(&keys);
+        let bytes_before = self.keys.totals.bytes;
+        (removed.iter()).for_each(|prev| self.keys.totals.subtract(prev));
+        self.revision = self.revision.next();
+        Sweep {
+            revision: self.revision,
+            removed,
+            bytes: bytes_before - self.keys.totals.bytes,
+            _leased: Some(keys),
+        }
+    }
+}
