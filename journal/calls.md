@@ -25,18 +25,20 @@ No function of ours has 2%. An instance's system calls are its writes, about 40 
 
 ## The changes
 
-One allocation in 101 had its stack recorded. The counts are what that sample laid at each change's door in a burst.
+One allocation in 101 had its stack recorded, and the commonest went first. Each row adds to the one above. All the builds of
+a column ran at once with one seed, on the same busy machine: the burst three times, and the blip twice. Times are ms of a shard.
 
-| Change | Allocations of an instance |
-|---|---|
-| Short requests lie side by side in a block of 2 KiB. Each had a buffer, and a counter as soon as a field was cut from it | 96 fewer |
-| A short reply's header is inline, and its body goes straight into the write | About 50 fewer |
-| The reads of a round share one cell for its answer | About 25 fewer |
-| A connection gives back the room of its first twenty calls: about 5 KB, by count | A few more, for a client whose calls come in flocks |
-| A slice of the change feed takes its room at once | Of 6, and 30 in a blip, one for each slice is left |
+| Build | Burst: allocations | Its time | Blip: allocations | Its time |
+|---|---|---|---|---|
+| Before | 465 | 1.57, 1.51, 1.56 | 562 | 3.88, 3.99 |
+| Short requests lie side by side in a block of 2 KiB | 370 | 1.53, 1.52, 1.48 | 462 | 3.99, 4.37 |
+| A short reply's header is inline, and its body goes straight into the write | 322 | 1.55, 1.59, 1.56 | 405 | 3.99, 4.43 |
+| The reads of a round share one cell for its answer | 299 | 1.59, 1.61, 1.52 | 370 | 3.79, 3.77 |
+| A connection gives back the room of its first calls, and a slice of the change feed takes its room at once | 303 | 1.59, 1.57, 1.37 | 361 | 2.92, 3.58 |
 
-With the first four, side by side in one pair, a burst went from **465 allocations to 306, and from 1.55 ms to 1.50.** That gain in
-time is within the noise. No change was timed by itself: on that machine the runs for it did not finish, with any build.
+**A third of the allocations went, and no gain in time is shown.** The last row's blips were cheaper, but made fewer writes (71 and 96 against
+84 and 101), which follow how much CPU a run gets. That row's two changes were not separated. Its first saves about 5 KB for a connection,
+by count, and costs a client whose calls come in flocks an allocation for each call.
 
 ## What is left
 
@@ -46,7 +48,7 @@ The rest is for each connection, round or watched range.
 
 | Not built | Why |
 |---|---|
-| Pools of futures and wakers | 55 allocations. Three times as many were worth 3% at most |
+| Pools of futures and wakers | 55 allocations. Three times as many gained nothing that could be measured |
 | Header blocks in the shared block | HPACK's table would keep a block alive for each of its entries |
 
 ## Page faults
