@@ -34,7 +34,6 @@ mod start;
 pub(crate) mod subscription;
 mod thread;
 pub(crate) mod upload;
-mod uptime;
 pub(crate) mod workers;
 pub(crate) mod write_queue;
 

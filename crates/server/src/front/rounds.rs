@@ -8,6 +8,7 @@ use tidewater_flow::{
     fair_queue::Flow,
     freshness::{AckDeadline, Currency, Slack},
 };
+use tidewater_host::uptime;
 use tidewater_node::Node;
 use tidewater_state::{Command, Op, Proposal, Reply};
 use tidewater_wire::{LeaseId, Status, errors};
@@ -16,7 +17,6 @@ use tokio::{sync::oneshot, task::spawn_local};
 use super::{
     batcher::{Batcher, Limits},
     confirmations::Confirmations,
-    uptime::uptime,
     write_queue::{SharedCredit, WriteQueue},
 };
 
