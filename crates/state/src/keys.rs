@@ -39,11 +39,15 @@ impl Keys {
 }
 
 impl Totals {
-    pub fn add(&mut self, record: &Record) {
-        self.merge(Self {
+    fn of(record: &Record) -> Self {
+        Self {
             bytes: cost(record.key(), record.value_len()),
             digest: record.digest(),
-        });
+        }
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        self.merge(Self::of(record));
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -52,8 +56,12 @@ impl Totals {
     }
 
     pub fn subtract(&mut self, record: &Record) {
-        self.bytes -= cost(record.key(), record.value_len());
-        self.digest = self.digest.wrapping_sub(record.digest());
+        self.subtract_all(Self::of(record));
+    }
+
+    pub fn subtract_all(&mut self, other: Self) {
+        self.bytes -= other.bytes;
+        self.digest = self.digest.wrapping_sub(other.digest);
     }
 }
 

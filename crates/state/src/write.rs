@@ -7,6 +7,7 @@ use crate::{
     body::RecordField,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
+    sweep::Removed,
     tree::Tree,
     txn::{Plan, Step},
 };
@@ -146,9 +147,8 @@ impl<'a> Writer<'a> {
         self.state.revision = self.revision;
         *self.sweep = Some(Sweep {
             revision: self.revision,
-            removed,
+            removed: Removed::Range(removed),
             bytes: bytes_before - self.state.keys.totals.bytes,
-            _leased: None,
         });
     }
 

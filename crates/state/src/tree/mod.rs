@@ -149,6 +149,7 @@ impl Tree {
         replaced
     }
 
+    #[cfg(test)]
     pub fn insert(&mut self, record: Record) -> Option<Record> {
         self.upsert(record.key(), |_| record.clone())
     }
