@@ -1,6 +1,6 @@
 //! Ending leases. Each one that has keys takes one revision, with its deletions in key order.
 
-use crate::{Change, State, Sweep, keys::Keys, sweep::Removed};
+use crate::{Change, State, Sweep, tree::Tree};
 
 /// How much of an expiry is done at a time, while readers wait.
 const EXPIRY_LEASES: usize = 16;
@@ -38,38 +38,38 @@ impl State {
     /// Deletes the keys of leases that have been removed, in one revision for each that has any.
     pub(crate) fn delete_leased(
         &mut self,
-        mut ended: Vec<Keys>,
+        mut ended: Vec<Tree>,
         changes: &mut Vec<Change>,
         sweep: &mut Option<Sweep>,
     ) {
-        let large = ended.pop_if(|keys| keys.tree.len() >= EXPIRY_KEYS);
+        let large = ended.pop_if(|keys| keys.len() >= EXPIRY_KEYS);
         if !ended.is_empty() {
             self.bury_leased(&ended, changes);
         }
         *sweep = large.map(|keys| self.sweep_leased(keys));
     }
 
-    fn bury_leased(&mut self, ended: &[Keys], changes: &mut Vec<Change>) {
-        let trees = ended.iter().map(|keys| &keys.tree);
-        let mut removed = self.keys.tree.remove_all(trees).into_iter();
-        for keys in ended.iter().filter(|keys| keys.tree.len() > 0) {
+    fn bury_leased(&mut self, ended: &[Tree], changes: &mut Vec<Change>) {
+        let mut removed = self.keys.tree.remove_all(ended.iter()).into_iter();
+        for keys in ended.iter().filter(|keys| keys.len() > 0) {
             self.revision = self.revision.next();
-            self.keys.totals.subtract_all(keys.totals);
-            let removed = removed.by_ref().take(keys.tree.len());
-            changes.extend(removed.map(|prev| Change::deletion(prev, self.revision)));
+            for prev in removed.by_ref().take(keys.len()) {
+                self.keys.totals.subtract(&prev);
+                changes.push(Change::deletion(prev, self.revision));
+            }
         }
     }
 
-    fn sweep_leased(&mut self, Keys { tree, totals }: Keys) -> Sweep {
+    fn sweep_leased(&mut self, keys: Tree) -> Sweep {
+        let removed = self.keys.tree.remove_subset(&keys);
+        let bytes_before = self.keys.totals.bytes;
+        (removed.iter()).for_each(|prev| self.keys.totals.subtract(prev));
         self.revision = self.revision.next();
-        self.keys.totals.subtract_all(totals);
         Sweep {
             revision: self.revision,
-            bytes: totals.bytes,
-            removed: Removed::Lease {
-                _released: self.keys.tree.remove_subset(&tree),
-                keys: tree,
-            },
+            removed,
+            bytes: bytes_before - self.keys.totals.bytes,
+            _leased: Some(keys),
         }
     }
 }

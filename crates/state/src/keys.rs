@@ -39,15 +39,11 @@ impl Keys {
 }
 
 impl Totals {
-    fn of(record: &Record) -> Self {
-        Self {
+    pub fn add(&mut self, record: &Record) {
+        self.merge(Self {
             bytes: cost(record.key(), record.value_len()),
             digest: record.digest(),
-        }
-    }
-
-    pub fn add(&mut self, record: &Record) {
-        self.merge(Self::of(record));
+        });
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -56,12 +52,8 @@ impl Totals {
     }
 
     pub fn subtract(&mut self, record: &Record) {
-        self.subtract_all(Self::of(record));
-    }
-
-    pub fn subtract_all(&mut self, other: Self) {
-        self.bytes -= other.bytes;
-        self.digest = self.digest.wrapping_sub(other.digest);
+        self.bytes -= cost(record.key(), record.value_len());
+        self.digest = self.digest.wrapping_sub(record.digest());
     }
 }
 

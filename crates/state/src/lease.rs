@@ -11,7 +11,7 @@ use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::wheel::{Item, Wheel};
-use crate::{Record, keys::Keys, lease_map::LeaseMap, tree::Tree};
+use crate::{Record, lease_map::LeaseMap, tree::Tree};
 
 /// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
 pub const MIN_TTL: i64 = 2;
@@ -25,7 +25,7 @@ const FIRST_PICKED_ID: i64 = 1 << 60;
 pub(crate) struct Leases {
     by_id: LeaseMap<Lease>,
     /// Of the same leases. They are apart so that a renewal after a snapshot copies only numbers.
-    keys: LeaseMap<Keys>,
+    keys: LeaseMap<Tree>,
     by_deadline: Wheel,
     /// The sum of every lease's digest.
     digest: u64,
@@ -77,12 +77,12 @@ impl Leases {
 
     /// The keys attached to a lease that exists.
     pub fn keys(&self, id: LeaseId) -> Option<&Tree> {
-        self.keys.get(id).map(|keys| &keys.tree)
+        self.keys.get(id)
     }
 
     pub fn keys_of_each(&self) -> impl Iterator<Item = &Tree> {
         let all = self.keys.starting_at(LeaseId(i64::MIN));
-        all.map(|(_, keys)| &keys.tree)
+        all.map(|(_, keys)| keys)
     }
 
     /// Moves id picking to a stretch of 2^32 ids that `seed` chooses.
@@ -118,7 +118,7 @@ impl Leases {
         self.digest = self.digest.wrapping_add(lease.digest(id));
         self.by_deadline.insert((deadline_ms, id));
         self.by_id.insert(id, lease);
-        self.keys.insert(id, Keys::default());
+        self.keys.insert(id, Tree::default());
     }
 
     /// Returns the TTL. A deadline never moves closer: an earlier renewal with more slack was
@@ -138,7 +138,7 @@ impl Leases {
     }
 
     /// Returns its keys.
-    pub fn remove(&mut self, id: LeaseId) -> Option<Keys> {
+    pub fn remove(&mut self, id: LeaseId) -> Option<Tree> {
         let lease = self.by_id.remove(id)?;
         self.by_deadline
             .remove((lease.deadline_ms, id), is_live(&self.by_id));
@@ -169,15 +169,15 @@ impl Leases {
 
     /// Removes up to `max` overdue leases, longest first, and returns the keys of each. It stops
     /// early once they have `enough_keys`, so a lease with that many can only be the last.
-    pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Keys> {
+    pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {
         // The clock must have passed the deadline, because it counts in whole milliseconds.
         let due = (self.by_deadline).first_before(self.clock_ms, max, is_live(&self.by_id));
         self.warm(due.iter().copied());
-        self.keys.warm(due.iter().copied(), |keys| keys.tree.len());
+        self.keys.warm(due.iter().copied(), Tree::len);
         let (mut ended, mut keys) = (Vec::with_capacity(due.len()), 0);
         for id in due {
             let leased = self.remove(id).expect("a deadline has its lease");
-            keys += leased.tree.len();
+            keys += leased.len();
             ended.push(leased);
             if keys >= enough_keys {
                 break;
@@ -192,7 +192,7 @@ impl Leases {
             || self
                 .keys
                 .get_mut(record.lease())
-                .map(|keys| keys.put(record.key(), |_| record.clone()))
+                .map(|keys| keys.insert(record.clone()))
                 .is_some()
     }
 

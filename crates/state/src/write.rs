@@ -7,7 +7,6 @@ use crate::{
     body::RecordField,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
-    sweep::Removed,
     tree::Tree,
     txn::{Plan, Step},
 };
@@ -147,8 +146,9 @@ impl<'a> Writer<'a> {
         self.state.revision = self.revision;
         *self.sweep = Some(Sweep {
             revision: self.revision,
-            removed: Removed::Range(removed),
+            removed,
             bytes: bytes_before - self.state.keys.totals.bytes,
+            _leased: None,
         });
     }
 

@@ -294,7 +294,7 @@ impl Writer<'_> {
     fn finish_step(&mut self, work: u64, before: usize, sweep: Option<Sweep>) {
         let mut count = self.changes.len() - before;
         if let Some(sweep) = sweep {
-            count += sweep.key_count();
+            count += sweep.removed.len();
             self.add_sweep(sweep);
         }
         self.spend(work, count);
@@ -302,7 +302,7 @@ impl Writer<'_> {
 
     /// The tombstones of a vast deletion are left to other threads.
     fn add_sweep(&mut self, sweep: Sweep) {
-        if !self.store.history.is_vast(sweep.key_count()) {
+        if !self.store.history.is_vast(sweep.removed.len()) {
             return self.changes.extend(sweep.changes());
         }
         self.publish();

@@ -149,7 +149,6 @@ impl Tree {
         replaced
     }
 
-    #[cfg(test)]
     pub fn insert(&mut self, record: Record) -> Option<Record> {
         self.upsert(record.key(), |_| record.clone())
     }

@@ -109,9 +109,8 @@ proptest! {
                 let chosen = |key: &[u8]| fingerprint(key) % 64 <= u64::from(count % 80);
                 let gone = model.extract_if(key(first / 2).., |key, _| chosen(key));
                 let gone: Vec<_> = gone.map(|(_, record)| record).collect();
-                let subset = Tree::from_leaves(Tree::pack(gone));
-                tree.remove_subset(&subset);
-prop_assert!(tree.iter().eq(model.values()));
+                let subset = Tree::from_leaves(Tree::pack(gone.clone()));
+                prop_assert_eq!(tree.remove_subset(&subset), gone);
                 check_shape(&tree);
             }
             let through = Revision(revision - i64::from(other) % revision);
@@ -159,7 +158,12 @@ proptest! {
             }
             let records = subsets.iter().flat_map(Tree::iter);
             let gone: Vec<_> = records.map(|record| model.remove(record.key()).unwrap()).collect();
-if subsets_at_once % 2 == 0 { prop_assert_eq!(tree.remove_all(subsets.iter()), gone); } else { subsets.iter().for_each(|subset| drop(tree.remove_subset(subset))); }
+            let removed = if subsets_at_once % 2 == 0 {
+                tree.remove_all(subsets.iter())
+            } else {
+                subsets.iter().flat_map(|subset| tree.remove_subset(subset)).collect()
+            };
+            prop_assert_eq!(removed, gone);
             check_shape(&tree);
             prop_assert!(tree.iter().eq(model.values()));
         }

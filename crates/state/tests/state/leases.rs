@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_state::{Caller, Change, Command, MAX_TTL, Op, State, Sweep};
+use tidewater_state::{Caller, Command, MAX_TTL, Op, State, Sweep};
 use tidewater_wire::{LeaseId, Revision, errors, pb};
 
 use crate::store::{Store, put, range, reload};
@@ -101,11 +101,7 @@ fn a_large_lease_ends_in_one_piece_as_if_its_keys_were_deleted() {
         }
         let sweep = sweep.expect("no tombstone is made yet");
         assert_eq!((sweep.revision, state.revision()), (revision, revision));
-        assert!(changes.is_empty() && all(&state) == kept);
-        let deletions = gone
-            .iter()
-            .map(|prev| Change::deletion(prev.clone(), revision));
-        assert!(sweep.changes().eq(deletions));
+        assert!(changes.is_empty() && sweep.removed == gone && all(&state) == kept);
         assert_eq!(sweep.bytes, 3000 * (5 + 1 + 64));
         let reloaded = reload(&state);
         assert_eq!(reloaded.hash(), state.hash());

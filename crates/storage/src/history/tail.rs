@@ -44,7 +44,7 @@ pub(super) fn weight(change: &Change) -> u64 {
 }
 
 pub(super) fn sweep_weight(sweep: &Sweep) -> u64 {
-    sweep.bytes + (sweep.key_count() * OVERHEAD_BYTES) as u64
+    sweep.bytes + (sweep.removed.len() * OVERHEAD_BYTES) as u64
 }
 
 type Slots = Box<[OnceLock<Change>]>;
@@ -102,14 +102,8 @@ impl Chunk {
 
     /// A full chunk with one vast revision, whose changes are made when they are first read.
     pub fn swept(number: u32, after: Revision, weight_before: u64, sweep: Arc<Sweep>) -> Self {
-        let len = sweep.key_count();
-        let tombstone = |at: usize| {
-            sweep
-                .changes_in(at..at + 1)
-                .next()
-                .expect("it has a key")
-                .record
-        };
+        let len = sweep.removed.len();
+        let tombstone = |at: usize| Record::tombstone(sweep.removed[at].key(), sweep.revision);
         let vast = Vast {
             lowest: tombstone(0),
             highest: tombstone(len - 1),
@@ -120,9 +114,7 @@ impl Chunk {
             weight_before,
             inherited: sweep_weight(&sweep).into(),
             slots: LazyLock::new(Box::new(move || {
-                let mut slots = Vec::with_capacity(len);
-                slots.extend(sweep.changes().map(OnceLock::from));
-                slots.into()
+                sweep.changes().map(OnceLock::from).collect()
             })),
             capacity: len,
             len: len.into(),
