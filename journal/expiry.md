@@ -22,7 +22,7 @@ variant ended with the same state hash.
 | And totals kept for each lease, and no copy of what leaves a shared leaf | 0.18, 0.16, 0.14 s | Not run |
 
 The walk and the sweep were not timed apart. Of what remains, a third is copying leaves that a checkpoint's snapshot
-shares, and a fifth is reading each record to subtract it from the totals. The last row removes both. It is left out because
+shares, and a fifth is reading each record to subtract it from the totals. The last row, commit `4407871`, removes both. It is left out because
 it changes every put of a leased key, and has not been through the simulator or the fault test.
 
 The wait still grows with the keys. Only leaving them in the tree as ghosts would end that, and then the counts and spans
