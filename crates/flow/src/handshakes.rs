@@ -2,7 +2,8 @@
 //!
 //! Addresses take turns, so a host that floods the node waits behind itself. But a client gives up on
 //! a handshake, and in a long line the first is always about to, so serving each in turn would serve
-//! nobody. Once the first has run out of patience, the newest goes ahead.
+//! nobody. Once the first has run out of patience, the newest goes ahead. That starves the oldest, who
+//! may be bringing a session from a failed node, so a line that is on its way there gets twice the turns.
 
 use std::{
     collections::BTreeMap,
@@ -65,11 +66,16 @@ impl<T> Handshakes<T> {
     /// Gives one pass's turns, and no two to one address.
     pub(crate) fn serve(&mut self, now: Instant, mut give: impl FnMut(T)) {
         let patience = self.tuning.patience;
+        let oldest = (self.addresses.values().next())
+            .and_then(|address| line::first(&self.clients[address].1));
+        let is_late =
+            oldest.is_some_and(|oldest| (patience / 8..patience).contains(&oldest.age(now)));
+        let turns = self.tuning.handshake_turns << usize::from(is_late);
         let chosen = std::iter::from_fn(|| {
             self.addresses
                 .remove(&next(&self.addresses, patience, now)?)
         });
-        for address in Vec::from_iter(chosen.take(self.tuning.handshake_turns)) {
+        for address in Vec::from_iter(chosen.take(turns)) {
             let (place, clients) = self.clients.get_mut(&address).expect("it was in line");
             *place = self.tickets.issue(now);
             self.addresses.insert(*place, address);
@@ -113,7 +119,12 @@ mod tests {
             handshakes.join(host(number), number, now);
         }
         assert_eq!(served(&mut handshakes, now), [0, 1, 2, 3, 4, 5]);
-        assert_eq!(served(&mut handshakes, now + TUNING.patience)[0], 99);
+        let late = served(&mut handshakes, now + TUNING.patience / 2);
+        assert_eq!(late, Vec::from_iter(6..18));
+        assert_eq!(
+            served(&mut handshakes, now + TUNING.patience),
+            [99, 98, 97, 96, 95, 94]
+        );
     }
 
     #[test]
