@@ -47,6 +47,22 @@ func TestPowerCutKeepsOnlyWhatWasSynced(t *testing.T) {
 	require.Equal(t, "synced", d.content(t))
 }
 
+// A kill can end a note at any byte, and the next process adds its own to the same journal.
+func TestNoteThatAKillCutShortSpoilsNoLaterOne(t *testing.T) {
+	for _, missing := range []int64{1, 20} {
+		d := newDisk(t)
+		require.NoError(t, d.run(writer("synced", ">>")+"sync file; "+writer("sy", "+<")))
+		journal, err := os.Stat(d.journalPath())
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(d.journalPath(), journal.Size()-missing))
+		require.NoError(t, d.run(writer(" lost", ">>")))
+		atRisk, err := d.CutPower(rand.New(rand.NewPCG(1, 1)), false)
+		require.NoError(t, err)
+		require.Equal(t, 1, atRisk)
+		require.Equal(t, "synced", d.content(t))
+	}
+}
+
 func TestModesFailTheirCalls(t *testing.T) {
 	d := newDisk(t)
 	require.NoError(t, d.Set(State{Mode: Full}))

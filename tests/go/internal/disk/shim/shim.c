@@ -49,11 +49,22 @@ static void require(int ok, const char *what) {
     }
 }
 
+/* A kill can cut a note short, before its write began. Later notes must not continue that one. */
+static void drop_unfinished_note(void) {
+    int64_t size = lseek(journal, 0, SEEK_END), whole = 0;
+    struct entry entry;
+    while (syscall(SYS_pread64, journal, &entry, sizeof entry, whole) == sizeof entry &&
+           whole + (int64_t)sizeof entry + entry.saved <= size)
+        whole += sizeof entry + entry.saved;
+    require(whole == size || ftruncate(journal, whole) == 0, "faulty disk: trim the journal");
+}
+
 __attribute__((constructor)) static void start(void) {
     real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
     int page = open(getenv("FAULTY_DISK_CONTROL"), O_RDONLY | O_CLOEXEC);
-    journal = open(getenv("FAULTY_DISK_JOURNAL"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
+    journal = open(getenv("FAULTY_DISK_JOURNAL"), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
     require(page >= 0 && journal >= 0, "faulty disk: open");
+    drop_unfinished_note();
     control = mmap(NULL, sizeof *control, PROT_READ, MAP_SHARED, page, 0);
     require(control != MAP_FAILED, "faulty disk: mmap");
     close(page);
