@@ -208,7 +208,15 @@ async fn disks_that_something_else_fills_stop_puts_only_on_a_majority() {
         assert!(put_large(cluster.node(leader), number % 4).await);
     }
     crowd(first, 0);
-    eventually("it notices", || first.node().status().disk_full).await;
+    // Trimming its log can free a whole reserve before anybody looks, so that is taken as well.
+    eventually("it notices", || {
+        let is_noticed = first.node().status().disk_full;
+        if !is_noticed {
+            first.disk.set_capacity(Some(first.disk.used_bytes()));
+        }
+        is_noticed
+    })
+    .await;
     for number in 0..100 {
         assert!(put_large(cluster.node(leader), number % 4).await);
     }
