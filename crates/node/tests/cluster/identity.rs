@@ -256,6 +256,27 @@ fn an_empty_replica_does_not_join_a_cluster_without_a_leader() {
     assert!(matches!(replica.step(&heard, 2).unwrap(), Step::Waiting(_)));
 }
 
+#[test]
+fn a_damaged_identity_joins_a_cluster_without_a_leader_only_beside_a_log() {
+    for has_log in [true, false] {
+        let mut founders = Founders::new();
+        assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+        let disk = &founders.disks[0];
+        disk.damage("identity", 24, 8);
+        for (path, _) in disk.files() {
+            if !has_log && path.starts_with("log/") {
+                disk.disk().remove(&path).unwrap();
+            }
+        }
+        let heard = Heard {
+            contacts: founders.describe(&[1]),
+            ..Heard::default()
+        };
+        let step = founders.open(0).step(&heard, 1).unwrap();
+        assert_eq!(matches!(step, Step::Ready(_)), has_log);
+    }
+}
+
 fn incarnation(member: &Member) -> u64 {
     let disks = Disks::new(member.disk.image().disk()).unwrap();
     let enrolment = Enrolment::open(disks, &member.config, &member.tuning, 1);

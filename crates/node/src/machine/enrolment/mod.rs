@@ -10,7 +10,7 @@
 
 mod founding;
 
-use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
+use tidewater_storage::{Checkpoints, DamagedLog, HardState, Log, LogOptions, StorageError};
 use tidewater_wire::NodeId;
 
 use super::{
@@ -36,7 +36,7 @@ pub struct Enrolment {
 enum Goal {
     Resume,
     Found { flags: u64, has_data: bool },
-    Join { used: bool },
+    Join { needs_leader: bool },
 }
 
 /// What a round of asking has brought.
@@ -139,12 +139,17 @@ impl Enrolment {
             Some(restored) => (founding::goal(&restored, true), restored),
             None => {
                 let used = usage != Usage::Unused || identity_damaged || holds_data(&disks)?;
+                // A log may be needed to elect a leader, and a checkpoint to give it a state.
+                // Nothing else is, and nothing else would show that a peer's cluster is another.
+                let has_log = usage != Usage::Unused || names != Names::default();
+                let needs_leader = !used || !(has_log || has_checkpoint(&disks)?);
+                let join = Goal::Join { needs_leader };
                 match config.must_join() {
-                    true => (Goal::Join { used }, Identity::default()),
+                    true => (join, Identity::default()),
                     false => {
                         let identity = Identity::founder(config, 0)?;
                         let found = founding::goal(&identity, false);
-                        (if used { Goal::Join { used } } else { found }, identity)
+                        (if used { join } else { found }, identity)
                     }
                 }
             }
@@ -200,7 +205,7 @@ impl Enrolment {
         match self.goal {
             Goal::Resume => Ok(self.resume(heard, entropy)),
             Goal::Found { flags, has_data } => self.found(heard, flags, has_data, entropy),
-            Goal::Join { used } => self.join(heard, used, entropy),
+            Goal::Join { needs_leader } => self.join(heard, needs_leader, entropy),
         }
     }
 
@@ -243,12 +248,11 @@ impl Enrolment {
         ))
     }
 
-    fn join(&self, heard: &Heard, used: bool, entropy: u64) -> Result<Step, StartError> {
+    fn join(&self, heard: &Heard, needs_leader: bool, entropy: u64) -> Result<Step, StartError> {
         let names = self.stamp.names;
         let (foreign, own): (Vec<_>, Vec<_>) = (self.clusters(heard).into_iter())
             .partition(|peer| names.is_foreign_to(&peer.identity));
-        // A node with a log may be needed to elect a leader.
-        if let Some(step) = self.join_best(heard, &own, !used, entropy)? {
+        if let Some(step) = self.join_best(heard, &own, needs_leader, entropy)? {
             return Ok(step);
         }
         if foreign.iter().any(|peer| peer.stage == Stage::Led) {
@@ -384,6 +388,11 @@ fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage), Fatal> {
         ..Stamp::default()
     };
     Ok((stamp, usage(shows_use(log.hard_state()), Usage::Unused)))
+}
+
+fn has_checkpoint(disks: &Disks) -> Result<bool, StorageError> {
+    let folder = Checkpoints::open(disks.data.folder(CHECKPOINT_FOLDER)?)?;
+    Ok(!folder.indexes()?.is_empty())
 }
 
 fn holds_data(disks: &Disks) -> Result<bool, StorageError> {
