@@ -43,8 +43,7 @@ impl Checkpoints {
     /// The index of each finished checkpoint, oldest first.
     pub fn indexes(&self) -> Result<Vec<LogIndex>> {
         let names = self.disk.list()?;
-        let index = |name: &String| name.strip_suffix(SUFFIX)?.parse().ok().map(LogIndex);
-        Ok(names.iter().filter_map(index).collect())
+        Ok(names.iter().filter_map(|name| index_in(name)).collect())
     }
 
     /// Opens the checkpoint with the highest index. Its chunks are checked as they are read.
@@ -123,6 +122,13 @@ impl Checkpoints {
             files::set_aside(&*self.disk, &name)?;
         }
         self.disk.sync_folder()
+    }
+
+    /// The highest index of a checkpoint that was set aside.
+    pub fn newest_set_aside(&self) -> Result<Option<LogIndex>> {
+        let names = self.disk.list()?;
+        let former = (names.iter()).filter_map(|name| name.strip_suffix(files::SET_ASIDE_SUFFIX));
+        Ok(former.filter_map(index_in).max())
     }
 
     /// Removes what was set aside.
@@ -253,6 +259,10 @@ impl CheckpointWriter {
         self.file.install()?;
         Ok(size)
     }
+}
+
+fn index_in(name: &str) -> Option<LogIndex> {
+    name.strip_suffix(SUFFIX)?.parse().ok().map(LogIndex)
 }
 
 fn name(index: LogIndex) -> String {

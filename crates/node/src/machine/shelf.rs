@@ -66,10 +66,15 @@ impl Shelf {
         })
     }
 
-    /// Removes all but the index at `index`, and the runs.
+    /// Removes all but the index at `index`, and the runs. What was set aside stays until `index`
+    /// has reached it, since it may be the last trace of the entries between.
     pub fn keep_only(&self, index: LogIndex) -> Result<(), StorageError> {
         self.deltas.remove_before(EVERY_INDEX)?;
         self.checkpoints.remove_before(index)?;
+        let set_aside = (self.checkpoints.newest_set_aside()?).max(self.deltas.newest_set_aside()?);
+        if set_aside > Some(index) {
+            return Ok(());
+        }
         self.deltas.remove_set_aside()?;
         self.checkpoints.remove_set_aside()
     }
@@ -263,5 +268,32 @@ fn explain(file: &Checkpoint, error: CheckpointError) -> Fatal {
     match error {
         CheckpointError::UnknownVersion(_) => Fatal::unreadable(name(file), error),
         _ => damaged(file, error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_storage::MemDisk;
+
+    use super::*;
+
+    #[test]
+    fn what_was_set_aside_stays_until_a_checkpoint_reaches_it() {
+        for (delta, newest) in [(None, 5), (Some(8), 8)] {
+            let disk = MemDisk::new();
+            let shelf = Shelf::open(&disk.disk()).unwrap();
+            let write = |folder: &Checkpoints, index| {
+                folder.create(LogIndex(index)).unwrap().finish(&[]).unwrap();
+            };
+            write(&shelf.checkpoints, 5);
+            delta.into_iter().for_each(|at| write(&shelf.deltas, at));
+            shelf.set_aside().unwrap();
+            let set_aside = disk.files().len();
+            for (index, kept) in [(newest - 1, set_aside), (newest, 0)] {
+                write(&shelf.checkpoints, index);
+                shelf.keep_only(LogIndex(index)).unwrap();
+                assert_eq!(disk.files().len(), 1 + kept);
+            }
+        }
     }
 }
