@@ -54,7 +54,10 @@ impl World {
             else {
                 return false;
             };
-            victims.remove(keeper);
+            let keeper = victims.remove(keeper);
+            if fault == Fault::AllCheckpointsLost {
+                self.note_stranded_history(keeper, &victims);
+            }
         } else if self.dice.one_in(2) {
             victims.truncate(victims.len() / 2 + 1);
         }
