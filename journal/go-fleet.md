@@ -174,3 +174,78 @@ none gave way, and a leader twice stepped down for want of a majority. In run 21
 session up,** and 19 calls timed out.
 
 Four more attempts never began, for a missed start time, a refused command or a mistake in one, and have no number.
+
+## A second sitting, on separate machines
+
+Three sets of machines, A to C, each of five voters and twenty for the fleet, all of 4 cores, with mutual TLS and 2,000,000 keys. Four more fleet
+machines than before kept the slowest share within 1.2 times the median in the last builds' `blip` and `power-cut`. Runs are numbered afresh, in order, and
+all are here. Each began from a copy of the same loaded folders, but for runs 8, 9, 11 and 22. A † marks a build without link-time optimization,
+and "a branch" one that never landed as it was. Times are in seconds. No session was lost unless a row says so.
+
+Two guesses were wrong. I took a node that serves for one that is warm: it is still loading values, and under a fleet that lasts over 100 s. Runs 10 and 11 began so, and their
+first fleets had a p99 of 4.7 and 5.6, against 2.9 in run 3. From run 12 the fleet waits for the load. And I took the voters to be wholly out of CPU: by run 20 a
+profile had 12% idle and 57% in the kernel, with the tunnel's share in proportion to packets. Packets stayed at 18,000 to 34,000 a second through every build.
+
+### `blip`, 40,000 Go clients with two endpoints each
+
+| Run | Set | Build | First fleet: ready p99 | After the blip: p50 | p99 | All ready | Timed out | Leadership lag |
+|---|---|---|---|---|---|---|---|---|
+| 3 | A | A branch†, near `aed4fe6` | 2.9 | 1.3 | 2.8 | 31.8 | 0 | 0.58 |
+| 4 | A | The release | 24 | 0.8 | 16 | 38.2 | 15,714 | 5.0 |
+| 5 | A | The release, **with the drill's `--go-client 2`** | | 1.4 | 10.5 | 36.3 | 6,753 | 0.98 |
+| 20 | A | `1524e43`: its own HTTP/2 framing, among others | 2.1 | 1.0 | 2.1 | 31.7 | 0 | 0.46 |
+| 21 | A | `4cca7e4`†; one fleet machine starved | 2.2 | 1.1 | 2.6 | 31.6 | 0 | 0.99 |
+| 33 | A | `1121c85` | 1.7 | 0.8 | 1.6 | 30.9 | 0 | 0.49 |
+| 42 | C | The release | 18 | 1.4 | 21 | 42.7 | 22,319 | 0.34 |
+| 45 | C | `e20683b` | 2.1 | 0.7 | 1.89 | 31.1 | 0 | 0.84 |
+| 48 | C | The release | 26 | 4.8 | 35 | 55.5 | 55,203 | 0.46 |
+| 51 | C | `e20683b` | 1.8 | 0.8 | 2.09 | 31.3 | 0 | 0.55 |
+| 54 | C | The release | 25 | 5.5 | 37 | 54.3 | 79,528 | 2.95 |
+| 57 | C | `e20683b` | 1.5 | 0.5 | 1.34 | 30.7 | 0 | 0.39 |
+
+**The drill's `--go-client` shows the release's collapse, but understates it:** in runs 4 and 5, made one after the other, it had two thirds of the p99
+and under half of the timeouts. With its one-connection client the release had a p99 of 1.8 (run 1) and 2.3 (run 40), and no collapse.
+
+### `power-cut`, 40,000 Go clients
+
+The outage is 3 s, as before. "Serving" gives the first node and the last, as the probe saw them.
+
+| Run | Set | Build | Serving | Ready p50 | p99 | All ready | Leaders back | Timed out |
+|---|---|---|---|---|---|---|---|---|
+| 10 | A | A branch†, **after 30 s without power** | 1.53 to 1.83 | 2.3 | 4.8 | 32.4 | 11.4 | 13 |
+| 11 | A | The same | 0.90 to 1.68 | 2.1 | 4.7 | 32.8 | 9.9 | 42 |
+| 26 | A | A branch†, from `4cca7e4` | 1.18 to 2.12 | 1.5 | 3.1 | 31.3 | 11.0 | 0 |
+| 29 | A | A branch†: checkpoints keep their turns in a load | 1.09 to 1.93 | 1.0 | 2.4 | 30.8 | 10.7 | 0 |
+| 35 | B | `1121c85` | 0.91 to 1.04 | 1.1 | 2.5 | 31.6 | 9.3 | 0 |
+| 38 | B | The release | 29 to 35 | 26 | 53 | 63.2 | 58 | 202,377 |
+| 41 | B | The release, **one machine dark** | 30 | 31 | 62 | 72.2 | 70 | 271,234 |
+| 44 | B | `e20683b` | 0.95 to 1.72 | 1.4 | 2.95 | 31.5 | 10.8 | 0 |
+| 47 | B | The release | 29 to 30 | 25 | 49 | 56.8 | 54 | 165,476 |
+| 50 | B | `e20683b` | 0.83 to 1.80 | 0.9 | 2.19 | 30.7 | 9.9 | 0 |
+| 53 | B | The release | 30 to 35 | 25 | 50 | 58.3 | 58 | 168,710 |
+| 56 | B | `e20683b` | 1.43 to 2.31 | 1.1 | 2.41 | 31.4 | 10.0 | 0 |
+| 62 | B | `63e81c5`, **one machine dark** | 4.04 to 4.48 | 2.0 | 10.0 | 32.2 | 13.6 | 2,862 |
+
+The release's runs fail a check, since 277 to 4,014 of its first fleet were not ready when the power went at 38 s. It logged that it was ready at 20 s, or 23 s with one dark.
+Run 32 is void: a fleet machine vanished. What makes the last node late varies: the index (run 10), the last peer's link, or 0.5 to 0.7 s between
+learning of the leader and its first entries (run 26).
+
+### `blip` with two followers cut off 6 s in, with the drill's client
+
+All on set A.
+
+| Run | Build | Live sessions lost | All ready, or how many were not at 60 s | Ready p50 | p99 | Renewal p99 |
+|---|---|---|---|---|---|---|
+| 2 | A branch†, near `aed4fe6` | 0 | 332 not | 3.6 | 39 | 2.5 |
+| 6 | A branch†: short passes | 0 | 1,167 not | 5.0 | 41 | 0.48 |
+| 18 | The release | 0 | 1,654 not | 13.2 | 53 | 0.38 |
+| 22 | `4cca7e4`† | 0 | 1,085 not | 4.3 | 41 | 0.49 |
+| 24 | A branch†: three admissions in a pass | 0 | 52.8 | 2.5 | 27 | 0.34 |
+| 27 | A branch†: refused clients keep their connections | 0 | 52.8 | 1.9 | 28 | 0.35 |
+| 34 | `1121c85` | 0 | 53.9 | 1.7 | 27 | 0.38 |
+| 46 | `e20683b` | **44** | 56.1 | 1.1 | 29 | 0.35 |
+| 52 | `e20683b` | **34** | 53.9 | 1.6 | 27 | 0.33 |
+| 55 | `63e81c5` | **7** | 52.6 | 1.4 | 24 | 0.32 |
+| 58 | `1121c85`, as a control | 0 | 51.6 | 1.0 | 22 | 0.31 |
+
+**That is three runs of three after `1121c85`, and none of seven up to it,** so a commit between that and `e20683b` is the likely cause. [two-cut-off.md](two-cut-off.md#sessions-lost-again) has what is known.

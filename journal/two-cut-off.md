@@ -126,3 +126,13 @@ the line gives. So no scenario guards the line. Two unit tests do.
 - In the model, a cut at 20 s loses 1 to 4 sessions of 10,000 with 5 seeds of 32; with one admission in a pass, 2 to 6 with 2 seeds. It
   assumes that the lease clock stops for only 2 s. No real run cut that late.
 - A node never stops admitting. A fleet whose renewals alone fill it would still lose sessions.
+
+## Sessions lost again
+
+`e20683b` lost 44 and 34 live sessions, and `63e81c5` lost 7. `1121c85` lost none, before those runs and after them, on the same machines
+([runs](go-fleet.md#a-second-sitting-on-separate-machines)). The commits between were not bisected.
+
+The three losses that the first run lists came about 11 s after the cut. The drill's client tries endpoints in order, so all who leave the two dead voters
+land on the first live one. Its line of handshakes was 350 to 710 long just then, and the other two had none. A client that tried both dead voters arrives about 9.2 s after its last renewal,
+and its lease lasts 11.2 s: 8.2, and 3 for which the lease clock stops. If it is passed over in that line, it waits out its 2.5 s limit on a dial. The lease clock does not
+count that line as lag. This is a reading of the trace and the code, not confirmed for any one session, and it does not say why the earlier builds got through.
