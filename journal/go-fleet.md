@@ -249,3 +249,29 @@ All on set A.
 | 58 | `1121c85`, as a control | 0 | 51.6 | 1.0 | 22 | 0.31 |
 
 **That is three runs of three after `1121c85`, and none of seven up to it,** so a commit between that and `e20683b` is the likely cause. [two-cut-off.md](two-cut-off.md#sessions-lost-again) has what is known.
+
+### Other runs
+
+| Run | Set | Build | Workload | Result |
+|---|---|---|---|---|
+| 1, 40 | A | The release | The drill's `blip` | Ready p50 0.40, 0.39; p99 1.82, 2.28 |
+| 43, 49 | A | `e20683b` | The drill's `blip`; with the quick start | Ready p50 0.46, p99 1.54; p50 0.09, p99 0.28 |
+| 15, 64 | A | The release; `63e81c5` | The drill's `burst` | All ready 38.8; 25.1. Leadership lag 3.3; 0.96 |
+| 31, 67 | A | The release; `63e81c5` | The drill's `power-cut` | Serving 23.3; 1.75. Ready p99 42; 2.95. Leaders back 30; 10.6. The release left 29,473 background puts unanswered |
+| 36, 60 | C | The release; `63e81c5` | 18,000 with five endpoints | Ready p99 2.34; 0.45. No call timed out |
+| 14, 61 | A | The release; `63e81c5` | The same, with the leader killed 15 s in | Ready p99 20; 0.84. Timed out 50,630; 0. On the release two instances never had their watches confirmed, and I did not find why |
+| 8, 9 | A | `d10f2ed`† | `slow-node`: a tenth of its CPU; off for the first fleet, and fetching a snapshot under the second | Ready p99 0.47; 0.44 and 0.43 |
+| 63, 66 | C | `63e81c5` | The same | Ready p99 0.39 (0.42 for the first fleet); 0.26 and 0.36 |
+| 39 | C | The release | `slow-node`: a tenth of its CPU | Ready p99 2.3 |
+| 37 | A | The release | `bad-link`: 2,000 clients, and the leader loses 35% of what it sends for 30 s | It went on leading. **83 sessions given up,** 1,517 calls timed out, ready p99 20 |
+| 7 | A | `d10f2ed`† | The same | Gave way after 4.9. Ready p99 4.5, leadership lag 7.3, no call timed out |
+| 25 | A | A branch†, from `4cca7e4` | The same | Gave way after 2.7. Ready p99 2.7, leadership lag 6.5. One instance's call and 101 background puts timed out |
+| 30 | A | The release | `late-store` | All ready 40.6 after the first node served |
+| 28, 69 | A; C | A branch†; `63e81c5` | `late-store` | 27.8; 19.5. In run 69 the busiest fleet machines were out of CPU |
+| 12, 16, 65 | A; A; B | `d10f2ed`†, twice; `63e81c5` | The Go module, with the leader paused 6 s in | Ready p99 6.1; 3.0, once a node that lost a race was dialled last; 1.8. Leadership lag 4.2; 4.5; 3.7 |
+| 13, 59 | A; B | `d10f2ed`†; `63e81c5` | The Go module's `power-cut` | All serving 2.5 in both. Ready p99 1.9; 1.0. Leaders back 11.1; 9.3 |
+| 17 | A | `d10f2ed`† | The Go module's `late-store` | All ready 23 after serving. Raced dials filled every node's descriptors for 10 s, and 20,436 reports came of a session in doubt |
+| 19 | A | `7eb5278`† | The same, racing later | 45. Clients that were sent away went round all five nodes: 128,981 closed connections |
+| 23, 68 | A; B | A branch†; `63e81c5` | The same, once a refused client keeps its place | 15.5; 12.9. In doubt 5,970; 3,679 |
+
+Three attempts missed their start time, and two rounds were stopped to make room for another build. They have no numbers.
