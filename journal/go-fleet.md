@@ -178,8 +178,8 @@ Four more attempts never began, for a missed start time, a refused command or a 
 ## A second sitting, on separate machines
 
 Three sets of machines, A to C, each of five voters and twenty for the fleet, all of 4 cores, with mutual TLS and 2,000,000 keys. Four more fleet
-machines than before kept the slowest share within 1.2 times the median in the last builds' `blip` and `power-cut`. Runs are numbered afresh, in order, and
-all are here. Each began from a copy of the same loaded folders, but for runs 8, 9, 11 and 22. A † marks a build without link-time optimization,
+machines than before kept the slowest share within 1.2 times the median in the last builds' `blip` and `power-cut`, for the second fleet. Runs are numbered afresh, in order, and
+all are here. Each began from newly loaded folders or a copy of them, but for runs 8, 9, 11 and 22. A † marks a build without link-time optimization,
 and "a branch" one that never landed as it was. Times are in seconds. No session was lost unless a row says so.
 
 Two guesses were wrong. I took a node that serves for one that is warm: it is still loading values, and under a fleet that lasts over 100 s. Runs 10 and 11 began so, and their
@@ -202,6 +202,8 @@ profile had 12% idle and 57% in the kernel, with the tunnel's share in proportio
 | 51 | C | `e20683b` | 1.8 | 0.8 | 2.09 | 31.3 | 0 | 0.55 |
 | 54 | C | The release | 25 | 5.5 | 37 | 54.3 | 79,528 | 2.95 |
 | 57 | C | `e20683b` | 1.5 | 0.5 | 1.34 | 30.7 | 0 | 0.39 |
+| 75 | C | `75ea3aa`† | 1.7 | 0.9 | 2.10 | 31.0 | 0 | 0.53 |
+| 77 | C | `75ea3aa` | 1.3 | 0.6 | 1.45 | 30.7 | 0 | 0.39 |
 
 **The drill's `--go-client` shows the release's collapse, but understates it:** in runs 4 and 5, made one after the other, it had two thirds of the p99
 and under half of the timeouts. With its one-connection client the release had a p99 of 1.8 (run 1) and 2.3 (run 40), and no collapse.
@@ -232,7 +234,7 @@ learning of the leader and its first entries (run 26).
 
 ### `blip` with two followers cut off 6 s in, with the drill's client
 
-All on set A.
+All on set A, but for run 71 on B and 72 on C.
 
 | Run | Build | Live sessions lost | All ready, or how many were not at 60 s | Ready p50 | p99 | Renewal p99 |
 |---|---|---|---|---|---|---|
@@ -247,8 +249,13 @@ All on set A.
 | 52 | `e20683b` | **34** | 53.9 | 1.6 | 27 | 0.33 |
 | 55 | `63e81c5` | **7** | 52.6 | 1.4 | 24 | 0.32 |
 | 58 | `1121c85`, as a control | 0 | 51.6 | 1.0 | 22 | 0.31 |
+| 70 | `75ea3aa`†: more turns for a late line of handshakes | 0 | 53.9 | 1.7 | 24 | 0.30 |
+| 71 | The same | 0 | 58.2 | 1.8 | 31 | 0.47 |
+| 72 | The same | 0 | 58.7 | 1.1 | 31 | 0.41 |
+| 73 | The same | 0 | 52.6 | 2.3 | 26 | 0.34 |
+| 76 | `75ea3aa` | 0 | 43.3 | 1.1 | 15 | 0.31 |
 
-**That is three runs of three after `1121c85`, and none of seven up to it,** so a commit between that and `e20683b` is the likely cause. [two-cut-off.md](two-cut-off.md#sessions-lost-again) has what is known.
+**Sessions were lost in three runs of three between `1121c85` and `75ea3aa`,** in none of seven before, and in none of five after. [two-cut-off.md](two-cut-off.md#sessions-lost-again) has what is known.
 
 ### Other runs
 
@@ -266,6 +273,7 @@ All on set A.
 | 37 | A | The release | `bad-link`: 2,000 clients, and the leader loses 35% of what it sends for 30 s | It went on leading. **83 sessions given up,** 1,517 calls timed out, ready p99 20 |
 | 7 | A | `d10f2ed`† | The same | Gave way after 4.9. Ready p99 4.5, leadership lag 7.3, no call timed out |
 | 25 | A | A branch†, from `4cca7e4` | The same | Gave way after 2.7. Ready p99 2.7, leadership lag 6.5. One instance's call and 101 background puts timed out |
+| 74 | B | `75ea3aa`† | The same | Gave way after 2.4. Ready p99 2.8, leadership lag 4.4, no call timed out |
 | 30 | A | The release | `late-store` | All ready 40.6 after the first node served |
 | 28, 69 | A; C | A branch†; `63e81c5` | `late-store` | 27.8; 19.5. In run 69 the busiest fleet machines were out of CPU |
 | 12, 16, 65 | A; A; B | `d10f2ed`†, twice; `63e81c5` | The Go module, with the leader paused 6 s in | Ready p99 6.1; 3.0, once a node that lost a race was dialled last; 1.8. Leadership lag 4.2; 4.5; 3.7 |

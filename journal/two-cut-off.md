@@ -132,7 +132,22 @@ the line gives. So no scenario guards the line. Two unit tests do.
 `e20683b` lost 44 and 34 live sessions, and `63e81c5` lost 7. `1121c85` lost none, before those runs and after them, on the same machines
 ([runs](go-fleet.md#a-second-sitting-on-separate-machines)). The commits between were not bisected.
 
-The three losses that the first run lists came about 11 s after the cut. The drill's client tries endpoints in order, so all who leave the two dead voters
-land on the first live one. Its line of handshakes was 350 to 710 long just then, and the other two had none. A client that tried both dead voters arrives about 9.2 s after its last renewal,
-and its lease lasts 11.2 s: 8.2, and 3 for which the lease clock stops. If it is passed over in that line, it waits out its 2.5 s limit on a dial. The lease clock does not
-count that line as lag. This is a reading of the trace and the code, not confirmed for any one session, and it does not say why the earlier builds got through.
+The drill's client tries endpoints in order, so all who leave the two dead voters land on the first live one. The lost clients learnt of it 11.3 s after their last
+renewal: they tried both dead voters, and then a dial of 2.5 s timed out at that one. The lease clock had given its full stop of 3 s. The line of handshakes there had
+reached a wait of 1 s, past which the newest goes first, and they were passed over.
+
+| Change | In the model's flood from countless hosts | Verdict |
+|---|---|---|
+| Twice the turns when late, and twice the patience | Ready p50 586 ms, p99 23 s | Failed that scenario |
+| Twice the turns whenever the line is late | Ready p50 443 ms | Failed it too |
+| **Twice the turns while the oldest has waited from an eighth of the patience to all of it** | Passes | Ships, as `75ea3aa` |
+
+| Build | Longest line at the first live voter, in each run | Sessions lost |
+|---|---|---|
+| `1121c85` | 110, 228 | 0, 0 |
+| `e20683b`, `63e81c5` | 710, 354, 462 | 44, 34, 7 |
+| `75ea3aa`, on the same machines | 66, 221, 95 | 0, 0, 0 |
+| `75ea3aa`, on two other sets, where the earlier builds were not tried | 318, 240 | 0, 0 |
+
+Why the builds after `1121c85` had longer lines is not known. My guess was a change to the lease clock, and the full stop speaks against it. The margin is thin: a line of 318 lost
+nobody, and one of 354 lost 34.
