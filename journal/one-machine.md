@@ -79,3 +79,58 @@ drills pass because their background scales down and the flood does not. These a
 At full size it then passed, in one run. That run found a peak of only 105,000 puts a second, with puts stalling for seconds as it looked, so its 139% of the peak says
 nothing. A node also stopped answering for a while because it could not stay current. Neither was traced. Connections that keep sessions are refused, not left
 unread, so the rule does not apply to them. Its two numbers were not tried at half and double.
+
+## With own framing and short passes
+
+Three sittings, each on a fresh machine, in order. All have link-time optimization and `--give-up 30`, and passed every check. The warm-up was 12 s, but 8 at 4,000 instances,
+15 for `blip-secure` and 24 at 80,000. Loading takes 31 s, so in the second and third sittings a server kept its `--data-dir` from one drill to the next. The first `blip` of a server follows its load,
+and the others follow a restart. Units are as above.
+
+| Sitting, build | Workload | Seed | Steal, % | Ready p99 | All ready, s | Leadership lag, s | Put p99 | Delivery p99 | Renewal p99 | Cores | MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 5, `15ee018` | `blip` | 2227436300 | 3.5 | 71 | 30.0 | 0.20 | 13 | 188 | 26 | 10.4 | 3,270 |
+| | `burst` | 1600825749 | 1.1 | 9,437 | 10.7 | 0.26 | 104 | 2,540 | 115 | 13.9 | 3,422 |
+| 5, 0.1.0 | `blip` | 1319309100 | 0.8 | 220 | 30.0 | 0.24 | 56 | 202 | 47 | 9.8 | 3,534 |
+| | `burst` | 2422571816 | 0.2 | 12,059 | 13.7 | 0.38 | 254 | 7,963 | 379 | 14.4 | 3,803 |
+| 5, `15ee018` | `blip --start quick` | 4210605196 | 2.9 | 38 | 30.0 | 0.20 | 20 | 201 | 22 | 8.4 | 3,194 |
+| | `burst --start quick` | 919980494 | 5.5 | 5,734 | 7.0 | 0.21 | 95 | 1,810 | 121 | 12.6 | 3,365 |
+| 6, `1121c85` | `failover` | 1615557956 | 5.8 | 399 | 30.0 | 1.50 | 38 | 524 | 31 | 9.5 | 3,398 |
+| | `failover-pause` | 2413762698 | 0.8 | 2,572 | 32.5 | 2.22 | 713 | 573 | 32 | 9.1 | 3,658 |
+| | `renewal-storm` | 1654041545 | 0.4 | | | | 85 | 432 | 172 | 7.3 | 3,611 |
+| | `two-down` | 1706224209 | 0.0 | 187 | 30.2 | 0.20 | 10 | 664 | 34 | 6.6 | 3,674 |
+| | `blip-silent` | 2545888285 | 0.2 | 45 | 30.0 | 0.20 | 9.9 | 179 | 24 | 9.5 | 3,770 |
+| | `slow-watchers --duration 30` | 1201422281 | 0.7 | 41 | 30.1 | 0.20 | 8.8 | 181 | 35 | 8.5 | 3,601 |
+| | `overload --duration 30` | 996112445 | 3.3 | | | | 2,392 | 2,523 | 219 | 11.4 | 3,477 |
+| | `slow-commits` | 1995325455 | 0.2 | 1,851 | 31.8 | 1.36 | 276 | 446 | 492 | 7.8 | 3,237 |
+| 6, `cf7f7e2` | `blip` | 193459400 | 4.8 | 2,703 | 30.2 | 0.27 | 334 | 367 | 252 | 11.8 | 3,519 |
+| 6, etcd | `blip --instances 4000` | 1926187861 | 0.1 | 1,171 | 30.0 | 5.08 | 193 | 187 | 189 | 7.5 | 381 |
+| 6, `1121c85` | `blip --instances 4000` | 1849911008 | 0.1 | 20 | 30.0 | 0.20 | 3.1 | 114 | 33 | 3.4 | 438 |
+| 7, `63e81c5` | `blip` | 375054902 | 4.0 | 64 | 30.0 | 0.20 | 13 | 202 | 28 | 10.1 | 3,237 |
+| | `burst` | 2410175209 | 3.5 | 8,782 | 10.1 | 0.32 | 2,572 | 3,228 | 154 | 13.1 | 3,431 |
+| 7, 0.1.0 | `blip` | 1524066253 | 1.1 | 93 | 30.0 | 0.20 | 24 | 193 | 28 | 10.1 | 3,539 |
+| | `burst` | 2885204771 | 0.3 | 10,945 | 13.3 | 0.28 | 174 | 7,635 | 303 | 14.2 | 3,855 |
+| 7, `63e81c5` | `blip` | 3412346018 | 0.2 | 35 | 30.0 | 0.20 | 7.7 | 182 | 22 | 9.15 | 3,516 |
+| | `burst` | 91718182 | 0.1 | 6,586 | 8.0 | 0.20 | 52 | 2,310 | 70 | 13.9 | 3,502 |
+| 7, 0.1.0 | `blip` | 3275838636 | 0.2 | 42 | 30.0 | 0.20 | 8.4 | 189 | 23 | 9.97 | 3,537 |
+| | `burst` | 3838907408 | 0.3 | 9,896 | 11.2 | 0.33 | 224 | 7,635 | 283 | 14.6 | 3,763 |
+| 7, `63e81c5` | `blip` | 3748258556 | 0.2 | 34 | 30.0 | 0.20 | 7.8 | 178 | 25 | 9.09 | 3,273 |
+| | `burst` | 2050027338 | 0.1 | 5,472 | 6.6 | 0.20 | 49 | 2,179 | 66 | 13.5 | 3,306 |
+| 7, 0.1.0 | `blip` | 1942196801 | 0.2 | 37 | 30.0 | 0.20 | 8.2 | 187 | 24 | 9.67 | 3,528 |
+| | `burst` | 85810869 | 0.2 | 9,896 | 11.8 | 0.44 | 220 | 7,143 | 494 | 14.3 | 3,929 |
+| 7, `63e81c5` | `blip` | 149179834 | 0.2 | 34 | 30.0 | 0.20 | 7.8 | 178 | 20 | 9.24 | 3,310 |
+| 7, 0.1.0 | `blip` | 2521589164 | 0.1 | 38 | 30.0 | 0.20 | 8.5 | 187 | 22 | 9.74 | 3,521 |
+| 7, `63e81c5` | `blip` | 3167566177 | 0.1 | 32 | 30.0 | 0.20 | 7.5 | 176 | 21 | 9.02 | 3,170 |
+| 7, 0.1.0 | `blip` | 3518098879 | 0.2 | 42 | 30.0 | 0.20 | 8.7 | 189 | 23 | 9.97 | 3,517 |
+| 7, `63e81c5` | `steady --duration 40` | 1858294218 | 0.1 | | | | 7.8 | 56 | 37 | 5.8 | 3,067 |
+| 7, 0.1.0 | `steady --duration 40` | 3919864829 | 0.4 | | | | 12 | 87 | 36 | 6.2 | 3,535 |
+| 7, `63e81c5` | `blip --instances 80000 --data-keys 1000000` | 844475557 | 0.1 | 153 | 30.0 | 0.21 | 23 | 643 | 31 | 13.0 | 2,321 |
+| | `blip-secure` | 825437672 | 0.4 | 139 | 30.0 | 0.22 | 29 | 196 | 35 | 10.2 | 3,279 |
+
+Other programs wrote 268 MiB to the disk in `renewal-storm`, and 355 in our `blip` of 4,000. One `bad-link` of `1121c85` has no result: my own time limit ended it 5 s after its fault.
+`raw` ran in the sixth sitting, and each build's median and range in [performance.md](../docs/performance.md#beside-etcd-and-the-baseline) are its three runs. In the third round
+our puts, gets and transactions with 1,000 clients were all below those of 0.1.0.
+
+- The first `burst` of `63e81c5` refused 447 calls, and its put p99 of 2.6 s is over ten times that of 0.1.0. The host took 3.5%. It did not recur, and was not traced.
+- The first second of every full `blip` has a ready p99 of over 120 ms, on both builds. That is when 40,000 connections are reset. Its 1,333 instances are 3% of the fleet, so they can set the p99.
+- After `failover-pause` the p99 of each second stays at 1.6 and then 2.6 s. The drill's client goes on dialling the frozen node, which is the likely cause.
+- Nothing was changed for `overload`'s recovery.
