@@ -1,18 +1,20 @@
 //! What a blip costs the apply thread: `cargo bench -p tidewater-node [-- INSTANCES]`.
 //!
 //! The entries are made up and come in real time. The rest is a node's: history is indexed and
-//! sealed, checkpoints hold snapshots, and two threads follow the change feed. It writes about
-//! 6 GB to `TMPDIR`. Set `_RJEM_MALLOC_CONF=thp:always` for huge pages, which the server uses.
-//! The final hash depends only on the number of instances.
+//! sealed, checkpoints hold snapshots, and two shards match the changes with their watches. It
+//! writes about 6 GB to `TMPDIR`. The final hash depends only on the arguments.
 //!
+//! With `-- uuid` the names in keys are UUIDs, as with the drill's `--key-style uuid`.
 //! With `-- large-lease [KEYS]` it times the end of one lease with that many keys instead.
 
+#[path = "../../tidewater/src/allocator_options.rs"]
+mod allocator_options;
+
 use std::{
-    hint::black_box,
-    io,
+    fs, io,
     ops::Range,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -28,7 +30,8 @@ use tidewater_node::{
 };
 use tidewater_state::{Caller, Command, Op, Proposal};
 use tidewater_storage::RealDisk;
-use tidewater_wire::{LeaseId, NodeId, pb};
+use tidewater_watch::{Hub, Output};
+use tidewater_wire::{LeaseId, NodeId, Revision, pb};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[global_allocator]
@@ -47,6 +50,7 @@ const BATCHES: usize = 150;
 const STEPS: u64 = 5;
 
 static VALUE: [u8; 1024] = [7; 1024];
+static HAS_UUIDS: LazyLock<bool> = LazyLock::new(|| std::env::args().any(|arg| arg == "uuid"));
 
 fn main() {
     let size = std::env::args().find_map(|arg| arg.parse().ok());
@@ -77,20 +81,14 @@ fn main() {
             _ => 0,
         };
         repeat("checkpoint", Box::new(checkpoint));
-        for _ in 0..2 {
+        for shard in 0..2 {
             let history = Arc::clone(&store.history);
-            let mut seen = history.head();
+            let mut hub = watching(shard, size.unwrap_or(400_000) / 50);
             let follow = move || {
-                let read = history.feed(seen, usize::MAX, |changes, through| {
-                    for change in changes {
-                        black_box(xxh3_64(change.record.key()));
-                    }
-                    through
-                });
-                seen = read.unwrap_or_else(|| history.head());
+                while hub.follow(&history) {}
                 1
             };
-            repeat("feed", Box::new(follow));
+            repeat("shard", Box::new(follow));
         }
         if std::env::args().any(|arg| arg == "large-lease") {
             large_lease(store, size.unwrap_or(5_000_000));
@@ -99,6 +97,36 @@ fn main() {
         }
         done.store(true, Relaxed);
     });
+}
+
+/// The hub of a shard whose clients follow a third of the services, and their settings.
+fn watching(shard: u64, services: u64) -> Hub<()> {
+    let mut hub = Hub::keeping(Revision(1), 64 << 20);
+    let stream = hub.open(());
+    let mut out = Output::new(pb::ResponseHeader::default(), usize::MAX);
+    for service in (shard..services).step_by(3).map(name) {
+        let members = ["/", "0"].map(|end| format!("/services/{service}{end}"));
+        for [key, range_end] in [members, [format!("/config/{service}"), String::new()]] {
+            let request = pb::WatchCreateRequest {
+                key: key.into(),
+                range_end: range_end.into(),
+                ..Default::default()
+            };
+            hub.create(stream, &(&request).into(), Revision(0), &mut out);
+        }
+    }
+    hub
+}
+
+/// The CPU time so far of the threads with this name.
+fn cpu_of(name: &str) -> Duration {
+    let tasks = fs::read_dir("/proc/self/task").unwrap();
+    let times = tasks.filter_map(|task| {
+        let read = |file| fs::read_to_string(task.as_ref().ok()?.path().join(file)).ok();
+        read("comm").filter(|comm| comm.trim() == name)?;
+        read("schedstat")?.split(' ').next()?.parse().ok()
+    });
+    times.map(Duration::from_nanos).sum()
 }
 
 /// The keys come in no order, and a fifth as many without a lease lie among them.
@@ -134,6 +162,7 @@ fn blip(store: &Arc<Store>, size: u64) {
 
     println!("the fleet runs");
     let [mut puts, mut starts, mut renewals, mut expiries] = [Cost::default(); 4];
+    let others = ["history", "checkpoint", "shard"].map(|name| (name, cpu_of(name)));
     let (began, mut lag) = (Instant::now(), Duration::ZERO);
     let puts_per_tick = (size * 3 / 20_000).max(1);
     for tick in 0..STEADY_TICKS + BLIP_TICKS {
@@ -164,6 +193,9 @@ fn blip(store: &Arc<Store>, size: u64) {
         ("expire", expiries),
     ] {
         println!("{what:<8}{:.2?}", cost.cpu / cost.count as u32);
+    }
+    for (name, before) in others {
+        println!("{name:<12}{:.2?}", cpu_of(name) - before);
     }
 }
 
@@ -292,12 +324,17 @@ impl Fleet {
     fn step(&self, instance: u64, step: u64) -> Op {
         let (lease, id) = (lease(instance).0, scatter(instance));
         let (service, host) = (id % (self.size / 50), (id >> 32) % (self.size * 3 / 10));
+        let (service, host) = (name(service), name(host));
+        let id = match *HAS_UUIDS {
+            true => uuid(id),
+            false => format!("{id:016x}"),
+        };
         let key = match step {
             0 => return Op::LeaseGrant(pb::LeaseGrantRequest { id: lease, ttl: 8 }),
-            1 => format!("/services/{service:08}/{id:016x}"),
-            2 => format!("/hosts/{host:08}/{id:016x}"),
-            3 => format!("/status/{id:016x}"),
-            _ => return campaign(put(format!("/election/{service:08}/{lease:x}"), 16, lease)),
+            1 => format!("/services/{service}/{id}"),
+            2 => format!("/hosts/{host}/{id}"),
+            3 => format!("/status/{id}"),
+            _ => return campaign(put(format!("/election/{service}/{lease:x}"), 16, lease)),
         };
         Op::Put(put(key, 200, lease))
     }
@@ -321,7 +358,23 @@ fn scatter(number: u64) -> u64 {
 }
 
 fn data_key(number: u64) -> String {
-    format!("/data/{number:08}")
+    format!("/data/{}", name(number))
+}
+
+/// Names sort as their numbers do.
+fn name(number: u64) -> String {
+    match *HAS_UUIDS {
+        true => uuid(number << 32 | scatter(number) >> 32),
+        false => format!("{number:08}"),
+    }
+}
+
+fn uuid(start: u64) -> String {
+    let mut text = format!("{start:016x}{:016x}", scatter(start));
+    for at in [20, 16, 12, 8] {
+        text.insert(at, '-');
+    }
+    text
 }
 
 /// To a key whose rank follows Zipf's law.
