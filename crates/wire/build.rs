@@ -4,7 +4,7 @@ use std::{env, error::Error, fs, path::PathBuf};
 
 use prost::Message;
 
-const FILES: [&str; 9] = [
+const FILES: [&str; 10] = [
     "kv.proto",
     "watch.proto",
     "lease.proto",
@@ -14,6 +14,7 @@ const FILES: [&str; 9] = [
     "maintenance.proto",
     "auth.proto",
     "health.proto",
+    "operator.proto",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

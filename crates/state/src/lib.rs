@@ -41,6 +41,7 @@ mod past;
 mod range;
 mod record;
 mod reply;
+mod space;
 mod state;
 mod stubs;
 mod sweep;

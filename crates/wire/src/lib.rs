@@ -10,7 +10,8 @@ mod status;
 mod url;
 
 pub use generated::{
-    authpb, etcdserverpb as pb, healthpb, mvccpb, v3electionpb as electionpb, v3lockpb as lockpb,
+    authpb, etcdserverpb as pb, healthpb, mvccpb, tidewaterpb as operatorpb,
+    v3electionpb as electionpb, v3lockpb as lockpb,
 };
 pub use ids::{ClusterId, LeaseId, LogIndex, NodeId, Revision, Term};
 pub use key_range::KeyRange;
@@ -38,6 +39,7 @@ mod generated {
     package!(etcdserverpb, "etcdserverpb");
     package!(healthpb, "grpc.health.v1");
     package!(mvccpb, "mvccpb");
+    package!(tidewaterpb, "tidewaterpb");
     package!(v3electionpb, "v3electionpb");
     package!(v3lockpb, "v3lockpb");
 }

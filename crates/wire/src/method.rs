@@ -127,4 +127,7 @@ methods! {
         HealthCheck = "Check", Unary;
         HealthWatch = "Watch", ServerStream;
     }
+    "tidewaterpb.Operator" {
+        Space = "Space", Unary;
+    }
 }

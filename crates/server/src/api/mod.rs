@@ -7,6 +7,7 @@ mod health;
 mod kv;
 mod lease;
 mod maintenance;
+mod operator;
 mod queue;
 mod watch;
 
@@ -229,6 +230,7 @@ async fn answer_operator(call: &Call, request: Bytes) -> Result<Answer, Status> 
         Method::MoveLeader => maintenance::move_leader(call, Message::decode(request)?).await,
         Method::Downgrade => maintenance::downgrade(call, Message::decode(request)?).await,
         Method::HealthCheck => health::check(call, &Message::decode(request)?),
+        own if own.service() == Method::Space.service() => operator::answer(call, request).await,
         _ => auth::answer(call, request).await,
     }
 }

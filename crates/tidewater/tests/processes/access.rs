@@ -84,6 +84,7 @@ fn table() -> Vec<Row> {
         (Snapshot, "maintenance/snapshot", Root, json!({}), None),
         (MoveLeader, "maintenance/transfer-leadership", Root, json!({"targetID": 1}), Some(errors::BAD_LEADER_TRANSFEREE)),
         (Downgrade, "maintenance/downgrade", Root, json!({"action": "CANCEL"}), Some(errors::NO_INFLIGHT_DOWNGRADE)),
+        (Space, "", Root, json!({}), None),
         (HealthCheck, "", Anonymous, json!({}), None),
         (HealthWatch, "", Anonymous, json!({}), None),
         (Authenticate, "auth/authenticate", Anonymous, json!({"name": "root", "password": "guess"}), Some(errors::AUTH_FAILED)),
