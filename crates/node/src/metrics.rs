@@ -26,6 +26,7 @@ pub(crate) struct Metrics {
     pub proposals_failed: Counter,
     pub snapshots_installed: Counter,
     pub handshakes_failed: Counter,
+    pub history_cut_short: Counter,
     pub lock_wait: Counter<f64, AtomicU64>,
     pub log_sync: Histogram,
     pub apply: Histogram,
@@ -64,6 +65,7 @@ impl Default for Metrics {
             proposals_failed: Counter::default(),
             snapshots_installed: Counter::default(),
             handshakes_failed: Counter::default(),
+            history_cut_short: Counter::default(),
             lock_wait: Counter::default(),
             log_sync: seconds(),
             apply: seconds(),
@@ -131,6 +133,7 @@ impl Metrics {
             proposals_failed: "etcd_server_proposals_failed", "Writes refused or timed out";
             snapshots_installed: "tidewater_snapshots_installed", "Snapshots fetched from peers and installed";
             handshakes_failed: "tidewater_peer_handshakes_failed", "Connections to the peer port that either side refused";
+            history_cut_short: "tidewater_history_cut_short", "Compactions that this node proposed ahead of the retention, for want of disk";
             lock_wait: "tidewater_state_lock_wait_seconds", "Time that the front end's threads have stood still, waiting for apply";
             log_sync: "etcd_disk_wal_fsync_duration_seconds", "Time to write and sync a group of log entries";
             apply: "etcd_disk_backend_commit_duration_seconds", "Time to apply a group of committed entries";

@@ -15,17 +15,27 @@ const MIN_BUDGET_BYTES: u64 = 256 << 20;
 /// But on a small disk, history can insist on only this part of it.
 const MIN_BUDGET_DIVISOR: u64 = 8;
 
-/// The revision that the leader should propose to compact to, if any.
+/// What the leader should propose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Compaction {
+    pub revision: Revision,
+    /// If history is cut short of its retention, the budget on disk that it has outgrown.
+    pub outgrown_bytes: Option<u64>,
+}
+
 pub fn compaction_due(
     store: &Store,
     retention: Retention,
-) -> Result<Option<Revision>, StorageError> {
+) -> Result<Option<Compaction>, StorageError> {
     let state = store.state();
     let (current, compacted) = (state.revision(), state.compact_revision().max(Revision(1)));
     let by_count = retention.revisions.and_then(|count| {
         let overshot = count.saturating_add(count / u64::from(OVERSHOOT_DIVISOR));
         (state.revision_before(overshot) > compacted).then(|| state.revision_before(count))
     });
+    let counted_from = retention
+        .revisions
+        .map(|count| state.revision_before(count));
     drop(state);
     let history = &store.history;
 
@@ -34,18 +44,28 @@ pub fn compaction_due(
         aged(age.saturating_add(age / OVERSHOOT_DIVISOR)).filter(|old| *old > compacted)?;
         aged(age)
     });
-    let mut by_size = None;
+    let (mut by_size, mut outgrown_bytes) = (None, None);
     if let Some(limit) = retention.disk_bytes {
         let budget = store.history_budget(limit)?;
         if history.disk_bytes() > budget {
             by_size = history.revision_within(budget - budget / u64::from(OVERSHOOT_DIVISOR));
+            // With no retention, the budget is all that was asked for.
+            let aged = (retention.age).map(|age| history.revision_aged(age).unwrap_or_default());
+            let retained_from = aged.max(counted_from);
+            outgrown_bytes = retained_from
+                .filter(|from| by_size > Some(*from))
+                .map(|_| budget);
         }
     }
     let by_loss = history.given_up().map(Revision::next);
     let target = by_age.max(by_count).max(by_size).max(by_loss);
     Ok(target
         .map(|target| target.min(current))
-        .filter(|target| *target > compacted))
+        .filter(|target| *target > compacted)
+        .map(|revision| Compaction {
+            revision,
+            outgrown_bytes,
+        }))
 }
 
 impl Store {

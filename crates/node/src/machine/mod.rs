@@ -56,7 +56,7 @@ pub use audit::Auditor;
 pub use backfill::Backfiller;
 pub use calls::{Call, Peers, Request, Response, Session, describe};
 pub use checkpointer::{Checkpointer, Progress};
-pub use compaction::compaction_due;
+pub use compaction::{Compaction, compaction_due};
 pub use description::{Description, Stage};
 pub use driver::{Board, Driver, Effect};
 pub use enrolment::{Enrolled, Enrolment, Heard, Step};

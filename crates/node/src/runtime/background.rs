@@ -10,7 +10,9 @@ use tokio::sync::oneshot;
 use super::{Input, Shared};
 use crate::{
     Fatal, Priority, Role,
-    machine::{Auditor, Backfiller, Checkpointer, Loader, Peers, Progress, compaction_due},
+    machine::{
+        Auditor, Backfiller, Checkpointer, Compaction, Loader, Peers, Progress, compaction_due,
+    },
 };
 
 const HISTORY_INTERVAL: Duration = Duration::from_millis(20);
@@ -144,9 +146,21 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
         }
         if current.serving && current.role == Role::Leader {
             let due = compaction_due(store, config.retention)?;
-            ops.extend(due.map(|revision| {
+            if let Some(Compaction {
+                revision,
+                outgrown_bytes: Some(budget_bytes),
+            }) = due
+            {
+                shared.metrics.history_cut_short.inc();
+                tracing::warn!(
+                    %revision,
+                    budget_bytes,
+                    "history was cut short of its retention, because writes have filled its budget on disk; `tidewater top` shows who writes"
+                );
+            }
+            ops.extend(due.map(|due| {
                 Op::Compact(pb::CompactionRequest {
-                    revision: revision.0,
+                    revision: due.revision.0,
                     physical: false,
                 })
             }));

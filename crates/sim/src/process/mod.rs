@@ -374,9 +374,9 @@ impl World {
         process.auditor.step(&store, &peers, now)?;
         if status.serving
             && status.role == Role::Leader
-            && let Some(revision) = compaction_due(&store, retention)?
+            && let Some(due) = compaction_due(&store, retention)?
         {
-            self.compact(machine, revision);
+            self.compact(machine, due.revision);
         }
         let host = &mut self.machines[machine];
         let is_seated = host.is_replica() || self.oracle.membership.member_of(store.id).is_some();

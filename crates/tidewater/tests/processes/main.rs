@@ -26,6 +26,7 @@ mod signals;
 mod status;
 mod support;
 mod surroundings;
+mod tenants;
 mod tls;
 mod unruly;
 mod web_client;

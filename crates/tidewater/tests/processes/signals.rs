@@ -15,7 +15,7 @@ use crate::{
     web_client::get,
 };
 
-async fn metric(address: SocketAddr, series: &str) -> f64 {
+pub async fn metric(address: SocketAddr, series: &str) -> f64 {
     let (_, page) = get(address, "/metrics").await;
     let value = page
         .lines()
