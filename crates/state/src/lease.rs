@@ -147,7 +147,7 @@ impl Leases {
     }
 
     pub fn warm(&self, ids: impl Iterator<Item = LeaseId>) {
-        self.by_id.warm(ids, |lease| lease.deadline_ms);
+        drop(self.by_id.get_all(ids));
     }
 
     pub fn time_until_ended(&self, items: usize, within: Duration) -> Option<Duration> {
@@ -170,17 +170,27 @@ impl Leases {
     /// Removes up to `max` overdue leases, longest first, and returns the keys of each. It stops
     /// early once they have `enough_keys`, so a lease with that many can only be the last.
     pub fn remove_due(&mut self, max: usize, enough_keys: usize) -> Vec<Tree> {
-        // The clock must have passed the deadline, because it counts in whole milliseconds.
-        let due = (self.by_deadline).first_before(self.clock_ms, max, is_live(&self.by_id));
-        self.warm(due.iter().copied());
-        self.keys.warm(due.iter().copied(), Tree::len);
-        let (mut ended, mut keys) = (Vec::with_capacity(due.len()), 0);
-        for id in due {
-            let leased = self.remove(id).expect("a deadline has its lease");
-            keys += leased.len();
-            ended.push(leased);
-            if keys >= enough_keys {
+        let (mut ended, mut keys) = (Vec::new(), 0);
+        while ended.is_empty() {
+            // The clock must have passed the deadline, because it counts in whole milliseconds.
+            let due = self.by_deadline.first_before(self.clock_ms, max).to_vec();
+            if due.is_empty() {
                 break;
+            }
+            ended.reserve(due.len());
+            let ids = due.iter().map(|(_, id)| *id);
+            self.warm(ids.clone());
+            self.keys.get_all(ids).for_each(Tree::prefetch);
+            for item in due {
+                self.by_deadline.pass();
+                if is_live(&self.by_id)(item) {
+                    let leased = self.remove(item.1).expect("it is live");
+                    keys += leased.len();
+                    ended.push(leased);
+                }
+                if keys >= enough_keys {
+                    break;
+                }
             }
         }
         ended
@@ -218,7 +228,7 @@ impl Lease {
     }
 }
 
-fn is_live(by_id: &LeaseMap<Lease>) -> impl Fn(Item) -> bool {
+fn is_live(by_id: &LeaseMap<Lease>) -> impl Fn(Item) -> bool + Copy {
     |(deadline_ms, id)| (by_id.get(id)).is_some_and(|lease| lease.deadline_ms == deadline_ms)
 }
 

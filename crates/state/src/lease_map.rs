@@ -1,37 +1,28 @@
 //! A copy-on-write map by lease id, for ids that are mostly consecutive, as picked ones are.
 //!
-//! Ids that differ only in their last bits share a page, and an ordered map holds the pages. That
-//! map is then small enough to stay in the cache, and a page is indexed rather than searched, so
-//! finding a lease takes two misses. Scattered ids get a page each, and cost those two more than
-//! the ordered map alone would.
+//! Ids that differ only in their last six bits share a page, pages that differ only in the six
+//! before share a book, and an ordered map holds the books. That map is small enough to stay in the
+//! cache, and the rest is indexed rather than searched, so it can be prefetched. A scattered id has
+//! a book to itself, which then lies in the ordered map whole.
+
+mod page;
 
 use imbl::OrdMap;
 use tidewater_wire::LeaseId;
-use triomphe::Arc;
 
-use crate::touch::touch;
-
-const PAGE_BITS: u32 = u128::BITS.ilog2();
+use self::page::{PAGE_BITS, Page};
 
 #[derive(Clone)]
 pub(crate) struct LeaseMap<T> {
-    /// None is empty.
-    pages: OrdMap<i64, Page<T>>,
+    /// No book or page is empty.
+    books: OrdMap<i64, Page<Page<T>>>,
     len: usize,
-}
-
-#[derive(Clone)]
-struct Page<T> {
-    /// A bit for each id that is present.
-    present: u128,
-    /// In id order.
-    values: Arc<Vec<T>>,
 }
 
 impl<T> Default for LeaseMap<T> {
     fn default() -> Self {
         Self {
-            pages: OrdMap::new(),
+            books: OrdMap::new(),
             len: 0,
         }
     }
@@ -43,40 +34,34 @@ impl<T: Clone> LeaseMap<T> {
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&T> {
-        let page = self.pages.get(&page_of(id))?;
-        Some(&page.values[page.find(id).ok()?])
+        self.books.get(&book_of(id))?.get(page_of(id))?.get(id.0)
     }
 
     pub fn get_mut(&mut self, id: LeaseId) -> Option<&mut T> {
-        let page = self.pages.get_mut(&page_of(id))?;
-        let at = page.find(id).ok()?;
-        Some(&mut Arc::make_mut(&mut page.values)[at])
+        let book = self.books.get_mut(&book_of(id))?;
+        book.get_mut(page_of(id))?.get_mut(id.0)
     }
 
     /// # Panics
     /// If `id` is present.
     pub fn insert(&mut self, id: LeaseId, value: T) {
-        let page = self.pages.entry(page_of(id)).or_insert_with(|| Page {
-            present: 0,
-            values: Arc::new(Vec::with_capacity(1)),
-        });
-        let at = page.find(id).expect_err("the id is new");
-        Arc::make_mut(&mut page.values).insert(at, value);
-        page.present |= bit_of(id);
+        let book = self.books.entry(book_of(id)).or_default();
+        match book.get_mut(page_of(id)) {
+            Some(page) => page.insert(id.0, value),
+            None => book.insert(page_of(id), Page::of(id.0, value)),
+        }
         self.len += 1;
     }
 
     pub fn remove(&mut self, id: LeaseId) -> Option<T> {
-        let page = self.pages.get_mut(&page_of(id))?;
-        let at = page.find(id).ok()?;
-        let values = Arc::make_mut(&mut page.values);
-        let value = values.remove(at);
-        page.present &= !bit_of(id);
-        if values.is_empty() {
-            self.pages.remove(&page_of(id));
-        } else if values.len() <= values.capacity() / 8 {
-            // A few long-lived leases must not each keep a whole page.
-            values.shrink_to_fit();
+        let book = self.books.get_mut(&book_of(id))?;
+        let page = book.get_mut(page_of(id))?;
+        let value = page.remove(id.0)?;
+        if page.is_empty() {
+            book.remove(page_of(id));
+        }
+        if book.is_empty() {
+            self.books.remove(&book_of(id));
         }
         self.len -= 1;
         Some(value)
@@ -84,39 +69,18 @@ impl<T: Clone> LeaseMap<T> {
 
     /// Those with an id of `first` or more, in id order.
     pub fn starting_at(&self, first: LeaseId) -> impl Iterator<Item = (LeaseId, &T)> {
-        let all = self
-            .pages
-            .range(page_of(first)..)
-            .flat_map(|(number, page)| {
-                let ids =
-                    (0..u128::BITS).map(move |low| LeaseId(number << PAGE_BITS | i64::from(low)));
-                ids.filter(|id| page.present & bit_of(*id) != 0)
-                    .zip(page.values.iter())
-            });
-        all.skip_while(move |(id, _)| *id < first)
+        let books = self.books.range(book_of(first)..);
+        let pages = books.flat_map(|(number, book)| book.iter(*number));
+        let all = pages.flat_map(|(number, page)| page.iter(number));
+        all.map(|(id, value)| (LeaseId(id), value))
+            .skip_while(move |(id, _)| *id < first)
     }
 
-    /// Brings these into the cache, with the misses overlapping. `read` looks at a value.
-    pub fn warm<U: Copy>(&self, ids: impl Iterator<Item = LeaseId>, read: impl Fn(&T) -> U) {
-        let locate = |id| {
-            let page = self.pages.get(&page_of(id))?;
-            Some((&page.values, page.find(id).ok()?))
-        };
-        let places: Vec<_> = ids.filter_map(locate).collect();
-        places.iter().for_each(|(values, _)| touch(values.len()));
-        (places.iter()).for_each(|(values, at)| touch(read(&values[*at])));
-    }
-}
-
-impl<T> Page<T> {
-    /// Where the value of `id` is, or else where it belongs.
-    fn find(&self, id: LeaseId) -> Result<usize, usize> {
-        let at = (self.present & (bit_of(id) - 1)).count_ones() as usize;
-        if self.present & bit_of(id) != 0 {
-            Ok(at)
-        } else {
-            Err(at)
-        }
+    /// Those of `ids` that are present, found with the cache misses overlapping.
+    pub fn get_all(&self, ids: impl Iterator<Item = LeaseId>) -> impl Iterator<Item = &T> {
+        let books = ids.filter_map(|id| Some((self.books.get(&book_of(id))?, id)));
+        let pages = Page::get_all(books.collect(), page_of).collect();
+        Page::get_all(pages, |id| id.0).map(|(value, _)| value)
     }
 }
 
@@ -124,8 +88,8 @@ fn page_of(id: LeaseId) -> i64 {
     id.0 >> PAGE_BITS
 }
 
-fn bit_of(id: LeaseId) -> u128 {
-    1 << (id.0 as u32 % u128::BITS)
+fn book_of(id: LeaseId) -> i64 {
+    page_of(id) >> PAGE_BITS
 }
 
 #[cfg(test)]
@@ -139,6 +103,7 @@ mod tests {
     fn id() -> impl Strategy<Value = LeaseId> {
         prop_oneof![
             -140..140i64,
+            (-70..70i64).prop_map(|page| page << PAGE_BITS),
             i64::MIN..i64::MIN + 40,
             i64::MAX - 40..=i64::MAX
         ]
@@ -163,6 +128,7 @@ mod tests {
                     model.insert(id, number);
                 }
                 prop_assert_eq!((map.get(other), map.len()), (model.get(&other), model.len()));
+                prop_assert!(map.get_all([id, other].into_iter()).eq([id, other].iter().filter_map(|id| model.get(id))));
                 if number % 20 == 0 {
                     snapshots.push((map.clone(), model.clone(), other));
                 }

@@ -17,7 +17,7 @@ use tidewater_wire::{LeaseId, Revision};
 use triomphe::ThinArc;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::touch::touch;
+use crate::touch::{ahead, prefetch_at};
 
 /// One version of one key, or its deletion. Cloning copies a pointer.
 #[derive(Clone)]
@@ -39,6 +39,14 @@ impl Change {
             record: Record::tombstone(prev.key(), revision),
             prev: Some(prev),
         }
+    }
+
+    /// The same items, faster for a reader of old records: `ask` prefetches what it will read.
+    pub fn prefetching<T>(
+        changes: impl Iterator<Item = T>,
+        ask: impl Fn(&T),
+    ) -> impl Iterator<Item = T> {
+        ahead(changes, ask)
     }
 
     /// What it adds to the number of live keys.
@@ -305,8 +313,20 @@ impl Record {
 
     /// Asks for the numbers and the start of the key to be brought into the cache.
     #[inline]
-    pub(crate) fn touch(&self) {
-        touch(self.0.slice.first().copied());
+    pub fn prefetch(&self) {
+        prefetch_at(self.0.heap_ptr(), 128);
+    }
+
+    /// Asks for what a clone or a drop changes.
+    #[inline]
+    pub fn prefetch_count(&self) {
+        prefetch_at(self.0.heap_ptr(), 1);
+    }
+
+    /// Asks for the numbers, the key and all of a small value.
+    #[inline]
+    pub fn prefetch_value(&self) {
+        prefetch_at(self.0.heap_ptr(), 384);
     }
 
     /// Whether the two are clones. It reads neither.

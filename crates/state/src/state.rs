@@ -203,7 +203,7 @@ impl State {
 
     /// The live records in key order, but for the first `skipped`.
     pub fn records_from(&self, skipped: usize) -> impl Iterator<Item = &Record> {
-        self.keys.tree.records(skipped..self.key_count())
+        self.keys.tree.walk(skipped)
     }
 
     /// How many live keys `range` holds, without a look at each.

@@ -6,12 +6,12 @@
 //!
 //! ```text
 //!   near, in order   horizon   slot         slot         slot
-//!   (7, a) (9, b)       |      a' c d'      e' f'        a e f          ' is stale
+//!   (7, b) (9, c')      |      a' c d'      e' f'        a e f          ' is stale
 //! ```
 //!
 //! An item is live if its lease has that deadline, which the caller tells with `is_live`.
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use tidewater_wire::LeaseId;
 use triomphe::Arc;
 
@@ -25,8 +25,9 @@ pub(super) type Item = (u64, LeaseId);
 
 #[derive(Clone, Default)]
 pub(super) struct Wheel {
-    /// Those of the slots before `horizon`. All are live.
-    near: OrdSet<Item>,
+    /// Those of the slots before `horizon`, in order, of which the first `passed` are gone.
+    near: Arc<Vec<Item>>,
+    passed: usize,
     horizon: u64,
     slots: OrdMap<u64, Slot>,
     /// Items in the slots.
@@ -57,7 +58,10 @@ impl Wheel {
     pub fn insert(&mut self, item: Item) {
         let number = item.0 / SLOT_MS;
         if number < self.horizon {
-            self.near.insert(item);
+            // No TTL is this short.
+            if let Err(at) = self.near[self.passed..].binary_search(&item) {
+                Arc::make_mut(&mut self.near).insert(self.passed + at, item);
+            }
             return;
         }
         let slot = match self.slots.get_mut(&number) {
@@ -73,7 +77,6 @@ impl Wheel {
     pub fn remove(&mut self, item: Item, is_live: impl Fn(Item) -> bool) {
         let number = item.0 / SLOT_MS;
         if number < self.horizon {
-            self.near.remove(&item);
             return;
         }
         let slot = self.slots.get_mut(&number).expect("it was filed");
@@ -90,35 +93,39 @@ impl Wheel {
         }
     }
 
-    /// The first `max` with a deadline before `end_ms`, which must never be far ahead of the clock.
-    pub fn first_before(
-        &mut self,
-        end_ms: u64,
-        max: usize,
-        is_live: impl Fn(Item) -> bool,
-    ) -> Vec<LeaseId> {
-        while self.near.len() < max
+    /// Some of the first `max` with a deadline before `end_ms`, if there are any, stale or live.
+    /// `end_ms` must never be far ahead of the clock.
+    pub fn first_before(&mut self, end_ms: u64, max: usize) -> &[Item] {
+        if self.passed == self.near.len()
             && let Some(&(number, _)) = self.slots.get_min()
             && number * SLOT_MS < end_ms
         {
             let slot = self.slots.remove(&number).expect("it is the first");
-            self.near.extend(slot.in_order(&is_live));
+            (self.near, self.passed) = (Arc::new(slot.in_order(|_| true)), 0);
             (self.live, self.filed) = (self.live - slot.live, self.filed - slot.items.len());
             self.horizon = number + 1;
         }
-        let due = self.near.iter().take_while(|item| item.0 < end_ms);
-        due.take(max).map(|(_, id)| *id).collect()
+        let near = &self.near[self.passed..];
+        let due = near.iter().take(max).take_while(|item| item.0 < end_ms);
+        &near[..due.count()]
+    }
+
+    /// Drops the first of those.
+    pub fn pass(&mut self) {
+        self.passed += 1;
     }
 
     /// All with a deadline before `end_ms`.
     pub fn before(
         &self,
         end_ms: u64,
-        is_live: impl Fn(Item) -> bool,
+        is_live: impl Fn(Item) -> bool + Copy,
     ) -> impl Iterator<Item = Item> {
+        let near = self.near[self.passed..].iter().copied();
+        let near = near.filter(move |item| is_live(*item));
         let slots = self.slots.range(..end_ms.div_ceil(SLOT_MS));
-        let later = slots.flat_map(move |(_, slot)| slot.in_order(&is_live));
-        let all = self.near.iter().copied().chain(later);
+        let later = slots.flat_map(move |(_, slot)| slot.in_order(is_live));
+        let all = near.chain(later);
         all.take_while(move |item| item.0 < end_ms)
     }
 }
@@ -143,7 +150,9 @@ mod tests {
         wheel.insert((4, id));
         wheel.remove((4, id), |item| item.1 != id || item.0 == 5);
         wheel.insert((5, id));
-        assert_eq!(wheel.first_before(10, 9, |_| true), [id, LeaseId(2)]);
+        let due = wheel.first_before(10, 9);
+        assert_eq!(due.iter().filter(|item| **item == (5, id)).count(), 1);
+        assert!(due.ends_with(&[(5, id), (9, LeaseId(2))]));
         assert_eq!(wheel.filed, 0);
     }
 
@@ -161,7 +170,11 @@ mod tests {
                     let sorted: BTreeSet<_> = deadlines.iter().map(|(id, at)| (*at, *id)).collect();
                     let before = |end| sorted.iter().copied().filter(move |item| item.0 < end);
                     prop_assert!(wheel.before(clock + ahead, is_live).eq(before(clock + ahead)));
-                    leaving = wheel.first_before(clock, 2, is_live);
+                    leaving.clear();
+                    while leaving.len() < 2 && let [item, ..] = *wheel.first_before(clock, 2) {
+                        wheel.pass();
+                        leaving.extend(is_live(item).then_some(item.1));
+                    }
                     prop_assert!(leaving.iter().copied().eq(before(clock).take(2).map(|item| item.1)));
                 }
                 for id in leaving {

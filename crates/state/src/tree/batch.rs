@@ -2,16 +2,18 @@
 //!
 //! One search is a chain of a dozen cache misses, each waiting for the last. The chains of
 //! different keys are independent, so here they advance in step: a tight loop asks for the next
-//! link of each, and the processor fetches those together, at a tenth of the cost or less. Such a
-//! loop must not branch unpredictably on what it loads, or the fetches queue up again.
+//! link of each, and the processor fetches those together, at a tenth of the cost or less.
 
 use std::ops::Range;
 
-use super::{Node, Tree, fingerprint, halve, touch};
-use crate::Record;
+use super::{Node, Tree, fingerprint, halve, overlapping};
+use crate::{
+    Record,
+    touch::{ahead, prefetch},
+};
 
 /// What this many searches read stays in the core's own cache.
-pub(crate) const BATCH_KEYS: usize = 32;
+pub(crate) const BATCH_KEYS: usize = 64;
 
 /// The child or entry to take at each level. Any change to the tree may make it wrong.
 type Path = [u8; 8];
@@ -39,12 +41,11 @@ impl Tree {
         &mut self,
         subsets: impl Iterator<Item = &'a Tree> + Clone,
     ) -> Vec<Record> {
-        subsets.clone().for_each(|tree| touch(tree.root.width()));
-        subsets.clone().for_each(|tree| tree.root.touch());
-        let records: Vec<_> = subsets.flat_map(Tree::iter).collect();
+        subsets.clone().for_each(|tree| tree.root.prefetch());
+        let mut records = Vec::with_capacity(subsets.clone().map(Tree::len).sum());
+        records.extend(subsets.flat_map(Tree::iter).inspect(|it| it.prefetch()));
         let mut removed = Vec::with_capacity(records.len());
         for batch in records.chunks(BATCH_KEYS) {
-            batch.iter().for_each(|record| record.touch());
             let searches = self.search_all(batch.iter().map(|record| record.key()));
             let paths: Vec<_> = searches.iter().map(|search| search.path).collect();
             for (record, path) in batch.iter().zip(paths) {
@@ -53,6 +54,31 @@ impl Tree {
             }
         }
         removed
+    }
+
+    /// The records from `position` on, for a reader of very many.
+    pub fn walk(&self, mut position: usize) -> impl Iterator<Item = &Record> {
+        let twigs = std::iter::from_fn(move || {
+            let (twig, start) = (position < self.len()).then(|| self.twig_at(position))?;
+            position += twig.len() - start;
+            if let Node::Branch(leaves, _) = &*twig.root {
+                leaves.iter().for_each(|leaf| leaf.tree.prefetch());
+                leaves.iter().for_each(|leaf| leaf.tree.root.prefetch());
+            }
+            Some(twig.records(start..twig.len()))
+        });
+        ahead(twigs.flatten(), |record| record.prefetch())
+    }
+
+    /// The lowest branch that holds `position`, if there is any, and the position within that.
+    fn twig_at(&self, position: usize) -> (&Self, usize) {
+        if let Node::Branch(children, _) = &*self.root
+            && let Some((child, span)) = overlapping(children, position..position + 1).next()
+            && let Node::Branch(..) = *child.root
+        {
+            return child.twig_at(span.start);
+        }
+        (self, position)
     }
 
     /// Removes `record` if `path` still leads to it.
@@ -77,10 +103,7 @@ impl Tree {
         };
         let mut searches: Vec<_> = keys.map(start).collect();
         for level in 0..size_of::<Path>() {
-            searches
-                .iter()
-                .for_each(|search| touch(search.node.width()));
-            searches.iter().for_each(|search| search.node.touch());
+            searches.iter().for_each(|search| search.node.prefetch());
             searches.iter_mut().for_each(Search::open);
             bisect(&mut searches);
             // Every leaf is at the same depth.
@@ -101,11 +124,8 @@ fn bisect(searches: &mut [Search]) {
     let is_open = |search: &&mut Search| !search.open.is_empty();
     let mut open: Vec<_> = searches.iter_mut().filter(is_open).collect();
     while !open.is_empty() {
-        open.iter().for_each(|search| search.touch_middle());
-        open.iter().for_each(|search| {
-            let middle = search.node.key(search.middle());
-            touch((middle.first().copied(), middle.last().copied()));
-        });
+        open.iter().for_each(|search| search.prefetch_middle());
+        (open.iter()).for_each(|search| prefetch(search.node.key(search.middle())));
         for search in &mut open {
             halve(&mut search.open, |at| search.node.key(at) <= search.key);
         }
@@ -122,7 +142,11 @@ impl Search<'_> {
                 let found = entries.iter().position(|entry| entry.fingerprint == wanted);
                 found.map_or(0..entries.len(), |at| at..at + 1)
             }
-            Node::Branch(_, heads) => heads.undecided(self.key),
+            Node::Branch(children, heads) => {
+                let open = heads.undecided(self.key);
+                prefetch(&children[open.start - 1].tree);
+                open
+            }
         };
     }
 
@@ -130,10 +154,10 @@ impl Search<'_> {
         self.open.start.midpoint(self.open.end)
     }
 
-    fn touch_middle(&self) {
+    fn prefetch_middle(&self) {
         match self.node {
-            Node::Leaf(entries) => entries[self.middle()].record.touch(),
-            Node::Branch(children, _) => touch(children[self.middle()].floor.len()),
+            Node::Leaf(entries) => entries[self.middle()].record.prefetch(),
+            Node::Branch(children, _) => prefetch(&children[self.middle()]),
         }
     }
 
@@ -141,7 +165,7 @@ impl Search<'_> {
         let at = self.open.start.saturating_sub(1);
         self.path[level] = at as u8;
         if let Node::Branch(children, _) = self.node {
-            touch(children[at].tree.summary);
+            children[at].tree.prefetch();
             self.node = &children[at].tree.root;
         }
     }
@@ -156,10 +180,10 @@ impl Node {
     }
 
     /// Asks for what [`Search::open`] reads.
-    fn touch(&self) {
+    fn prefetch(&self) {
         match self {
-            Self::Leaf(entries) => (entries.chunks(2)).for_each(|pair| touch(pair[0].fingerprint)),
-            Self::Branch(_, heads) => heads.touch(),
+            Self::Leaf(entries) => prefetch(&entries[..]),
+            Self::Branch(_, heads) => prefetch(&**heads),
         }
     }
 }

@@ -13,7 +13,7 @@ use std::{cmp::Ordering, ops::Range};
 
 use smallvec::SmallVec;
 
-use super::{Child, FULL, touch};
+use super::{Child, FULL};
 
 /// Leaves out the first child, whose floor means nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,19 +56,11 @@ impl Heads {
             Ordering::Equal => {
                 let wanted = head(rest);
                 let start = self.heads.partition_point(|head| *head < wanted);
-                let end = self.heads.partition_point(|head| *head <= wanted);
+                let ties = self.heads[start..].iter();
+                let end = start + ties.take_while(|head| **head == wanted).count();
                 start.max(1)..end.min(self.width)
             }
         }
-    }
-
-    pub fn touch(&self) {
-        touch((
-            self.prefix.first().copied(),
-            self.width,
-            self.heads[FULL - 1],
-        ));
-        (self.heads.chunks(8)).for_each(|line| touch(line[0]));
     }
 }
 

@@ -30,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::batch::BATCH_KEYS;
 use self::heads::Heads;
-use crate::{Record, touch::touch};
+use crate::{Record, touch::prefetch_at};
 
 /// A node that reaches this many entries or children splits.
 const FULL: usize = 32;
@@ -95,6 +95,12 @@ impl Tree {
 
     pub fn len(&self) -> usize {
         self.summary.count
+    }
+
+    /// Asks for the root, and its count of clones.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_at(self.root.heap_ptr(), size_of::<(usize, Node)>());
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&Record> {
@@ -494,15 +500,11 @@ impl Clone for Node {
     fn clone(&self) -> Self {
         match self {
             Self::Leaf(entries) => {
-                entries
-                    .iter()
-                    .for_each(|entry| touch(entry.record.create_revision()));
+                (entries.iter()).for_each(|entry| entry.record.prefetch_count());
                 Self::Leaf(entries.clone())
             }
             Self::Branch(children, heads) => {
-                children
-                    .iter()
-                    .for_each(|child| touch(Arc::count(&child.tree.root)));
+                children.iter().for_each(|child| child.tree.prefetch());
                 Self::Branch(children.clone(), heads.clone())
             }
         }
