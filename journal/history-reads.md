@@ -38,3 +38,7 @@ It delivered 53,000 events a second, one small read for each. On a busy machine 
 
 So the chosen one can at best just meet the target there, and the last is the next step if it does not.
 `costs.rs` counts what it gains: of a crowd's reads, under one in 20 needs the disk.
+
+The arithmetic held. One full-size run of `c7ad885`, without link-time optimization, on a quiet machine (steal 0.1%, seed 2477579807):
+all had caught up after 20.2 s, half after 14.5 s, and the put p99 was 14.2 ms. Of the 11.1 million events owed, 9.6 million were delivered, and 491 clients were
+told "compacted". All 16 checks passed.

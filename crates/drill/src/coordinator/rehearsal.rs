@@ -174,6 +174,7 @@ pub async fn run(run: &Run<'_>, listener: &TcpListener, generators: u32) -> anyh
         puts,
         meters,
         leader,
+        cold_cache: run.args.own.cold_cache,
     };
     Ok(observations.report(checks, findings))
 }

@@ -39,6 +39,7 @@ pub struct Observations<'a> {
     pub puts: PutLog,
     pub meters: Meters,
     pub leader: Option<usize>,
+    pub cold_cache: bool,
 }
 
 impl Observations<'_> {
@@ -93,7 +94,7 @@ impl Observations<'_> {
         if self.fleet.shape.workload.has_blip() {
             figures.extend(self.blip_figures());
         }
-        let targets = targets(self.fleet.shape.workload);
+        let targets = targets(self.fleet.shape.workload, self.cold_cache);
         let aim = |figure: Figure| match targets.iter().find(|(name, _)| *name == figure.name) {
             Some(&(_, limit)) => figure.at_most(limit),
             None => figure,
@@ -520,6 +521,7 @@ mod tests {
             ..PutLog::default()
         };
         let observations = Observations {
+            cold_cache: false,
             fleet: &crate::fleet::tests::fleet("failover --instances 2 --services 2"),
             origin: at_ms(0),
             end: at_ms(8500),

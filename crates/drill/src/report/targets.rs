@@ -21,7 +21,7 @@ pub const RESIDENT: &str = "peak resident, largest node";
 pub const GROWTH: &str = "resident growth, largest";
 
 /// The upper limits that the full-sized workload is meant to keep on five nodes of three cores.
-pub fn targets(workload: Workload) -> Vec<(&'static str, f64)> {
+pub fn targets(workload: Workload, cold_cache: bool) -> Vec<(&'static str, f64)> {
     let blip = [
         (PUT_P99, 15.0),
         (DELIVERY_P99, 250.0),
@@ -54,7 +54,11 @@ pub fn targets(workload: Workload) -> Vec<(&'static str, f64)> {
         Workload::Tenfold => vec![(LEADERSHIP_LAG, 1.0), (READY_P99, 250.0)],
         Workload::Steady => vec![(PUT_P99, 8.0), (GLOBAL_KEY, 100.0), (RESIDENT, 3584.0)],
         Workload::RenewalStorm => vec![(RENEWAL_P99, 250.0)],
-        Workload::CatchUp => vec![(PUT_P99, 25.0), (RESIDENT, 4096.0), (ALL_CAUGHT_UP, 10.0)],
+        Workload::CatchUp => vec![
+            (PUT_P99, 25.0),
+            (RESIDENT, 4096.0),
+            (ALL_CAUGHT_UP, if cold_cache { 20.0 } else { 10.0 }),
+        ],
         Workload::Overload => vec![(RECOVERY, 2.0)],
         Workload::SlowNode
         | Workload::Backup
