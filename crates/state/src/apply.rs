@@ -8,7 +8,7 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Caller, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
+    Body, Caller, Cause, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
     state::LEASE_BYTES,
     validate::{requests, require},
     write::Writer,
@@ -95,7 +95,7 @@ impl State {
                 let id = LeaseId(request.id);
                 self.may_renew(&caller, id)?;
                 let keys = self.leases.remove(id).ok_or(errors::LEASE_NOT_FOUND)?;
-                self.delete_leased(vec![keys], changes, sweep);
+                self.delete_leased(vec![keys], Cause::Revoked, changes, sweep);
             }
             Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
             Op::Auth(change) => {
@@ -112,6 +112,7 @@ impl State {
         require(revision > self.compacted, errors::compacted(self.compacted))?;
         require(revision <= self.revision, errors::FUTURE_REVISION)?;
         self.compacted = revision;
+        self.chronicle.compact(revision);
         Ok(())
     }
 

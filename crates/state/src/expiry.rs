@@ -1,6 +1,6 @@
 //! Ending leases. Each one that has keys takes one revision, with its deletions in key order.
 
-use crate::{Change, State, Sweep, tree::Tree};
+use crate::{Cause, Change, State, Sweep, tree::Tree};
 
 /// How much of an expiry is done at a time, while readers wait.
 const EXPIRY_LEASES: usize = 16;
@@ -31,7 +31,7 @@ impl State {
     ) -> usize {
         let ended = self.leases.remove_due(max, EXPIRY_KEYS);
         let count = ended.len();
-        self.delete_leased(ended, changes, sweep);
+        self.delete_leased(ended, Cause::Expired, changes, sweep);
         count
     }
 
@@ -39,9 +39,13 @@ impl State {
     pub(crate) fn delete_leased(
         &mut self,
         mut ended: Vec<Tree>,
+        cause: Cause,
         changes: &mut Vec<Change>,
         sweep: &mut Option<Sweep>,
     ) {
+        if ended.iter().any(|keys| keys.len() > 0) {
+            self.chronicle.note_cause(self.revision.next(), cause);
+        }
         let large = ended.pop_if(|keys| keys.len() >= EXPIRY_KEYS);
         if !ended.is_empty() {
             self.bury_leased(&ended, changes);

@@ -30,6 +30,7 @@ mod auth;
 mod body;
 mod builder;
 mod checkpoint;
+mod chronicle;
 mod command;
 mod expiry;
 mod keys;
@@ -50,11 +51,13 @@ mod tree;
 mod txn;
 mod validate;
 mod write;
+mod zigzag;
 
 pub use auth::Auth;
 pub use body::Body;
 pub use builder::Builder;
 pub use checkpoint::{CheckpointError, Chunk, IndexEncoder};
+pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
 };

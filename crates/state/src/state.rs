@@ -8,7 +8,7 @@ use tidewater_wire::{KeyRange, LeaseId, NodeId, Revision, Status, errors, pb};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    Auth, Body, Caller, ListCache, Past, Record, Reply,
+    Auth, Body, Caller, Chronicle, ListCache, Past, Record, Reply,
     auth::Access,
     keys::Keys,
     lease::Leases,
@@ -37,6 +37,7 @@ pub struct State {
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
+    pub(crate) chronicle: Chronicle,
 }
 
 impl Default for State {
@@ -51,6 +52,7 @@ impl Default for State {
             grants_from_ms: 0,
             members: Arc::default(),
             alarms: Arc::default(),
+            chronicle: Chronicle::default(),
         }
     }
 }
@@ -159,6 +161,15 @@ impl State {
     /// How much longer a restored cluster grants no lease or lock.
     pub fn grants_held(&self) -> std::time::Duration {
         std::time::Duration::from_millis(self.grants_from_ms.saturating_sub(self.leases.clock_ms))
+    }
+
+    pub fn chronicle(&self) -> &Chronicle {
+        &self.chronicle
+    }
+
+    /// Dates the revisions that follow. Call it for every entry, with the time that it carries.
+    pub fn set_date(&mut self, time: Option<std::time::Duration>) {
+        self.chronicle.note_time(self.revision.next(), time);
     }
 
     pub fn auth(&self) -> &Auth {

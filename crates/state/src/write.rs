@@ -3,7 +3,7 @@
 use tidewater_wire::{KeyRange, LeaseId, Revision, pb};
 
 use crate::{
-    Body, Change, Record, Reply, State, Sweep,
+    Body, Cause, Change, Record, Reply, State, Sweep,
     body::RecordField,
     range::{self, Budget, key_range},
     reply::{Content, ResponseKind},
@@ -87,6 +87,9 @@ impl<'a> Writer<'a> {
             if delete.prev_kv {
                 body.push_records(PREV_KVS, removed.iter(), &mut self.budget.bytes);
             }
+        }
+        if !removed.is_empty() {
+            (self.state.chronicle).note_cause(self.revision, Cause::Deleted);
         }
         if removed.len() > 1 && self.state.revision < self.revision {
             self.sweep(removed);

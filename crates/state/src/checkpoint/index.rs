@@ -13,7 +13,11 @@ use prost::encoding::{decode_varint, encode_varint};
 use tidewater_wire::{LeaseId, Revision};
 
 use super::KEYS;
-use crate::{Record, record::Outline};
+use crate::{
+    Record,
+    record::Outline,
+    zigzag::{unzigzag, zigzag},
+};
 
 /// Half a millisecond of a disk's time for each request, and a few of a core's for each chunk.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -126,12 +130,4 @@ pub(super) fn decode(mut rest: &[u8]) -> Option<Vec<Record>> {
         }));
     }
     Some(records)
-}
-
-fn zigzag(number: i64) -> u64 {
-    (number << 1 ^ number >> 63).cast_unsigned()
-}
-
-fn unzigzag(number: u64) -> i64 {
-    (number >> 1).cast_signed() ^ -(number & 1).cast_signed()
 }

@@ -26,6 +26,7 @@ pub use self::index::IndexEncoder;
 use crate::{
     MAX_TTL, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
+    chronicle,
     keys::Totals,
     tree::{Child, Tree},
 };
@@ -94,6 +95,8 @@ struct Head {
     skipped_from: i64,
     #[prost(int64, tag = "14")]
     skipped_to: i64,
+    #[prost(message, required, tag = "20")]
+    chronicle: chronicle::Saved,
 }
 
 #[derive(Message)]
@@ -279,6 +282,7 @@ impl State {
             grants_from_ms: self.grants_from_ms,
             members: self.members.to_vec(),
             alarms: self.alarms.to_vec(),
+            chronicle: self.chronicle.save(),
             auth: self.auth.settings.clone(),
             users: self.auth.users().cloned().collect(),
             roles: self.auth.roles().cloned().collect(),
@@ -293,6 +297,7 @@ impl State {
             grants_from_ms: head.grants_from_ms,
             members: Arc::new(head.members),
             alarms: Arc::new(head.alarms),
+            chronicle: head.chronicle.into(),
             ..Self::default()
         };
         state.leases.clock_ms = head.clock_ms;
