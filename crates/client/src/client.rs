@@ -264,6 +264,13 @@ impl Client {
             let (connection, metadata) = self.router.visit(endpoint).await?;
             connection.unary(method, request, &metadata).await
         };
+        self.once(call).await
+    }
+
+    pub(crate) async fn once<T>(
+        &self,
+        call: impl Future<Output = std::result::Result<T, Status>>,
+    ) -> Result<T> {
         let reply = timeout_at(Instant::now() + self.timeout, call).await;
         reply
             .unwrap_or(Err(NO_ANSWER))

@@ -1,5 +1,7 @@
 //! Reading and writing keys.
 
+use std::time::Duration;
+
 use prost::Message;
 use tidewater_wire::{
     Code, Method, Status,
@@ -10,6 +12,7 @@ use crate::{
     Client, Error, KeyRange, KeyValue, LeaseId, Operation, Result, Revision, Txn,
     batches::Batches,
     client::revision_of,
+    serializable::Source,
     txn::{delete_request, owned, put_request, range_request},
 };
 
@@ -35,10 +38,12 @@ pub struct Scan {
     client: Client,
     /// For the next page. `None` after the last.
     request: Option<pb::RangeRequest>,
+    /// Set if the scan is serializable.
+    source: Option<Source>,
 }
 
 impl Client {
-    /// Reads one key. Like every read here, it is linearizable.
+    /// Reads one key. It is linearizable, like every read that does not say otherwise.
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<KeyValue>> {
         Ok(self.list(KeyRange::Key(owned(key))).await?.entries.pop())
     }
@@ -77,7 +82,22 @@ impl Client {
         Scan {
             client: self.clone(),
             request: Some(first_page(range, at)),
+            source: None,
         }
+    }
+
+    /// As [`Client::scan`], but needs no majority, and so may miss the latest writes. It takes a
+    /// node that is current if one answers, and otherwise the [least stale](Scan::staleness).
+    pub async fn scan_serializable(&self, range: KeyRange, at: Option<Revision>) -> Result<Scan> {
+        let request = pb::RangeRequest {
+            serializable: true,
+            ..first_page(range, at)
+        };
+        Ok(Scan {
+            client: self.clone(),
+            source: Some(Source::choose(self, &request).await?),
+            request: Some(request),
+        })
     }
 
     /// Sets a key, and returns the revision of the change.
@@ -120,7 +140,23 @@ fn first_page(range: KeyRange, at: Option<Revision>) -> pb::RangeRequest {
     }
 }
 
+async fn read_page(
+    client: &Client,
+    source: Option<&Source>,
+    request: &pb::RangeRequest,
+) -> Result<pb::RangeResponse> {
+    match source {
+        Some(source) => Ok(client.once(source.read(request)).await?.0),
+        None => client.read(Method::Range, request).await,
+    }
+}
+
 impl Scan {
+    /// If the scan is served by a node that is cut off: the age of the oldest write it may lack.
+    pub fn staleness(&self) -> Option<Duration> {
+        self.source.as_ref()?.staleness
+    }
+
     /// Adds the pages that are left to `entries`.
     async fn finish(mut self, entries: Vec<KeyValue>) -> Result<Listing> {
         let mut listing = Listing {
@@ -139,14 +175,15 @@ impl Scan {
         let Some(request) = &mut self.request else {
             return Ok(None);
         };
-        let reply: pb::RangeResponse = match self.client.read(Method::Range, request).await {
+        let (client, source) = (&self.client, self.source.as_ref());
+        let reply = match read_page(client, source, request).await {
             // The limit was worked out from earlier keys, and these are far larger.
             Err(Error::Rejected(status))
                 if status.code == Code::ResourceExhausted
                     && request.limit > FIRST_PAGE_KEYS as i64 =>
             {
                 request.limit = FIRST_PAGE_KEYS as i64;
-                self.client.read(Method::Range, request).await?
+                read_page(client, source, request).await?
             }
             reply => reply?,
         };

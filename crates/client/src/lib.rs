@@ -60,6 +60,7 @@ mod queue;
 mod registration;
 mod retry;
 mod route;
+mod serializable;
 mod service;
 mod session;
 mod task;

@@ -214,8 +214,12 @@ pub struct Status {
     /// The member, not its incarnation.
     pub leader: Option<NodeId>,
     /// Within the last three election timeouts, this node has applied everything that a leader
-    /// confirmed as committed, and it awaits no vote. While false, it must answer no client.
+    /// confirmed as committed, and it awaits no vote. While false, it must answer no client,
+    /// except as `cut_off` allows.
     pub serving: bool,
+    /// This node has been current since it started, and now knows of no leader, nor of any reason
+    /// to doubt its history. It may answer serializable reads.
+    pub cut_off: bool,
     /// This node has not yet shown that its log holds everything it ever acknowledged, or it
     /// awaits its vote. The others cannot yet count on it for a majority.
     pub recovering: bool,

@@ -264,6 +264,12 @@ impl Node {
         self.shared.is_crowded.store(is_crowded, Relaxed);
     }
 
+    /// If the node is [cut off](Health::cut_off): its state lacks no write that is older than this.
+    pub fn staleness(&self) -> Option<Duration> {
+        let cut_off = self.shared.health.borrow().cut_off;
+        cut_off.then(|| self.shared.staleness())
+    }
+
     /// How long the oldest committed entry that is not yet applied has waited.
     pub fn apply_lag(&self) -> Duration {
         Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))

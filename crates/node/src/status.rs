@@ -11,8 +11,10 @@ pub struct Health {
     pub leader: Option<NodeId>,
     pub role: Role,
     /// The node has caught up since it started, and has lately been in touch with a leader.
-    /// While this is false the front end ends its streams and answers nothing from local state.
+    /// While this is false the front end ends its streams and refuses calls.
     pub serving: bool,
+    /// It has caught up since it started, but has lost its leader. It answers serializable reads.
+    pub cut_off: bool,
     /// The others cannot yet count on it for a majority, so none of them should be taken away.
     pub recovering: bool,
     /// Its messages are often late, and another voter's are not. Clients are better off there.

@@ -168,6 +168,11 @@ impl Machine {
             .is_some_and(|process| process.driver.core.status().serving)
     }
 
+    pub fn is_cut_off(&self) -> bool {
+        let status = self.process.as_ref().map(|it| it.driver.core.status());
+        status.is_some_and(|status| status.cut_off)
+    }
+
     /// Whether it serves, may vote freely, and has its values and all the retained history through `revision`.
     pub fn is_whole_at(&self, revision: Revision) -> bool {
         self.process.as_ref().is_some_and(|process| {

@@ -1,6 +1,6 @@
 //! How a gRPC call ends, and its form as HTTP/2 trailers.
 
-use std::{borrow::Cow, str::FromStr, time::Duration};
+use std::{borrow::Cow, num::NonZeroU32, str::FromStr, time::Duration};
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode, utf8_percent_encode};
@@ -11,6 +11,7 @@ const STATUS: HeaderName = HeaderName::from_static("grpc-status");
 const MESSAGE: HeaderName = HeaderName::from_static("grpc-message");
 const RETRY_AFTER: HeaderName = HeaderName::from_static("grpc-retry-pushback-ms");
 const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
+const STALE_MS: HeaderName = HeaderName::from_static("tidewater-stale-ms");
 
 /// Escaped in `grpc-message`, along with everything outside ASCII.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
@@ -74,6 +75,8 @@ pub struct Status {
     pub retry_after: Option<Duration>,
     /// With a "compacted" error, the oldest revision that can still be read.
     pub oldest_revision: Option<Revision>,
+    /// With a reply from a node that is cut off: it may lack the writes of this many milliseconds.
+    pub stale_ms: Option<NonZeroU32>,
 }
 
 impl Status {
@@ -85,6 +88,7 @@ impl Status {
             message: message.into(),
             retry_after: None,
             oldest_revision: None,
+            stale_ms: None,
         }
     }
 
@@ -94,6 +98,16 @@ impl Status {
             message: Cow::Borrowed(message),
             retry_after: None,
             oldest_revision: None,
+            stale_ms: None,
+        }
+    }
+
+    /// Success, on a node that is cut off. An age of over 49 days is told as 49 days.
+    pub fn stale(age: Duration) -> Self {
+        let millis = u32::try_from(age.as_millis() + 1).unwrap_or(u32::MAX);
+        Self {
+            stale_ms: NonZeroU32::new(millis),
+            ..Self::OK
         }
     }
 
@@ -119,10 +133,18 @@ impl Status {
             let millis = u64::try_from(delay.as_millis()).unwrap_or(u64::MAX);
             trailers.insert(RETRY_AFTER, millis.into());
         }
-        if let Some(oldest) = self.oldest_revision {
-            trailers.insert(OLDEST_REVISION, oldest.0.into());
-        }
+        self.add_own_hints(&mut trailers);
         trailers
+    }
+
+    /// Adds the hints that have the same form in gRPC's trailers and the gateway's headers.
+    pub fn add_own_hints(&self, fields: &mut HeaderMap) {
+        if let Some(oldest) = self.oldest_revision {
+            fields.insert(OLDEST_REVISION, oldest.0.into());
+        }
+        if let Some(millis) = self.stale_ms {
+            fields.insert(STALE_MS, millis.get().into());
+        }
     }
 
     /// Reads trailers, or the headers of a response that has no body. `None` means that they
@@ -142,6 +164,7 @@ impl Status {
                 .and_then(parse)
                 .map(Duration::from_millis),
             oldest_revision: trailers.get(OLDEST_REVISION).and_then(parse).map(Revision),
+            stale_ms: trailers.get(STALE_MS).and_then(parse),
         })
     }
 }

@@ -157,8 +157,14 @@ func TestKnown15WatchOnCutOffNodeFails(t *testing.T) {
 		s.Isolate(node)
 		s.await(withinSeconds, "the stream to end", func() bool { return len(ended) > 0 })
 		require.Equal(t, codes.Unavailable, status.Code(<-ended))
-		stale := s.On(node).Read(s.ctx, history.Op{Range: allBulk, Serializable: true})
-		require.NotEqual(t, history.OK, stale.Outcome, "a cut-off node still answers")
+		read := s.On(node).Read(s.ctx, history.Op{Range: allBulk})
+		require.NotEqual(t, history.OK, read.Outcome, "a cut-off node answers a linearizable read")
+		// A replica that hears nobody greets no gRPC client.
+		if node != s.Replicas[0] {
+			s.await(withinSeconds, "a serializable read", func() bool {
+				return s.On(node).Read(s.ctx, history.Op{Range: allBulk, Serializable: true}).Outcome == history.OK
+			})
+		}
 		s.Load.Watch(watcher, func(ctx context.Context) { watcher.Follow(ctx, s.On(others[1])) })
 		s.must(s.Mend())
 	}

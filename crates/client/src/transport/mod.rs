@@ -27,7 +27,7 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Uri, header, uri::PathAndQuery};
 use prost::Message;
-use tidewater_wire::{Code, Method, Status, errors, frame};
+use tidewater_wire::{Method, Status, errors, frame};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -187,14 +187,7 @@ impl Connection {
         framed: Bytes,
         metadata: &Metadata,
     ) -> Result<Bytes, Status> {
-        let mut replies = self.request(method, framed, metadata)?;
-        match (replies.next_raw().await?, replies.next_raw().await?) {
-            (Some(reply), None) => Ok(reply),
-            _ => Err(Status::constant(
-                Code::Internal,
-                "the server did not send exactly one reply",
-            )),
-        }
+        self.request(method, framed, metadata)?.only().await
     }
 
     /// Starts a call whose only request is `framed`, from [`frame::encode`].

@@ -2,8 +2,10 @@
 
 use std::{
     future::poll_fn,
+    num::NonZeroU32,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -60,7 +62,8 @@ enum Stage {
     Head(ResponseFuture),
     Body(RecvStream),
     Ended(Box<Status>),
-    Succeeded,
+    /// With its `stale_ms`.
+    Succeeded(Option<NonZeroU32>),
 }
 
 impl Receiver {
@@ -82,6 +85,25 @@ impl Receiver {
         poll_fn(|cx| self.poll_raw(cx)).await
     }
 
+    /// The only reply of a unary call, without its prefix.
+    pub(crate) async fn only(&mut self) -> Result<Bytes, Status> {
+        match (self.next_raw().await?, self.next_raw().await?) {
+            (Some(reply), None) => Ok(reply),
+            _ => Err(Status::constant(
+                Code::Internal,
+                "the server did not send exactly one reply",
+            )),
+        }
+    }
+
+    /// Once the call has ended well on a node that is cut off: how old its replies may be.
+    pub fn staleness(&self) -> Option<Duration> {
+        match self.stage {
+            Stage::Succeeded(Some(millis)) => Some(Duration::from_millis(millis.get().into())),
+            _ => None,
+        }
+    }
+
     /// [`Self::next_raw`], for hand-written futures.
     pub fn poll_raw(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Status>> {
         loop {
@@ -90,7 +112,7 @@ impl Receiver {
                 return Poll::Ready(Ok(Some(message)));
             }
             let status = match &mut self.stage {
-                Stage::Succeeded => return Poll::Ready(Ok(None)),
+                Stage::Succeeded(_) => return Poll::Ready(Ok(None)),
                 Stage::Ended(status) => return Poll::Ready(Err(Status::clone(status))),
                 Stage::Head(response) => match ready!(Pin::new(response).poll(cx)) {
                     Ok(response) => match early_status(&response) {
@@ -126,7 +148,7 @@ impl Receiver {
                 },
             };
             self.stage = match status.code {
-                Code::Ok if self.deframer.is_empty() => Stage::Succeeded,
+                Code::Ok if self.deframer.is_empty() => Stage::Succeeded(status.stale_ms),
                 Code::Ok => Stage::Ended(Box::new(lost(&"the reply was cut short"))),
                 _ => Stage::Ended(Box::new(status)),
             };

@@ -363,16 +363,21 @@ impl Core {
         let seat = members.members.get(&self.config.id);
         let lacks_vote = !self.config.replica && seat.is_none_or(|seat| seat.awaits_vote);
         // Whoever sees it answer may take the next member away, and the majority with it.
-        let serving = self.is_current()
-            && !lacks_vote
-            && !self.members.removed
-            && !self.vetting.is_disputed();
+        let may_answer = !lacks_vote && !self.members.removed && !self.vetting.is_disputed();
+        let serving = may_answer && self.is_current();
+        // One that has a leader is behind instead, and its readers are better off on another node.
+        let cut_off = may_answer
+            && !serving
+            && self.reads.current_at.is_some()
+            && self.leader().is_none()
+            && !matches!(role, Role::Diverged | Role::Foreign);
         let recovering = self.recovery.is_some() || lacks_vote;
         Status {
             role,
             term: self.term(),
             leader: self.leader().and_then(|id| self.members.member_of(id)),
             serving,
+            cut_off,
             recovering,
             badly_linked: self.links.are_bad,
         }

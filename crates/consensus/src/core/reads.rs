@@ -49,13 +49,19 @@ pub struct Reads {
     /// On the leader: the voters who have answered the latest round, quickest first.
     answered: Vec<NodeId>,
     ask_the_rest_at: Option<Duration>,
-    /// The read that this node makes for itself, while it is unconfirmed.
-    probe: Option<Ticket>,
+    /// The read that this node makes for itself, while it is unconfirmed, and when it began.
+    probe: Option<(Ticket, Duration)>,
     next_probe: Duration,
-    /// What each confirmed probe needs applied, and when it was confirmed.
-    unapplied_probes: VecDeque<(LogIndex, Duration)>,
+    unapplied_probes: VecDeque<ConfirmedProbe>,
+    complete_at: Duration,
     /// When the newest applied probe was confirmed.
     pub current_at: Option<Duration>,
+}
+
+struct ConfirmedProbe {
+    needs_applied: LogIndex,
+    began: Duration,
+    confirmed: Duration,
 }
 
 impl Reads {
@@ -78,6 +84,11 @@ impl Core {
         self.reads.own
     }
 
+    /// Everything that was committed before this time has been applied here.
+    pub fn complete_at(&self) -> Duration {
+        self.reads.complete_at
+    }
+
     pub(super) fn is_current(&self) -> bool {
         self.reads
             .current_at
@@ -90,7 +101,7 @@ impl Core {
         let oldest = self.reads.unapplied_probes.front();
         oldest
             .filter(|_| self.is_current())
-            .map_or(Duration::ZERO, |(_, confirmed_at)| self.now - *confirmed_at)
+            .map_or(Duration::ZERO, |probe| self.now - probe.confirmed)
     }
 
     pub(super) fn handle_read(&mut self, from: NodeId, request: Read) {
@@ -129,11 +140,15 @@ impl Core {
         if reads.own > std::mem::replace(&mut reads.confirmed, through) {
             self.out.push(Output::ReadReady { through, index });
         }
-        if reads.probe.take_if(|probe| *probe <= through).is_some() {
+        if let Some((_, began)) = reads.probe.take_if(|(probe, _)| *probe <= through) {
             if reads.unapplied_probes.len() == MAX_UNAPPLIED_PROBES {
                 reads.unapplied_probes.pop_front();
             }
-            reads.unapplied_probes.push_back((index, self.now));
+            reads.unapplied_probes.push_back(ConfirmedProbe {
+                needs_applied: index,
+                began,
+                confirmed: self.now,
+            });
         }
         let mut replies: Vec<(NodeId, Read)> = Vec::new();
         while let Some((_, to, request)) = reads
@@ -157,7 +172,7 @@ impl Core {
     pub(super) fn poll_reads(&mut self) {
         let gap = self.config.heartbeat * PROBE_HEARTBEATS;
         if self.reads.probe.is_none() && self.now >= self.reads.next_probe {
-            self.reads.probe = Some(self.reads.issue());
+            self.reads.probe = Some((self.reads.issue(), self.now));
             self.reads.next_probe = self.now + gap;
         }
         self.start_read_round(gap);
@@ -170,11 +185,12 @@ impl Core {
             self.settle();
         }
         let (reads, applied) = (&mut self.reads, self.delivery.applied);
-        while let Some((_, at)) = reads
+        while let Some(probe) = reads
             .unapplied_probes
-            .pop_front_if(|(index, _)| *index <= applied)
+            .pop_front_if(|probe| probe.needs_applied <= applied)
         {
-            reads.current_at = Some(at);
+            reads.current_at = Some(probe.confirmed);
+            reads.complete_at = probe.began;
         }
     }
 

@@ -173,6 +173,8 @@ impl ConsensusThread {
         self.share_room(now);
         let mut effects = std::mem::take(&mut self.effects);
         let standing = self.driver.round(now, &mut effects);
+        let complete_at = self.driver.core.complete_at().as_millis() as u64;
+        self.shared.complete_at_millis.store(complete_at, Relaxed);
         effects.drain(..).for_each(|effect| self.act(effect));
         self.effects = effects;
 
@@ -241,8 +243,11 @@ impl ConsensusThread {
         }
         match (before.serving, serving) {
             (false, true) => tracing::info!("caught up with the cluster"),
-            (true, false) => tracing::warn!("cannot stay current: answering no clients"),
+            (true, false) => tracing::warn!("cannot stay current: sending clients elsewhere"),
             _ => {}
+        }
+        if status.cut_off && !before.cut_off {
+            tracing::warn!("cut off from the majority: answering only serializable reads");
         }
         if status.badly_linked && !before.badly_linked {
             tracing::warn!(
@@ -255,6 +260,7 @@ impl ConsensusThread {
             role: status.role,
             recovering: status.recovering,
             badly_linked: status.badly_linked,
+            cut_off: status.cut_off,
             serving,
         });
     }

@@ -97,6 +97,8 @@ pub struct Shared {
     pub term: AtomicU64,
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
+    /// Everything that was committed before this time since the start has been applied.
+    complete_at_millis: AtomicU64,
     pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].
     pub quota_bytes: AtomicU64,
@@ -197,6 +199,11 @@ impl Shared {
         self.board.pending_writes()
     }
 
+    pub fn staleness(&self) -> Duration {
+        let complete_at = Duration::from_millis(self.complete_at_millis.load(Relaxed));
+        self.now().saturating_sub(complete_at)
+    }
+
     fn now(&self) -> Duration {
         self.started.elapsed()
     }
@@ -204,6 +211,7 @@ impl Shared {
     fn set_health(&self, mut health: Health) {
         self.health.send_if_modified(|current| {
             health.serving &= !self.is_stopping();
+            health.cut_off &= !self.is_stopping();
             std::mem::replace(current, health) != health
         });
     }

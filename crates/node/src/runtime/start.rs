@@ -155,6 +155,7 @@ fn start_once(
         term: recovered.state.term.0.into(),
         committed: store.applied().0.into(),
         apply_lag_micros: 0.into(),
+        complete_at_millis: 0.into(),
         grant: Mutex::default(),
         front_end: Mutex::default(),
         is_crowded: false.into(),

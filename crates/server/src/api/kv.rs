@@ -6,7 +6,7 @@ use tidewater_state::{
     Caller, Op, State, is_read_only, is_serializable, validate_range, validate_txn,
 };
 use tidewater_wire::{
-    Code, Status,
+    Code, Method, Status, errors,
     pb::{
         self,
         range_request::{SortOrder, SortTarget},
@@ -15,7 +15,7 @@ use tidewater_wire::{
 
 use crate::{
     call::{Answer, Call, Outbound},
-    front::admission,
+    front::{admission, shard::Service},
 };
 
 /// A chunk ends with the record that passes this, and should stay under 1 MiB. For anything longer
@@ -35,7 +35,30 @@ const UNSTREAMABLE_FILTER: Status = Status::constant(
     "RangeStream does not support revision filters",
 );
 
-pub(super) async fn range(call: &Call, request: pb::RangeRequest) -> Result<Answer, Status> {
+/// Whether a node that is cut off must see the request to know if it can answer.
+pub(super) fn may_be_serializable(method: Method) -> bool {
+    matches!(method, Method::Range | Method::RangeStream | Method::Txn)
+}
+
+/// On a node that is not current, refuses the call or marks its replies as stale.
+fn allow_for_staleness(
+    call: &Call,
+    outbound: &Outbound,
+    serializable: impl FnOnce() -> bool,
+) -> Result<(), Status> {
+    if call.shard().service() == Service::NotCurrent {
+        let age = call.node().staleness().filter(|_| serializable());
+        outbound.mark_stale(age.ok_or(errors::REFUSED)?);
+    }
+    Ok(())
+}
+
+pub(super) async fn range(
+    call: &Call,
+    request: pb::RangeRequest,
+    outbound: &Outbound,
+) -> Result<Answer, Status> {
+    allow_for_staleness(call, outbound, || request.serializable)?;
     validate_range(&request)?;
     let reply = call.read(request.serializable, |state, caller| {
         state.range_through(&call.server().lists, caller, &request)
@@ -48,6 +71,7 @@ pub(super) async fn range_stream(
     request: pb::RangeRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
+    allow_for_staleness(call, outbound, || request.serializable)?;
     validate_range(&request)?;
     match (request.sort_order(), request.sort_target()) {
         (SortOrder::None, _) | (SortOrder::Ascend, SortTarget::Key) => {}
@@ -88,7 +112,14 @@ pub(super) async fn delete_range(
     call.commit(Op::DeleteRange(request)).await
 }
 
-pub(super) async fn txn(call: &Call, request: pb::TxnRequest) -> Result<Answer, Status> {
+pub(super) async fn txn(
+    call: &Call,
+    request: pb::TxnRequest,
+    outbound: &Outbound,
+) -> Result<Answer, Status> {
+    allow_for_staleness(call, outbound, || {
+        is_read_only(&request) && is_serializable(&request)
+    })?;
     if !is_read_only(&request) {
         return call.commit(Op::Txn(request)).await;
     }

@@ -32,6 +32,8 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     // `etcdctl endpoint status` divides by the size.
     let size = summary.live_bytes.max(1) as i64;
     let has_no_vote_yet = status.health.recovering && status.health.serving;
+    let staleness = node.staleness();
+    let answers_nothing = !status.health.serving && staleness.is_none();
     let problems = [
         (status.health.leader.is_none(), errors::NO_LEADER),
         (status.disk_full, errors::NO_SPACE),
@@ -40,6 +42,10 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
         .into_iter()
         .filter(|(holds, _)| *holds)
         .map(|(_, error)| error.message.into_owned())
+        .chain(staleness.map(|age| {
+            format!("tidewater: answers only serializable reads, up to {} s stale", age.as_secs() + 1)
+        }))
+        .chain(answers_nothing.then(|| "tidewater: has not caught up, and answers no reads".into()))
         .chain(has_no_vote_yet.then(|| "tidewater: does not count towards a majority yet".into()))
         .chain(gap.map(|gap| {
             let (first, last) = (gap.after.next(), gap.through);

@@ -128,8 +128,14 @@ async fn admit(call: &Call) -> Result<(), Status> {
     }
     match shard.service() {
         Service::Open => call.catch_up_with_token().await,
+        Service::NotCurrent if may_read_stale(call) && call.knows_token() => Ok(()),
         Service::NotCurrent | Service::Stopping => Err(errors::REFUSED),
     }
+}
+
+/// Whether the node is cut off, and the call may turn out to be a serializable read.
+fn may_read_stale(call: &Call) -> bool {
+    kv::may_be_serializable(call.method) && call.node().staleness().is_some()
 }
 
 async fn wait_for_admission(call: &Call) -> Result<(), Status> {
@@ -192,7 +198,7 @@ fn set_aside(call: &Call, request: &Bytes) -> Result<Held, Status> {
 
 async fn answer(call: &Call, request: Bytes, outbound: &Outbound) -> Result<Answer, Status> {
     match call.method {
-        Method::Range => kv::range(call, Message::decode(request)?).await,
+        Method::Range => kv::range(call, Message::decode(request)?, outbound).await,
         Method::Put => kv::put(call, Message::decode(request)?).await,
         _ => Box::pin(answer_rarer(call, request, outbound)).await,
     }
@@ -201,7 +207,7 @@ async fn answer(call: &Call, request: Bytes, outbound: &Outbound) -> Result<Answ
 async fn answer_rarer(call: &Call, request: Bytes, outbound: &Outbound) -> Result<Answer, Status> {
     match call.method {
         Method::DeleteRange => kv::delete_range(call, Message::decode(request)?).await,
-        Method::Txn => kv::txn(call, Message::decode(request)?).await,
+        Method::Txn => kv::txn(call, Message::decode(request)?, outbound).await,
         Method::Compact => kv::compact(call, Message::decode(request)?).await,
         Method::LeaseGrant => lease::grant(call, Message::decode(request)?, outbound).await,
         Method::LeaseRevoke => lease::revoke(call, Message::decode(request)?).await,
@@ -247,7 +253,7 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
     };
     let interrupted = call.shard().service_becomes(|service| match service {
         Service::Open => false,
-        Service::NotCurrent => !is_local(call.method),
+        Service::NotCurrent => !is_local(call.method) && !may_read_stale(call),
         Service::Stopping => true,
     });
     let handler = async {

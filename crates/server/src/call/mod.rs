@@ -122,17 +122,17 @@ impl Call {
 
     /// A token may come from a node that is further on. Catches up before such a one is judged.
     pub async fn catch_up_with_token(&self) -> Result<(), Status> {
-        let Some(token) = &self.token else {
-            return Ok(());
-        };
-        if !self
-            .connection
-            .credentials
-            .recognises(token, &self.node().auth(), || cluster_time(self.node()))
-        {
+        if !self.knows_token() {
             Box::pin(self.shard().confirm()).await?;
         }
         Ok(())
+    }
+
+    /// Whether the call has no token, or one that this node can accept as it stands.
+    pub fn knows_token(&self) -> bool {
+        let (credentials, node) = (&self.connection.credentials, self.node());
+        (self.token.as_ref())
+            .is_none_or(|token| credentials.recognises(token, &node.auth(), || cluster_time(node)))
     }
 
     pub async fn require_root(&self, serializable: bool) -> Result<(), Status> {

@@ -1,6 +1,12 @@
 //! The response messages of one call, and the status that ends it.
 
-use std::{cell::OnceCell, future::poll_fn, rc::Rc};
+use std::{
+    cell::{Cell, OnceCell},
+    future::poll_fn,
+    num::NonZeroU32,
+    rc::Rc,
+    time::Duration,
+};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use prost::{Message, encoding};
@@ -92,6 +98,7 @@ pub(crate) struct Outbound {
     of_connection: Rc<Backlog>,
     /// Most calls' replies leave at once, and they never have one.
     of_stream: OnceCell<Rc<Backlog>>,
+    stale_ms: Cell<Option<NonZeroU32>>,
 }
 
 enum Sink {
@@ -119,6 +126,7 @@ impl Outbound {
             sink,
             of_connection: Rc::clone(call.connection.backlogs.of(call.method)),
             of_stream: OnceCell::new(),
+            stale_ms: Cell::new(None),
         }
     }
 
@@ -260,10 +268,28 @@ impl Outbound {
         }
     }
 
+    /// Tells the client how old the replies may be. Call it before the first.
+    pub fn mark_stale(&self, age: Duration) {
+        let success = Status::stale(age);
+        self.stale_ms.set(success.stale_ms);
+        if let Sink::Pipe(sender) = &self.sink {
+            drop(sender.send(Ok(Piped::Hints(success))));
+        }
+    }
+
     /// A pipe ends only when this is dropped.
     pub fn finish(&self, status: &Status) {
         match &self.sink {
-            Sink::Grpc(stream) => finish(stream, status),
+            Sink::Grpc(stream) => match self.stale_ms.get().filter(|_| status.code == Code::Ok) {
+                None => finish(stream, status),
+                stale_ms => finish(
+                    stream,
+                    &Status {
+                        stale_ms,
+                        ..status.clone()
+                    },
+                ),
+            },
             Sink::Pipe(_) if status.code == Code::Ok => {}
             Sink::Pipe(sender) => drop(sender.send(Err(status.clone()))),
         }

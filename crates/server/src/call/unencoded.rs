@@ -15,6 +15,8 @@ const MOST_COUNTED_BYTES: usize = 4 << 20;
 pub(crate) enum Piped {
     Chunk(Chunk),
     Events(Box<Unencoded>),
+    /// The status that the call will end with, if it succeeds.
+    Hints(tidewater_wire::Status),
 }
 
 /// Whole messages. Their stream has no room until every clone is dropped.

@@ -30,7 +30,6 @@ static METADATA: MetadataNames = MetadataNames {
     require_leader: HeaderName::from_static("grpc-metadata-hasleader"),
     are_gateways: true,
 };
-const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
 /// Without it nginx holds a stream's messages back until they fill its buffer.
 const PROXY_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 
@@ -73,8 +72,10 @@ pub(super) async fn respond(
     tokio::task::spawn_local(api::run(call, inbound, outbound));
 
     let mut replies = Replies::new(connection, method, chunks);
-    match replies.next().await {
-        Err(status) => failure(method, &status),
+    let first = replies.next().await;
+    let success = replies.success.clone();
+    let mut response: Response<Body> = match first {
+        Err(status) => return failure(method, &status),
         Ok(first) if replies.is_unfinished() => {
             // It is too late for a status. The client sees the body break off.
             let rest = stream::try_unfold(replies, async |mut replies| {
@@ -108,7 +109,9 @@ pub(super) async fn respond(
             response.headers_mut().insert(PROXY_BUFFERING, unbuffered);
             response
         }
-    }
+    };
+    add_hints(&success, response.headers_mut());
+    response
 }
 
 struct Requests {
@@ -188,9 +191,7 @@ fn add_hints(status: &Status, headers: &mut HeaderMap) {
     if let Some(delay) = status.retry_after {
         headers.insert(RETRY_AFTER, (delay.as_secs_f64().ceil() as u64).into());
     }
-    if let Some(oldest) = status.oldest_revision {
-        headers.insert(OLDEST_REVISION, oldest.0.into());
-    }
+    status.add_own_hints(headers);
 }
 
 fn http_status(code: Code) -> StatusCode {

@@ -1,6 +1,6 @@
 //! The pages that need no login: health checks, the version and the metrics.
 
-use std::{fmt::Write, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use http::{Method, Response, StatusCode, Uri};
 use serde_json::json;
@@ -13,7 +13,7 @@ use crate::{API_VERSION, front::workers::Length, metrics, server::Server};
 /// Kubernetes gives a probe one second by default, and would rather have an answer.
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(900);
 
-const LIVE: &[&str] = &["serializable_read"];
+const STARTING: &str = "this node is starting";
 const READY: &[&str] = &[
     "data_corruption",
     "serializable_read",
@@ -33,9 +33,8 @@ pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) ->
     let parts: Vec<_> = uri.path().split('/').skip(1).collect();
     match parts[..] {
         ["health"] => health(server, query).await,
-        ["livez"] => checklist(server, LIVE, query).await,
+        ["livez"] | ["livez", "serializable_read"] => alive(server, query),
         ["readyz"] => checklist(server, READY, query).await,
-        ["livez", check] if LIVE.contains(&check) => checklist(server, &[check], query).await,
         ["readyz", check] if READY.contains(&check) => checklist(server, &[check], query).await,
         ["version"] => {
             let versions = json!({
@@ -67,25 +66,23 @@ pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) ->
 
 /// What is said before there is a node to ask.
 pub(super) fn respond_while_starting(uri: &Uri) -> Response<String> {
-    const REASON: &str = "this node is starting";
     let (status, content_type, text) = match uri.path().split('/').nth(1) {
         Some("livez") => return page(StatusCode::OK, TEXT, "ok\n".into()),
         Some("health") => {
             // Restart probes that were written for etcd ask this way.
             let alive = Query(uri.query().unwrap_or_default()).has("serializable", "true");
-            let reason = if alive { "" } else { REASON };
             (
                 verdict(alive),
                 JSON,
-                json!({ "health": alive.to_string(), "reason": reason }).to_string(),
+                json!({ "health": alive.to_string(), "reason": STARTING }).to_string(),
             )
         }
         Some("v3") => (
             verdict(false),
             JSON,
-            json!({ "code": 14, "message": REASON }).to_string(),
+            json!({ "code": 14, "message": STARTING }).to_string(),
         ),
-        _ => (verdict(false), TEXT, format!("{REASON}\n")),
+        _ => (verdict(false), TEXT, format!("{STARTING}\n")),
     };
     page(status, content_type, text)
 }
@@ -115,7 +112,12 @@ async fn health(server: &Server, query: Query<'_>) -> Response<String> {
     let reason = if let Some(alarm) = alarms.find(|alarm| !query.has("exclude", alarm)) {
         format!("ALARM {alarm}")
     } else if query.has("serializable", "true") {
-        String::new()
+        // Restart probes that were written for etcd ask this way, so it passes as `/livez` does.
+        let reason = serializable_read(server)
+            .unwrap_or_else(Some)
+            .unwrap_or_default();
+        let text = json!({ "health": "true", "reason": reason }).to_string();
+        return page(StatusCode::OK, JSON, text);
     } else if server.node.health().borrow().leader.is_none() {
         "RAFT NO LEADER".into()
     } else {
@@ -133,14 +135,29 @@ async fn health(server: &Server, query: Query<'_>) -> Response<String> {
     )
 }
 
+/// A node that answers is alive. A restart would only make its recovery begin again.
+fn alive(server: &Server, query: Query<'_>) -> Response<String> {
+    let report = match serializable_read(server) {
+        _ if !query.is_verbose() || query.has("exclude", "serializable_read") => String::new(),
+        Ok(remark) => passed("serializable_read", remark),
+        Err(problem) => format!("[+]serializable_read excluded: {problem}\n"),
+    };
+    page(StatusCode::OK, TEXT, report + "ok\n")
+}
+
+fn passed(check: &str, remark: Option<String>) -> String {
+    let remark = remark.map(|text| format!(": {text}")).unwrap_or_default();
+    format!("[+]{check} ok{remark}\n")
+}
+
 async fn checklist(server: &Server, checks: &[&str], query: Query<'_>) -> Response<String> {
     let (mut report, mut healthy) = (String::new(), true);
     for check in checks.iter().filter(|check| !query.has("exclude", check)) {
         let outcome = run(server, check).await;
         healthy &= outcome.is_ok();
-        let _ = match outcome {
-            Ok(()) => writeln!(report, "[+]{check} ok"),
-            Err(problem) => writeln!(report, "[-]{check} failed: {problem}"),
+        report += &match outcome {
+            Ok(remark) => passed(check, remark),
+            Err(problem) => format!("[-]{check} failed: {problem}\n"),
         };
     }
     if healthy && !query.is_verbose() {
@@ -153,17 +170,31 @@ async fn checklist(server: &Server, checks: &[&str], query: Query<'_>) -> Respon
     )
 }
 
-async fn run(server: &Server, check: &str) -> Result<(), String> {
+/// A check that passes may have a remark.
+async fn run(server: &Server, check: &str) -> Result<Option<String>, String> {
     match check {
-        "linearizable_read" => confirm(server).await,
+        "serializable_read" => serializable_read(server),
+        "linearizable_read" => confirm(server).await.map(|()| None),
         "data_corruption" if raised(server).await.contains(&AlarmType::Corrupt) => {
             Err("alarm activated: CORRUPT".into())
         }
         "non_learner" if server.node.health().borrow().role == Role::Learner => {
             Err("not supported for learner".into())
         }
-        // A node that answers is alive. A restart would only make its recovery begin again.
-        _ => Ok(()),
+        _ => Ok(None),
+    }
+}
+
+fn serializable_read(server: &Server) -> Result<Option<String>, String> {
+    let health = *server.node.health().borrow();
+    match server.node.staleness() {
+        _ if *server.stopping.borrow() => Err("this node is stopping".into()),
+        Some(age) => Ok(Some(format!(
+            "this node is cut off, and up to {} s stale",
+            age.as_secs() + 1
+        ))),
+        None if health.serving || health.cut_off => Ok(None),
+        None => Err("this node has not caught up, and answers no reads".into()),
     }
 }
 

@@ -35,6 +35,8 @@ const TOO_LONG: Status = Status::constant(
 
 pub(super) struct Replies {
     pub method: Method,
+    /// With the hints that came before the first reply.
+    pub success: Status,
     connection: Rc<Connection>,
     chunks: mpsc::UnboundedReceiver<Result<Piped, Status>>,
     source: Source,
@@ -88,6 +90,7 @@ impl Replies {
     ) -> Self {
         Self {
             method,
+            success: Status::OK,
             connection: Rc::clone(connection),
             chunks,
             source: Source::default(),
@@ -172,6 +175,10 @@ impl Replies {
             Some(Piped::Chunk(chunk)) => chunk,
             Some(Piped::Events(events)) => {
                 self.source.events = Some(events);
+                return Ok(true);
+            }
+            Some(Piped::Hints(success)) => {
+                self.success = success;
                 return Ok(true);
             }
             None => return Ok(false),

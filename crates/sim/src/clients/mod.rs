@@ -127,6 +127,12 @@ impl World {
         }
         let pause = self.dice.time(MS..=200 * MS);
         self.schedule(self.now + pause, Event::Client);
+        for machine in 0..self.machines.len() {
+            if self.machines[machine].is_cut_off() {
+                self.count("client: stale read answered");
+                self.read_serializably(machine);
+            }
+        }
         let Some(machine) = self.pick_server() else {
             return;
         };
@@ -184,23 +190,25 @@ impl World {
                     seen,
                 }),
             ),
-            // A serializable read may be stale, but not from before the node last started.
-            _ => {
-                let process = self.process(machine);
-                let (at, seen) = (process.store.state().revision(), process.seen_at_start);
-                assert!(
-                    at >= seen,
-                    "P9: a node served revision {at} after a start that followed {seen}"
-                );
-                self.answer_read(
-                    machine,
-                    Read {
-                        kind: ReadKind::List(Revision(0)),
-                        seen,
-                    },
-                );
-            }
+            _ => self.read_serializably(machine),
         }
+    }
+
+    /// Such a read may be stale, but not from before the node last started.
+    fn read_serializably(&mut self, machine: usize) {
+        let process = self.process(machine);
+        let (at, seen) = (process.store.state().revision(), process.seen_at_start);
+        assert!(
+            at >= seen,
+            "P9: a node served revision {at} after a start that followed {seen}"
+        );
+        self.answer_read(
+            machine,
+            Read {
+                kind: ReadKind::List(Revision(0)),
+                seen,
+            },
+        );
     }
 
     fn write(&mut self, machine: usize, mut proposal: Proposal, intent: Intent) {

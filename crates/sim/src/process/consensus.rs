@@ -143,7 +143,7 @@ impl World {
             Effect::Status(status) => {
                 tracing::info!(?status);
                 assert!(
-                    !stranger || !(status.serving || status.role == Role::Leader),
+                    !stranger || !(status.serving || status.cut_off || status.role == Role::Leader),
                     "P9: a node with another history serves or leads"
                 );
                 if status.role == Role::Leader {

@@ -32,6 +32,9 @@ pub struct GetArgs {
     /// Read as of this revision
     #[arg(long, value_parser = parse_revision)]
     rev: Option<Revision>,
+    /// Answer even without a majority, and say how stale the answer may be
+    #[arg(long)]
+    serializable: bool,
     /// Save the revision that was read in this file, for `watch` to go on from
     #[arg(long, value_name = "FILE")]
     position_file: Option<PathBuf>,
@@ -81,7 +84,17 @@ struct Guard {
 }
 
 pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
-    let mut scan = args.connect.client()?.scan(args.keys.range(), args.rev);
+    let (client, range) = (args.connect.client()?, args.keys.range());
+    let mut scan = match args.serializable {
+        true => client.scan_serializable(range, args.rev).await?,
+        false => client.scan(range, args.rev),
+    };
+    let stale_seconds = scan.staleness().map(|age| age.as_secs_f64());
+    if let Some(seconds) = stale_seconds {
+        eprintln!(
+            "warning: the node is cut off, and may lack the writes of the last {seconds:.1} s"
+        );
+    }
     let mut printer = args.format.printer();
     let (mut code, mut read_at) = (ExitCode::SUCCESS, None);
     while let Some(page) = scan.next_page().await? {
@@ -98,6 +111,9 @@ pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
                     let json = || {
                         let mut object = entry_json(entry);
                         object["revision"] = page.revision.0.into();
+                        if let Some(seconds) = stale_seconds {
+                            object["stale_seconds"] = seconds.into();
+                        }
                         object
                     };
                     printer.record(|| entry_text(entry), json)?;

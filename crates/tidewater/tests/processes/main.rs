@@ -8,6 +8,7 @@ mod calls;
 mod certificates;
 mod cold_start;
 mod commands;
+mod cut_off;
 mod damage;
 mod drill;
 mod formats;

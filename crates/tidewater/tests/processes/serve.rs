@@ -197,7 +197,7 @@ async fn a_node_without_a_majority_is_alive_but_not_ready() {
     eventually(async || caller.ok(Method::HealthCheck, json!({})).await["status"] == "NOT_SERVING")
         .await;
     eventually(async || {
-        caller.ok(Method::Status, json!({})).await["errors"] == json!([errors::NO_LEADER.message])
+        caller.ok(Method::Status, json!({})).await["errors"][0] == json!(errors::NO_LEADER.message)
     })
     .await;
 }
