@@ -35,6 +35,8 @@ impl Client {
         let request = pb::NodeListRequest {
             linearizable: false,
             replicas: true,
+            // Some may be among those that it was given.
+            most_replicas: 2 * MOST_REPLICAS as u32,
         };
         let reply: pb::MemberListResponse = self.read(Method::MemberList, &request).await?;
         let dialler = &self.router.dialler;

@@ -26,6 +26,8 @@ mod membership;
 mod message;
 mod proto;
 mod reigns;
+mod roster;
+mod tiers;
 
 pub use crate::api::*;
 pub use crate::core::Core;
@@ -34,3 +36,4 @@ pub use crate::gate::Grounds;
 pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
 pub use crate::reigns::Reigns;
+pub use crate::roster::{Listing, Profile, Roster};

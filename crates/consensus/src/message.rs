@@ -39,6 +39,7 @@ impl Message {
             Body::Raft(raft) if raft.kind == MessageType::MsgAppend as i32 => Lane::Bulk,
             // A commit that overtook its entry would be ignored.
             Body::Commit(_) | Body::Forward(_) | Body::Feed(_) => Lane::Bulk,
+            Body::Roster(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -150,7 +150,10 @@ pub struct Change {
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Envelope {
-    #[prost(oneof = "Body", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
+    #[prost(
+        oneof = "Body",
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16"
+    )]
     pub body: Option<Body>,
 }
 
@@ -182,11 +185,27 @@ pub enum Body {
     Feed(Feed),
     #[prost(message, tag = "12")]
     Load(Load),
-    /// These two are not in format 1.
+    /// These and all that follow are not in format 1.
     #[prost(message, tag = "13")]
     Probe(Probe),
     #[prost(message, tag = "14")]
     Echo(Probe),
+    /// On their way to the leader.
+    #[prost(message, tag = "15")]
+    Listings(Roster),
+    #[prost(message, tag = "16")]
+    Roster(Roster),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Roster {
+    #[prost(message, repeated, tag = "1")]
+    pub listings: Vec<crate::Listing>,
+    /// Of the leader that made it, and by its clock.
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    #[prost(uint64, tag = "3")]
+    pub made_ms: u64,
 }
 
 /// Times the link between two voters. The receiver sends it back.

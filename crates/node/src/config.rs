@@ -9,8 +9,9 @@ use std::{
 };
 
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
+use tidewater_consensus::Profile;
 use tidewater_storage::RealDisk;
-use tidewater_wire::pb;
+use tidewater_wire::NodeId;
 
 use crate::{StartError, machine::Disks};
 
@@ -94,14 +95,21 @@ impl NodeConfig {
         self.cluster_state_existing || !self.replica_of.is_empty()
     }
 
-    /// What a replica tells its peers of itself. It is kept short, to fit in a greeting.
-    pub(crate) fn as_replica(&self) -> Option<pb::Member> {
+    /// What the node tells the others of itself. It is kept short, since every node holds them all.
+    pub fn profile(&self, member: NodeId) -> Profile {
         const MOST_URLS: usize = 4;
+        const MOST_NAME_CHARS: usize = 128;
         let urls = self.advertise_client_urls.iter().take(MOST_URLS);
-        (!self.replica_of.is_empty()).then(|| pb::Member {
-            client_ur_ls: urls.cloned().collect(),
-            ..pb::Member::default()
-        })
+        Profile {
+            member: member.0,
+            name: self.name.chars().take(MOST_NAME_CHARS).collect(),
+            peer_url: self
+                .advertise_peer_urls
+                .first()
+                .cloned()
+                .unwrap_or_default(),
+            client_urls: urls.cloned().collect(),
+        }
     }
 
     /// The log's folder, unless that is the data folder.

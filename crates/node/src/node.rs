@@ -303,9 +303,14 @@ impl Node {
             .collect()
     }
 
-    /// This node if it is a replica, and the replicas that are connected to it. They have no peer URLs.
-    pub fn replicas(&self) -> Vec<pb::Member> {
-        self.shared.peers.replicas()
+    /// Every member and replica that is up, as of the last second or two that had a leader.
+    pub fn roster(&self) -> crate::Roster {
+        self.shared.roster.lock().clone()
+    }
+
+    /// Says how many connections the front end has, for the roster.
+    pub fn report_clients(&self, connections: usize) {
+        self.shared.clients.store(connections as u64, Relaxed);
     }
 
     pub async fn add_member(

@@ -21,8 +21,11 @@ const (
 	enoughNodes = 3
 	firstLesson = time.Minute
 	nextLesson  = 5 * time.Minute
-	// withReplicas is Tidewater's own field of MemberListRequest. etcd ignores it.
+	// These are Tidewater's own fields of MemberListRequest. etcd ignores them.
 	withReplicas = 1000
+	mostReplicas = 1001
+	// A random few keep the answer short, however many replicas there are.
+	replicasAsked = 16
 )
 
 func (r *Router) keepLearning() {
@@ -32,7 +35,9 @@ func (r *Router) keepLearning() {
 	}
 	for ; clock.Sleep(r.ctx, clock.Jitter(pause)); pause = nextLesson {
 		request := &pb.MemberListRequest{}
-		request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, withReplicas, protowire.VarintType), 1))
+		fields := protowire.AppendVarint(protowire.AppendTag(nil, withReplicas, protowire.VarintType), 1)
+		fields = protowire.AppendVarint(protowire.AppendTag(fields, mostReplicas, protowire.VarintType), replicasAsked)
+		request.ProtoReflect().SetUnknown(fields)
 		call := r.Insist()
 		list, err := pb.NewClusterClient(call).MemberList(r.ctx, request)
 		if err != nil {

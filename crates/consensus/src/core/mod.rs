@@ -14,6 +14,7 @@ mod members;
 mod reads;
 mod recovery;
 mod replicas;
+mod roll;
 mod transport;
 mod upstream;
 mod vetting;
@@ -37,6 +38,7 @@ use self::members::Members;
 use self::reads::Reads;
 use self::recovery::Recovery;
 use self::replicas::{Feed, Source};
+use self::roll::Roll;
 use self::upstream::Upstream;
 use self::vetting::Vetting;
 use crate::lease_clock::Loads;
@@ -78,6 +80,7 @@ pub struct Core {
     grants: Grants,
     source: Option<Source>,
     feeds: BTreeMap<NodeId, Feed>,
+    roll: Roll,
     status: Status,
     events: BTreeMap<Event, u64>,
     out: Vec<Output>,
@@ -144,6 +147,7 @@ impl Core {
             grants: Grants::default(),
             source: config.replica.then(Source::default),
             feeds: BTreeMap::new(),
+            roll: Roll::default(),
             status: Status::default(),
             events: BTreeMap::new(),
             out: Vec::new(),
@@ -182,6 +186,7 @@ impl Core {
         self.poll_farewell();
         self.poll_reads();
         self.poll_feeds();
+        self.poll_roll();
         self.poll_durability();
         let status = self.current_status();
         if status != self.status {
@@ -221,6 +226,8 @@ impl Core {
             Body::Feed(feed) => self.handle_feed(from, feed),
             Body::Probe(probe) => self.handle_probe(from, probe),
             Body::Echo(echo) => self.handle_echo(from, echo),
+            Body::Listings(passed) => self.handle_listings(passed.listings),
+            Body::Roster(roster) => self.handle_roster(from, roster),
             Body::Load(load) => {
                 let format = load.format.try_into().unwrap_or(u8::MAX);
                 if format < FORMAT {
@@ -250,6 +257,7 @@ impl Core {
 
     /// Reports lapse, so send one about every heartbeat.
     pub fn report_front_end(&mut self, lag: Duration, has_clients: bool) {
+        self.loads.note_front_end_lag(lag);
         self.loads.report_own(self.now, lag, has_clients);
     }
 
@@ -379,7 +387,7 @@ impl Core {
             serving,
             cut_off,
             recovering,
-            badly_linked: self.links.are_bad,
+            badly_linked: self.links.are_bad || self.loads.is_excused,
         }
     }
 }

@@ -36,8 +36,15 @@ const SHED_TIMEOUTS: u32 = 20;
 const LONG_GRACES: u32 = 3;
 /// A node that needs more than this many times what most do is sick, and does not set the pace.
 const SPREAD: u32 = 3;
+/// The slowest one in this many does not set the pace either. If it then lags, its clients move.
+const LEFT_BEHIND_ONE_IN: u64 = 10;
 /// Idle nodes could take a slow one's clients, so they are counted too until there are this many.
 const LEAST_COUNTED: u32 = 5;
+
+/// A node is slow once it has lagged by its own fault for this many election timeouts on end.
+const SLOW_AFTER_TIMEOUTS: u32 = 1;
+/// It stays so for this many more, or it would take back its work as soon as it was rid of it.
+const SLOW_FOR_TIMEOUTS: u32 = 20;
 
 /// Sums up this node and the nodes that report to it.
 #[derive(Default)]
@@ -45,6 +52,12 @@ pub struct Loads {
     has_clients_until: Duration,
     lagging_until: Duration,
     far_behind_until: Duration,
+    /// How long its front end was last behind, which unlike other lag is not its source's fault.
+    front_end_lag: Duration,
+    kept_up_at: Duration,
+    slow_until: Duration,
+    /// It is one of a few slow replicas. Its sessions are sent elsewhere, and the clock does not wait for it.
+    pub is_excused: bool,
     serving: bool,
     /// Until when this node counts, if it is not serving.
     shed_until: Duration,
@@ -87,6 +100,14 @@ impl Loads {
         }
     }
 
+    pub fn note_front_end_lag(&mut self, lag: Duration) {
+        self.front_end_lag = lag;
+    }
+
+    pub fn is_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
+    }
+
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
         self.apply.record(now, time);
     }
@@ -97,6 +118,11 @@ impl Loads {
 
     pub fn note_serving(&mut self, now: Duration, serving: bool) {
         self.serving = serving;
+        if !serving || self.apply_lag.max(self.front_end_lag) < LAG_THAT_HOLDS {
+            self.kept_up_at = now;
+        } else if now >= self.kept_up_at + self.grace * SLOW_AFTER_TIMEOUTS {
+            self.slow_until = now + self.grace * SLOW_FOR_TIMEOUTS;
+        }
         if serving {
             let has_clients = now < self.has_clients_until;
             self.shed_until = now + self.grace * SHED_TIMEOUTS * u32::from(has_clients);
@@ -141,7 +167,7 @@ impl Loads {
             .retain(|_, report| now < report.at + self.silence + self.grace * LONG_GRACES);
         let mut sum = Load {
             has_clients: now < self.has_clients_until,
-            lagging: now < self.lagging_until,
+            lagging: now < self.lagging_until && !self.is_excused,
             ..Load::default()
         };
         let mut census = Census::default();
@@ -196,6 +222,8 @@ impl Loads {
     fn own_stretch(&self, now: Duration) -> Stretch {
         if !self.serving {
             Stretch::STOPPED
+        } else if self.is_excused {
+            Stretch::AT_EASE
         } else if now < self.far_behind_until {
             Stretch::of(self.apply.need(self.apply_lag).max(1.0) * LAGGING_STRETCH)
         } else {
@@ -231,9 +259,14 @@ impl Census {
         }
     }
 
-    /// Of those that still serve. The clients of the others have gone, or are going.
+    /// Of those that still serve, but for a few. The clients of the others have gone, or are going.
     fn slowest(&self) -> Stretch {
-        let last = self.stretches.range(..Stretch::STOPPED.0).next_back();
+        let (few, mut slower) = (self.with_clients() / LEFT_BEHIND_ONE_IN, 0);
+        let mut serving = self.stretches.range(..Stretch::STOPPED.0).rev();
+        let last = serving.find(|&(_, &nodes)| {
+            slower += u64::from(nodes);
+            slower > few
+        });
         last.map_or(Stretch::AT_EASE, |(&stretch, _)| Stretch(stretch))
     }
 

@@ -15,3 +15,4 @@ mod reads;
 mod recovery;
 mod replicas;
 mod spares;
+mod tiers;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rustls::StreamOwned;
-use tidewater_wire::{NodeId, Url, pb};
+use tidewater_wire::{NodeId, Url};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -36,17 +36,6 @@ impl Caller {
             credentials,
             directory: Directory::default(),
         }
-    }
-
-    /// This node if it is a replica, and the replicas that are connected to it.
-    pub fn replicas(&self) -> Vec<pb::Member> {
-        let id = self.credentials.member.0;
-        let own = self
-            .credentials
-            .as_replica
-            .iter()
-            .map(|own| pb::Member { id, ..own.clone() });
-        own.chain(self.directory.replicas().into_values()).collect()
     }
 
     pub fn open_url(&self, url: &Url, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {

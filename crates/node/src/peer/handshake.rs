@@ -12,7 +12,7 @@ use std::{
 use bytes::BytesMut;
 use rustls::pki_types::ServerName;
 use tidewater_consensus::Occupant;
-use tidewater_wire::{ClusterId, NodeId, Url, pb, planted::Bug};
+use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -62,8 +62,6 @@ struct Hello {
     url: String,
     #[prost(message, optional, tag = "7")]
     names: Option<Names>,
-    #[prost(message, optional, tag = "8")]
-    as_replica: Option<pb::Member>,
 }
 
 /// What a node of format 1 does not say.
@@ -113,8 +111,6 @@ pub struct Credentials {
     /// Whether nodes of format 1 are refused.
     pub upgraded: Arc<AtomicBool>,
     pub url: String,
-    /// Where clients find a replica. Members publish that through the log.
-    pub as_replica: Option<pb::Member>,
     pub tls: Option<PeerTls>,
     pub same_user_only: bool,
 }
@@ -161,8 +157,6 @@ pub struct Connection {
     /// Names the peer's run.
     pub boot: u64,
     pub lane: Lane,
-    /// What a replica that has dialled us says of itself.
-    pub as_replica: Option<pb::Member>,
 }
 
 impl Credentials {
@@ -186,7 +180,6 @@ impl Credentials {
                 lane: lane.into(),
                 url: self.url.clone(),
                 names: Some(self.names()),
-                as_replica: self.as_replica.clone(),
             };
             stream.send(&hello).await?;
             let welcome: Welcome = stream.receive().await?;
@@ -237,10 +230,7 @@ impl Credentials {
             names: Some(self.names()),
         };
         stream.send(&welcome).await?;
-        Ok(Connection {
-            as_replica: hello.as_replica,
-            ..self.connection(stream, hello.from, hello.names, verdict.map_err(refused)?)
-        })
+        Ok(self.connection(stream, hello.from, hello.names, verdict.map_err(refused)?))
     }
 
     fn names(&self) -> Names {
@@ -265,7 +255,6 @@ impl Credentials {
             member: NodeId(names.map_or(peer, |names| names.member)),
             boot: names.unwrap_or_default().boot,
             lane,
-            as_replica: None,
         }
     }
 

@@ -41,6 +41,7 @@ const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
 pub struct Link {
     queued: Mutex<BytesMut>,
     wake_writer: Notify,
+    unwanted: Notify,
     /// Whether more than pings and pongs is queued.
     has_message: AtomicBool,
     silent_pings: AtomicU32,
@@ -55,6 +56,7 @@ impl Link {
         Self {
             queued: Mutex::default(),
             wake_writer: Notify::new(),
+            unwanted: Notify::new(),
             has_message: AtomicBool::new(false),
             silent_pings: AtomicU32::new(0),
             opened: Instant::now(),
@@ -76,6 +78,10 @@ impl Link {
         self.wake_writer.notify_one();
     }
 
+    pub fn close(&self) {
+        self.unwanted.notify_one();
+    }
+
     /// Moves frames until the connection fails, and says why it did.
     pub async fn run(
         &self,
@@ -90,6 +96,7 @@ impl Link {
             result = self.write_all(writer) => result,
             result = self.read_all(reader, peer, events, queueing) => result,
             result = self.keep_alive() => result,
+            () = self.unwanted.notified() => Err(io::Error::other("it is no longer needed")),
         };
         self.metrics.sent_failures.inc();
         error

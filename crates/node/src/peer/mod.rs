@@ -14,12 +14,7 @@ mod queueing;
 mod same_user;
 mod standing;
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    io,
-    net::TcpListener,
-    sync::{Arc, Weak},
-};
+use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 
 pub use call::{Caller, answer_calls};
 pub use handshake::{Connection, Credentials, Lane};
@@ -27,7 +22,7 @@ pub use lobby::Lobby;
 pub use mesh::{Arrival, Mesh, SLOWEST_REDIAL};
 use parking_lot::Mutex;
 pub use queueing::Queueing;
-use tidewater_wire::{NodeId, Url, pb};
+use tidewater_wire::{NodeId, Url};
 
 /// A runtime that runs only on the thread that blocks on it.
 pub fn new_runtime() -> io::Result<tokio::runtime::Runtime> {
@@ -61,8 +56,6 @@ impl Listener {
 struct Directory {
     /// Where each last answered. Calls are placed by it.
     urls: Arc<Mutex<HashMap<NodeId, Url>>>,
-    /// One for each open link that a replica has dialled.
-    replicas: Arc<Mutex<Vec<Weak<pb::Member>>>>,
 }
 
 impl Directory {
@@ -74,19 +67,7 @@ impl Directory {
         self.urls.lock().get(&peer).cloned()
     }
 
-    /// Lists a replica until the result is dropped.
-    fn list_replica(&self, replica: pb::Member) -> Arc<pb::Member> {
-        let (listed, mut replicas) = (Arc::new(replica), self.replicas.lock());
-        replicas.retain(|other| other.strong_count() > 0);
-        replicas.push(Arc::downgrade(&listed));
-        listed
-    }
-
-    fn replicas(&self) -> BTreeMap<u64, pb::Member> {
-        let replicas = self.replicas.lock();
-        let listed = replicas.iter().filter_map(Weak::upgrade);
-        listed
-            .map(|replica| (replica.id, (*replica).clone()))
-            .collect()
+    fn remove(&self, peer: NodeId) {
+        self.urls.lock().remove(&peer);
     }
 }

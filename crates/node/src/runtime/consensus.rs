@@ -42,10 +42,12 @@ pub struct ConsensusThread {
     full_disks: FullDisks,
     effects: Vec<Effect>,
     status: consensus::Status,
+    roster: consensus::Roster,
 }
 
 impl ConsensusThread {
-    pub fn new(shared: Arc<Shared>, core: Core, mesh: Mesh, queues: Queues) -> Self {
+    pub fn new(shared: Arc<Shared>, mut core: Core, mesh: Mesh, queues: Queues) -> Self {
+        core.set_profile(shared.config.profile(shared.store.member));
         Self {
             driver: Driver::new(core, shared.store.clone(), shared.board.clone()),
             shared,
@@ -55,6 +57,7 @@ impl ConsensusThread {
             full_disks: FullDisks::default(),
             effects: Vec::new(),
             status: consensus::Status::default(),
+            roster: consensus::Roster::default(),
         }
     }
 
@@ -168,6 +171,7 @@ impl ConsensusThread {
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
+            (self.driver.core).report_clients(self.shared.clients.load(Relaxed) as u32);
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         self.share_room(now);
@@ -181,6 +185,11 @@ impl ConsensusThread {
         let (core, shared) = (&self.driver.core, &self.shared);
         shared.committed.store(core.committed().0, Relaxed);
         *shared.grant.lock() = core.grant();
+        if !Arc::ptr_eq(&self.roster, core.roster()) {
+            self.roster = core.roster().clone();
+            *shared.roster.lock() = self.roster.clone();
+            self.mesh.set_relays(core.relays());
+        }
         let apply_lag = core.apply_lag().as_micros() as u64;
         shared.apply_lag_micros.store(apply_lag, Relaxed);
         standing
@@ -251,7 +260,7 @@ impl ConsensusThread {
         }
         if status.badly_linked && !before.badly_linked {
             tracing::warn!(
-                "this node's links are much worse than another's: sending sessions elsewhere"
+                "this node or its links are much slower than the others: sending sessions elsewhere"
             );
         }
         self.shared.raise_term(term.0);

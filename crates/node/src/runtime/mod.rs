@@ -107,6 +107,9 @@ pub struct Shared {
     /// Whether many clients are starting, or waiting to.
     pub is_crowded: AtomicBool,
     pub peers: Caller,
+    /// The front end's connections.
+    pub clients: AtomicU64,
+    pub roster: Mutex<tidewater_consensus::Roster>,
     room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,
     board: Arc<Board<Answer<Applied>, Answer<()>>>,

@@ -93,7 +93,6 @@ fn start_once(
             .first()
             .cloned()
             .unwrap_or_default(),
-        as_replica: config.as_replica(),
         tls: config.peer_tls.clone(),
         same_user_only: config.same_user_peers,
         boot: rand::random(),
@@ -160,6 +159,8 @@ fn start_once(
         front_end: Mutex::default(),
         is_crowded: false.into(),
         peers: caller.clone(),
+        clients: 0.into(),
+        roster: Mutex::default(),
         room: Default::default(),
         inputs,
         board: Arc::new(Board::new(store.applied())),

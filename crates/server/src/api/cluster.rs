@@ -1,5 +1,7 @@
 //! The Cluster service. The node refuses any change that would cost the quorum.
 
+use rand::seq::IteratorRandom;
+use tidewater_node::Listing;
 use tidewater_wire::{NodeId, Status, errors, pb};
 
 use crate::{
@@ -14,9 +16,25 @@ pub(super) async fn list(call: &Call, request: pb::NodeListRequest) -> Result<An
     .await?;
     let (header, mut members) = current(call);
     if request.replicas {
-        members.extend(call.node().replicas());
+        members.extend(replicas(&call.node().roster(), request.most_replicas));
     }
     Ok(pb::MemberListResponse { header, members }.into())
+}
+
+fn replicas(roster: &[Listing], most: u32) -> impl Iterator<Item = pb::Member> {
+    let all = roster.iter().filter(|listing| listing.is_replica);
+    let chosen = match (most as usize).min(roster.len()) {
+        0 => all.collect(),
+        most => (all.filter(|replica| replica.is_fit())).sample(&mut rand::rng(), most),
+    };
+    chosen
+        .into_iter()
+        .map(|Listing { profile, .. }| pb::Member {
+            id: profile.member,
+            name: profile.name.clone(),
+            client_ur_ls: profile.client_urls.clone(),
+            ..pb::Member::default()
+        })
 }
 
 pub(super) async fn add(call: &Call, request: pb::MemberAddRequest) -> Result<Answer, Status> {

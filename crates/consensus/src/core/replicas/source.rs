@@ -3,6 +3,9 @@
 //! A source that has failed is replaced at once, by the best that has not been tried. One that
 //! works is left only for a better one that has just said that it is ready. A source that is still
 //! recovering would stall the replica's clients, and then have a log that starts too late for it.
+//!
+//! The best of all is the place that the leader has given it in the [tiers](crate::tiers). No link
+//! to that node may be open yet, so a replica whose source fails goes there by way of a member.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,9 +14,9 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_wire::NodeId;
 
-use crate::Event;
 use crate::core::{Core, SILENT_HEARTBEATS};
 use crate::proto::{self, Body, Pull};
+use crate::{Event, Listing};
 
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
 /// so far, so a node of format 1 too answers it without entries.
@@ -28,11 +31,16 @@ const READY_HEARTBEATS: u32 = SILENT_HEARTBEATS + 2;
 #[derive(Default)]
 pub struct Source {
     preferred: Vec<NodeId>,
+    /// Those have included a majority of the voters, so the operator has chosen no tier for it.
+    pub wants_place: bool,
+    pub place: Option<NodeId>,
     /// Those that have failed since one last worked.
     tried: BTreeSet<NodeId>,
     pub(super) link: Option<Link>,
     next_enquiry: Duration,
     rests_until: Duration,
+    /// The move that failed. The rest does not keep it from another place.
+    rests_from: Option<NodeId>,
 }
 
 pub(super) struct Link {
@@ -56,6 +64,7 @@ pub(super) struct Link {
 /// From the best source to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
+    Place,
     Preferred,
     StandIn,
     Leader,
@@ -101,7 +110,23 @@ impl Core {
         if source.preferred.is_empty() && !sources.is_empty() {
             (source.link).take_if(|link| link.heard_at.is_none() && !sources.contains(&link.peer));
         }
+        let members = &self.members.current;
+        let voters = sources.iter().filter(|id| members.is_voter(**id));
+        source.wants_place |= voters.count() >= members.majority();
         source.preferred = sources;
+    }
+
+    /// The replicas to keep links to, beside those in the flags. Ask again with each new roster.
+    pub fn relays(&self) -> impl Iterator<Item = &Listing> {
+        let source = self.source.as_ref().filter(|source| source.wants_place);
+        let wanted = (source.into_iter()).flat_map(|source| [source.peer(), source.place]);
+        let listed = wanted.filter_map(|id| Listing::find(self.roster(), id?));
+        listed.filter(|listing| listing.is_replica)
+    }
+
+    /// The node that this replica copies from.
+    pub fn source(&self) -> Option<NodeId> {
+        self.source.as_ref()?.peer()
     }
 
     pub(in crate::core) fn poll_source(&mut self) {
@@ -168,8 +193,10 @@ impl Core {
             if link.by_choice && !link.doubted && self.now < link.since + rest {
                 // Replicas that made a loop by moving together must not do so again.
                 source.rests_until = self.now + rest.mul_f64(self.rng.random_range(0.5..1.0));
+                source.rests_from = Some(link.peer);
             }
         }
+        source.place = None;
         let mut untried = self.ranked_sources(source);
         untried.retain(|(_, id)| !source.tried.contains(id));
         let best = untried.iter().map(|(rank, _)| *rank).min();
@@ -199,9 +226,13 @@ impl Core {
     }
 
     fn rank(&self, source: &Source, id: NodeId) -> Rank {
-        if Some(id) == self.leader() {
+        // A replica that fed it until now will do, until its new place is ready.
+        let was_place = source.wants_place && self.members.current.member_of(id).is_none();
+        if Some(id) == source.place {
+            Rank::Place
+        } else if Some(id) == self.leader() {
             Rank::Leader
-        } else if source.preferred.contains(&id) {
+        } else if was_place || source.preferred.contains(&id) {
             Rank::Preferred
         } else {
             Rank::StandIn
@@ -210,7 +241,8 @@ impl Core {
 
     fn ranked_sources(&self, source: &Source) -> Vec<(Rank, NodeId)> {
         let members = self.members.current.members.keys();
-        let known: BTreeSet<_> = source.preferred.iter().chain(members).copied().collect();
+        let named = source.preferred.iter().chain(&source.place);
+        let known: BTreeSet<_> = named.chain(members).copied().collect();
         let others = known.into_iter().filter(|id| *id != self.config.id);
         others.map(|id| (self.rank(source, id), id)).collect()
     }
@@ -222,11 +254,14 @@ impl Core {
         };
         let is_late = link.heard_at.is_none() && self.now >= link.since + self.config.heartbeat;
         let present = self.rank(source, link.peer);
+        let best = source.place.map_or(Rank::Preferred, |_| Rank::Place);
+        let rests = self.now < source.rests_until
+            && (source.place.is_none() || source.place == source.rests_from);
         let must_beat = match link.unready || is_late {
             true if self.is_current() => Rank::Leader,
             // After a blackout the members are ready first, and must not draw every tier.
             true => present.max(Rank::StandIn),
-            false if present == Rank::Preferred || self.now < source.rests_until => {
+            false if present <= best || rests => {
                 return Vec::new();
             }
             false => present,

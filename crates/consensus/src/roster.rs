@@ -1,0 +1,66 @@
+//! Every node that is up, as the leader last heard of it.
+
+use std::sync::Arc;
+
+use tidewater_wire::NodeId;
+
+/// Further replicas still serve, from a member, but nobody lists or places them.
+pub const MAX_LISTINGS: usize = 1024;
+
+/// In order of id. It is only advice, and may be a second or two old, or older without a leader.
+pub type Roster = Arc<[Listing]>;
+
+/// How others find a node.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Profile {
+    /// What clients call the node.
+    #[prost(fixed64, tag = "1")]
+    pub member: u64,
+    #[prost(string, tag = "2")]
+    pub name: String,
+    #[prost(string, tag = "3")]
+    pub peer_url: String,
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+}
+
+/// What one node says of itself, and where the leader has placed it.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Listing {
+    /// The incarnation.
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(message, required, tag = "2")]
+    pub profile: Profile,
+    #[prost(bool, tag = "3")]
+    pub is_replica: bool,
+    /// The node that a replica copies from.
+    #[prost(fixed64, optional, tag = "4")]
+    pub source: Option<u64>,
+    /// A replica that was given the voters, and leaves the choice of its source to the leader.
+    #[prost(bool, tag = "5")]
+    pub wants_place: bool,
+    /// The leader's choice.
+    #[prost(fixed64, optional, tag = "6")]
+    pub place: Option<u64>,
+    #[prost(bool, tag = "7")]
+    pub is_serving: bool,
+    /// It has lately been unable to keep up. The leader leaves this set only if few are.
+    #[prost(bool, tag = "8")]
+    pub is_slow: bool,
+    /// Its clients' connections.
+    #[prost(uint32, tag = "9")]
+    pub clients: u32,
+}
+
+impl Listing {
+    /// Whether it should be given clients, and replicas to feed.
+    pub fn is_fit(&self) -> bool {
+        self.is_serving && !self.is_slow
+    }
+
+    pub fn find(roster: &[Self], id: NodeId) -> Option<&Self> {
+        let at = roster.binary_search_by_key(&id.0, |listing| listing.id);
+        at.ok().map(|at| &roster[at])
+    }
+}

@@ -1,0 +1,238 @@
+//! Which node should feed which replica. Only the leader works it out, so nobody competes for a place.
+//!
+//! The followers are the roots. Each tier is filled, evenly, before the next is begun, so the tree
+//! is as shallow as [`FAN_OUT`] allows and has no cycle. Under four followers:
+//!
+//! ```text
+//! replicas    10     25       100
+//! tiers       10     16, 9    16, 64, 20
+//! ```
+//!
+//! A replica keeps its place if it can. A gap is filled first by one that has lost its source, and
+//! then by one that feeds nobody. One that is not fit keeps its place too, but feeds nobody.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewater_wire::NodeId;
+
+use crate::Listing;
+
+/// No node sends more copies of the log than the leader of five voters does.
+const FAN_OUT: usize = 4;
+
+/// Sets the `place` of each replica that wants one, starting from the places that they have. Those
+/// that are left over when no fit node has room get none, and stay with the source that they have.
+pub fn arrange(roster: &mut [Listing], leader: NodeId) {
+    let mut tree = Tree::new(roster);
+    let fit = |listing: &&Listing| listing.is_fit();
+    let members = roster.iter().filter(|listing| !listing.is_replica);
+    let mut tier: Vec<u64> = members.filter(fit).map(|member| member.id).collect();
+    if tier.len() > 1 {
+        tier.retain(|&id| id != leader.0);
+    }
+    while !tier.is_empty() {
+        tier = tree.fill_below(&tier);
+        tier.retain(|&id| Listing::find(roster, NodeId(id)).is_some_and(Listing::is_fit));
+    }
+    for listing in roster {
+        listing.place = tree.places.get(&listing.id).copied();
+    }
+}
+
+#[derive(Default)]
+struct Tree {
+    /// By the source that they have had, those with most to lose by a move first.
+    former: BTreeMap<u64, VecDeque<u64>>,
+    /// How many replicas have named each source themselves.
+    pinned: BTreeMap<u64, usize>,
+    /// Every replica that wants a place, those that should move first at the front.
+    movers: Vec<u64>,
+    places: BTreeMap<u64, u64>,
+}
+
+impl Tree {
+    fn new(roster: &[Listing]) -> Self {
+        let mut tree = Self::default();
+        let source_of = |replica: &Listing| replica.place.or(replica.source).unwrap_or_default();
+        let mut fed = BTreeMap::<u64, usize>::new();
+        let mut free = Vec::new();
+        for replica in roster.iter().filter(|listing| listing.is_replica) {
+            *fed.entry(source_of(replica)).or_default() += 1;
+            match replica.wants_place {
+                true => free.push(replica),
+                false => *tree.pinned.entry(source_of(replica)).or_default() += 1,
+            }
+        }
+        let feeds = |replica: &Listing| fed.get(&replica.id).copied().unwrap_or_default();
+        free.sort_by_key(|replica| (Reverse(feeds(replica)), !replica.is_fit()));
+        let mut movers = Vec::new();
+        for replica in free {
+            let source = source_of(replica);
+            let siblings = tree.former.entry(source).or_default();
+            let seat = siblings.len() + tree.pinned.get(&source).unwrap_or(&0);
+            siblings.push_back(replica.id);
+            let is_settled = seat < FAN_OUT
+                && Listing::find(roster, NodeId(source)).is_some_and(Listing::is_fit);
+            let order = (!replica.is_fit(), is_settled, feeds(replica), Reverse(seat));
+            movers.push((order, replica.id));
+        }
+        movers.sort_unstable();
+        tree.movers = movers.into_iter().map(|(_, id)| id).collect();
+        tree
+    }
+
+    /// Gives each source one replica at a time, and returns them all.
+    fn fill_below(&mut self, sources: &[u64]) -> Vec<u64> {
+        // Taking one of these would only open another gap in this tier.
+        let staying: BTreeSet<u64> = (sources.iter())
+            .filter_map(|source| self.former.get(source))
+            .flat_map(|fed| fed.iter().take(FAN_OUT).copied())
+            .collect();
+        let mut movers = self.movers.clone();
+        movers.sort_by_key(|id| staying.contains(id));
+        let (mut movers, mut tier) = (movers.into_iter(), Vec::new());
+        for seat in 0..FAN_OUT {
+            let mut gaps = Vec::new();
+            for &source in sources {
+                if self.pinned.get(&source).is_some_and(|&taken| seat < taken) {
+                    continue;
+                }
+                let former = self.former.entry(source).or_default();
+                let kept = Self::place_next(&mut self.places, source, || former.pop_front());
+                tier.extend(kept);
+                gaps.extend(kept.is_none().then_some(source));
+            }
+            for source in gaps {
+                tier.extend(Self::place_next(&mut self.places, source, || movers.next()));
+            }
+        }
+        tier
+    }
+
+    fn place_next(
+        places: &mut BTreeMap<u64, u64>,
+        source: u64,
+        candidates: impl FnMut() -> Option<u64>,
+    ) -> Option<u64> {
+        let replica = std::iter::from_fn(candidates).find(|id| !places.contains_key(id))?;
+        places.insert(replica, source);
+        Some(replica)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const LEADER: NodeId = NodeId(1);
+
+    /// Five voters, and replicas that have all started on node 2.
+    fn arranged(replicas: u64) -> Vec<Listing> {
+        let listing = |id| Listing {
+            id,
+            is_replica: id > 5,
+            wants_place: id > 5,
+            source: (id > 5).then_some(2),
+            is_serving: true,
+            ..Listing::default()
+        };
+        let mut roster: Vec<_> = (1..=5 + replicas).map(listing).collect();
+        arrange(&mut roster, LEADER);
+        roster
+    }
+
+    /// How many replicas get another place.
+    fn rearrange(roster: &mut [Listing]) -> usize {
+        let before = roster.to_vec();
+        arrange(roster, LEADER);
+        let pairs = before.iter().zip(roster);
+        pairs.filter(|(old, new)| old.place != new.place).count()
+    }
+
+    /// The size of each tier. Checks that its sources share it evenly, and that the leader has none.
+    fn tiers(roster: &[Listing]) -> Vec<usize> {
+        let below = |source: u64| roster.iter().filter(move |node| node.place == Some(source));
+        assert_eq!(below(LEADER.0).count(), 0);
+        let mut tier: Vec<_> = roster[1..].iter().filter(|node| !node.is_replica).collect();
+        let mut sizes = Vec::new();
+        loop {
+            tier.retain(|node| node.is_fit());
+            let loads = || tier.iter().map(|node| below(node.id).count());
+            let Some(most @ 1..) = loads().max() else {
+                return sizes;
+            };
+            assert!(most <= FAN_OUT && loads().all(|load| load + 1 >= most));
+            tier = tier.iter().flat_map(|node| below(node.id)).collect();
+            sizes.push(tier.len());
+        }
+    }
+
+    #[test]
+    fn each_tier_is_filled_evenly_before_the_next() {
+        assert_eq!(tiers(&arranged(10)), [10]);
+        assert_eq!(tiers(&arranged(25)), [16, 9]);
+        assert_eq!(tiers(&arranged(100)), [16, 64, 20]);
+        assert_eq!(tiers(&arranged(1000)), [16, 64, 256, 664]);
+    }
+
+    #[test]
+    fn losses_move_few_and_then_nothing_moves() {
+        for seed in 0..300 {
+            let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+            let mut roster = arranged(rng.random_range(1..150));
+            let before = roster.len();
+            roster.retain(|node| node.id <= 2 || !rng.random_ratio(1, 5));
+            let (lost, moved) = (before - roster.len(), rearrange(&mut roster));
+            assert!(moved <= lost * 2 * FAN_OUT, "{seed}: {moved} for {lost}");
+            let replicas = roster.iter().filter(|node| node.is_replica).count();
+            assert_eq!(tiers(&roster).iter().sum::<usize>(), replicas);
+            assert_eq!(rearrange(&mut roster), 0, "{seed}");
+        }
+    }
+
+    #[test]
+    fn a_slow_replica_stays_and_loses_those_that_it_fed() {
+        let mut roster = arranged(100);
+        let slow = roster
+            .iter()
+            .position(|node| node.place == Some(3))
+            .unwrap();
+        roster[slow].is_slow = true;
+        rearrange(&mut roster);
+        assert_eq!(roster[slow].place, Some(3));
+        assert!(
+            roster
+                .iter()
+                .all(|node| node.place != Some(roster[slow].id))
+        );
+        assert_eq!(tiers(&roster), [16, 60, 24]);
+    }
+
+    #[test]
+    fn replicas_that_name_their_source_use_up_its_room() {
+        let mut roster = arranged(16);
+        for replica in &mut roster[5..9] {
+            (replica.wants_place, replica.place) = (false, None);
+        }
+        rearrange(&mut roster);
+        assert!(roster[..9].iter().all(|node| node.place.is_none()));
+        assert!(
+            roster[9..]
+                .iter()
+                .all(|node| matches!(node.place, Some(3..=5)))
+        );
+    }
+
+    #[test]
+    fn a_lone_voter_feeds_the_first_tier() {
+        let mut roster = arranged(6);
+        roster.drain(1..5);
+        rearrange(&mut roster);
+        let first = roster.iter().filter(|node| node.place == Some(LEADER.0));
+        assert_eq!(first.count(), FAN_OUT);
+    }
+}

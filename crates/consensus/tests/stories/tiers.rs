@@ -1,0 +1,116 @@
+//! Replicas that are given only the voters.
+
+use std::collections::BTreeMap;
+
+use tidewater_consensus::{Event, Profile};
+use tidewater_wire::NodeId;
+
+use crate::cluster::*;
+
+impl Cluster {
+    /// Five voters, and replicas that have all just started.
+    pub fn with_edge(replicas: u64) -> Self {
+        let mut cluster = Self::new(5);
+        for id in REPLICA..REPLICA + replicas {
+            cluster.start(id);
+            cluster.core(id).set_sources((1..=5).map(NodeId).collect());
+        }
+        for node in cluster.nodes.values_mut() {
+            node.core.set_profile(Profile::default());
+        }
+        cluster
+    }
+
+    fn source(&self, id: u64) -> Option<u64> {
+        Some(self.nodes.get(&id)?.core.source()?.0)
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = u64> {
+        self.nodes.range(REPLICA..).map(|(id, _)| *id)
+    }
+
+    fn fed_by(&self, source: u64) -> usize {
+        let fed = |id: &u64| self.source(*id) == Some(source);
+        self.replicas().filter(fed).count()
+    }
+
+    /// The size of each tier, if no node feeds more than four and the leader feeds none.
+    fn tiers(&self) -> Vec<usize> {
+        let most = |id| if Some(id) == self.leader() { 0 } else { 4 };
+        if self.nodes.keys().any(|&id| self.fed_by(id) > most(id)) {
+            return Vec::new();
+        }
+        let mut sizes = BTreeMap::<usize, usize>::new();
+        for id in self.replicas() {
+            let path = std::iter::successors(Some(id), |&id| self.source(id));
+            *sizes.entry(path.take(9).count()).or_default() += 1;
+        }
+        sizes.into_values().collect()
+    }
+
+    fn moves(&self) -> u64 {
+        let events = self.nodes.values().map(|node| node.core.events());
+        events.flat_map(|all| all.get(&Event::SourceChanged)).sum()
+    }
+}
+
+#[test]
+fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die() {
+    let mut cluster = Cluster::with_edge(100);
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.tiers(), [16, 64, 20]);
+    let moves = cluster.moves();
+    cluster.run(2 * SECOND);
+    assert_eq!(cluster.moves(), moves);
+    let has_all = |node: &Node| node.core.roster().len() == 105;
+    assert!(cluster.nodes.values().all(has_all));
+
+    let dead: Vec<_> = cluster.replicas().step_by(5).chain([1]).collect();
+    dead.iter().for_each(|&id| cluster.stop(id));
+    for node in cluster.nodes.values_mut() {
+        (dead.iter()).for_each(|&id| node.core.handle_unreachable(NodeId(id)));
+    }
+    cluster.propose(2, "a");
+    cluster.within(SECOND, |cluster| {
+        cluster.replicas().all(|id| cluster.payloads(id) == ["a"])
+    });
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.tiers(), [12, 48, 20]);
+    assert!((cluster.replicas()).all(|id| !cluster.saw(id, Event::SnapshotInstalled)));
+    assert_eq!(cluster.core(REPLICA + 1).roster().len(), 84);
+}
+
+#[test]
+fn writes_do_not_stall_while_replicas_move() {
+    let mut cluster = Cluster::with_edge(25);
+    cluster.within(SECOND, Cluster::all_serve);
+    for round in 0..100 {
+        let text = round.to_string();
+        assert!(cluster.write(REPLICA + round % 25, &text) < 30 * MS);
+        cluster.run(10 * MS);
+    }
+    assert_eq!(cluster.tiers(), [16, 9]);
+}
+
+#[test]
+fn a_replica_that_names_another_stays_with_it_and_is_listed() {
+    let (mut cluster, pinned) = (Cluster::with_edge(2), REPLICA + 2);
+    cluster.start(pinned);
+    cluster.core(pinned).set_profile(Profile::default());
+    cluster.core(pinned).set_sources(vec![NodeId(REPLICA)]);
+    cluster.separate(&[pinned], &[1, 2, 3, 4, 5]);
+    cluster.run(3 * SECOND);
+    assert_eq!(cluster.source(pinned), Some(REPLICA));
+    assert_eq!(cluster.core(REPLICA + 1).roster().len(), 8);
+}
+
+#[test]
+fn a_replica_that_cannot_reach_its_place_stays_with_a_member() {
+    let mut cluster = Cluster::with_edge(17);
+    let replicas: Vec<_> = cluster.replicas().collect();
+    cluster.separate(&replicas, &replicas);
+    cluster.run(3 * SECOND);
+    let moves = cluster.moves();
+    cluster.run(3 * SECOND);
+    assert!(cluster.all_serve() && cluster.moves() == moves);
+}
