@@ -4,7 +4,7 @@ use std::{env, error::Error, fs, path::PathBuf};
 
 use prost::Message;
 
-const FILES: [&str; 10] = [
+const FILES: [&str; 11] = [
     "kv.proto",
     "watch.proto",
     "lease.proto",
@@ -14,6 +14,7 @@ const FILES: [&str; 10] = [
     "maintenance.proto",
     "auth.proto",
     "health.proto",
+    "limits.proto",
     "operator.proto",
 ];
 

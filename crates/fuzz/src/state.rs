@@ -233,6 +233,7 @@ fn sample_proposal() -> Proposal {
         renewals: vec![LeaseId(1)],
         slack: Duration::from_millis(150),
         quota_bytes: 10_000,
+        reserve_bytes: 600,
         ..Proposal::of(caller, ops)
     }
 }

@@ -9,7 +9,6 @@ use tidewater_wire::{
 
 use crate::{
     Body, Caller, Cause, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
-    state::LEASE_BYTES,
     validate::{requests, require},
     write::Writer,
 };
@@ -67,6 +66,21 @@ impl State {
         changes: &mut Vec<Change>,
         sweep: &mut Option<Sweep>,
     ) -> Result<Reply, Status> {
+        let before = changes.len();
+        let reply = self.carry_out(command, terms, want_reply, changes, sweep);
+        self.usage.note(&changes[before..], sweep.as_ref());
+        reply
+    }
+
+    #[inline]
+    fn carry_out(
+        &mut self,
+        command: Command,
+        terms: Terms,
+        want_reply: bool,
+        changes: &mut Vec<Change>,
+        sweep: &mut Option<Sweep>,
+    ) -> Result<Reply, Status> {
         let Command { caller, op } = command;
         if !matches!(op, Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_)) {
             require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
@@ -76,7 +90,7 @@ impl State {
             Op::Put(put) => {
                 self.authorize_put(&caller, &put)?;
                 self.check_put(&put)?;
-                self.admit_puts(&[&put], terms)?;
+                self.admit_puts(&caller, &[&put], terms)?;
                 return Ok(Writer::new(self, want_reply, changes, sweep).put(&put));
             }
             Op::DeleteRange(delete) => {
@@ -85,7 +99,7 @@ impl State {
             }
             Op::Txn(txn) => {
                 let plan = self.plan(&caller, &txn)?;
-                self.admit_puts(&plan.puts(), terms)?;
+                self.admit_puts(&caller, &plan.puts(), terms)?;
                 self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
                 return Ok(Writer::new(self, want_reply, changes, sweep).txn(&plan));
             }
@@ -101,6 +115,7 @@ impl State {
             Op::Auth(change) => {
                 let op = change.op.ok_or(errors::INVALID_AUTH_MANAGEMENT)?;
                 self.auth.apply(&caller, op)?;
+                self.count_usage();
             }
             Op::PublishMember(member) => self.set_member(member),
         }
@@ -129,12 +144,15 @@ impl State {
             errors::LEASE_EXISTS,
         )?;
         self.check_hold()?;
-        let fits = self.has_room_for(LEASE_BYTES, terms) && !self.alarmed(AlarmType::Nospace);
-        require(fits, errors::NO_SPACE)?;
+        let owner = self.check_limits_for_lease(caller)?;
+        self.check_room_for_lease(request.ttl, terms)?;
         let id = match request.id {
             0 => self.leases.pick_id(),
             id => LeaseId(id),
         };
+        if let Some(user) = owner {
+            self.leases.owners.note(id, user);
+        }
         Ok(pb::LeaseGrantResponse {
             id: id.0,
             ttl: self.leases.grant(id, request.ttl, terms.slack),
@@ -142,9 +160,12 @@ impl State {
         })
     }
 
-    /// Refuses puts that would grow the live data past the quota. Nothing latches, so writes
-    /// resume as soon as deletes or expiry have made room.
-    fn admit_puts(&self, puts: &[&pb::PutRequest], terms: Terms) -> Result<(), Status> {
+    fn admit_puts(
+        &self,
+        caller: &Caller,
+        puts: &[&pb::PutRequest],
+        terms: Terms,
+    ) -> Result<(), Status> {
         require(
             puts.is_empty() || !self.alarmed(AlarmType::Nospace),
             errors::NO_SPACE,
@@ -155,25 +176,8 @@ impl State {
                 |put: &&pb::PutRequest| put.lease != 0 && self.get(&put.key).is_none();
             require(!puts.iter().any(creates_leased), held)?;
         }
-        let cost = |put: &&pb::PutRequest| crate::keys::cost(&put.key, put.value.len());
-        let added = puts.iter().map(cost).sum();
-        if self.has_room_for(added, terms) {
-            return Ok(());
-        }
-        let freed = puts.iter().filter_map(|put| {
-            let old = self.get(&put.key)?;
-            let value_len = if put.ignore_value { 0 } else { old.value_len() };
-            Some(crate::keys::cost(old.key(), value_len))
-        });
-        let growth = added.saturating_sub(freed.sum());
-        require(
-            growth == 0 || self.has_room_for(growth, terms),
-            errors::NO_SPACE,
-        )
-    }
-
-    fn has_room_for(&self, bytes: u64, terms: Terms) -> bool {
-        terms.quota_bytes == 0 || self.live_bytes() + bytes <= terms.quota_bytes
+        self.check_limits_for_puts(caller, puts)?;
+        self.check_room_for_puts(puts, terms)
     }
 
     fn check_hold(&self) -> Result<(), Status> {
@@ -205,7 +209,7 @@ impl State {
         )
     }
 
-    fn alarmed(&self, kind: AlarmType) -> bool {
+    pub(crate) fn alarmed(&self, kind: AlarmType) -> bool {
         self.alarms.iter().any(|alarm| alarm.alarm() == kind)
     }
 

@@ -8,6 +8,7 @@ use crate::{
     Auth, Change, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
     lease::{Leases, millis_up},
+    tenants::Owners,
 };
 
 /// The first state of a new cluster. It has no members and no alarms, and every lease has its
@@ -17,6 +18,7 @@ pub struct Builder {
     /// Without leases, which join their keys at the end.
     state: State,
     ttls: BTreeMap<LeaseId, i64>,
+    owners: Owners,
 }
 
 impl From<State> for Builder {
@@ -29,6 +31,7 @@ impl From<State> for Builder {
                 .iter()
                 .map(|(id, lease)| (id, lease.ttl))
                 .collect(),
+            owners: old.leases.owners,
             state: State {
                 keys: old.keys,
                 auth: old.auth,
@@ -127,6 +130,9 @@ impl Builder {
         let mut leases = Leases::default();
         for (id, ttl) in self.ttls {
             leases.grant(id, ttl, self.state.grants_held());
+            if let Some(user) = self.owners.of(id) {
+                leases.owners.note(id, user);
+            }
         }
         for record in self.state.keys.tree.iter() {
             if !leases.attach(record) {
@@ -134,9 +140,11 @@ impl Builder {
                 leases.attach(record);
             }
         }
-        State {
+        let mut state = State {
             leases,
             ..self.state
-        }
+        };
+        state.count_usage();
+        state
     }
 }

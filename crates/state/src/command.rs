@@ -24,6 +24,8 @@ pub struct Proposal {
     /// The proposing node's limit on live bytes, or 0 for none. It travels in the log so that
     /// nodes with different flags still refuse the same writes.
     pub quota_bytes: u64,
+    /// How far sessions may go past the quota. A node of format 1 cannot read any but 0.
+    pub reserve_bytes: u64,
     pub commands: Vec<Command>,
 }
 
@@ -32,6 +34,7 @@ pub struct Proposal {
 pub struct Terms {
     pub slack: Duration,
     pub quota_bytes: u64,
+    pub reserve_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -89,7 +92,10 @@ impl Op {
 #[derive(Clone, PartialEq, Message)]
 #[prost(skip_debug)]
 pub struct AuthChange {
-    #[prost(oneof = "AuthOp", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
+    #[prost(
+        oneof = "AuthOp",
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 20, 21"
+    )]
     pub(crate) op: Option<AuthOp>,
 }
 
@@ -127,6 +133,11 @@ pub enum AuthOp {
     /// Build with [`AuthOp::extend_tokens`]. It changes no rule. A node of format 1 cannot read it.
     #[prost(message, tag = "13")]
     ExtendTokens(crate::auth::TokenExtension),
+    /// Neither this nor the next changes who may do what. A node of format 1 cannot read them.
+    #[prost(message, tag = "20")]
+    SetLimits(crate::LimitList),
+    #[prost(message, tag = "21")]
+    RemoveLimits(crate::LimitList),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -165,6 +176,7 @@ const CALLER_AUTH_REVISION: u32 = 13;
 const CALLER_TOKEN: u32 = 14;
 const CALLER_CERTIFICATE: u32 = 15;
 const CALLER_SERVER: u32 = 16;
+const RESERVE_BYTES: u32 = 17;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -183,6 +195,7 @@ impl Proposal {
         Terms {
             slack: self.slack,
             quota_bytes: self.quota_bytes,
+            reserve_bytes: self.reserve_bytes,
         }
     }
 
@@ -198,6 +211,9 @@ impl Proposal {
         let mut out = Vec::with_capacity(EXTRA_BYTES + self.renewals.len() * 8 + commands);
         encoding::uint64::encode(SLACK_MS, &millis_up(self.slack), &mut out);
         encoding::uint64::encode(QUOTA_BYTES, &self.quota_bytes, &mut out);
+        if self.reserve_bytes != 0 {
+            encoding::uint64::encode(RESERVE_BYTES, &self.reserve_bytes, &mut out);
+        }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
         for Command { caller, op } in &self.commands {
@@ -240,6 +256,7 @@ impl Proposal {
                     proposal.slack = proposal.slack.max(slack);
                 }
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
+                RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,
                 CALLER_TOKEN => {
                     let user = text(kind, input)?;

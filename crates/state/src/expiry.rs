@@ -31,7 +31,9 @@ impl State {
     ) -> usize {
         let ended = self.leases.remove_due(max, EXPIRY_KEYS);
         let count = ended.len();
+        let before = changes.len();
         self.delete_leased(ended, Cause::Expired, changes, sweep);
+        self.usage.note(&changes[before..], sweep.as_ref());
         count
     }
 

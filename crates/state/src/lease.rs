@@ -11,7 +11,7 @@ use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::wheel::{Item, Wheel};
-use crate::{Record, lease_map::LeaseMap, tree::Tree};
+use crate::{Record, lease_map::LeaseMap, tenants::Owners, tree::Tree};
 
 /// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
 pub const MIN_TTL: i64 = 2;
@@ -29,6 +29,7 @@ pub(crate) struct Leases {
     by_deadline: Wheel,
     /// The sum of every lease's digest.
     digest: u64,
+    pub owners: Owners,
     pub clock_ms: u64,
     pub last_picked: LeaseId,
 }
@@ -47,6 +48,7 @@ impl Default for Leases {
             keys: LeaseMap::default(),
             by_deadline: Wheel::default(),
             digest: 0,
+            owners: Owners::default(),
             clock_ms: 0,
             last_picked: LeaseId(FIRST_PICKED_ID),
         }
@@ -59,7 +61,7 @@ impl Leases {
     }
 
     pub fn digest(&self) -> u64 {
-        self.digest
+        self.digest.wrapping_add(self.owners.digest())
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&Lease> {
@@ -143,6 +145,7 @@ impl Leases {
         self.by_deadline
             .remove((lease.deadline_ms, id), is_live(&self.by_id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
+        self.owners.forget(id);
         self.keys.remove(id)
     }
 

@@ -39,6 +39,7 @@ mod lease_map;
 mod list_cache;
 mod lookahead;
 mod past;
+mod quota;
 mod range;
 mod record;
 mod reply;
@@ -46,6 +47,7 @@ mod space;
 mod state;
 mod stubs;
 mod sweep;
+mod tenants;
 mod touch;
 mod tree;
 mod txn;
@@ -68,6 +70,7 @@ pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use state::State;
 pub use sweep::Sweep;
+pub use tenants::{LimitList, TenantLimits};
 pub use validate::{
     Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, may_grow, validate,
     validate_range, validate_txn,

@@ -13,6 +13,7 @@ use crate::{
     keys::Keys,
     lease::Leases,
     range::{self, Budget, key_range},
+    tenants::Usage,
     tree::{Summary, Tree},
 };
 
@@ -27,6 +28,7 @@ pub struct State {
     pub(crate) keys: Keys,
     pub(crate) leases: Leases,
     pub(crate) auth: Auth,
+    pub(crate) usage: Usage,
     pub(crate) revision: Revision,
     pub(crate) compacted: Revision,
     /// The revisions that an import or a restore passed over. Another cluster may have used them for
@@ -46,6 +48,7 @@ impl Default for State {
             keys: Keys::default(),
             leases: Leases::default(),
             auth: Auth::default(),
+            usage: Usage::default(),
             revision: Revision(1),
             compacted: Revision(-1),
             skipped: Range::default(),

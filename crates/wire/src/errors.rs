@@ -1,6 +1,8 @@
 //! The errors that etcd's clients recognise. They match the code and the exact text, so neither
 //! may change.
 
+mod limit;
+
 use std::time::Duration;
 
 use crate::{Code, Revision, Status};

@@ -21,6 +21,8 @@ impl Auth {
                 self.extend_tokens(extension);
                 return Ok(());
             }
+            AuthOp::SetLimits(list) => return self.set_limits(&list.limits),
+            AuthOp::RemoveLimits(list) => return self.remove_limits(&list.limits),
             AuthOp::UserAdd(credentials) => self.add_user(credentials)?,
             AuthOp::UserDelete(request) => {
                 self.protect_root(request.name == ROOT)?;
@@ -65,6 +67,7 @@ impl Auth {
                 self.put_role(role);
             }
         }
+        self.review_limits();
         self.settings.revision += 1;
         Ok(())
     }

@@ -7,7 +7,10 @@
 mod change;
 mod coverage;
 mod extensions;
+mod limits;
 mod writes;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -21,7 +24,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::extensions::TokenExtension;
 use self::{coverage::Coverage, extensions::ExtendedToken};
-use crate::{Caller, tree::Tree, validate::require};
+use crate::{Caller, TenantLimits, tree::Tree, validate::require};
 
 /// The user who must exist while authentication is on, and the role that may do anything.
 const ROOT: &str = "root";
@@ -32,6 +35,7 @@ pub struct Auth {
     pub(crate) settings: AuthSettings,
     users: OrdMap<String, User>,
     roles: OrdMap<String, Role>,
+    limits: Arc<TenantLimits>,
     /// The sum of every user's and role's digest.
     digest: u64,
 }
@@ -89,6 +93,7 @@ impl Default for Auth {
             },
             users: OrdMap::new(),
             roles: OrdMap::new(),
+            limits: Arc::default(),
             digest: 0,
         }
     }
@@ -235,7 +240,8 @@ impl Auth {
     }
 
     pub(crate) fn digest(&self) -> u64 {
-        xxh3_64_with_seed(&self.settings.encode_to_vec(), self.digest)
+        let rules = self.digest.wrapping_add(self.limits.digest());
+        xxh3_64_with_seed(&self.settings.encode_to_vec(), rules)
     }
 
     pub(crate) fn put_user(&mut self, user: User) {

@@ -20,7 +20,7 @@ use prost::{
     Message,
     encoding::{decode_varint, encode_varint, encoded_len_varint},
 };
-use tidewater_wire::{LeaseId, Revision, authpb, pb};
+use tidewater_wire::{LeaseId, Revision, authpb, operatorpb::Limit, pb};
 
 pub use self::index::IndexEncoder;
 use crate::{
@@ -95,6 +95,8 @@ struct Head {
     skipped_from: i64,
     #[prost(int64, tag = "14")]
     skipped_to: i64,
+    #[prost(message, repeated, tag = "30")]
+    limits: Vec<Limit>,
     #[prost(message, required, tag = "20")]
     chronicle: chronicle::Saved,
 }
@@ -113,6 +115,8 @@ struct SavedLease {
     ttl: i64,
     #[prost(uint64, tag = "3")]
     deadline_ms: u64,
+    #[prost(string, optional, tag = "4")]
+    owner: Option<String>,
 }
 
 /// Adjacent records.
@@ -179,6 +183,7 @@ impl State {
                     id: id.0,
                     ttl: lease.ttl,
                     deadline_ms: lease.deadline_ms,
+                    owner: leases.owners.of(id).map(ToString::to_string),
                 });
             let list = LeaseList {
                 leases: saved.collect(),
@@ -239,6 +244,7 @@ impl State {
                         id,
                         ttl,
                         deadline_ms,
+                        owner,
                     } in list.leases
                     {
                         let fresh = id != 0 && state.leases.get(LeaseId(id)).is_none();
@@ -246,6 +252,9 @@ impl State {
                             return Err(Malformed("a lease is repeated or out of range"));
                         }
                         state.leases.insert(LeaseId(id), ttl, deadline_ms);
+                        if let Some(user) = owner {
+                            state.leases.owners.note(LeaseId(id), &user);
+                        }
                     }
                 }
                 Decoded::Records(stretch) => {
@@ -266,6 +275,7 @@ impl State {
         if state.hash() != hash {
             return Err(CheckpointError::HashMismatch);
         }
+        state.count_usage();
         Ok(state)
     }
 
@@ -286,6 +296,7 @@ impl State {
             auth: self.auth.settings.clone(),
             users: self.auth.users().cloned().collect(),
             roles: self.auth.roles().cloned().collect(),
+            limits: self.auth.limits().all().to_vec(),
         }
     }
 
@@ -309,6 +320,7 @@ impl State {
         head.roles
             .into_iter()
             .for_each(|role| state.auth.put_role(role));
+        state.auth.put_limits(head.limits);
         state
     }
 }

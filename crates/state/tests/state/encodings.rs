@@ -59,6 +59,7 @@ fn proposals_side_by_side_decode_as_one() {
         renewals: vec![LeaseId(lease)],
         slack: Duration::from_millis(slack_ms),
         quota_bytes: 9,
+        reserve_bytes: 3,
         commands: commands.to_vec(),
     };
     let joined = [

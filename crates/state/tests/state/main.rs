@@ -10,3 +10,4 @@ mod paging;
 mod rebuilding;
 mod store;
 mod stubs;
+mod tenants;

@@ -1,0 +1,73 @@
+//! The quota on live data, and the reserve beyond it that only sessions may use.
+//!
+//! A job that fills the store must not stop every instance from starting. So a lease, and its first
+//! few small keys, may go past the quota by [`Terms::reserve_bytes`]. Nothing latches: writes resume
+//! as soon as deletes or expiry have made room.
+//!
+//! A filler that takes a short lease for every few small keys looks just like a fleet, and can use
+//! up the reserve too. Only a limit on its leases tells the two apart.
+
+use tidewater_wire::{
+    LeaseId, Status, errors,
+    pb::{self, AlarmType},
+};
+
+use crate::{State, Terms, keys::cost, state::LEASE_BYTES, validate::require};
+
+/// The longest TTL of a session, in seconds. Longer leases are how data is given an expiry date.
+const SESSION_TTL: i64 = 600;
+/// The most keys that a session has.
+const SESSION_KEYS: usize = 64;
+/// The most that one of them takes, with its value.
+const SESSION_KEY_BYTES: usize = 4 << 10;
+
+impl State {
+    pub(crate) fn check_room_for_lease(&self, ttl: i64, terms: Terms) -> Result<(), Status> {
+        let fits = self.has_room_for(LEASE_BYTES, terms, || ttl <= SESSION_TTL);
+        require(fits && !self.alarmed(AlarmType::Nospace), errors::NO_SPACE)
+    }
+
+    pub(crate) fn check_room_for_puts(
+        &self,
+        puts: &[&pb::PutRequest],
+        terms: Terms,
+    ) -> Result<(), Status> {
+        let added = puts.iter().map(|put| cost(&put.key, put.value.len())).sum();
+        if self.has_room_for(added, terms, || false) {
+            return Ok(());
+        }
+        let growth = added.saturating_sub(puts.iter().map(|put| self.freed_by(put)).sum());
+        let are_sessions = || puts.iter().all(|put| self.is_sessions(put, puts.len()));
+        require(
+            growth == 0 || self.has_room_for(growth, terms, are_sessions),
+            errors::NO_SPACE,
+        )
+    }
+
+    /// What `put` replaces counts for this much.
+    pub(crate) fn freed_by(&self, put: &pb::PutRequest) -> u64 {
+        self.get(&put.key).map_or(0, |old| {
+            let value_len = if put.ignore_value { 0 } else { old.value_len() };
+            cost(old.key(), value_len)
+        })
+    }
+
+    /// The lease that the key of `put` will have.
+    pub(crate) fn lease_after(&self, put: &pb::PutRequest) -> LeaseId {
+        let kept = put.ignore_lease.then(|| self.get(&put.key)).flatten();
+        kept.map_or(LeaseId(put.lease), |old| old.lease())
+    }
+
+    /// Whether `put`, one of `together`, writes a small key of a session.
+    fn is_sessions(&self, put: &pb::PutRequest, together: usize) -> bool {
+        let lease = self.lease_after(put);
+        put.key.len() + put.value.len() <= SESSION_KEY_BYTES
+            && self.lease_ttl(lease).is_some_and(|ttl| ttl <= SESSION_TTL)
+            && (self.leases.keys(lease)).is_some_and(|keys| keys.len() + together <= SESSION_KEYS)
+    }
+
+    fn has_room_for(&self, bytes: u64, terms: Terms, is_sessions: impl Fn() -> bool) -> bool {
+        let excess = (self.live_bytes() + bytes).saturating_sub(terms.quota_bytes);
+        terms.quota_bytes == 0 || excess == 0 || (excess <= terms.reserve_bytes && is_sessions())
+    }
+}

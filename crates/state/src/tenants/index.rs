@@ -1,0 +1,72 @@
+//! Which limits count a key, in one binary search however they nest or overlap.
+//!
+//! The bounds of all ranges cut the keys into stretches, and the same limits count all of a stretch:
+//!
+//! ```text
+//! limits 0: /a/ and 1: /a/b/     /a/ ... /a/b/ ... /a/b0 ... /a0 ...
+//!                                   [0]     [0, 1]     [0]      []
+//! ```
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use tidewater_wire::KeyRange;
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// Where each stretch starts, in order. No limit counts a key before the first.
+    starts: Vec<Bytes>,
+    /// For each stretch, in order and without repeats.
+    limits: Vec<Vec<usize>>,
+}
+
+impl Index {
+    /// Takes each limit's ranges, which may overlap.
+    pub fn new(ranges: &[Vec<KeyRange>]) -> Self {
+        let bounds = ranges.iter().flatten().flat_map(|range| {
+            let start = Bytes::copy_from_slice(range.start());
+            [start].into_iter().chain(end(range))
+        });
+        let mut starts: Vec<_> = bounds.collect();
+        starts.sort();
+        starts.dedup();
+        let mut limits = vec![Vec::new(); starts.len()];
+        for (limit, ranges) in ranges.iter().enumerate() {
+            for range in ranges {
+                let first = starts.partition_point(|start| &start[..] < range.start());
+                let inside = starts[first..].partition_point(|start| range.contains(start));
+                for stretch in &mut limits[first..first + inside] {
+                    if stretch.last() != Some(&limit) {
+                        stretch.push(limit);
+                    }
+                }
+            }
+        }
+        Self { starts, limits }
+    }
+
+    pub fn at(&self, key: &[u8]) -> &[usize] {
+        let started = self.starts.partition_point(|start| &start[..] <= key);
+        self.limits[..started].last().map_or(&[], Vec::as_slice)
+    }
+
+    pub fn stretches(&self) -> impl Iterator<Item = (KeyRange, &[usize])> {
+        self.limits.iter().enumerate().map(|(at, limits)| {
+            let start = self.starts[at].clone();
+            let range = match self.starts.get(at + 1) {
+                Some(end) => KeyRange::Between(start, end.clone()),
+                None => KeyRange::From(start),
+            };
+            (range, &limits[..])
+        })
+    }
+}
+
+/// The first key after `range`.
+fn end(range: &KeyRange) -> Option<Bytes> {
+    match range.end() {
+        Bound::Included(key) => Some([key, &[0]].concat().into()),
+        Bound::Excluded(end) => Some(Bytes::copy_from_slice(end)),
+        Bound::Unbounded => None,
+    }
+}

@@ -1,0 +1,226 @@
+//! What each limit's keys take, and the writes that this refuses.
+//!
+//! Usage follows from the keys and the limits, so it is not saved. It is counted when a state is
+//! loaded or a limit's keys change, in at most one pass, and kept up from each write's changes.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use smallvec::SmallVec;
+use tidewater_wire::{
+    LeaseId, Status,
+    operatorpb::{LimitUse, Resource, limit::Tenant},
+    pb,
+};
+
+use super::{TenantLimits, user_of};
+use crate::{Caller, Change, Record, State, Sweep, keys::cost};
+
+#[derive(Clone, Default)]
+pub(crate) struct Usage {
+    /// Those that `tallies` were counted for.
+    limits: Arc<TenantLimits>,
+    tallies: Arc<Vec<Tally>>,
+}
+
+/// One limit's keys. Only the part for its resource is kept.
+#[derive(Clone, Default)]
+struct Tally {
+    bytes: u64,
+    /// How many of them each lease has. Never zero.
+    leases: OrdMap<LeaseId, u64>,
+}
+
+impl Tally {
+    fn add(&mut self, resource: Resource, record: &Record) {
+        match resource {
+            Resource::Bytes => self.bytes += cost(record.key(), record.value_len()),
+            Resource::Leases if record.lease().0 != 0 => {
+                *self.leases.entry(record.lease()).or_default() += 1;
+            }
+            _ => {}
+        }
+    }
+
+    fn subtract(&mut self, resource: Resource, record: &Record) {
+        match resource {
+            Resource::Bytes => self.bytes -= cost(record.key(), record.value_len()),
+            Resource::Leases if record.lease().0 != 0 => {
+                count_down(&mut self.leases, record.lease());
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Takes one from a count, which goes when it reaches zero.
+pub(super) fn count_down<K: Ord + Clone>(counts: &mut OrdMap<K, u64>, key: K) {
+    match counts.get_mut(&key) {
+        Some(count @ 2..) => *count -= 1,
+        _ => drop(counts.remove(&key)),
+    }
+}
+
+impl Usage {
+    /// Takes note of what a command or an expiry did.
+    #[inline]
+    pub fn note(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
+        if !self.limits.is_empty() {
+            self.note_each(changes, sweep);
+        }
+    }
+
+    fn note_each(&mut self, changes: &[Change], sweep: Option<&Sweep>) {
+        let changed = changes.iter().map(|Change { record, prev }| {
+            let new = Some(record).filter(|record| !record.is_tombstone());
+            (record.key(), prev.as_ref(), new)
+        });
+        let swept = sweep.iter().flat_map(|sweep| &sweep.removed);
+        let tallies = Arc::make_mut(&mut self.tallies);
+        for (key, old, new) in changed.chain(swept.map(|old| (old.key(), Some(old), None))) {
+            for &at in self.limits.index.at(key) {
+                let (tally, resource) = (&mut tallies[at], self.limits.limits[at].resource());
+                new.inspect(|new| tally.add(resource, new));
+                old.inspect(|old| tally.subtract(resource, old));
+            }
+        }
+    }
+}
+
+impl State {
+    /// Every limit, with its use if that is of bytes or leases.
+    pub fn limit_uses(&self) -> Vec<LimitUse> {
+        let limits = self.usage.limits.limits.iter().enumerate();
+        let with_use = limits.map(|(at, limit)| LimitUse {
+            limit: Some(limit.clone()),
+            used: self.limit_used(at).unwrap_or(0),
+            hits: 0,
+        });
+        with_use.collect()
+    }
+
+    fn limit_used(&self, at: usize) -> Option<u64> {
+        let (limit, tally) = (&self.usage.limits.limits[at], &self.usage.tallies[at]);
+        match (limit.resource(), &limit.tenant) {
+            (Resource::Bytes, _) => Some(tally.bytes),
+            (Resource::Leases, Some(Tenant::User(user))) => Some(self.leases.owners.count(user)),
+            (Resource::Leases, _) => Some(tally.leases.len() as u64),
+            _ => None,
+        }
+    }
+
+    /// Follows the access rules' limits. Only those whose keys differ from before are counted.
+    pub(crate) fn count_usage(&mut self) {
+        let (old, limits) = (&self.usage, self.auth.limits());
+        if Arc::ptr_eq(&old.limits, limits) {
+            return;
+        }
+        let kept = |at: usize| {
+            let before = old.limits.position(&limits.limits[at])?;
+            (old.limits.ranges[before] == limits.ranges[at]).then(|| old.tallies[before].clone())
+        };
+        let kept: Vec<_> = limits.positions().map(kept).collect();
+        let mut counted = vec![Tally::default(); kept.len()];
+        for (range, counting) in limits.index.stretches() {
+            for resource in [Resource::Bytes, Resource::Leases] {
+                let is_due = |at: &&usize| {
+                    kept[**at].is_none() && limits.limits[**at].resource() == resource
+                };
+                let due: Vec<_> = counting.iter().filter(is_due).collect();
+                if due.is_empty() {
+                    continue;
+                }
+                let mut part = Tally::default();
+                (self.records(&range)).for_each(|record| part.add(resource, record));
+                for &at in due {
+                    counted[at].bytes += part.bytes;
+                    for (&lease, keys) in &part.leases {
+                        *counted[at].leases.entry(lease).or_default() += keys;
+                    }
+                }
+            }
+        }
+        let tallies = kept.into_iter().zip(counted);
+        self.usage = Usage {
+            limits: Arc::clone(limits),
+            tallies: Arc::new(tallies.map(|(kept, new)| kept.unwrap_or(new)).collect()),
+        };
+    }
+
+    /// Returns the user to note as the lease's owner, if any.
+    pub(crate) fn check_limits_for_lease<'a>(
+        &self,
+        caller: &'a Caller,
+    ) -> Result<Option<&'a Arc<str>>, Status> {
+        let Some(at) = self.usage.limits.of_user(caller, Resource::Leases) else {
+            return Ok(None);
+        };
+        self.check_limit(at, 1)?;
+        Ok(user_of(caller))
+    }
+
+    /// Refuses puts that would grow a tenant past its bytes, or bring one lease too many under a
+    /// prefix. What the same request deletes does not count in its favour.
+    #[inline]
+    pub(crate) fn check_limits_for_puts(
+        &self,
+        caller: &Caller,
+        puts: &[&pb::PutRequest],
+    ) -> Result<(), Status> {
+        match self.usage.limits.is_empty() {
+            true => Ok(()),
+            false => self.check_each_limit(caller, puts),
+        }
+    }
+
+    fn check_each_limit(&self, caller: &Caller, puts: &[&pb::PutRequest]) -> Result<(), Status> {
+        let limits = &*self.usage.limits;
+        let mut touched = SmallVec::<[(usize, &pb::PutRequest); 8]>::new();
+        for &put in puts {
+            let binds = |at: &&usize| match &limits.limits[**at].tenant {
+                Some(Tenant::User(user)) => user_of(caller).is_some_and(|own| **own == **user),
+                _ => true,
+            };
+            let binding = limits.index.at(&put.key).iter().filter(binds);
+            touched.extend(binding.map(|&at| (at, put)));
+        }
+        touched.sort_unstable_by_key(|(at, _)| *at);
+        for group in touched.chunk_by(|a, b| a.0 == b.0) {
+            let (at, puts) = (group[0].0, group.iter().map(|(_, put)| *put));
+            match limits.limits[at].resource() {
+                Resource::Bytes => {
+                    let added = (puts.clone().map(|put| cost(&put.key, put.value.len()))).sum();
+                    // Most writes fit even if they replace nothing, and need no look at the keys.
+                    if !self.is_within_limit(at, added) {
+                        let freed = puts.map(|put| self.freed_by(put)).sum();
+                        self.check_limit(at, added.saturating_sub(freed))?;
+                    }
+                }
+                Resource::Leases => {
+                    let known = &self.usage.tallies[at].leases;
+                    let mut new: SmallVec<[_; 8]> = (puts.map(|put| self.lease_after(put)))
+                        .filter(|lease| lease.0 != 0 && !known.contains_key(lease))
+                        .collect();
+                    new.sort_unstable();
+                    new.dedup();
+                    self.check_limit(at, new.len() as u64)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A tenant that is over a limit that has been lowered may still do what adds nothing.
+    fn is_within_limit(&self, at: usize, more: u64) -> bool {
+        let max = self.usage.limits.limits[at].max;
+        more == 0 || self.limit_used(at).is_none_or(|used| used + more <= max)
+    }
+
+    fn check_limit(&self, at: usize, more: u64) -> Result<(), Status> {
+        match self.is_within_limit(at, more) {
+            true => Ok(()),
+            false => Err(self.usage.limits.limits[at].exceeded()),
+        }
+    }
+}
