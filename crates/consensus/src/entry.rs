@@ -13,6 +13,8 @@ use crate::{DecodeError, Entry, Membership, Position, Refusal, Seq, proto};
 pub struct Committed {
     pub position: Position,
     pub advance: Duration,
+    /// Since 1970 by the leader's wall clock, in whole seconds. Only for people to read.
+    pub date: Option<Duration>,
     pub batches: Vec<Batch>,
     /// Random in a leader's first entry, and zero in the rest. See [`Reigns`](crate::Reigns).
     pub nonce: u64,
@@ -76,6 +78,7 @@ impl Committed {
                 index: entry.index,
             },
             advance: Duration::from_millis(body.advance_ms),
+            date: (body.date_s > 0).then(|| Duration::from_secs(body.date_s)),
             batches,
             nonce: body.nonce,
             seed: seed.map_err(|_| DecodeError::Invalid("seed"))?,

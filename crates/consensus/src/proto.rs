@@ -20,6 +20,9 @@ pub struct EntryBody {
     pub seed: Option<Vec<u8>>,
     #[prost(uint64, tag = "5")]
     pub seed_time_us: u64,
+    /// The leader's wall clock. Absent in format 1, which ignores it.
+    #[prost(uint64, tag = "6")]
+    pub date_s: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -281,6 +281,7 @@ impl<'a> Log<'a> {
             batches,
             nonce: 0,
             seed: None,
+            date: None,
         };
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let before = cpu();

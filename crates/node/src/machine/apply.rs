@@ -148,6 +148,7 @@ impl Applier {
         }
         point.reigns.note_next(entry.position, entry.nonce);
         writer.state.advance_clock(entry.advance);
+        writer.state.set_date(entry.date);
         let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);
         writer.state.look_ahead_to_renewals(renewals.copied());
         for Batch {

@@ -129,6 +129,7 @@ impl Manual {
             advance: Duration::ZERO,
             nonce: 0,
             seed: None,
+            date: None,
         }
     }
 
