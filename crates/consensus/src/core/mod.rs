@@ -61,6 +61,8 @@ pub struct Core {
     now: Duration,
     /// The caller's clock, as last given.
     callers_now: Duration,
+    /// See [`set_date`](Self::set_date).
+    date: Duration,
     /// The earliest time that this poll has asked to be woken at.
     deadline: Duration,
     rng: Xoshiro256PlusPlus,
@@ -126,6 +128,7 @@ impl Core {
         let mut core = Self {
             now: Duration::ZERO,
             callers_now: now,
+            date: Duration::ZERO,
             deadline: Duration::ZERO,
             rng: Xoshiro256PlusPlus::seed_from_u64(config.boot),
             raft,

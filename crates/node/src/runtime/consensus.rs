@@ -175,6 +175,7 @@ impl ConsensusThread {
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         self.share_room(now);
+        (self.driver.core).set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let mut effects = std::mem::take(&mut self.effects);
         let standing = self.driver.round(now, &mut effects);
         let complete_at = self.driver.core.complete_at().as_millis() as u64;

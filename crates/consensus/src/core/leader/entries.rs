@@ -18,6 +18,11 @@ const TICK: Duration = Duration::from_millis(50);
 const ROLL_CALL_HEARTBEATS: u32 = 3;
 
 impl Core {
+    /// The wall clock, since 1970. A leader copies it into its entries, and decides nothing by it.
+    pub fn set_date(&mut self, date: Duration) {
+        self.date = date;
+    }
+
     pub(super) fn append_entries(&mut self) {
         let (now, committed, limits) = (self.now, self.committed(), self.config.limits);
         let unfinished = committed < self.last_index();
@@ -63,6 +68,7 @@ impl Core {
                 self.count(Event::LeaseClockHeld);
             }
             body.advance_ms = self.lead().stamper.stamp(now, hold);
+            body.date_s = self.date.as_secs();
             let entry = eraftpb::Entry {
                 data: body.encode_to_vec().into(),
                 ..Default::default()
