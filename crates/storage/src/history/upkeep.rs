@@ -378,7 +378,7 @@ impl History {
         let Some(segment) = self.condemned.lock().iter().find(is_due).map(|f| f.segment) else {
             return Ok(());
         };
-        let intact = match SegmentReader::new(&self.shelf, &segment).salvage() {
+        let intact = match SegmentReader::of_all(&self.shelf, &segment).salvage() {
             Ok(intact) => intact,
             Err(error) => {
                 tracing::debug!(%error, "cannot salvage a history segment yet");
@@ -466,9 +466,10 @@ impl History {
             max_bytes: usize::MAX,
             want_prev: true,
         };
+        let reader = SegmentReader::of_all(&self.shelf, segment);
         while query.after < query.through {
             let mut pager = Pager::new(&query, segment.through);
-            SegmentReader::new(&self.shelf, segment).read(&mut pager)?;
+            reader.read(&mut pager)?;
             let page = pager.finish();
             changes.extend(page.changes);
             query.after = page.through;
@@ -488,7 +489,7 @@ impl History {
         let next = next.or(view.segments.first());
         upkeep.scrubbed = Some((now, next.map_or(after, |segment| segment.through)));
         if let Some(segment) = next
-            && let Err(error) = SegmentReader::new(&self.shelf, segment).verify()
+            && let Err(error) = SegmentReader::of_all(&self.shelf, segment).verify()
         {
             self.handle_failure(*segment, error);
         }

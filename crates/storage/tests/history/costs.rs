@@ -1,6 +1,6 @@
 //! Reading history costs what it delivers. Cost is counted in pages and in reads of the disk.
 
-use std::{collections::HashSet, ops::Range};
+use std::{collections::HashSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tidewater_state::{Change, Past, Record};
@@ -156,4 +156,55 @@ fn a_crowd_of_narrow_watchers_shares_large_reads_and_one_alone_makes_none() {
         crowd.len()
     );
     assert!(bytes_read(&crowd) < disk.used_bytes() * 11 / 10);
+}
+
+/// Each read waits its turn for the disk, and nothing is sealed meanwhile.
+#[test]
+fn merging_scrubbing_and_salvage_read_a_segment_in_few_operations() {
+    const KEYS: i64 = 5000;
+    let (disk, options) = (MemDisk::new(), HistoryOptions::default());
+    let history = open(&disk, options, START);
+    let record = |at: i64| {
+        let (key, first) = (format!("{:05}", at % KEYS), Revision(2 + (at - 2) % KEYS));
+        let version = 1 + (at - 2) / KEYS;
+        Record::new(
+            key.as_bytes(),
+            &[7; 100],
+            first,
+            Revision(at),
+            version,
+            LeaseId(0),
+        )
+    };
+    for part in 0..8 {
+        let changes = (2 + part * KEYS..2 + (part + 1) * KEYS).map(|at| Change {
+            record: record(at),
+            prev: (part > 0).then(|| record(at - KEYS)),
+        });
+        history.append(changes.collect());
+        history.seal_through(history.head()).unwrap();
+    }
+    let history = open(&disk, options, history.head());
+    let reads_of_upkeep = |seconds| {
+        let maintain = |_| history.maintain(Duration::from_secs(seconds)).unwrap();
+        disk.reads_during(|| (0..10).for_each(maintain)).1.len()
+    };
+    let merging = reads_of_upkeep(0);
+    let [(merged, size)] = &disk.files()[..] else {
+        panic!("not merged: {:?}", disk.files());
+    };
+    let scrubbing = reads_of_upkeep(60);
+    disk.damage(merged, size / 2, 1);
+    let salvaging = reads_of_upkeep(120);
+    let lost = history
+        .gaps()
+        .into_iter()
+        .map(|gap| gap.through.0 - gap.after.0);
+    assert!((1..10).contains(&lost.sum::<i64>()));
+    for reads in [merging, scrubbing, salvaging] {
+        assert!(
+            (1..40).contains(&reads),
+            "{merging}, {scrubbing}, {salvaging}"
+        );
+    }
 }

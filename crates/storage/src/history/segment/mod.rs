@@ -17,6 +17,7 @@
 //! key. So a segment needs no other, and compaction unlinks whole files. One that is sealed during
 //! a load [borrows](super::borrowing) some previous values until that is over.
 
+mod buffered;
 mod cache;
 mod footer;
 mod item;

@@ -8,7 +8,9 @@ use std::{cell::OnceCell, ops::Range, sync::Arc};
 use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
-use super::{FORMAT, Segment, Shelf, cache::CachedItem, footer::Footer, item::Item};
+use super::{
+    FORMAT, Segment, Shelf, buffered::Buffered, cache::CachedItem, footer::Footer, item::Item,
+};
 use crate::{
     DiskFile,
     codec::{Decoder, PREAMBLE_BYTES},
@@ -33,6 +35,7 @@ pub(in crate::history) struct SegmentReader<'a> {
     file: OnceCell<Arc<dyn DiskFile>>,
     /// Where the items and leaves end, once the footer has been seen.
     indexed_bytes: OnceCell<u64>,
+    wants_all: bool,
 }
 
 impl<'a> SegmentReader<'a> {
@@ -42,6 +45,15 @@ impl<'a> SegmentReader<'a> {
             segment,
             file: OnceCell::new(),
             indexed_bytes: OnceCell::new(),
+            wants_all: false,
+        }
+    }
+
+    /// For a job that reads the whole file. Its items stay out of the cache that clients need.
+    pub fn of_all(shelf: &'a Shelf, segment: &'a Segment) -> Self {
+        Self {
+            wants_all: true,
+            ..Self::new(shelf, segment)
         }
     }
 
@@ -237,18 +249,22 @@ impl<'a> SegmentReader<'a> {
     }
 
     pub(super) fn item(&self, extent: Extent) -> Result<CachedItem> {
-        let cache_key = (self.segment.serial, extent.offset);
-        self.shelf.items.get_or_load(cache_key, || {
+        let load = || {
             self.read_around(extent);
             let bytes = self.file()?.read(extent.offset, extent.len as usize)?;
             let item = self.decode(&bytes, extent.offset)?;
             Ok((item.record(), item.prev))
-        })
+        };
+        match self.wants_all {
+            true => load(),
+            false => (self.shelf.items).get_or_load((self.segment.serial, extent.offset), load),
+        }
     }
 
     /// Call before a small read. It may fail on bytes that the read does not need, so it says nothing.
     fn read_around(&self, wanted: Extent) {
-        if let (Some(&size), Ok(file)) = (self.indexed_bytes.get(), self.file())
+        if !self.wants_all
+            && let (Some(&size), Ok(file)) = (self.indexed_bytes.get(), self.file())
             && let Some(block) =
                 (self.shelf.read_around).block_for(self.segment.serial, size, wanted)
         {
@@ -292,7 +308,10 @@ impl<'a> SegmentReader<'a> {
         if let Some(file) = self.file.get() {
             return Ok(&**file);
         }
-        let file = self.shelf.file(self.segment)?;
+        let mut file = self.shelf.file(self.segment)?;
+        if self.wants_all {
+            file = Arc::new(Buffered::new(file)?);
+        }
         Ok(&**self.file.get_or_init(|| file))
     }
 
