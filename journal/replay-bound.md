@@ -90,3 +90,16 @@ A probe then stands in line with new clients for up to 0.55 s. Not tried: smalle
 ## A single put's p99
 Six series of 3,000 puts on a new folder, three runs of each build, alternately. The first series had a p99 of 1.11 to 1.30 ms, against 0.76 to 0.84 for 0.1.0.
 The other five had 0.53 to 0.70 ms, against 0.68 to 0.88. So the rise belongs to a new folder's first second, in which it makes its spare segments and its ballast.
+
+## The bound throttled a large fleet
+A blip of 100,000 on 25 replicas, on separate machines (`c7ad885`, without link-time optimization), **failed**: ready p99 16.9 s, put p99 11 s, and 4,423 puts
+never acknowledged. 0.1.0 had 2.5 s. No core or link was full, and `write_rate_limit_bytes` was set for most of the run. I first blamed the floors. There were two causes.
+
+**A merge stopped sealing for 40 s.** The history thread ran for 6% of that time, in a hundred wake-ups a second. It read each previous value by itself, each read
+counted as 32 KiB of the disk's budget, and beside the log's syncs each waited its full 10 ms. No segment or checkpoint could be written meanwhile. The scrub and
+salvage read the same way. All three now go through blocks of 1 MiB. For 40,000 changes, `costs.rs` counted 35,101, 134 and 115,254 reads before, and now under 40 each.
+Asking the kernel whether a read is cached (`RWF_NOWAIT`) was the other option. It does nothing for a cold segment, and not every file system has it.
+
+**Checkpoints ran back to back,** at 0.3 to 0.7 of a core. By arithmetic 400,000 instances make two periods' work a second, and a checkpoint takes two seconds,
+so their ordinary writes are a flood. The period now grows with the fleet, and so does the bound on replay. The count of leases and the index both collapse in
+the expiry, so it is the recent peak that counts.

@@ -192,6 +192,7 @@ impl Applier {
         let hash = state.hash();
         let mut notes = store.notes();
         (notes.applied, notes.work) = (index, point.work);
+        notes.fleet_size.note(state.lease_count(), point.work);
         if notes.hashes.len() == HASHES_KEPT {
             notes.hashes.pop_front();
         }

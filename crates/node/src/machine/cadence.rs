@@ -44,6 +44,10 @@ const PACED_PERIODS: u64 = 3;
 const LIMIT_PERIODS: u64 = 5;
 /// A period is as many times longer as the index takes this long to read.
 const INDEX_WORK: u64 = 400_000_000;
+/// Or as many times as the fleet has this many leases.
+const PERIOD_LEASES: u64 = 32_768;
+/// A fleet's size is remembered for one or two of these, which outlasts its restart.
+const EPOCH_WORK: u64 = 30_000_000_000;
 
 pub(super) struct Cadence {
     /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
@@ -62,6 +66,28 @@ enum Need {
     None,
     Due,
     Pressing,
+}
+
+/// The most leases of late. Their number collapses in a blip, just when the fleet writes most.
+#[derive(Default)]
+pub(super) struct FleetSize {
+    epoch: u64,
+    /// In this epoch, and in the one before.
+    peaks: [u64; 2],
+}
+
+impl FleetSize {
+    pub fn note(&mut self, leases: usize, work: u64) {
+        let epoch = work / EPOCH_WORK;
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.peaks = [0, self.peaks[0]];
+        }
+        self.peaks[0] = self.peaks[0].max(leases as u64);
+    }
+
+    fn periods(&self) -> u64 {
+        self.peaks[0].max(self.peaks[1]) / PERIOD_LEASES
+    }
 }
 
 /// One member's marks.
@@ -172,13 +198,16 @@ impl Marks {
     }
 }
 
-/// Each checkpoint writes the whole index, so a large one is written less often.
+/// Each checkpoint writes the whole index, so a large one is written less often. A large fleet's
+/// ordinary writes would otherwise be a flood, and be paced.
 fn period(store: &Store) -> u64 {
-    let index_work = match &store.notes().contents {
+    let notes = store.notes();
+    let index_work = match &notes.contents {
         contents if contents.is_format_1 => 0,
         contents => contents.index_bytes * BYTE_WORK,
     };
-    (store.tuning.checkpoint_work).saturating_mul((index_work / INDEX_WORK).max(1))
+    let times = (index_work / INDEX_WORK).max(notes.fleet_size.periods());
+    (store.tuning.checkpoint_work).saturating_mul(times.max(1))
 }
 
 #[cfg(test)]
@@ -269,5 +298,19 @@ mod tests {
     #[test]
     fn a_load_halves_the_checkpoints() {
         assert!(checkpoints(90, 600).len() <= checkpoints(90, 0).len() / 2);
+    }
+
+    #[test]
+    fn a_large_fleet_keeps_its_period_through_a_blip_and_not_for_ever() {
+        let mut fleet = FleetSize::default();
+        fleet.note(52_000, 0);
+        assert_eq!(fleet.periods(), 1);
+        fleet.note(400_000, EPOCH_WORK - 1);
+        for work in [EPOCH_WORK, 2 * EPOCH_WORK - 1] {
+            fleet.note(100_000, work);
+            assert_eq!(fleet.periods(), 12);
+        }
+        fleet.note(0, 2 * EPOCH_WORK);
+        assert_eq!(fleet.periods(), 3);
     }
 }

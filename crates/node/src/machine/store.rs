@@ -61,6 +61,7 @@ pub(crate) struct Notes {
     pub covered_work: u64,
     /// Whether one is due, and has had its turn.
     pub checkpoint_is_late: bool,
+    pub(super) fleet_size: super::cadence::FleetSize,
     pub checkpoint_bytes: u64,
     pub(super) contents: Contents,
     /// Until every value has been written anew.
