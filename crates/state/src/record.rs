@@ -17,7 +17,7 @@ use tidewater_wire::{LeaseId, Revision};
 use triomphe::ThinArc;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::touch::{ahead, prefetch_at};
+use crate::prefetch::prefetch_at;
 
 /// One version of one key, or its deletion. Cloning copies a pointer.
 #[derive(Clone)]
@@ -39,14 +39,6 @@ impl Change {
             record: Record::tombstone(prev.key(), revision),
             prev: Some(prev),
         }
-    }
-
-    /// The same items, faster for a reader of old records: `ask` prefetches what it will read.
-    pub fn prefetching<T>(
-        changes: impl Iterator<Item = T>,
-        ask: impl Fn(&T),
-    ) -> impl Iterator<Item = T> {
-        ahead(changes, ask)
     }
 
     /// What it adds to the number of live keys.

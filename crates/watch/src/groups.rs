@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops};
 
 use bytes::Bytes;
 use slab::Slab;
-use tidewater_state::Change;
+use tidewater_state::{Change, prefetch::prefetch};
 use tidewater_wire::{KeyRange, Revision};
 
 use crate::{index::RangeIndex, latest::Latest};
@@ -87,6 +87,10 @@ impl Groups {
         self.index.matching(key, found);
     }
 
+    pub fn prefetch(&self, id: GroupId) {
+        prefetch(&self.groups[id]);
+    }
+
     pub fn keep(&mut self, id: GroupId, change: &Change) {
         let prev_len = change.prev.as_ref().map_or(0, |prev| prev.wire_len());
         let bytes = KEPT_OVERHEAD_BYTES + change.record.wire().len() + prev_len;
@@ -111,10 +115,23 @@ impl Groups {
             return false;
         };
         self.kept_bytes -= bytes;
+        self.prefetch_oldest();
         let group = &mut self.groups[id];
         group.floor = group.latest.pop().expect("each kept change is listed");
         self.free_if_unused(id);
         true
+    }
+
+    /// Dropping a change follows three links. Each is asked for a few drops before the next.
+    fn prefetch_oldest(&self) {
+        let latest = |ahead| (self.kept.get(ahead)).map(|(id, _)| &self.groups[*id].latest);
+        latest(8).into_iter().for_each(Latest::prefetch_oldest);
+        latest(4)
+            .into_iter()
+            .for_each(Latest::prefetch_oldest_records);
+        if let Some((id, _)) = self.kept.get(12) {
+            self.prefetch(*id);
+        }
     }
 
     /// A group outlives its members while `kept` names it, so that its id is not reused early.

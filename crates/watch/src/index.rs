@@ -3,11 +3,10 @@
 //! Every shard does this for every change. Nearly all ranges are single keys or short prefixes,
 //! which cost a hash lookup for each length in use. The rest are in an interval tree.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use foldhash::HashMap;
 use rb_interval_map::{Interval, IntervalMap};
+use smallvec::SmallVec;
 use tidewater_wire::KeyRange;
 
 /// Longer prefixes go in the tree, which bounds the lookups that one client can cause.
@@ -16,9 +15,10 @@ const MAX_HASHED_PREFIX: usize = 96;
 #[derive(Debug, Default)]
 pub(crate) struct RangeIndex {
     keys: HashMap<Bytes, usize>,
-    prefixes: HashMap<Bytes, usize>,
-    /// How many prefixes have each length.
-    prefix_lengths: BTreeMap<usize, usize>,
+    /// Usual ones lie in the table itself, which spares each match a cache miss.
+    prefixes: HashMap<SmallVec<[u8; 32]>, usize>,
+    /// The lengths of prefixes, shortest first, and how many have each.
+    prefix_lengths: Vec<(usize, usize)>,
     spans: IntervalMap<Edge, usize>,
 }
 
@@ -56,7 +56,7 @@ impl RangeIndex {
     pub fn get(&self, range: &KeyRange) -> Option<usize> {
         match range.into() {
             Place::Key(key) => self.keys.get(key).copied(),
-            Place::Prefix(prefix) => self.prefixes.get(prefix).copied(),
+            Place::Prefix(prefix) => self.prefixes.get(&prefix[..]).copied(),
             Place::Span(span) => self.spans.get(&span).copied(),
         }
     }
@@ -66,8 +66,11 @@ impl RangeIndex {
         match range.into() {
             Place::Key(key) => self.keys.insert(key.clone(), id),
             Place::Prefix(prefix) => {
-                *self.prefix_lengths.entry(prefix.len()).or_default() += 1;
-                self.prefixes.insert(prefix.clone(), id)
+                match self.find_length(prefix) {
+                    Ok(at) => self.prefix_lengths[at].1 += 1,
+                    Err(at) => self.prefix_lengths.insert(at, (prefix.len(), 1)),
+                }
+                self.prefixes.insert(SmallVec::from_slice(prefix), id)
             }
             Place::Span(span) => self.spans.insert(span, id),
         };
@@ -78,14 +81,17 @@ impl RangeIndex {
         match range.into() {
             Place::Key(key) => self.keys.remove(key),
             Place::Prefix(prefix) => {
-                let count = self.prefix_lengths.remove(&prefix.len());
-                if let Some(count @ 2..) = count {
-                    self.prefix_lengths.insert(prefix.len(), count - 1);
-                }
-                self.prefixes.remove(prefix)
+                let at = self.find_length(prefix).expect("it is in the index");
+                self.prefix_lengths[at].1 -= 1;
+                self.prefix_lengths.retain(|(_, count)| *count > 0);
+                self.prefixes.remove(&prefix[..])
             }
             Place::Span(span) => self.spans.remove(&span),
         };
+    }
+
+    fn find_length(&self, prefix: &[u8]) -> Result<usize, usize> {
+        (self.prefix_lengths).binary_search_by_key(&prefix.len(), |(len, _)| *len)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -95,7 +101,7 @@ impl RangeIndex {
     /// Appends the ids of the ranges that hold `key`.
     pub fn matching(&self, key: &[u8], found: &mut Vec<usize>) {
         found.extend(self.keys.get(key));
-        let prefixes = self.prefix_lengths.keys().map_while(|&len| key.get(..len));
+        let prefixes = (self.prefix_lengths.iter()).map_while(|&(len, _)| key.get(..len));
         found.extend(prefixes.filter_map(|prefix| self.prefixes.get(prefix)));
         if !self.spans.is_empty() {
             let point = Interval::new(

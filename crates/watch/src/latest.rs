@@ -5,7 +5,10 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use tidewater_state::Change;
+use tidewater_state::{
+    Change, Record,
+    prefetch::{prefetch, prefetch_at},
+};
 use tidewater_wire::Revision;
 
 use crate::{large_records::LARGE_RECORD_BYTES, output::encode_event, spec::Options};
@@ -93,6 +96,25 @@ impl Latest {
             }
         }
         low
+    }
+
+    /// Asks for what [`Latest::push`] writes.
+    pub fn prefetch_end(&self) {
+        prefetch_at(self.events.as_ptr_range().end, 64);
+        if let Some(last) = self.kept.back() {
+            prefetch_at(std::ptr::from_ref(last).wrapping_add(1), size_of::<Kept>());
+        }
+    }
+
+    /// Asks for what [`Latest::pop`] reads.
+    pub fn prefetch_oldest(&self) {
+        self.kept.iter().take(2).for_each(prefetch);
+    }
+
+    pub fn prefetch_oldest_records(&self) {
+        if let Some(Kept { change, .. }) = self.kept.front() {
+            (change.prev.iter().chain([&change.record])).for_each(Record::prefetch_count);
+        }
     }
 
     /// Returns the bytes that were encoded.

@@ -2,7 +2,7 @@
 
 use triomphe::Arc;
 
-use crate::touch::{prefetch, prefetch_at};
+use crate::prefetch::{prefetch, prefetch_at};
 
 pub(super) const PAGE_BITS: u32 = u64::BITS.ilog2();
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::{Node, Tree, fingerprint, halve, overlapping};
 use crate::{
     Record,
-    touch::{ahead, prefetch},
+    prefetch::{ahead, prefetch},
 };
 
 /// What this many searches read stays in the core's own cache.
@@ -140,7 +140,10 @@ impl Search<'_> {
             Node::Leaf(entries) => {
                 let wanted = fingerprint(self.key);
                 let found = entries.iter().position(|entry| entry.fingerprint == wanted);
-                found.map_or(0..entries.len(), |at| at..at + 1)
+                found.map_or(0..entries.len(), |at| {
+                    entries[at].record.prefetch();
+                    at + 1..at + 1
+                })
             }
             Node::Branch(children, heads) => {
                 let open = heads.undecided(self.key);

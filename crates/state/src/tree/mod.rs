@@ -30,7 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::batch::BATCH_KEYS;
 use self::heads::Heads;
-use crate::{Record, touch::prefetch_at};
+use crate::{Record, prefetch::prefetch_at};
 
 /// A node that reaches this many entries or children splits.
 const FULL: usize = 32;

@@ -1,9 +1,12 @@
 //! Sorted keys, each with the places where it changed.
 
+mod order;
+
 use std::ops::Range;
 
-use foldhash::{HashMap, HashMapExt};
 use tidewater_wire::KeyRange;
+
+use self::order::order;
 
 /// Keys and places lie in flat arrays, so a search touches a few cache lines and no record.
 pub(super) struct KeyIndex<P> {
@@ -13,7 +16,7 @@ pub(super) struct KeyIndex<P> {
     starts: Vec<(usize, usize)>,
 }
 
-impl<P: Copy + Default> KeyIndex<P> {
+impl<P: Copy> KeyIndex<P> {
     fn empty() -> Self {
         Self {
             keys: Vec::new(),
@@ -24,41 +27,30 @@ impl<P: Copy + Default> KeyIndex<P> {
 
     /// Each key's places keep the order in which they are given.
     pub fn build<'a>(changes: impl Iterator<Item = (&'a [u8], P)>) -> Self {
-        // Grouping first means sorting each distinct key once, however busy it is.
-        let mut numbers = HashMap::with_capacity(changes.size_hint().0);
-        let mut counts: Vec<usize> = Vec::new();
-        let mut numbered = Vec::with_capacity(changes.size_hint().0);
         // Sorting copies that lie side by side avoids a cache miss in every comparison.
-        let (mut copies, mut bounds) = (Vec::new(), vec![0]);
+        let mut given = Self::empty();
         for (key, place) in changes {
-            let number = *numbers.entry(key).or_insert_with(|| {
-                copies.extend_from_slice(key);
-                bounds.push(copies.len());
-                counts.push(0);
-                counts.len() - 1
-            });
-            counts[number] += 1;
-            numbered.push((number, place));
+            given.push(key, [&[place][..]]);
         }
-        let distinct = bounds.windows(2).map(|pair| &copies[pair[0]..pair[1]]);
-        let mut sorted: Vec<(_, usize)> = distinct.zip(0..).collect();
-        sorted.sort_unstable();
-
         let mut index = Self::empty();
-        let mut next_slots = vec![0; counts.len()];
-        let mut end = 0;
-        for (key, number) in sorted {
-            next_slots[number] = end;
-            end += counts[number];
-            index.keys.extend_from_slice(key);
-            index.starts.push((index.keys.len(), end));
-        }
-        index.places.resize(end, P::default());
-        for (number, place) in numbered {
-            index.places[next_slots[number]] = place;
-            next_slots[number] += 1;
+        index.places.reserve(given.len());
+        let order = order(given.len(), |number| given.key(number));
+        for same_key in order.chunk_by(|_, next| next.is_repeat) {
+            let places = (same_key.iter()).map(|it| &given.places[it.number..=it.number]);
+            index.push(given.key(same_key[0].number), places);
         }
         index
+    }
+
+    fn push<'a>(&mut self, key: &[u8], places: impl IntoIterator<Item = &'a [P]>)
+    where
+        P: 'a,
+    {
+        self.keys.extend_from_slice(key);
+        for places in places {
+            self.places.extend_from_slice(places);
+        }
+        self.starts.push((self.keys.len(), self.places.len()));
     }
 
     /// Each key's places are those of the first part, then those of the second, and so on.
@@ -71,11 +63,7 @@ impl<P: Copy + Default> KeyIndex<P> {
         entries.sort_by_key(|&(key, _)| key);
         let mut index = Self::empty();
         for same_key in entries.chunk_by(|a, b| a.0 == b.0) {
-            index.keys.extend_from_slice(same_key[0].0);
-            for (_, places) in same_key {
-                index.places.extend_from_slice(places);
-            }
-            index.starts.push((index.keys.len(), index.places.len()));
+            index.push(same_key[0].0, same_key.iter().map(|(_, places)| *places));
         }
         index
     }

@@ -70,6 +70,7 @@ impl History {
                 }
                 _ => {}
             }
+            (chunk.changes_after(after).take(max)).for_each(|change| change.record.prefetch());
             for change in chunk.changes_after(after) {
                 let next = revision(change);
                 if next > head {

@@ -19,7 +19,7 @@ use std::{
     },
 };
 
-use tidewater_state::{Change, Record, Sweep};
+use tidewater_state::{Change, Record, Sweep, prefetch::ahead};
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
@@ -177,6 +177,16 @@ impl Chunk {
     }
 }
 
+/// The records have long left the cache, and lowering each count would wait for its miss.
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        let slots = LazyLock::get_mut(&mut self.slots).into_iter().flatten();
+        let records = (slots.filter_map(OnceLock::take))
+            .flat_map(|change| change.prev.into_iter().chain([change.record]));
+        ahead(records, Record::prefetch_count).for_each(drop);
+    }
+}
+
 fn filled(slot: &OnceLock<Change>) -> &Change {
     slot.get()
         .expect("slots are filled before they are counted")
@@ -244,18 +254,16 @@ impl Run {
         let (end, chunks) = chunks.split_last().expect("at least two chunks");
         let changes = chunks.iter().flat_map(|chunk| {
             let changes = chunk.changes_after(chunk.after).zip(0..);
-            let chunk = chunk.number;
-            changes.map(move |(change, slot)| {
-                let growth = change.growth();
-                (
-                    change.record.key(),
-                    Place {
-                        chunk,
-                        slot,
-                        growth,
-                    },
-                )
-            })
+            changes.map(|(change, slot)| (change, chunk.number, slot))
+        });
+        let changes = ahead(changes, |(change, ..)| change.record.prefetch());
+        let changes = changes.map(|(change, chunk, slot)| {
+            let place = Place {
+                chunk,
+                slot,
+                growth: change.growth(),
+            };
+            (change.record.key(), place)
         });
         Self {
             len: chunks.iter().map(|c| c.len.load(Ordering::Acquire)).sum(),

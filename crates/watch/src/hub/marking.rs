@@ -1,6 +1,6 @@
 //! Reads the change feed, and marks the watches and streams that are owed something.
 
-use tidewater_state::Change;
+use tidewater_state::{Change, Record};
 use tidewater_storage::History;
 use tidewater_wire::{KeyRange, Revision};
 
@@ -9,6 +9,8 @@ use crate::groups::GroupId;
 
 /// Changes matched in one call, so that a burst of them cannot keep the thread from its requests.
 const FEED_SLICE: usize = 1024;
+/// Changes matched before any is kept, so that the cache misses of their groups overlap.
+const MATCH_BATCH: usize = 32;
 /// Matches made in one call. Thousands of overlapping ranges, or one vast revision, could
 /// otherwise hold the thread for seconds.
 const MAX_MATCHES: usize = 100_000;
@@ -53,14 +55,22 @@ impl<T> Hub<T> {
 
     /// Returns false if it gave up at [`MAX_MATCHES`].
     fn match_all(&mut self, changes: &[&Change]) -> bool {
-        let (mut matched, mut matches) = (Vec::new(), 0);
-        for change in changes {
-            self.groups.matching(change.record.key(), &mut matched);
-            matches += matched.len();
-            if matches > MAX_MATCHES {
-                return false;
+        let (mut groups, mut matched, mut matches) = (Vec::new(), Vec::new(), 0);
+        for batch in changes.chunks(MATCH_BATCH) {
+            for &change in batch {
+                self.groups.matching(change.record.key(), &mut groups);
+                matches += groups.len();
+                if matches > MAX_MATCHES {
+                    return false;
+                }
+                for group in groups.drain(..) {
+                    self.groups.prefetch(group);
+                    change.prev.iter().for_each(Record::prefetch);
+                    matched.push((group, change));
+                }
             }
-            for group in matched.drain(..) {
+            (matched.iter()).for_each(|(group, _)| self.groups[*group].latest.prefetch_end());
+            for (group, change) in matched.drain(..) {
                 self.mark(group, change.record.mod_revision().previous());
                 self.groups.keep(group, change);
             }

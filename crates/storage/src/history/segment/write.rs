@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_state::{Change, Record};
+use tidewater_state::{
+    Change, Record,
+    prefetch::{ahead, prefetch},
+};
 
 use super::{FORMAT, Segment, item::ItemEncoder};
 use crate::{
@@ -32,12 +35,14 @@ pub(in crate::history) fn write_segment(
     changes: &[&Change],
     pause: &dyn Fn() -> Pace,
 ) -> Result<Segment> {
-    let keys = changes.iter().enumerate().map(|(number, change)| {
-        if (number + 1) % INDEX_SLICE == 0 {
-            pause();
-        }
-        change.record.key()
-    });
+    let keys = ahead(changes.iter(), |change| change.record.prefetch())
+        .enumerate()
+        .map(|(number, change)| {
+            if (number + 1) % INDEX_SLICE == 0 {
+                pause();
+            }
+            change.record.key()
+        });
     let index = KeyIndex::build(keys.zip(0..));
     let mut writer = Writer {
         file: NewFile::create(disk, &segment.name(), FORMAT)?,
@@ -85,7 +90,10 @@ impl Writer<'_> {
         }
         // These come first and apart, so that a scan that wants no previous values reads none.
         let mut carried = Vec::with_capacity(changes.len());
-        for (change, predecessor) in changes.iter().zip(&mut predecessors) {
+        let coming = ahead(changes.iter(), |change| {
+            change.prev.iter().for_each(Record::prefetch_value)
+        });
+        for (change, predecessor) in coming.zip(&mut predecessors) {
             // After a deletion, the key's last change is not a previous value.
             predecessor.take_if(|earlier| {
                 change.prev.as_ref().map(Record::mod_revision) != Some(revision(changes[*earlier]))
@@ -98,7 +106,8 @@ impl Writer<'_> {
         let mut extents: Vec<Written> = Vec::with_capacity(changes.len());
         let mut marks = Vec::new();
         let mut next_mark = 0;
-        for (number, change) in changes.iter().enumerate() {
+        let coming = ahead(changes.iter(), |change| change.record.prefetch_value());
+        for (number, change) in coming.enumerate() {
             if self.file.len() >= next_mark {
                 marks.varint(revision(change).0.cast_unsigned());
                 marks.varint(self.file.len());
@@ -130,7 +139,8 @@ impl Writer<'_> {
         let mut lines = Vec::new();
         let mut leaf = Leaf::default();
         let mut items = Vec::new();
-        for (key, numbers) in index.iter() {
+        let coming = ahead(index.iter(), |(_, numbers)| prefetch(&extents[numbers[0]]));
+        for (key, numbers) in coming {
             items.clear();
             let (mut end, mut created, mut deleted) = (0, 0, 0);
             for (extent, growth) in numbers.iter().map(|&number| extents[number]) {

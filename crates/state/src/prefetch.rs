@@ -11,7 +11,7 @@ const AHEAD: usize = 16;
 
 /// Asks for the `bytes` at `start`, which need not be valid.
 #[inline]
-pub(crate) fn prefetch_at<T>(start: *const T, bytes: usize) {
+pub fn prefetch_at<T>(start: *const T, bytes: usize) {
     let start = start.cast::<u8>();
     for offset in (0..bytes).step_by(LINE_BYTES).chain(bytes.checked_sub(1)) {
         branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
@@ -19,15 +19,12 @@ pub(crate) fn prefetch_at<T>(start: *const T, bytes: usize) {
 }
 
 #[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_at(std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
 }
 
 /// The same items, each of which `ask` has seen some turns before it comes.
-pub(crate) fn ahead<T>(
-    items: impl Iterator<Item = T>,
-    ask: impl Fn(&T),
-) -> impl Iterator<Item = T> {
+pub fn ahead<T>(items: impl Iterator<Item = T>, ask: impl Fn(&T)) -> impl Iterator<Item = T> {
     let mut items = items.fuse().inspect(ask);
     let mut asked: VecDeque<_> = items.by_ref().take(AHEAD).collect();
     std::iter::from_fn(move || {
