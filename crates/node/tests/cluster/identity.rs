@@ -277,6 +277,62 @@ fn a_damaged_identity_joins_a_cluster_without_a_leader_only_beside_a_log() {
     }
 }
 
+/// Whether a member whose identity is damaged and whose log is gone joins through a peer that has
+/// no leader, once `spoil` has had its checkpoint. The peer is its own, or of an earlier cluster.
+fn joins_without_a_leader(member: &Member, is_own: bool, spoil: impl Fn(&MemDisk, &str)) -> bool {
+    let disk = member.disk.image();
+    let open = || {
+        let disks = Disks::new(disk.disk()).unwrap();
+        Enrolment::open(disks, &member.config, &member.tuning, 1).unwrap()
+    };
+    let mut peer = open().description();
+    peer.identity.membership.lineage ^= u64::from(!is_own);
+    disk.damage("identity", 24, 8);
+    for (path, _) in disk.files() {
+        if path.starts_with("log/") {
+            disk.disk().remove(&path).unwrap();
+        } else if path.ends_with(".checkpoint") {
+            spoil(&disk, &path);
+        }
+    }
+    let heard = Heard {
+        contacts: vec![peer],
+        ..Heard::default()
+    };
+    matches!(open().step(&heard, 2).unwrap(), Step::Ready(_))
+}
+
+#[tokio::test]
+async fn a_cluster_without_a_leader_is_joined_only_if_the_folders_name_it() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("key", 1).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    let in_a_chunk = |disk: &MemDisk, path: &str| disk.damage(path, 24, 8);
+    let from_the_start = |disk: &MemDisk, path: &str| disk.damage(path, 0, 8);
+    for is_own in [false, true] {
+        assert_eq!(joins_without_a_leader(member, is_own, in_a_chunk), is_own);
+        assert_eq!(joins_without_a_leader(member, is_own, |_, _| ()), is_own);
+        assert!(!joins_without_a_leader(member, is_own, from_the_start));
+    }
+}
+
+#[test]
+fn a_founder_with_a_damaged_identity_does_not_join_an_earlier_cluster_without_a_leader() {
+    let mut earlier = Founders::new();
+    assert!(earlier.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let heard = Heard {
+        contacts: earlier.describe(&[1]),
+        ..Heard::default()
+    };
+    let mut founders = Founders::new();
+    founders.disks[0] = restored_folder(&Founders::config(0));
+    founders.open(0);
+    founders.disks[0].damage("identity", 24, 8);
+    let step = founders.open(0).step(&heard, 1).unwrap();
+    assert!(matches!(step, Step::Waiting(_)));
+}
+
 fn incarnation(member: &Member) -> u64 {
     let disks = Disks::new(member.disk.image().disk()).unwrap();
     let enrolment = Enrolment::open(disks, &member.config, &member.tuning, 1);

@@ -89,7 +89,7 @@ impl Enrolment {
                     || (!has_data && peer.stage == Stage::Led)
             });
         }
-        if let Some(step) = self.join_best(heard, &running, true, entropy)? {
+        if let Some(step) = self.join_best(heard, &running, None, entropy)? {
             return Ok(step);
         }
 

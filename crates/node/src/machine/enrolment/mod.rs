@@ -10,11 +10,12 @@
 
 mod founding;
 
-use tidewater_storage::{Checkpoints, DamagedLog, HardState, Log, LogOptions, StorageError};
+use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
 use tidewater_wire::NodeId;
 
 use super::{
     CHECKPOINT_FOLDER, Description, Disks, HISTORY_FOLDER, Identity, Stage, Tuning,
+    shelf::Shelf,
     stamp::{Names, Stamp},
 };
 use crate::{Fatal, NodeConfig, StartError};
@@ -35,8 +36,14 @@ pub struct Enrolment {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Goal {
     Resume,
-    Found { flags: u64, has_data: bool },
-    Join { needs_leader: bool },
+    Found {
+        flags: u64,
+        has_data: bool,
+    },
+    /// `trace` names the cluster that has used these folders, if anything in them still does.
+    Join {
+        trace: Option<Names>,
+    },
 }
 
 /// What a round of asking has brought.
@@ -118,7 +125,7 @@ impl Enrolment {
             }
             loaded => (loaded?, false),
         };
-        let (stamp, usage) = read_stamp(&disks, tuning)?;
+        let (stamp, usage, logged) = read_stamp(&disks, tuning)?;
         let names = stamp.names;
         if let Some(saved) = &saved {
             saved.check_owner(config)?;
@@ -139,11 +146,8 @@ impl Enrolment {
             Some(restored) => (founding::goal(&restored, true), restored),
             None => {
                 let used = usage != Usage::Unused || identity_damaged || holds_data(&disks)?;
-                // A log may be needed to elect a leader, and a checkpoint to give it a state.
-                // Nothing else is, and nothing else would show that a peer's cluster is another.
-                let has_log = usage != Usage::Unused || names != Names::default();
-                let needs_leader = !used || !(has_log || has_checkpoint(&disks)?);
-                let join = Goal::Join { needs_leader };
+                let trace = find_trace(&disks, &stamp, logged)?;
+                let join = Goal::Join { trace };
                 match config.must_join() {
                     true => (join, Identity::default()),
                     false => {
@@ -205,7 +209,7 @@ impl Enrolment {
         match self.goal {
             Goal::Resume => Ok(self.resume(heard, entropy)),
             Goal::Found { flags, has_data } => self.found(heard, flags, has_data, entropy),
-            Goal::Join { needs_leader } => self.join(heard, needs_leader, entropy),
+            Goal::Join { trace } => self.join(heard, trace, entropy),
         }
     }
 
@@ -248,11 +252,11 @@ impl Enrolment {
         ))
     }
 
-    fn join(&self, heard: &Heard, needs_leader: bool, entropy: u64) -> Result<Step, StartError> {
+    fn join(&self, heard: &Heard, trace: Option<Names>, entropy: u64) -> Result<Step, StartError> {
         let names = self.stamp.names;
         let (foreign, own): (Vec<_>, Vec<_>) = (self.clusters(heard).into_iter())
             .partition(|peer| names.is_foreign_to(&peer.identity));
-        if let Some(step) = self.join_best(heard, &own, needs_leader, entropy)? {
+        if let Some(step) = self.join_best(heard, &own, trace, entropy)? {
             return Ok(step);
         }
         if foreign.iter().any(|peer| peer.stage == Stage::Led) {
@@ -300,20 +304,30 @@ impl Enrolment {
     }
 
     /// Only a leader shows that a cluster is alive. A node that took its ids from the remains of
-    /// another could never join the right one.
+    /// another could never join the right one. But its log may be needed to elect that leader, or its
+    /// checkpoint to give it a state, so it does not wait in the cluster that its `trace` names.
     fn join_best(
         &self,
         heard: &Heard,
         peers: &[&Description],
-        needs_leader: bool,
+        trace: Option<Names>,
         entropy: u64,
     ) -> Result<Option<Step>, StartError> {
-        let rank =
-            |peer: &&&Description| (peer.stage == Stage::Led, peer.identity.membership.version);
+        let is_own = |peer: &Identity| trace.is_some_and(|names| !names.is_foreign_to(peer));
+        let rank = |peer: &&&Description| {
+            let Description {
+                stage, identity, ..
+            } = peer;
+            (
+                *stage == Stage::Led,
+                is_own(identity),
+                identity.membership.version,
+            )
+        };
         let Some(best) = peers.iter().max_by_key(rank) else {
             return Ok(None);
         };
-        if needs_leader && best.stage != Stage::Led {
+        if best.stage != Stage::Led && !is_own(&best.identity) {
             return Ok(Some(Step::Waiting(format!(
                 "waiting for cluster {} to have a leader, which takes a majority without this node{}",
                 best.identity.cluster,
@@ -365,11 +379,12 @@ enum Usage {
     Used,
 }
 
-fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage), Fatal> {
+/// Also gives the names that the log bears, which a damaged one may do without a stamp.
+fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage, Names), Fatal> {
     let usage = |is_used, otherwise| if is_used { Usage::Used } else { otherwise };
     if let Some(stamp) = Stamp::load(&disks.log)? {
-        let usage = usage(stamp.names.is_enrolled(), Usage::Unused);
-        return Ok((stamp, usage));
+        let names = stamp.names;
+        return Ok((stamp, usage(names.is_enrolled(), Usage::Unused), names));
     }
     let shows_use = |state: &HardState| {
         Names::in_state(state).map_or(*state != HardState::default(), Names::is_enrolled)
@@ -378,21 +393,41 @@ fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage), Fatal> {
         Err(StorageError::Damaged { .. }) => {
             let remains = DamagedLog::open(disks.log.clone(), tuning.log)?;
             let usage = usage(shows_use(remains.hard_state()), Usage::Unknown);
-            return Ok((Stamp::default(), usage));
+            let names = Names::in_state(remains.hard_state()).unwrap_or_default();
+            return Ok((Stamp::default(), usage, names));
         }
         opened => opened?,
     };
+    let names = Names::in_frames(&log).unwrap_or_default();
     // With no birthmark to compare, it passes for a copy.
     let stamp = Stamp {
-        names: Names::in_frames(&log).unwrap_or_default(),
+        names,
         ..Stamp::default()
     };
-    Ok((stamp, usage(shows_use(log.hard_state()), Usage::Unused)))
+    Ok((
+        stamp,
+        usage(shows_use(log.hard_state()), Usage::Unused),
+        names,
+    ))
 }
 
-fn has_checkpoint(disks: &Disks) -> Result<bool, StorageError> {
-    let folder = Checkpoints::open(disks.data.folder(CHECKPOINT_FOLDER)?)?;
-    Ok(!folder.indexes()?.is_empty())
+/// The cluster of the log, or else of its founding record, or else of the checkpoint's footer.
+fn find_trace(disks: &Disks, stamp: &Stamp, logged: Names) -> Result<Option<Names>, Fatal> {
+    if logged.is_enrolled() {
+        return Ok(Some(logged));
+    }
+    if let Some(record) = &stamp.record {
+        return Ok(Some(Names::of(record, logged.incarnation)));
+    }
+    let point = match Shelf::open(&disks.data)?.point() {
+        Err(Fatal::Storage(StorageError::Damaged { .. })) => None,
+        point => point?,
+    };
+    Ok(point.map(|point| Names {
+        cluster: point.cluster,
+        lineage: point.membership.lineage,
+        ..logged
+    }))
 }
 
 fn holds_data(disks: &Disks) -> Result<bool, StorageError> {
