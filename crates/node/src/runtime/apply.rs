@@ -27,6 +27,19 @@ pub enum Job {
 }
 
 pub fn run(shared: &Shared, applier: Applier, jobs: Receiver<Job>) -> Result<(), Fatal> {
+    let ended = apply_until_stopped(shared, applier, jobs);
+    // On this thread, since a stop waits for it.
+    if let Err(error) = shared.store.history.seal_before_stop() {
+        tracing::error!(%error, "stopping with history that is neither written nor can be replayed");
+    }
+    ended
+}
+
+fn apply_until_stopped(
+    shared: &Shared,
+    applier: Applier,
+    jobs: Receiver<Job>,
+) -> Result<(), Fatal> {
     let mut publisher = Publisher {
         shared,
         announcer: Announcer::new(shared.store.clone(), shared.board.clone()),

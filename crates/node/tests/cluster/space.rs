@@ -229,3 +229,28 @@ async fn disks_that_something_else_fills_stop_puts_only_on_a_majority() {
     delete_and_compact(cluster.node(leader)).await;
     put(cluster.node(leader), "after").await;
 }
+
+#[tokio::test]
+async fn a_node_that_is_stopped_on_a_full_disk_writes_the_history_that_it_cannot_replay() {
+    let mut cluster = start(1, None).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    member.tuning.checkpoint_work = u64::MAX / 4;
+    member.start();
+    put(member.node(), "first").await;
+    for _ in 0..20 {
+        assert!(put_large(member.node(), 0).await);
+    }
+    let (whole, applied) = (history(member.node()), member.node().status().applied);
+    crowd(member, 31 * MIB);
+    let is_covered = || member.node().status().checkpointed >= applied;
+    eventually("a checkpoint has not waited for history", is_covered).await;
+    assert!(member.node().history().overdue().is_some());
+
+    // The log may yet take a spare segment. History and the whole reserve still do not fit.
+    (member.disk).set_capacity(Some(member.disk.used_bytes() + 47 * MIB));
+    member.stop().await;
+    member.start();
+    cluster.converge().await;
+    assert!(whole.is_some() && history(cluster.node(0)) == whole);
+}

@@ -8,6 +8,7 @@
 //! | Under two segments | Compacted files go at once, with no grace |
 //! | Under a third of one, after the write | Is not written. The rest is for the log and checkpoints |
 //! | The same, and the log needs a checkpoint | That goes ahead. History follows as soon as it fits, and until then a crash makes it a gap |
+//! | The same, and the node is stopped | Is written, if it fits in seven eighths of that third |
 //! | The same, and writes would have to wait | The oldest unsealed changes become a gap |
 //! | None, and the log or the live data needs it | The oldest segment is removed, and becomes a gap |
 
@@ -19,15 +20,17 @@ use tidewater_wire::Revision;
 use super::{
     Gap, History,
     segment::{Segment, segments_after},
-    upkeep::unsealed,
+    upkeep::{Upkeep, unsealed},
 };
 use crate::{
     error::{Result, StorageError},
-    files,
+    files::{self, Pace},
 };
 
 const TIGHT_SEGMENTS: u64 = 2;
 const RESERVE_DIVISOR: u64 = 3;
+/// This part of the reserve is left even at a stop, for the next start.
+const LAST_RESERVE_DIVISOR: u64 = 8;
 /// A file smaller than this part of a segment is not worth a revision.
 const WORTH_DROPPING_DIVISOR: u64 = 8;
 
@@ -50,6 +53,16 @@ impl History {
     pub fn seal_when_it_fits(&self, through: Revision) {
         tracing::warn!(%through, "history up to this revision does not fit on the disk, and a crash before it does would make it a gap");
         self.overdue.fetch_max(through.0, Relaxed);
+    }
+
+    /// Call when the node stops. Such revisions would then be gone, so they may take most of the
+    /// reserve. Should the log need that room later, it is the oldest history that goes.
+    pub fn seal_before_stop(&self) -> Result<()> {
+        let Some(Gap { through, .. }) = self.overdue() else {
+            return Ok(());
+        };
+        self.upkeep.lock().is_stopping = true;
+        self.seal_at(Pace::Hurried, through)
     }
 
     /// Such revisions, until they are sealed or dropped.
@@ -103,12 +116,21 @@ impl History {
     }
 
     /// Refuses before the write. One that failed would take the log's room each time it was tried.
-    pub(super) fn require_room(&self, segment: &Segment, changes: &[&Change]) -> Result<()> {
+    pub(super) fn require_room(
+        &self,
+        upkeep: &Upkeep,
+        segment: &Segment,
+        changes: &[&Change],
+    ) -> Result<()> {
         let bytes = changes.iter().map(|Change { record, prev }| {
             let carried = prev.as_ref().filter(|p| p.mod_revision() <= segment.after);
             (record.wire_len() + carried.map_or(0, |prev| prev.wire_len())) as u64
         });
-        let needed = bytes.sum::<u64>() + self.reserve_bytes();
+        let reserve = match upkeep.is_stopping {
+            true => self.reserve_bytes() / LAST_RESERVE_DIVISOR,
+            false => self.reserve_bytes(),
+        };
+        let needed = bytes.sum::<u64>() + reserve;
         match self.shelf.disk.available_bytes()? < needed {
             true => Err(StorageError::Full(segment.name())),
             false => Ok(()),

@@ -54,6 +54,8 @@ pub(super) struct Upkeep {
     filled_at: Option<Duration>,
     /// When a segment was last scrubbed, and where it ended.
     scrubbed: Option<(Duration, Revision)>,
+    /// See [`History::seal_before_stop`].
+    pub is_stopping: bool,
 }
 
 /// A file that is not read.
@@ -94,6 +96,7 @@ impl Upkeep {
             failed_at: None,
             filled_at: None,
             scrubbed: None,
+            is_stopping: false,
         };
         let (mut segments, mut replaced) = (Vec::new(), Vec::new());
         for segment in found {
@@ -316,7 +319,7 @@ impl History {
             borrows: !stubs.is_empty(),
             bytes: 0,
         };
-        self.require_room(&segment, changes)?;
+        self.require_room(upkeep, &segment, changes)?;
         upkeep.next_serial += 1;
         let pause = || {
             self.index_tail();
