@@ -35,7 +35,7 @@ struct Round {
     /// The next is last.
     unvisited: Vec<NodeId>,
     silent: Vec<NodeId>,
-    /// What this node and all who have answered lack.
+    /// What this node and all who have answered lack, and none of them has compacted.
     lacking: Vec<Gap>,
 }
 
@@ -165,12 +165,13 @@ impl Round {
     fn visit(&mut self, store: &Store, peers: &dyn Peers, peer: NodeId) -> Option<Visit> {
         let answer = peers.open(peer);
         match answer.and_then(|mut call| Ok((Holdings::ask(store, &mut *call)?, call))) {
-            Ok((Holdings { held, lacking }, call)) => {
-                self.lacking = common(&self.lacking, &lacking);
+            Ok((theirs, call)) => {
+                let lacking = common(&self.lacking, &theirs.lacking).into_iter();
+                self.lacking = (lacking.flat_map(|gap| gap.without(&theirs.compacted))).collect();
                 Some(Visit {
                     peer,
                     call,
-                    offered: held,
+                    offered: theirs.held,
                     part: None,
                 })
             }

@@ -16,6 +16,8 @@ use super::{
 pub struct Holdings {
     pub held: Vec<Gap>,
     pub lacking: Vec<Gap>,
+    /// Those of the lacking that every member drops, once it has applied as far.
+    pub compacted: Vec<Gap>,
 }
 
 #[derive(Message)]
@@ -24,6 +26,8 @@ struct Encoded {
     held: Vec<Span>,
     #[prost(message, repeated, tag = "2")]
     lacking: Vec<Span>,
+    #[prost(message, repeated, tag = "3")]
+    compacted: Vec<Span>,
 }
 
 impl Holdings {
@@ -31,6 +35,7 @@ impl Holdings {
         Self {
             held: history.held(),
             lacking: history.lacking(),
+            compacted: vec![history.compacted()],
         }
     }
 
@@ -41,7 +46,7 @@ impl Holdings {
             Err(error) if error.to_string() == UNKNOWN_QUESTION => {
                 return Ok(Self {
                     held: vec![store.history.retained()],
-                    lacking: Vec::new(),
+                    ..Self::default()
                 });
             }
             answer => Encoded::decode(answer?)?,
@@ -56,6 +61,7 @@ impl Holdings {
         Ok(Self {
             held: gaps(answer.held),
             lacking: gaps(answer.lacking),
+            compacted: gaps(answer.compacted),
         })
     }
 
@@ -68,7 +74,11 @@ impl Holdings {
             });
             spans.collect()
         };
-        let (held, lacking) = (spans(&self.held), spans(&self.lacking));
-        Encoded { held, lacking }.encode_to_vec()
+        let encoded = Encoded {
+            held: spans(&self.held),
+            lacking: spans(&self.lacking),
+            compacted: spans(&self.compacted),
+        };
+        encoded.encode_to_vec()
     }
 }

@@ -69,6 +69,15 @@ impl History {
             .collect()
     }
 
+    /// The revisions that a committed compaction has taken.
+    pub fn compacted(&self) -> Gap {
+        let through = floor(Revision(self.oldest.load(Ordering::Acquire)));
+        Gap {
+            after: EMPTY_STORE,
+            through,
+        }
+    }
+
     /// Notes that history up to `revision` is not to be had, so the store must be compacted past it.
     ///
     /// The newest revision cannot be. So once the compaction point is `revision` itself, this node
