@@ -1,12 +1,14 @@
 //! One test for each row of the table in `machine/recovery.rs`.
 
+use std::collections::BTreeSet;
+
 use tidewater_consensus::Position;
 use tidewater_node::{
     Fatal, StartError,
     machine::{self, Disks, Enrolled, Identity, Image, Tuning},
 };
 use tidewater_state::{Caller, Change, Command, Op, Terms};
-use tidewater_storage::{Checkpoints, MemDisk, Query, StorageError};
+use tidewater_storage::{Checkpoints, Disk, MemDisk, Query, StorageError};
 use tidewater_wire::{KeyRange, LogIndex, Revision, pb};
 
 use crate::support::*;
@@ -216,6 +218,44 @@ async fn a_damaged_checkpoint_is_repaired() {
     let is_set_aside = |(name, _): &(String, u64)| name.ends_with(".checkpoint.damaged");
     assert!(copy.files().iter().any(is_set_aside));
     assert_last_recovers(cluster).await;
+}
+
+#[tokio::test]
+async fn members_whose_indexes_are_all_damaged_keep_their_files_until_one_is_whole() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("key", KEYS).await;
+    for member in &mut cluster.members {
+        member.stop().await;
+    }
+    let intact = cluster.members[0].disk.image();
+    let data = |member: &Member| {
+        let files = member.disk.files().into_iter();
+        let files = files.map(|(path, size)| (path.replace(".damaged", ""), size));
+        BTreeSet::from_iter(
+            files.filter(|(path, _)| path.ends_with(".checkpoint") || path.ends_with(".run")),
+        )
+    };
+    let before = Vec::from_iter(cluster.members.iter().map(data));
+    (cluster.members.iter()).for_each(|member| member.damage(".checkpoint"));
+    for _ in 0..2 {
+        cluster.start_all();
+        tokio::time::sleep(cluster.members[0].config.election_timeout * 3).await;
+        assert!(cluster.running().all(|node| !node.status().health.serving));
+        for (member, before) in cluster.members.iter_mut().zip(&before) {
+            member.stop().await;
+            assert_eq!(data(member), *before);
+            let disks = Disks::new(member.disk.disk()).unwrap();
+            assert!(machine::salvage_what_is_intact(disks).is_err());
+        }
+    }
+
+    let disk = cluster.members[0].disk.disk();
+    for (path, size) in before[0].iter().cloned() {
+        let bytes = intact.open(&path).unwrap().read(0, size as usize).unwrap();
+        disk.create(&path).unwrap().write(0, &bytes).unwrap();
+    }
+    cluster.start_all();
+    cluster.assert_holds("key", KEYS).await;
 }
 
 #[tokio::test]
