@@ -61,6 +61,14 @@ impl Core {
         oldest.map_or(Duration::ZERO, |(_, at)| self.now - *at)
     }
 
+    /// How far this node's own log takes the state machine, with no help from a peer.
+    pub fn replayable(&self) -> LogIndex {
+        match self.raft.store().base().index > self.delivery.delivered {
+            true => self.delivery.delivered,
+            false => self.committed(),
+        }
+    }
+
     /// A pulled checkpoint is durable. If this returns true, install it after everything output so
     /// far and before what follows, then call [`handle_applied`](Self::handle_applied); the core
     /// resets the log by a write. If false, it is not needed.

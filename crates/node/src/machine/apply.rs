@@ -8,8 +8,8 @@ use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::RwLockWriteGuard;
 use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
-use tidewater_state::{Change, Op, Proposal, Reply, State, Sweep};
-use tidewater_storage::{Fill, Loading, StorageError};
+use tidewater_state::{Change, Op, Proposal, Record, Reply, State, Sweep};
+use tidewater_storage::{Loading, Pace, StorageError};
 use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
 use super::{Image, Store, backfill::fill_skipped, shelf::Loaded};
@@ -24,6 +24,8 @@ const RENEWAL_WORK: u64 = 300;
 pub(super) const BYTE_WORK: u64 = 8;
 /// Readers get the lock after this much work.
 const SLICE_WORK: u64 = 300_000;
+/// Of values that entries are waiting for.
+const READS_AT_ONCE: usize = 16;
 /// Hashes kept for peers to compare: over ten seconds' worth at the busiest.
 const HASHES_KEPT: usize = 1 << 15;
 
@@ -79,12 +81,8 @@ impl Applier {
         });
         let commands: Vec<_> = proposals.flat_map(|proposal| proposal.commands).collect();
         let cold = (store.state()).cold_for(commands.iter().map(|command| &command.op));
-        let mut awaited = None;
-        for stub in cold {
-            if values.fill(&stub)? != Fill::Done {
-                awaited.get_or_insert(stub);
-            }
-        }
+        self.fill_together(&cold)?;
+        let awaited = cold.into_iter().find(Record::is_cold);
         let is_ready = awaited.is_none();
         store.notes().apply_awaits = awaited;
         if !is_ready {
@@ -95,6 +93,24 @@ impl Applier {
             }
         }
         Ok(is_ready)
+    }
+
+    /// Replay may need thousands of values, and each read waits for the disk far longer than it
+    /// occupies it. The stubs are in key order, so those of one block mostly fall to one thread.
+    fn fill_together(&self, stubs: &[Record]) -> Result<(), StorageError> {
+        let values = self.store.history.values();
+        let readers = match self.store.tuning.load_threads {
+            1 => 1,
+            _ => READS_AT_ONCE,
+        };
+        let mut shares = stubs.chunks(stubs.len().div_ceil(readers).max(1));
+        std::thread::scope(|scope| {
+            let own = shares.next().unwrap_or_default();
+            let helpers = Vec::from_iter(shares.map(|it| scope.spawn(move || values.fill_all(it))));
+            values.fill_all(own)?;
+            let mut helpers = helpers.into_iter();
+            helpers.try_for_each(|helper| helper.join().expect("reading does not panic").map(drop))
+        })
     }
 
     /// Applies the next entry, and appends the answers to this node's batches in it. Returns how
@@ -216,6 +232,11 @@ impl Applier {
         let loaded = store.shelf.load(store.tuning.load_threads)?;
         let missing = || StorageError::NotFound(format!("the snapshot at {}", position.index));
         let Loaded { image, loading, .. } = loaded.filter(|_| is_newest).ok_or_else(missing)?;
+        // The jump drops what is unsealed, and entries may have been applied since the fetch ended.
+        match store.history.seal_at(Pace::Steady, store.history.head()) {
+            Ok(()) | Err(StorageError::Full(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
         store.replace_state(image, loading);
         self.installed.set(position.index);
         Ok(())
@@ -223,6 +244,11 @@ impl Applier {
 }
 
 impl Store {
+    /// A snapshot that is being fetched must wait until apply has come this far.
+    pub fn note_replayable(&self, through: LogIndex) {
+        self.notes().replayable = through;
+    }
+
     /// Consensus has seen the snapshot that was just fetched, so apply may use it if it is held up.
     pub fn allow_skip_to(&self, snapshot: Position) {
         *self.shortcut.lock() = Some(snapshot);

@@ -234,8 +234,7 @@ impl Checkpointer {
             job.written = Some(now);
         }
         if let Some(job) = &self.job
-            && !is_pressing
-            && self.awaits_history(job, now)
+            && (self.awaits_replay(job) || (!is_pressing && self.awaits_history(job, now)))
         {
             return Ok(Progress::Idle);
         }
@@ -314,6 +313,15 @@ impl Checkpointer {
         runs.extend(self.merged.map(|run| run.name()));
         runs.extend(loading.iter().flat_map(|loading| loading.runs()));
         store.shelf.checkpoints.remove_runs_but(&runs)
+    }
+
+    /// A snapshot replaces the checkpoint that the log is replayed on, and the history of those
+    /// entries may be nowhere else. But it is also the way past a value that holds replay up.
+    fn awaits_replay(&self, job: &Job) -> bool {
+        let notes = self.store.notes();
+        matches!(job.source, Source::Peer(_))
+            && notes.applied < notes.replayable
+            && notes.apply_awaits.is_none()
     }
 
     fn awaits_history(&self, job: &Job, now: Duration) -> bool {

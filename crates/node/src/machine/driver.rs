@@ -208,7 +208,10 @@ impl<W, R> Driver<W, R> {
                 through,
                 max_bytes,
             } => Effect::Fetch(from, through, max_bytes),
-            Output::FetchSnapshot { from, at_least } => Effect::FetchSnapshot(from, at_least),
+            Output::FetchSnapshot { from, at_least } => {
+                self.store.note_replayable(self.core.replayable());
+                Effect::FetchSnapshot(from, at_least)
+            }
             Output::ReadReady { through, index } => {
                 let ready = self.board.waiters.lock().confirm(through, index);
                 return self.answer_reads(ready, Ok(()));

@@ -8,8 +8,8 @@ use tidewater_consensus::{Batch, Committed, Content, Origin, Position, Seq};
 use tidewater_node::{
     Fatal,
     machine::{
-        self, Applier, Call, Checkpointer, Disks, Enrolled, Identity, Loader, Peers, Point,
-        Progress, Request, Response, Session, Store, Tuning,
+        self, Applier, Backfiller, Call, Checkpointer, Disks, Enrolled, Identity, Loader, Peers,
+        Point, Progress, Request, Response, Session, Store, Tuning,
     },
 };
 use tidewater_state::{Op, Past, Record};
@@ -19,6 +19,8 @@ use tidewater_wire::{KeyRange, NodeId, Revision, pb};
 use crate::support::*;
 
 const KEYS: usize = 400;
+/// Where a run's preamble ends.
+const FIRST_BLOCK: u64 = 24;
 
 fn key(number: usize) -> String {
     format!("key{number:04}")
@@ -455,6 +457,68 @@ async fn a_value_that_peers_have_compacted_is_forgotten_unless_an_entry_needs_it
         assert_eq!(node.store.state().hash(), peer.store.state().hash());
         node.assert_holds(|number| usize::from(matches!(number, 10 | 11)));
     }
+}
+
+#[tokio::test]
+async fn an_entry_that_needs_many_values_does_not_wait_for_one_block_after_another() {
+    let node = Manual::filled(1).await.restarted(0);
+    let (path, _) = find(&node.disk, "checkpoints/", &value(0, 0)).unwrap();
+    let stall = node.disk.stall_reads(&path, FIRST_BLOCK);
+    let entry = node.entry([keep_value(0), keep_value(KEYS - 1)]);
+    let applier = Applier::new(node.store.clone(), Origin::default());
+    let fetching = std::thread::spawn(move || applier.prefetch([&entry]).unwrap());
+    eventually("the last is in", || !node.record(KEYS - 1).is_cold()).await;
+    assert!(node.record(0).is_cold());
+    drop(stall);
+    assert!(fetching.join().unwrap());
+}
+
+#[tokio::test]
+async fn a_snapshot_costs_no_history_that_the_node_has_or_can_replay() {
+    let mut peer = Manual::filled(3).await;
+    let mut node = peer.restarted(0);
+    let start = node.store.state().revision();
+    (0..4).for_each(|number| peer.overwrite(number..number + 1));
+
+    node.store.note_replayable(node.store.applied().next());
+    (node.checkpointer).want_snapshot(NodeId(1), peer.store.applied());
+    for _ in 0..100 {
+        let progress = node.checkpointer.step(&peer.peer(), node.now).unwrap();
+        assert!(matches!(progress, Progress::Busy | Progress::Idle));
+    }
+    node.overwrite(0..1);
+    let point = node.fetch_snapshot(&peer.peer());
+    // An entry that came while the snapshot was on its way.
+    node.overwrite(1..2);
+    node.applier.install(point.position).unwrap();
+
+    let skipped = Gap {
+        after: start.next().next(),
+        through: peer.store.state().revision(),
+    };
+    for node in [node.restarted(0), node] {
+        assert_eq!(node.store.history.gaps(), [skipped]);
+    }
+}
+
+#[tokio::test]
+async fn history_that_peers_have_compacted_is_not_reported_as_lost() {
+    let mut peer = Manual::filled(3).await;
+    let mut node = peer.restarted(0);
+    peer.overwrite(0..4);
+    (node.checkpointer).want_snapshot(NodeId(1), peer.store.applied());
+    let point = node.fetch_snapshot(&peer.peer());
+    node.applier.install(point.position).unwrap();
+    peer.overwrite(4..5);
+    peer.compact();
+
+    let mut backfiller = Backfiller::default();
+    for second in 0..20 {
+        let now = Duration::from_secs(second);
+        backfiller.step(&node.store, &peer.peer(), now).unwrap();
+    }
+    assert_eq!(node.store.history.gaps().len(), 1);
+    assert_eq!(node.store.history.given_up(), None);
 }
 
 #[tokio::test]
