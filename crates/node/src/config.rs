@@ -75,6 +75,10 @@ impl Default for NodeConfig {
     }
 }
 
+/// Sessions may go past the quota by this part of it. Of 1 GiB, that is room for 40,000 with four
+/// keys of 200 bytes each.
+pub(crate) const RESERVE_DIVISOR: u64 = 16;
+
 impl NodeConfig {
     /// The quota for this node's proposals while the store has `keys` keys. It travels in the log,
     /// so it may differ from node to node and from moment to moment.
@@ -84,7 +88,8 @@ impl NodeConfig {
         /// Beyond that: its place in the trees, and its event when all keys are deleted at once.
         const MEMORY_PER_KEY: u64 = 320;
         let fits = self.data_memory_bytes.map_or(u64::MAX, |memory| {
-            memory.saturating_sub(keys as u64 * MEMORY_PER_KEY) / MEMORY_PER_QUOTA_BYTE
+            let live = memory.saturating_sub(keys as u64 * MEMORY_PER_KEY) / MEMORY_PER_QUOTA_BYTE;
+            live - live / (RESERVE_DIVISOR + 1)
         });
         // Zero would mean no quota.
         self.quota_bytes.min(fits.max(1))

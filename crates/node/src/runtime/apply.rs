@@ -1,7 +1,7 @@
 //! The apply thread.
 
 use std::{
-    sync::{atomic::Ordering::Relaxed, mpsc::Receiver},
+    sync::mpsc::Receiver,
     time::{Duration, Instant},
 };
 
@@ -103,10 +103,10 @@ impl Publisher<'_> {
     fn publish(&mut self, busy: Duration) {
         let shared = self.shared;
         let state = shared.store.state();
-        let (auth, quota) = (state.auth(), shared.config.quota_with(state.key_count()));
+        let (auth, keys) = (state.auth(), state.key_count());
         let revisions = (state.revision(), auth.revision(), auth.enabled());
-        shared.quota_bytes.store(quota, Relaxed);
         drop(state);
+        shared.update_quota(keys);
 
         let Answers { writes, reads } = self.announcer.take_answers();
         writes

@@ -51,6 +51,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     Applied, Fatal, Health, NodeConfig,
+    config::RESERVE_DIVISOR,
     machine::{Board, Store},
     metrics::Metrics,
     peer::Caller,
@@ -102,6 +103,8 @@ pub struct Shared {
     pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].
     pub quota_bytes: AtomicU64,
+    /// How far sessions may go past it. Zero until every node can read that.
+    reserve_bytes: AtomicU64,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     /// Whether many clients are starting, or waiting to.
@@ -168,6 +171,7 @@ impl Shared {
             self.queue(&proposal, oneshot::channel().0, None);
         } else {
             proposal.quota_bytes = self.quota_bytes.load(Relaxed);
+            proposal.reserve_bytes = self.reserve_bytes.load(Relaxed);
             self.queue(&proposal, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();
@@ -196,6 +200,14 @@ impl Shared {
             answer,
             late,
         }));
+    }
+
+    fn update_quota(&self, keys: usize) {
+        let quota = self.config.quota_with(keys);
+        self.quota_bytes.store(quota, Relaxed);
+        if self.store.is_upgraded() {
+            (self.reserve_bytes).store(quota / RESERVE_DIVISOR, Relaxed);
+        }
     }
 
     pub fn pending_writes(&self) -> usize {

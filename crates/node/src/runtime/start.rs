@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
+    sync::{Arc, mpsc},
     thread::JoinHandle,
     time::Instant,
 };
@@ -146,6 +146,7 @@ fn start_once(
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
         quota_bytes: 0.into(),
+        reserve_bytes: 0.into(),
         config,
         metrics: Arc::default(),
         health: watch::Sender::default(),
@@ -226,8 +227,7 @@ fn start_once(
         loaded => loaded?,
     }
     let state = shared.store.state();
-    let quota = shared.config.quota_with(state.key_count());
-    shared.quota_bytes.store(quota, Relaxed);
+    shared.update_quota(state.key_count());
     shared.revision.send_replace(state.revision());
     shared.board.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");
