@@ -141,9 +141,11 @@ fn large_lease(store: &Arc<Store>, keys: u64) {
             .map(|number| put(data_key(scatter(number)), 16, (number % 6 > 0).into()));
         log.commands(puts.map(Op::Put).collect());
     }
-    let cpu = log.apply(Duration::from_secs(9), Vec::new());
+    let began = Instant::now();
+    log.apply(Duration::from_secs(9), Vec::new());
+    let took = began.elapsed();
     assert_eq!(store.state().lease_count(), 0);
-    println!("hash {:016x}\nexpire  {cpu:.2?}", store.state().hash());
+    println!("hash {:016x}\nexpire  {took:.2?}", store.state().hash());
 }
 
 fn blip(store: &Arc<Store>, size: u64) {

@@ -67,14 +67,13 @@ impl State {
     }
 
     fn sweep_leased(&mut self, keys: Tree) -> Sweep {
-        let removed = self.keys.tree.remove_subset(&keys);
-        let bytes_before = self.keys.totals.bytes;
-        (removed.iter()).for_each(|prev| self.keys.totals.subtract(prev));
+        let (removed, totals) = self.keys.tree.remove_subset(&keys);
+        self.keys.totals.subtract_all(totals);
         self.revision = self.revision.next();
         Sweep {
             revision: self.revision,
             removed,
-            bytes: bytes_before - self.keys.totals.bytes,
+            bytes: totals.bytes,
             _leased: Some(keys),
         }
     }

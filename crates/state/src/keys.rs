@@ -51,6 +51,11 @@ impl Totals {
         self.digest = self.digest.wrapping_add(other.digest);
     }
 
+    pub fn subtract_all(&mut self, other: Self) {
+        self.bytes -= other.bytes;
+        self.digest = self.digest.wrapping_sub(other.digest);
+    }
+
     pub fn subtract(&mut self, record: &Record) {
         self.bytes -= cost(record.key(), record.value_len());
         self.digest = self.digest.wrapping_sub(record.digest());

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::{Node, Tree, fingerprint, halve, overlapping};
+use super::{Entry, Node, Span, Tree, fingerprint, halve, overlapping};
 use crate::{
     Record,
     prefetch::{ahead, prefetch},
@@ -57,17 +57,23 @@ impl Tree {
     }
 
     /// The records from `position` on, for a reader of very many.
-    pub fn walk(&self, mut position: usize) -> impl Iterator<Item = &Record> {
+    pub fn walk(&self, position: usize) -> impl Iterator<Item = &Record> {
+        self.walk_entries(position..self.len())
+            .map(|entry| &entry.record)
+    }
+
+    pub(super) fn walk_entries(&self, mut span: Span) -> impl Iterator<Item = &Entry> {
         let twigs = std::iter::from_fn(move || {
-            let (twig, start) = (position < self.len()).then(|| self.twig_at(position))?;
-            position += twig.len() - start;
+            let (twig, start) = (!span.is_empty()).then(|| self.twig_at(span.start))?;
+            let count = span.len().min(twig.len() - start);
+            span.start += count;
             if let Node::Branch(leaves, _) = &*twig.root {
                 leaves.iter().for_each(|leaf| leaf.tree.prefetch());
                 leaves.iter().for_each(|leaf| leaf.tree.root.prefetch());
             }
-            Some(twig.records(start..twig.len()))
+            Some(twig.entries(start..start + count))
         });
-        ahead(twigs.flatten(), |record| record.prefetch())
+        ahead(twigs.flatten(), |entry| entry.record.prefetch())
     }
 
     /// The lowest branch that holds `position`, if there is any, and the position within that.
@@ -183,7 +189,7 @@ impl Node {
     }
 
     /// Asks for what [`Search::open`] reads.
-    fn prefetch(&self) {
+    pub(super) fn prefetch(&self) {
         match self {
             Self::Leaf(entries) => prefetch(&entries[..]),
             Self::Branch(_, heads) => prefetch(&**heads),

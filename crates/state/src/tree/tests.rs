@@ -110,7 +110,10 @@ proptest! {
                 let gone = model.extract_if(key(first / 2).., |key, _| chosen(key));
                 let gone: Vec<_> = gone.map(|(_, record)| record).collect();
                 let subset = Tree::from_leaves(Tree::pack(gone.clone()));
-                prop_assert_eq!(tree.remove_subset(&subset), gone);
+                let (removed, totals) = tree.remove_subset(&subset);
+                let digests = gone.iter().map(Record::digest);
+                prop_assert_eq!(totals.digest, digests.fold(0, u64::wrapping_add));
+                prop_assert_eq!(removed, gone);
                 check_shape(&tree);
             }
             let through = Revision(revision - i64::from(other) % revision);
@@ -119,6 +122,7 @@ proptest! {
         }
         for (tree, model) in snapshots {
             prop_assert!(tree.iter().eq(model.values()));
+            prop_assert!(tree.walk(loaded.into()).eq(model.values().skip(loaded.into())));
         }
     }
 }
@@ -161,7 +165,7 @@ proptest! {
             let removed = if subsets_at_once % 2 == 0 {
                 tree.remove_all(subsets.iter())
             } else {
-                subsets.iter().flat_map(|subset| tree.remove_subset(subset)).collect()
+                subsets.iter().flat_map(|subset| tree.remove_subset(subset).0).collect()
             };
             prop_assert_eq!(removed, gone);
             check_shape(&tree);
