@@ -1,6 +1,7 @@
 //! The load: puts, reads and compactions, and sessions that queue for one lock.
 
 mod checks;
+mod tenant;
 
 use std::time::Duration;
 
@@ -158,7 +159,8 @@ impl World {
                     range_end,
                     prev_kv: false,
                 });
-                self.write(machine, proposal([delete]), Intent::Other);
+                let tenants = tenant::step(self.clients.requests);
+                self.write(machine, proposal([delete, tenants]), Intent::Other);
             }
             // A node that has yet to load these values must decide as the others do.
             6..12 => {
@@ -173,7 +175,8 @@ impl World {
                     .map(|it| it.value().to_vec());
                 let operand = TargetUnion::Value(seen.unwrap_or_default().into());
                 let op = put_if(compared, CompareTarget::Value, operand, keep);
-                self.write(machine, proposal([op]), Intent::Other);
+                let tenants = tenant::step(self.clients.requests);
+                self.write(machine, proposal([op, tenants]), Intent::Other);
             }
             12..55 => self.put(machine),
             55..65 => self.give(
