@@ -14,7 +14,7 @@ use super::{
     Directory, frame,
     handshake::{Connection, Credentials, Lane, Stream},
 };
-use crate::machine::{Call, Peers, Request, Response};
+use crate::machine::{Call, Description, Peers, Request, Response, describe};
 
 /// How long an answer may stall before the caller tries another peer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,6 +36,17 @@ impl Caller {
             credentials,
             directory: Directory::default(),
         }
+    }
+
+    /// Asks a node of another cluster, if one has dialled this as a member since the last call.
+    pub fn describe_claimant(&self) -> Option<Description> {
+        let url = self.credentials.claimant.lock().take()?;
+        let stranger = Self::new(Credentials {
+            cluster: Default::default(),
+            lineage: 0,
+            ..self.credentials.clone()
+        });
+        describe(&mut *stranger.open_url(&url, None).ok()?).ok()
     }
 
     pub fn open_url(&self, url: &Url, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {

@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::BytesMut;
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tidewater_consensus::Occupant;
 use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
@@ -113,6 +114,8 @@ pub struct Credentials {
     pub url: String,
     pub tls: Option<PeerTls>,
     pub same_user_only: bool,
+    /// Of the last node of another cluster that expected one of its members to listen here.
+    pub claimant: Arc<Mutex<Option<Url>>>,
 }
 
 pub enum Stream {
@@ -204,6 +207,9 @@ impl Credentials {
     pub async fn accept(&self, socket: TcpStream, secure: bool) -> io::Result<Connection> {
         timeout(GREETING_TIMEOUT, async {
             let (stream, hello) = self.hear(socket, secure).await?;
+            if hello.to != 0 && hello.cluster != self.cluster.0 {
+                *self.claimant.lock() = hello.url.parse().ok();
+            }
             self.welcome(stream, hello).await
         })
         .await?

@@ -120,6 +120,7 @@ pub fn backfill(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
 pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
     let mut auditor = Auditor::default();
     while shared.pause(AUDIT_INTERVAL) {
+        (shared.store).check_sole_founding(|| shared.peers.describe_claimant())?;
         unless_full(auditor.step(&shared.store, peers, shared.now()))?;
     }
     Ok(())

@@ -6,7 +6,10 @@ use std::{
 };
 
 use prometheus_client::registry::Registry;
-use tidewater_node::{Fatal, Node, NodeConfig, Role, StartError};
+use tidewater_node::{
+    Fatal, Node, NodeConfig, Role, StartError,
+    machine::{self, Disks},
+};
 use tidewater_storage::MemDisk;
 use tidewater_wire::errors;
 
@@ -97,6 +100,37 @@ async fn grown_to_three_and_first_wiped() -> (Member, Cluster) {
     first.stop().await;
     first.disk = MemDisk::new();
     (first, cluster)
+}
+
+#[tokio::test]
+async fn a_wiped_first_node_that_founded_again_unheard_stops_when_its_cluster_returns() {
+    let (mut first, mut cluster) = grown_to_three_and_first_wiped().await;
+    for member in &mut cluster.members {
+        member.stop().await;
+    }
+    first.start();
+    put(first.node(), "stray").await;
+
+    cluster.start_all();
+    assert!(matches!(*first.failure().await, Fatal::Diverged));
+    first.stop().await;
+    let again = first.try_start().err();
+    assert!(matches!(again, Some(StartError::Fatal(Fatal::Diverged))));
+    let kept = machine::salvage(Disks::new(first.disk.disk()).unwrap()).unwrap();
+    assert!(kept.state.get(b"stray").is_some());
+
+    first.disk = MemDisk::new();
+    first.start();
+    assert_eq!(first.node().cluster_id(), cluster.node(0).cluster_id());
+}
+
+#[tokio::test]
+async fn a_lone_node_goes_on_when_another_cluster_adds_its_address_by_mistake() {
+    let (lone, other) = (Cluster::start(1).await, Cluster::start(1).await);
+    let urls = lone.members[0].urls();
+    other.node(0).add_member(urls, true).await.unwrap();
+    let stopped = tokio::time::timeout(Duration::from_secs(2), lone.node(0).failed());
+    assert!(stopped.await.is_err());
 }
 
 #[tokio::test]

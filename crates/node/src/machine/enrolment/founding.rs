@@ -15,12 +15,12 @@ use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
 
 use super::{Enrolment, Goal, Heard, Step, Tenure};
-use crate::StartError;
 use crate::founding::FIRST_ENTRY;
 use crate::machine::{
-    Description, Identity, Stage,
+    Description, Identity, Stage, Store,
     stamp::{Names, Stamp},
 };
+use crate::{Fatal, StartError};
 
 pub(super) fn goal(identity: &Identity, has_data: bool) -> Goal {
     let flags = Identity::cluster_of(&identity.membership, 0).0;
@@ -187,6 +187,39 @@ impl Enrolment {
         tracing::info!(cluster = %record.cluster, "every founder has agreed");
         (self.goal, self.identity) = (Goal::Resume, record.clone());
         Ok(self.ready(record, Tenure::Kept, entropy))
+    }
+}
+
+impl Store {
+    /// A wiped node whose flags name only itself founds again if none of its members can reach it.
+    /// It must stop once they do, or clients would find two stores at one cluster's addresses.
+    ///
+    /// A member's id comes from its flags only if it was a founder, so a `claimant` that merely
+    /// added this address does not count. Nor do the remains of a cluster, which have no leader.
+    pub fn check_sole_founding(
+        &self,
+        claimant: impl FnOnce() -> Option<Description>,
+    ) -> Result<(), Fatal> {
+        let membership = self.membership();
+        let began_empty = self.cluster == id_without_data(&membership, ClusterId::default());
+        let is_this_node = |seat: &Member| {
+            let mut own = membership.members.values();
+            own.any(|own| (own.id, &own.peer_urls) == (seat.id, &seat.peer_urls))
+        };
+        if membership.members.len() == 1
+            && began_empty
+            && let Some(Description {
+                identity,
+                stage: Stage::Led,
+                ..
+            }) = claimant()
+            && identity.cluster != self.cluster
+            && identity.membership.members.values().any(is_this_node)
+        {
+            tracing::error!(cluster = %identity.cluster, "this node began an empty store, but is a member of a running cluster");
+            return Err(self.mark_diverged());
+        }
+        Ok(())
     }
 }
 
