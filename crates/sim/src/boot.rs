@@ -169,7 +169,9 @@ impl World {
         machine.id = Some(store.id);
         let (now, boot) = (machine.clock.read(self.now), self.dice.number());
         let seen = self.oracle.seen();
-        machine.process = Some(Process::new(recovery, &self.settings, boot, now, seen));
+        let mut process = Process::new(recovery, &self.settings, boot, now, seen);
+        (process.driver.core).set_profile(machine.config.profile(store.member));
+        machine.process = Some(process);
         if machine.old_volumes.is_none() && self.dice.one_in(2) {
             self.copy_disk(index);
         }

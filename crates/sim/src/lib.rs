@@ -23,6 +23,7 @@ mod clock;
 mod copies;
 mod dialling;
 mod dice;
+mod edge;
 mod fork;
 mod leftovers;
 mod machine;

@@ -18,7 +18,7 @@ use crate::world::{Event, World};
 
 pub const MAX_TWINS: usize = 2;
 /// Founders, replicas, added members and twins.
-pub const MAX_MACHINES: usize = 5 + 2 + 3 + MAX_TWINS;
+pub const MAX_MACHINES: usize = 5 + 2 + crate::edge::MAX_EDGE + 3 + MAX_TWINS;
 
 /// What the threads of a real node do. The simulator interleaves their steps at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]

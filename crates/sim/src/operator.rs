@@ -60,9 +60,10 @@ impl World {
                 },
             );
         }
+        self.build_edge();
     }
 
-    fn add_node(&mut self, url: String, config: NodeConfig) {
+    pub fn add_node(&mut self, url: String, config: NodeConfig) {
         let retention = Retention {
             age: self
                 .dice

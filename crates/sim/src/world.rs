@@ -215,6 +215,7 @@ impl World {
                 .all(|watcher| watcher.is_current(&world.oracle))
         });
 
+        self.demand_tiers();
         self.check_a_slow_minority_is_bounded();
         if self.oracle.membership.voters().count() > 2 && self.dice.one_in(6) {
             self.abandon_a_history();

@@ -3,7 +3,7 @@
 use tidewater_sim::{run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 49] = [
+const RARE_PATHS: [&str; 50] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
@@ -49,6 +49,7 @@ const RARE_PATHS: [&str; 49] = [
     "run: load without faults",
     "run: reckless, and the cluster goes on",
     "run: reckless, and the cluster waits",
+    "run: replicas settled in two tiers",
     "run: the bound on late expiry was checked",
     "run: twins were split at a change of voters",
     "watch: compacted",
