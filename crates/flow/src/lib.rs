@@ -32,6 +32,7 @@ pub mod freshness;
 pub mod handshakes;
 mod line;
 pub mod memory;
+pub mod rebalance;
 mod scheduler;
 pub mod sealing;
 pub mod starts;
