@@ -89,9 +89,19 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             version: env!("CARGO_PKG_VERSION").into(),
             format: FORMAT.into(),
             members: members.unwrap_or_default(),
+            source: source_of(node).unwrap_or_default(),
         }),
     };
     Ok(response.into())
+}
+
+fn source_of(node: &tidewater_node::Node) -> Option<String> {
+    let roster = node.roster();
+    let own = (roster.iter()).find(|listing| listing.profile.member == node.id().0)?;
+    let source = roster
+        .iter()
+        .find(|listing| Some(listing.id) == own.source)?;
+    Some(source.profile.name.clone())
 }
 
 pub(super) async fn alarm(call: &Call, request: pb::AlarmRequest) -> Result<Answer, Status> {

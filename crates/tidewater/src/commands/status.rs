@@ -27,7 +27,7 @@ pub struct StatusArgs {
     /// Show who holds and who waits for this lock or election instead
     #[arg(long, value_name = "NAME")]
     lock: Option<String>,
-    /// Ask only the given endpoints, not the other members that they list
+    /// Ask only the given endpoints, not the other members and replicas that they list
     #[arg(long, conflicts_with = "lock")]
     only_endpoints: bool,
     #[command(flatten)]
@@ -47,6 +47,8 @@ struct Node {
     version: Option<String>,
     format: Option<u32>,
     role: &'static str,
+    /// The node that a replica copies from.
+    source: Option<String>,
     term: u64,
     revision: i64,
     /// Log entries behind the node that has applied the most.
@@ -69,7 +71,8 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     }
     let client = client.with_timeout(args.connect.timeout().min(NODE_TIMEOUT));
     let (answers, members, mut gaps) = ask_all(&client, &args).await;
-    gaps.extend(lost_majority(&answers, &members));
+    let seated: Vec<_> = (members.iter().filter(|node| !is_replica(node)).cloned()).collect();
+    gaps.extend(lost_majority(&answers, &seated));
     for gap in &gaps {
         eprintln!("warning: {gap}");
     }
@@ -105,9 +108,10 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
                 let (name, id) = member
                     .map(|member| (&member.name, NodeId(member.id).to_string()))
                     .unzip();
+                let kind = member.map_or("member", kind_of);
                 let remark = id
                     .as_ref()
-                    .map_or(cause.clone(), |id| format!("member {id}: {cause}"));
+                    .map_or(cause.clone(), |id| format!("{kind} {id}: {cause}"));
                 let name_cell = name.map_or("-".into(), |name| escape(name.as_bytes()));
                 rows.push(vec![
                     endpoint.to_string(),
@@ -132,8 +136,8 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// The given endpoints, then each member that none of them turned out to be. Also returns the
-/// members, and why any could not be asked.
+/// The given endpoints, then each member and replica that none of them turned out to be. Also
+/// returns all those, and why any could not be asked.
 async fn ask_all(
     client: &Client,
     args: &StatusArgs,
@@ -156,7 +160,10 @@ async fn ask_all(
         return (answers, Vec::new(), Vec::new());
     };
     let mut gaps = Vec::new();
-    let request = pb::MemberListRequest::default();
+    let request = pb::NodeListRequest {
+        replicas: true,
+        ..Default::default()
+    };
     let list = match &status.node {
         Some(node) if !node.members.is_empty() => Ok(node.members.clone()),
         _ => (client.ask(source, Method::MemberList, &request).await)
@@ -169,14 +176,25 @@ async fn ask_all(
     let mut others = Vec::new();
     for member in members.iter().filter(|member| !seen.contains(&member.id)) {
         match member.client_ur_ls.iter().find_map(|url| url.parse().ok()) {
-            Some(endpoint) => others.push(args.connect.secured(endpoint)),
+            Some(endpoint) => others.push((is_replica(member), args.connect.secured(endpoint))),
             None => gaps.push(format!("member {} has not started", NodeId(member.id))),
         }
     }
-    others.retain(|endpoint| !given.contains(endpoint));
-    others.sort_by_key(Endpoint::to_string);
-    answers.extend(join_all(others.into_iter().map(ask)).await);
+    others.retain(|(_, endpoint)| !given.contains(endpoint));
+    others.sort_by_key(|(is_replica, endpoint)| (*is_replica, endpoint.to_string()));
+    answers.extend(join_all(others.into_iter().map(|(_, endpoint)| ask(endpoint))).await);
     (answers, members, gaps)
+}
+
+fn is_replica(node: &pb::Member) -> bool {
+    node.peer_ur_ls.is_empty()
+}
+
+fn kind_of(node: &pb::Member) -> &'static str {
+    match is_replica(node) {
+        true => "replica",
+        false => "member",
+    }
 }
 
 fn id_of(status: &pb::StatusResponse) -> u64 {
@@ -251,6 +269,7 @@ impl Node {
                 () if status.leader == header.member_id => "leader",
                 () => "follower",
             },
+            source: (extra.map(|node| node.source.clone())).filter(|name| !name.is_empty()),
             term: status.raft_term,
             revision: header.revision,
             lag: furthest_applied - status.raft_applied_index,
@@ -290,7 +309,10 @@ impl Node {
         vec![
             self.endpoint.clone(),
             escape(self.name.as_ref().unwrap_or(&self.id).as_bytes()),
-            self.role.into(),
+            match &self.source {
+                Some(source) => format!("{} of {}", self.role, escape(source.as_bytes())),
+                None => self.role.into(),
+            },
             self.term.to_string(),
             self.revision.to_string(),
             self.lag.to_string(),
