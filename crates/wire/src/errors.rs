@@ -81,6 +81,11 @@ pub const SESSION_EXPIRED: Status = Status::constant(Code::Unknown, "mutex: sess
 /// etcd's Go client repeats a write, so it must never be used once a write may have been proposed.
 pub const REFUSED: Status = Status::constant(Code::Unavailable, "there is no connection available");
 
+/// What the logs and `tidewater status` advise when a majority will not come back.
+pub const LOST_MAJORITY_CURE: &str = "stop the survivors, run `tidewater backup FILE \
+    --from-data-dir DIR` on each, and `tidewater restore` the one with the highest term (see \
+    \"Recover from a lost majority\" in docs/operations.md)";
+
 /// [`REFUSED`], with a hint of when to come back.
 pub fn refused(retry_after: Duration) -> Status {
     Status {

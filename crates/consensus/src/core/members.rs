@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{LogIndex, NodeId, Term, errors::LOST_MAJORITY_CURE};
 
 use super::Core;
 use crate::proto::{self, Body};
 use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Refusal};
+
+/// For how many election timeouts a majority's logs are missing before the log says so.
+const LOST_LOGS_TIMEOUTS: u32 = 3;
 
 #[derive(Default)]
 pub struct Members {
@@ -30,6 +33,8 @@ pub struct Members {
     foreign: BTreeMap<NodeId, RangeInclusive<Duration>>,
     /// By member: who last answered at its URL in place of another incarnation, and when.
     pub occupants: BTreeMap<NodeId, (NodeId, Duration)>,
+    /// When to say that a majority's logs are missing.
+    next_warning: Option<Duration>,
     /// When a node of an older release last reported its load here, or one that feeds such a node.
     pub older_heard_at: Option<Duration>,
     /// Changes in the log that are not known to be committed.
@@ -79,6 +84,38 @@ impl Core {
         } else if current.member_of(dialled) == Some(occupant.member) {
             self.members.foreign.remove(&dialled);
             (self.members.occupants).insert(occupant.member, (occupant.id, self.now));
+            self.warn_of_lost_logs();
+        }
+    }
+
+    /// Says why there is no leader, if too many voters run with other logs than they voted with.
+    fn warn_of_lost_logs(&mut self) {
+        let current = &self.members.current;
+        let is_lost = |voter: &NodeId| {
+            let running = current.member_of(*voter).and_then(|member| {
+                let is_mine = member == self.config.member;
+                is_mine
+                    .then_some(self.config.id)
+                    .or(self.occupant_of(member))
+            });
+            running.is_some_and(|id| id != *voter)
+        };
+        let (voters, lost) = (
+            current.voters().count(),
+            current.voters().filter(is_lost).count(),
+        );
+        if self.leader().is_some() || voters - lost >= current.majority() {
+            self.members.next_warning = None;
+            return;
+        }
+        // Copies of a majority's disks look the same, until they have all answered one another.
+        let patience = self.config.election_timeout * LOST_LOGS_TIMEOUTS;
+        if self.now >= *self.members.next_warning.get_or_insert(self.now + patience) {
+            self.members.next_warning = Some(self.now + patience * 3);
+            tracing::warn!(
+                "{lost} of {voters} voters have empty disks, or copies. For empty ones waiting \
+                 will not help: mount them, or {LOST_MAJORITY_CURE}"
+            );
         }
     }
 

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidewater_client::{
     Client, Error, LeaseId,
     transport::Endpoint,
-    wire::{Method, NodeId, pb},
+    wire::{Method, NodeId, errors::LOST_MAJORITY_CURE, pb},
 };
 
 use crate::{
@@ -214,18 +214,18 @@ fn lost_majority(answers: &[Answer], members: &[pb::Member]) -> Option<String> {
         .partition(|status| status.raft_term == 0 && status.raft_index == 0);
     let (empty, sound, majority) = (empty.len(), sound.len(), all / 2 + 1);
     let cause = if all - empty < majority {
-        format!("{empty} of {all} voters have empty disks, so waiting will not help. Mount them")
+        format!(
+            "{empty} of {all} voters have empty disks, so waiting will not help. Mount them. If they are lost"
+        )
     } else if sound < majority {
         format!(
             "{sound} of {all} voters answer with their data, and a leader takes {majority}. One \
-             that runs without answering says in its log whether disks are lost. Start the others"
+             that runs without answering says in its log whether disks are lost. Start the others. If they are lost for good"
         )
     } else {
         return None;
     };
-    Some(format!(
-        "{cause}, or see \"Recover from a lost majority\" in docs/operations.md"
-    ))
+    Some(format!("{cause}, {LOST_MAJORITY_CURE}"))
 }
 
 impl Node {

@@ -11,7 +11,7 @@
 mod founding;
 
 use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
-use tidewater_wire::NodeId;
+use tidewater_wire::{NodeId, errors::LOST_MAJORITY_CURE};
 
 use super::{
     CHECKPOINT_FOLDER, Description, Disks, HISTORY_FOLDER, Identity, Stage, Tuning,
@@ -353,7 +353,7 @@ impl Enrolment {
             || {
                 format!(
                     "; {lost} of {voters} voters have empty disks, so waiting will not help: mount \
-                 them, or see \"Recover from a lost majority\" in docs/operations.md"
+                 them, or {LOST_MAJORITY_CURE}"
                 )
             },
         )
