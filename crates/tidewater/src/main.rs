@@ -13,8 +13,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, backup, completions, dev, found, keys, lock, member, revoke, rotate_secret,
-    service, status, watch,
+    Admin, access, backup, completions, dev, found, keys, limit, lock, member, revoke,
+    rotate_secret, service, status, watch,
 };
 
 #[global_allocator]
@@ -62,6 +62,8 @@ enum Command {
     Role(Admin<access::Role>),
     /// Switch authentication on or off
     Auth(Admin<access::Auth>),
+    /// Limit the bytes, writes, leases or watches of a user or a prefix
+    Limit(Admin<limit::Limit>),
     /// Replace the secret that signs login tokens, which ends them all
     RotateSecret(rotate_secret::RotateSecretArgs),
     /// Print a completion script for a shell
@@ -97,6 +99,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::User(args) => block_on(access::user(args)),
         Command::Role(args) => block_on(access::role(args)),
         Command::Auth(args) => block_on(access::auth(args)),
+        Command::Limit(args) => block_on(limit::run(args)),
         Command::RotateSecret(args) => block_on(rotate_secret::run(args)),
         Command::Completions { shell } => completions::print(shell, &Command::command()),
         Command::Supervise(args) => block_on(job::supervisor::run(args)),

@@ -129,5 +129,8 @@ methods! {
     }
     "tidewaterpb.Operator" {
         Space = "Space", Unary;
+        LimitSet = "LimitSet", Unary;
+        LimitRemove = "LimitRemove", Unary;
+        LimitList = "LimitList", Unary;
     }
 }

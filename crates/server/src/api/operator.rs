@@ -1,5 +1,7 @@
 //! The Operator service: Tidewater's own calls, which etcd does not have.
 
+mod limits;
+
 use bytes::Bytes;
 use prost::Message;
 use tidewater_wire::{
@@ -14,6 +16,10 @@ const MAX_PARTS: u32 = 10_000;
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     match call.method {
         Method::Space => space(call, Message::decode(request)?).await,
+        Method::LimitSet | Method::LimitRemove => {
+            limits::change(call, Message::decode(request)?).await
+        }
+        Method::LimitList => limits::list(call).await,
         other => Err(Status::new(Code::Unimplemented, other.path())),
     }
 }

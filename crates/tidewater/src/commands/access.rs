@@ -294,10 +294,10 @@ pub async fn auth(args: Admin<Auth>) -> anyhow::Result<ExitCode> {
 }
 
 /// Makes a change at most once, and says so.
-struct Change<'a>(&'a Client, Format);
+pub(super) struct Change<'a>(pub &'a Client, pub Format);
 
 impl Change<'_> {
-    async fn make(
+    pub async fn make(
         self,
         method: Method,
         request: &impl prost::Message,
