@@ -168,6 +168,12 @@ impl Watch {
         self.0.through(0)
     }
 
+    /// Has the node say how far the watch has come, once it has caught up. The request is lost if
+    /// the stream breaks.
+    pub fn ask_for_progress(&mut self) {
+        self.0.ask_for_progress();
+    }
+
     /// Waits for more changes, through any outage. Cancelling the wait loses none.
     ///
     /// It fails with [`Error::Compacted`] if the next ones are no longer in history, and with

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, backup, completions, dev, found, keys, limit, lock, member, revoke,
+    Admin, access, backup, completions, dev, found, history, keys, limit, lock, member, revoke,
     rotate_secret, service, status, watch,
 };
 
@@ -38,6 +38,8 @@ enum Command {
     Del(keys::DelArgs),
     /// Print every change to a key, or to the keys under a prefix
     Watch(watch::WatchArgs),
+    /// Print past changes with their times, and whether keys were deleted, revoked or expired
+    History(history::HistoryArgs),
     /// Take a lock, and run a command while it is held
     Lock(lock::LockArgs),
     /// Stand in an election, or observe one
@@ -48,6 +50,8 @@ enum Command {
     Discover(service::DiscoverArgs),
     /// Show each node's role, lag, sessions, watches and history, or a lock's queue
     Status(status::StatusArgs),
+    /// End a session: revoke its lease, which deletes its keys and frees its locks
+    Revoke(revoke::RevokeArgs),
     /// Save a backup, or verify one
     Backup(backup::BackupArgs),
     /// Make a member's data folder from a backup
@@ -70,8 +74,6 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
     Supervise(job::supervisor::SuperviseArgs),
-    #[command(hide = true)]
-    Revoke(revoke::RevokeArgs),
 }
 
 fn main() -> ExitCode {
@@ -87,6 +89,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Put(args) => block_on(keys::put(args)),
         Command::Del(args) => block_on(keys::del(args)),
         Command::Watch(args) => block_on(watch::run(args)),
+        Command::History(args) => block_on(history::run(args)),
         Command::Lock(args) => block_on(lock::lock(args)),
         Command::Elect(args) => block_on(lock::elect(args)),
         Command::Register(args) => block_on(service::register(args)),

@@ -129,6 +129,8 @@ methods! {
     }
     "tidewaterpb.Operator" {
         Space = "Space", Unary;
+        FindTime = "FindTime", Unary;
+        DateRevisions = "DateRevisions", Unary;
         LimitSet = "LimitSet", Unary;
         LimitRemove = "LimitRemove", Unary;
         LimitList = "LimitList", Unary;

@@ -2,6 +2,8 @@
 
 mod limits;
 
+mod chronicle;
+
 use bytes::Bytes;
 use prost::Message;
 use tidewater_wire::{
@@ -20,6 +22,8 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
             limits::change(call, Message::decode(request)?).await
         }
         Method::LimitList => limits::list(call).await,
+        Method::FindTime => chronicle::find_time(call, Message::decode(request)?).await,
+        Method::DateRevisions => chronicle::date_revisions(call, Message::decode(request)?).await,
         other => Err(Status::new(Code::Unimplemented, other.path())),
     }
 }

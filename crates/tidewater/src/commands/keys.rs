@@ -15,7 +15,7 @@ use tidewater_client::{
     wire::pb::{self, response_op::Response},
 };
 
-use super::{Keys, bytes, parse_lease, parse_revision, position::PositionFile};
+use super::{Keys, bytes, moment::Moment, parse_lease, parse_revision, position::PositionFile};
 use crate::{
     connect::ConnectArgs,
     exit,
@@ -32,6 +32,9 @@ pub struct GetArgs {
     /// Read as of this revision
     #[arg(long, value_parser = parse_revision)]
     rev: Option<Revision>,
+    /// Read as of this age or time, such as 1h or 2027-01-07T09:30:00Z
+    #[arg(long, value_name = "WHEN", conflicts_with_all = ["rev", "serializable"])]
+    at: Option<Moment>,
     /// Answer even without a majority, and say how stale the answer may be
     #[arg(long)]
     serializable: bool,
@@ -85,9 +88,13 @@ struct Guard {
 
 pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
     let (client, range) = (args.connect.client()?, args.keys.range());
+    let revision = match args.at {
+        Some(moment) => Some(moment.end(&client).await?.revision()?),
+        None => args.rev,
+    };
     let mut scan = match args.serializable {
-        true => client.scan_serializable(range, args.rev).await?,
-        false => client.scan(range, args.rev),
+        true => client.scan_serializable(range, revision).await?,
+        false => client.scan(range, revision),
     };
     let stale_seconds = scan.staleness().map(|age| age.as_secs_f64());
     if let Some(seconds) = stale_seconds {

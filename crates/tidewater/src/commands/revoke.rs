@@ -1,4 +1,4 @@
-//! Ending a session once the cluster is back, after its command has exited.
+//! `revoke`: ends a session. A command that exits in an outage leaves one behind to do so later.
 //!
 //! Leases do not age during an outage. Left alone, the lock of a holder that gave up in one would
 //! stay taken for a TTL after the cluster's return.
@@ -22,6 +22,7 @@ const PATIENCE_IN_TTLS: u32 = 20;
 
 #[derive(clap::Args)]
 pub struct RevokeArgs {
+    /// In hex, as `locks` prints it
     #[arg(value_parser = parse_lease)]
     lease: LeaseId,
     #[command(flatten)]

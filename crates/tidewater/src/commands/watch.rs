@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tidewater_client::{Client, Event, EventType, KeyRange, Revision, WatchOptions};
 use tidewater_cluster::die_with_parent;
 
-use super::{Keys, Wait, parse_revision, position::PositionFile, when_available};
+use super::{Keys, Wait, moment::Moment, parse_revision, position::PositionFile, when_available};
 use crate::{
     connect::ConnectArgs,
     exit,
@@ -29,6 +29,9 @@ pub struct WatchArgs {
     /// Start with the changes of this revision. A saved position comes first
     #[arg(long, value_parser = parse_revision)]
     rev: Option<Revision>,
+    /// Start at this age or time, such as 1h or 2027-01-07T09:30:00Z. A saved position comes first
+    #[arg(long, value_name = "WHEN", conflicts_with = "rev")]
+    since: Option<Moment>,
     /// Also print each key's previous value
     #[arg(long)]
     prev: bool,
@@ -49,7 +52,7 @@ pub struct WatchArgs {
 pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
     let client = args.connect.client()?;
     let options = WatchOptions {
-        from: args.resume_point(&client).await?.or(args.rev),
+        from: args.first_revision(&client).await?,
         previous_values: args.prev,
     };
     let open = async || client.watch(args.keys.range(), options).await;
@@ -147,6 +150,16 @@ impl WatchArgs {
         Some(PositionFile { path, keys })
     }
 
+    async fn first_revision(&self, client: &Client) -> anyhow::Result<Option<Revision>> {
+        let revision = self.resume_point(client).await?.or(self.rev);
+        let Some(since) = self.since.filter(|_| revision.is_none()) else {
+            return Ok(revision);
+        };
+        let find = async || since.start(client).await;
+        let found = when_available(self.wait.give_up(&self.connect), find).await?;
+        found.first_change().map(Some)
+    }
+
     async fn resume_point(&self, client: &Client) -> anyhow::Result<Option<Revision>> {
         let Some(file) = self.position_file() else {
             return Ok(None);
@@ -178,15 +191,20 @@ impl WatchArgs {
     }
 }
 
-fn revision_of(event: &Event) -> Revision {
+pub(super) fn revision_of(event: &Event) -> Revision {
     Revision(event.kv.as_ref().map_or(0, |entry| entry.mod_revision))
 }
 
 fn event_text(event: &Event) -> String {
+    event_line(event, "delete")
+}
+
+/// `deletion` is the word for one.
+pub(super) fn event_line(event: &Event, deletion: &str) -> String {
     let entry = event.kv.clone().unwrap_or_default();
     let mut line = match event.r#type() {
         EventType::Put => format!("{}\tput\t{}", entry.mod_revision, entry_text(&entry)),
-        EventType::Delete => format!("{}\tdelete\t{}", entry.mod_revision, escape(&entry.key)),
+        EventType::Delete => format!("{}\t{deletion}\t{}", entry.mod_revision, escape(&entry.key)),
     };
     if let Some(previous) = &event.prev_kv {
         line = format!("{line}\t{}", escape(&previous.value));
@@ -194,7 +212,7 @@ fn event_text(event: &Event) -> String {
     line
 }
 
-fn event_json(event: &Event) -> Value {
+pub(super) fn event_json(event: &Event) -> Value {
     let entry = event.kv.clone().unwrap_or_default();
     let (kind, mut object) = match event.r#type() {
         EventType::Put => ("put", entry_json(&entry)),

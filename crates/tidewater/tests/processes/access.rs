@@ -88,6 +88,8 @@ fn table() -> Vec<Row> {
         (LimitSet, "", Root, json!({"limits": [{"user": "owner", "resource": "BYTES"}]}), None),
         (LimitList, "", Root, json!({}), None),
         (LimitRemove, "", Root, json!({"limits": [{"user": "owner", "resource": "BYTES"}]}), None),
+        (FindTime, "", Stranger, json!({}), None),
+        (DateRevisions, "", Stranger, json!({}), None),
         (HealthCheck, "", Anonymous, json!({}), None),
         (HealthWatch, "", Anonymous, json!({}), None),
         (Authenticate, "auth/authenticate", Anonymous, json!({"name": "root", "password": "guess"}), Some(errors::AUTH_FAILED)),
