@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
 # Builds dist/tidewater-VERSION-TARGET.tar.gz and its checksum, and prints the archive's path.
+# PROFILE=dev packs a debug build instead.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-cargo build --release --locked -p tidewater
-binary=${CARGO_TARGET_DIR:-target}/release/tidewater
+# glibc is linked in, not musl: see journal/static-binary.md.
+profile=${PROFILE:-release}
+cargo rustc --profile "$profile" --locked -p tidewater --bin tidewater -- -C target-feature=+crt-static
+binary=${CARGO_TARGET_DIR:-target}/${profile/#dev/debug}/tidewater
 name=$("$binary" --version | head -n 1 | tr ' ' -)-$(rustc --print host-tuple)
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT

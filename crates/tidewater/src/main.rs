@@ -8,6 +8,7 @@ mod interrupt;
 mod job;
 mod output;
 mod progress;
+mod static_names;
 
 use std::process::ExitCode;
 
@@ -77,6 +78,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    static_names::use_only_built_in_sources();
     run(Command::parse()).unwrap_or_else(|error| exit::report(&error))
 }
 

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Makes a new FOLDER with two authorities, root's certificate, and in secret/ what the members mount.
+set -euo pipefail
+umask 077
+mkdir "${1:?usage: make-certificates.sh FOLDER}" "$1/secret"
+cd "$1"
+
+certify() { # NAME DAYS [MORE OPTIONS]
+  openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days "$2" \
+    -subj "/CN=$1" -keyout "$1.key" -out "$1.pem" "${@:3}"
+}
+issue() { # AUTHORITY NAME [MORE OPTIONS]
+  certify "$2" 365 -CA "$1.pem" -CAkey "$1.key" -addext basicConstraints=CA:FALSE "${@:3}"
+}
+members=$(echo DNS:tidewater-{0..4}.members.tidewater.svc | tr ' ' ,)
+certify peer-ca 3650
+certify client-ca 3650
+issue peer-ca peer -addext "subjectAltName=$members"
+issue client-ca server -addext "subjectAltName=$members,DNS:client.tidewater.svc"
+issue client-ca root
+mv {peer,server}.{pem,key} secret
+cp {peer,client}-ca.pem secret
