@@ -19,7 +19,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is catching up, cut off or diverged, and answers no clients."
+          summary: "{{ $labels.instance }} is catching up, cut off or diverged, and takes no writes or sessions."
       - alert: TidewaterFrequentElections
         expr: increase(etcd_server_leader_changes_seen_total{job=~".*(tidewater|etcd).*"}[15m]) > 5
         for: 1m
