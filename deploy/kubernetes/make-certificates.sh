@@ -19,4 +19,4 @@ issue peer-ca peer -addext "subjectAltName=$members"
 issue client-ca server -addext "subjectAltName=$members,DNS:client.tidewater.svc"
 issue client-ca root
 mv {peer,server}.{pem,key} secret
-cp {peer,client}-ca.pem secret
+cp peer-ca.pem client-ca.pem secret
