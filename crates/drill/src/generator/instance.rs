@@ -96,7 +96,7 @@ impl Instance {
                 chosen.into_vec(),
             ))
         });
-        loop {
+        for attempt in 0_u64.. {
             let Err(failure) = self.work_at(rotation.clone(), endpoint).await;
             self.socket.take();
             if let Some(mut session) = self.session() {
@@ -107,7 +107,7 @@ impl Instance {
                 self.lose_session();
             }
             // A random step spreads a dead node's clients; steps of one then try every node.
-            if self.served.take() {
+            if self.served.take() || attempt == 0 {
                 backoff = Backoff::default();
                 endpoint += rand::random_range(1..endpoints.max(2));
             } else {
