@@ -105,6 +105,8 @@ async fn grown_to_three_and_first_wiped() -> (Member, Cluster) {
 #[tokio::test]
 async fn a_wiped_first_node_that_founded_again_unheard_stops_when_its_cluster_returns() {
     let (mut first, mut cluster) = grown_to_three_and_first_wiped().await;
+    // So that both have synced the last promotion, without which they would need the first.
+    put(cluster.node(0), "key").await;
     for member in &mut cluster.members {
         member.stop().await;
     }
@@ -112,6 +114,7 @@ async fn a_wiped_first_node_that_founded_again_unheard_stops_when_its_cluster_re
     put(first.node(), "stray").await;
 
     cluster.start_all();
+    cluster.leader().await;
     assert!(matches!(*first.failure().await, Fatal::Diverged));
     first.stop().await;
     let again = first.try_start().err();
