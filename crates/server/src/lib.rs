@@ -5,10 +5,11 @@
 //! | [`config`], [`tls`], `run` | From flags to a running process, and its shutdown |
 //! | `front` | Threads, connections, admission, and rounds with the node |
 //! | `call`, `api` | One call as a handler sees it, and the handlers |
-//! | `auth` | Who is calling |
+//! | `auth`, `audit` | Who is calling, and the record of what they did |
 //! | `web`, `metrics`, `summary` | The JSON gateway, health checks and metrics |
 
 mod api;
+mod audit;
 mod auth;
 mod call;
 pub mod config;

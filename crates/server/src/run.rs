@@ -78,6 +78,7 @@ async fn run(config: Config) -> anyhow::Result<()> {
         () = stop.next() => return Ok(()),
     };
     let server = Arc::new(Server::new(node.clone(), config)?);
+    let _last_records = server.audit.closing();
     let front = Front::start(&server, ports.clients)?;
     for (listener, tls) in ports.monitoring {
         tokio::spawn(web::monitoring_port::serve(

@@ -8,6 +8,7 @@ use tidewater_state::ListCache;
 use tokio::sync::watch;
 
 use crate::{
+    audit::Audit,
     auth::{Passwords, TokenUses},
     config::Config,
     front::{
@@ -28,6 +29,7 @@ const LIST_CACHE_BYTES: usize = 96 << 20;
 pub(crate) struct Server {
     pub node: Node,
     pub config: Config,
+    pub audit: Arc<Audit>,
     pub passwords: Passwords,
     pub token_uses: TokenUses,
     /// Judges the certificates of open connections.
@@ -48,8 +50,10 @@ impl Server {
     pub fn new(node: Node, config: Config) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let shards = cores.min(MAX_SHARDS);
+        let mut metrics = Metrics::new(&node);
         Ok(Self {
-            metrics: Metrics::new(&node),
+            audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
+            metrics,
             verifier: tls::client_verifier(&config).map_err(io::Error::other)?,
             node,
             config,

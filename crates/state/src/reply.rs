@@ -67,6 +67,15 @@ impl Reply {
         )
     }
 
+    /// The replies to the requests of the branch that a transaction took.
+    pub fn steps(&self) -> impl Iterator<Item = &Self> {
+        let responses = match &self.content {
+            Content::Txn { responses, .. } => &responses[..],
+            _ => &[],
+        };
+        responses.iter().map(|(_, reply)| reply)
+    }
+
     /// The body with every value loaded, which may block on the disk even if the reply is cheap.
     pub fn finish(self, past: &dyn Past) -> Result<Body, Status> {
         let body = self.into_body(past)?;

@@ -36,6 +36,7 @@ func TestEtcdctl(t *testing.T) {
 	ctl.run("put", "signal", "killed")
 	watch.expect("PUT", "signal", "killed")
 	ctl.exercise("after")
+	ctl.backUpUnderAudit(t)
 }
 
 func (c etcdctl) cmd(args ...string) *exec.Cmd {

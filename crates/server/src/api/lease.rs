@@ -155,7 +155,11 @@ fn renew<'a>(
         if call.node().auth().enabled() {
             call.node()
                 .read(|state| state.may_renew(caller, lease))
-                .await?;
+                .await
+                .inspect_err(|_| {
+                    let request = pb::LeaseKeepAliveRequest { id: lease.0 };
+                    call.trail.note_request(&request.encode_to_vec().into());
+                })?;
         }
         let ttl = call.shard().rounds.renew(lease).await?;
         Ok((ttl, call.node().revision(), counted))

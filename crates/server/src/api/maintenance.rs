@@ -11,7 +11,8 @@ use tidewater_wire::{
 use tokio::sync::Semaphore;
 
 use crate::{
-    API_VERSION,
+    API_VERSION, audit,
+    auth::backup_role::may_back_up,
     call::{Answer, Call, Outbound},
     front::workers::Length,
 };
@@ -160,7 +161,9 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 
 /// Streams a backup that holds every write acknowledged before the call.
 pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
-    call.require_root(false).await?;
+    call.read(false, |state, caller| may_back_up(state.auth(), caller))
+        .await?;
+    audit::note_backup_start(call);
     let _turn = BACKUPS.acquire().await;
     let (backup, workers) = (call.node().backup().await?, &call.server().workers);
     let measured = workers.run(Length::Long, move || (backup.size(), backup));

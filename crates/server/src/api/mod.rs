@@ -25,6 +25,7 @@ use tidewater_wire::{Code, Method, MethodKind, Status, errors};
 use tokio::time::sleep_until;
 
 use crate::{
+    audit,
     call::{Answer, Call, Inbound, Outbound, Received},
     front::{
         admission,
@@ -84,6 +85,7 @@ async fn serve<O: Borrow<Outbound>>(
         () = outbound.borrow().closed() => Err(CANCELLED),
         Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
     };
+    audit::end_call(&call, outcome.as_ref().err());
     let status = match outcome {
         Ok(()) => Status::OK,
         Err(status) if status.is(&errors::REFUSED) => {
@@ -168,7 +170,9 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
         .intake
         .admit(ungranted)
         .ok_or(errors::REFUSED)?;
+    call.trail.note_request(&message);
     let answer = answer(call, message, outbound).await?;
+    audit::end_call(call, None);
     drop((admitted, grant));
     let sending = async {
         let _memory = match call.method {
@@ -282,6 +286,7 @@ async fn lasting_on_one_request(
 ) -> Result<(), Status> {
     let request = inbound.only().await?.message;
     let _held = set_aside(call, &request)?;
+    call.trail.note_request(&request);
     match call.method {
         Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
         Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,

@@ -19,6 +19,7 @@ use tokio::{sync::oneshot, task::spawn_local};
 
 use super::{CANCELLED, OVERDUE};
 use crate::{
+    audit::AuditedWrite,
     call::{Answer, Call, Outbound},
     front::{connection::Connection, shard::Service, subscription::Subscription},
 };
@@ -92,6 +93,7 @@ pub(super) async fn acquire(
         ..Default::default()
     });
     tidewater_state::validate(&put, &call.server().config.limits.requests)?;
+    let audited = AuditedWrite::begin(call, &caller, &put);
     let command = Command {
         caller: caller.clone(),
         op: put,
@@ -99,10 +101,13 @@ pub(super) async fn acquire(
     let (joined, place) = oneshot::channel();
     let (granted, outcome) = oneshot::channel();
     let line = Line { prefix, key };
-    spawn_local(
-        line.clone()
-            .attend(Rc::clone(&call.connection), command, joined, outcome),
-    );
+    spawn_local(line.clone().attend(
+        Rc::clone(&call.connection),
+        command,
+        audited,
+        joined,
+        outcome,
+    ));
     let (token, mut confirmed) = place.await.unwrap_or(Err(errors::TIMED_OUT))?;
     loop {
         let position = call.node().read(|state| line.position(state, token));
@@ -175,6 +180,7 @@ impl Line {
         self,
         connection: Rc<Connection>,
         put: Command,
+        audited: Option<Box<AuditedWrite>>,
         joined: oneshot::Sender<Result<(Revision, bool), Status>>,
         granted: oneshot::Receiver<()>,
     ) {
@@ -193,11 +199,12 @@ impl Line {
             };
             Ok::<_, Status>((created.unwrap_or(modified), modified))
         };
-        let abandoned = match shard
+        let reply = shard
             .rounds
             .write(&connection.writes, put, weight, Some(late))
-            .await
-        {
+            .await;
+        AuditedWrite::end(audited, &reply);
+        let abandoned = match reply {
             Ok(reply) => {
                 let (fresh, place) = (shard.rounds.is_fresh(reply.window), place(reply.value));
                 drop(joined.send(place.clone().map(|(token, _)| (token, fresh))));

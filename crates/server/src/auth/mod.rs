@@ -3,6 +3,7 @@
 //! A caller shows a token, which a password earned, or a client certificate. With neither they
 //! are anonymous, and the state refuses them everything while authentication is on.
 
+pub(crate) mod backup_role;
 mod passwords;
 pub(crate) mod token;
 mod uses;
@@ -34,7 +35,7 @@ const NO_CERTIFICATE: Status = Status::constant(
     Code::PermissionDenied,
     "tidewater: this node takes calls only with a client certificate, over https; see --allow-unauthenticated",
 );
-const CERTIFICATE_ON_GATEWAY: Status = Status::constant(
+pub(crate) const CERTIFICATE_ON_GATEWAY: Status = Status::constant(
     Code::InvalidArgument,
     "tidewater: the JSON gateway takes no user from a certificate, which may be a proxy's; log in with a password, or use gRPC",
 );
@@ -178,6 +179,13 @@ impl Credentials {
             self.chain_checked_at.set(changed_at);
         }
         false
+    }
+
+    /// The user of the latest token, or else of the certificate.
+    pub fn latest_user(&self) -> Option<Arc<str>> {
+        let checked = self.checked.borrow();
+        let of_token = checked.as_ref().map(|checked| &checked.claims.user);
+        of_token.or(self.certificate_user.as_ref()).cloned()
     }
 
     /// Whether the user of the certificate, or of the latest token, has been deleted.

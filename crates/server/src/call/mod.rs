@@ -17,7 +17,7 @@ use bytes::Bytes;
 use http::{HeaderMap, header::AUTHORIZATION};
 use tidewater_flow::credit;
 use tidewater_node::Node;
-use tidewater_state::{Body, Caller, Command, Op, Reply, State};
+use tidewater_state::{Auth, Body, Caller, Command, Op, Reply, State};
 use tidewater_watch::Resumption;
 use tidewater_wire::{Method, Revision, Status, errors, pb};
 use tokio::time::Instant;
@@ -30,7 +30,8 @@ pub(crate) use running::Running;
 pub(crate) use unencoded::{Piped, Unencoded};
 
 use crate::{
-    auth::{Shown, cluster_time},
+    audit::{AuditedWrite, Trail},
+    auth::{Shown, backup_role, cluster_time},
     front::{connection::Connection, rounds::Fresh, shard::Shard, workers::Length},
     server::Server,
 };
@@ -50,6 +51,7 @@ pub(crate) struct Call {
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
+    pub trail: Trail,
 }
 
 impl Call {
@@ -78,6 +80,7 @@ impl Call {
             },
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
+            trail: Trail::default(),
         })
     }
 
@@ -106,6 +109,21 @@ impl Call {
         if let Some(known) = self.caller.get() {
             return Ok(known.clone());
         }
+        let auth = self.node().auth();
+        let found = self.identify_by(&auth)?;
+        backup_role::confine(&auth, &found, self.method)?;
+        Ok(self.caller.get_or_init(|| found).clone())
+    }
+
+    /// As [`Call::caller`], even if they may make no such call.
+    pub fn identify(&self) -> Result<Caller, Status> {
+        match self.caller.get() {
+            Some(known) => Ok(known.clone()),
+            None => self.identify_by(&self.node().auth()),
+        }
+    }
+
+    fn identify_by(&self, auth: &Auth) -> Result<Caller, Status> {
         let shown = Shown {
             token: self.token.as_ref(),
             on_gateway: self.on_gateway,
@@ -113,11 +131,11 @@ impl Call {
         let found = self
             .connection
             .credentials
-            .identify(shown, &self.node().auth(), || cluster_time(self.node()))?;
+            .identify(shown, auth, || cluster_time(self.node()))?;
         if let Some(claims) = self.connection.credentials.take_token_to_report() {
             self.server().token_uses.report(claims);
         }
-        Ok(self.caller.get_or_init(|| found).clone())
+        Ok(found)
     }
 
     /// A token may come from a node that is further on. Catches up before such a one is judged.
@@ -139,7 +157,9 @@ impl Call {
         self.read(serializable, |state, caller| {
             state.auth().require_root(caller)
         })
-        .await
+        .await?;
+        self.trail.note_begun();
+        Ok(())
     }
 
     pub fn current_header(&self) -> Option<pb::ResponseHeader> {
@@ -223,10 +243,13 @@ impl Call {
         };
         let weight = credit::weight(op.encoded_len(), compared);
         self.has_proposed.set(true);
+        self.trail.note_begun();
+        let audited = AuditedWrite::begin(self, &caller, &op);
         let (rounds, flow) = (&self.shard().rounds, &self.connection.writes);
-        rounds
-            .write(flow, Command { caller, op }, weight, None)
-            .await
+        let command = Command { caller, op };
+        let reply = rounds.write(flow, command, weight, None).await;
+        AuditedWrite::end(audited, &reply);
+        reply
     }
 
     fn authorize(&self, caller: &Caller, op: &Op) -> Result<(), Status> {

@@ -108,6 +108,9 @@ const USED: &[(Group, &[Row])] = &[
         ("enable-grpc-gateway", SWITCH, "Serve the JSON API under /v3/ [default: true]"),
         ("cors", "ORIGINS", "Web origins whose pages may call the JSON API, or * [default: none]"),
         ("host-whitelist", "HOSTS", "Host headers accepted over plain HTTP [default: *]"),
+        ("audit-output", "TARGET", "A folder for the audit stream, or stdout, stderr or none [default: DATA_DIR/audit]"),
+        ("audit-writes", "PREFIXES", "Also audit writes to keys under these prefixes, or * for all"),
+        ("audit-max-bytes", "BYTES", "Disk that the audit stream may use, which also sets its rate [default: 512 MiB]"),
     ]),
     (Group::Monitoring, &[
         ("listen-metrics-urls", "URLS", "Extra addresses that serve only /metrics and the health checks"),
@@ -219,6 +222,6 @@ impl Flag {
         matches!(
             self.name,
             "allow-unauthenticated" | "replica-of" | "history-budget-bytes"
-        )
+        ) || self.name.starts_with("audit-")
     }
 }

@@ -4,6 +4,7 @@
 //! is used, ignored with a notice, or, if ignoring it could make the node less safe, refused.
 
 mod args;
+mod audit;
 pub(crate) mod file;
 mod flags;
 mod memory;
@@ -19,6 +20,7 @@ use tidewater_node::NodeConfig;
 use tracing::Level;
 
 pub use args::ServeArgs;
+pub use audit::{AuditConfig, AuditOutput};
 use node::PeerUrls;
 pub use security::{AuthConfig, GatewayConfig, Identity, TlsConfig, TlsVersion};
 use settings::Settings;
@@ -44,6 +46,7 @@ pub struct Config {
     pub auth: AuthConfig,
     pub gateway: GatewayConfig,
     pub log: LogConfig,
+    pub audit: AuditConfig,
     /// What to tell the operator about settings that have no effect.
     pub notices: Vec<String>,
 }
@@ -125,8 +128,10 @@ impl Config {
         let names_keys = settings
             .text("auth-token")
             .is_some_and(|kind| kind.contains("-key="));
+        let node = node::read(&settings, &peers, &advertise_client_urls)?;
         let mut config = Self {
-            node: node::read(&settings, &peers, &advertise_client_urls)?,
+            audit: AuditConfig::read(&settings, &node.data_dir)?,
+            node,
             listen_client_urls,
             advertise_client_urls,
             listen_metrics_urls,

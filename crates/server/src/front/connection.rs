@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use super::{
     grants::Grants, intake::Intake, link::Link, outbox::Outbox, shard::Shard, start::Start,
 };
-use crate::{auth::Credentials, call::Backlogs, counted::Counted};
+use crate::{audit::Outcome, auth::Credentials, call::Backlogs, counted::Counted};
 
 pub(super) const CHECK_EVERY: Duration = Duration::from_secs(1);
 pub(super) const DEAD_AFTER: Duration = Duration::from_secs(20);
@@ -65,7 +65,7 @@ pub(crate) struct Connection {
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
     pingable: bool,
-    /// Its user has been deleted, and its calls have until the next check to say so.
+    /// It has lost its user or certificate, and its calls have until the next check to say so.
     is_dismissed: Cell<bool>,
     order: Cell<Option<Order>>,
     driver: RefCell<Option<Waker>>,
@@ -189,12 +189,26 @@ impl Connection {
     fn check_standing(&self) {
         let server = &self.shard.server;
         let is_revoked = |verifier: &_| self.credentials.is_revoked(verifier);
-        if self.is_dismissed.get() || server.verifier.as_deref().is_some_and(is_revoked) {
+        if self.is_dismissed.get() {
+            self.give(Order::Close);
+        } else if server.verifier.as_deref().is_some_and(is_revoked) {
+            self.dismiss("the certificate is no longer accepted");
             self.give(Order::Close);
         } else if self.credentials.is_user_deleted(&server.node.auth()) {
-            self.is_dismissed.set(true);
+            self.dismiss("the user has been deleted");
             self.wind_down();
         }
+    }
+
+    fn dismiss(&self, reason: &'static str) {
+        self.is_dismissed.set(true);
+        self.note_denial("Connection", reason);
+    }
+
+    /// Audits a denial that ends no call.
+    pub fn note_denial(&self, what: &'static str, reason: &'static str) {
+        let (user, address) = (self.credentials.latest_user(), self.credentials.address);
+        (self.shard.server.audit).note_connection(what, user, address, Outcome::Denied(reason));
     }
 
     /// Closes the connection if it is probably dead, or idle. Says whether it did.

@@ -18,12 +18,15 @@ use super::{
     socket::{Io, Socket, UnderTls},
     start::Start,
 };
-use crate::{auth::Credentials, tls::log_refusal, web};
+use crate::{audit::Outcome, auth::Credentials, tls::log_refusal, web};
 
 /// Handshakes started between two passes over a shard's other work.
 const HANDSHAKES_PER_PASS: usize = 32;
 /// How HTTP/2 begins, and no HTTP/1 method does.
 const HTTP2_START: &[u8] = b"PRI";
+
+/// The audit stream's name for a login by certificate.
+const HANDSHAKE: &str = "Handshake";
 
 /// A shard's connections that have been greeted.
 pub(super) type Connections = Rc<RefCell<Slab<Rc<Connection>>>>;
@@ -41,6 +44,16 @@ pub(super) async fn accept_all(
         }
         tokio::task::yield_now().await;
     }
+}
+
+fn note_failed_handshake(shard: &Shard, address: std::net::SocketAddr, error: &io::Error) {
+    log_refusal(address, error);
+    let reason = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::NoCertificatesPresented) => "no certificate",
+        Some(rustls::Error::InvalidCertificate(_)) => "the certificate is not accepted",
+        _ => return,
+    };
+    (shard.server.audit).note_connection(HANDSHAKE, None, address, Outcome::Denied(reason));
 }
 
 /// Runs a connection from its first byte to its last.
@@ -65,9 +78,12 @@ async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocke
                 }
                 let secured = Box::pin(acceptor.accept(UnderTls(stream)))
                     .await
-                    .inspect_err(|error| log_refusal(address, error))?;
+                    .inspect_err(|error| note_failed_handshake(&shard, address, error))?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
+                if let user @ Some(_) = credentials.latest_user() {
+                    (shard.server.audit).note_connection(HANDSHAKE, user, address, Outcome::Ok);
+                }
                 (Box::new(secured), credentials)
             }
             None => (Box::new(stream), credentials(&[])),

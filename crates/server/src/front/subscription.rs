@@ -23,7 +23,7 @@ use super::{
     shard::Shard,
     workers::Length,
 };
-use crate::call::Outbound;
+use crate::{audit::note_denied_watch, call::Outbound};
 
 /// Watches on one connection. At about 400 bytes each when every range differs, that is 50 MiB.
 /// One on very long keys counts as several.
@@ -107,6 +107,12 @@ impl Subscription {
     /// mean a little earlier.
     pub fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
         if let Err(status) = self.try_create(spec, out) {
+            note_denied_watch(
+                &self.connection,
+                self.caller.as_ref().ok(),
+                &spec.range,
+                &status,
+            );
             self.shard().hub.borrow().refuse(&reason(&status), out);
         }
     }
@@ -229,7 +235,11 @@ impl Subscription {
         };
         let mut hub = shard.hub.borrow_mut();
         let credentials = &self.connection.credentials;
-        let check = |(id, range)| Some((id, credentials.may_read(caller, range, &auth).err()?));
+        let check = |(id, range)| {
+            let status = credentials.may_read(caller, range, &auth).err()?;
+            note_denied_watch(&self.connection, Some(caller), range, &status);
+            Some((id, status))
+        };
         let forbidden: Vec<(i64, Status)> = hub.ranges(self.id).filter_map(check).collect();
         for (id, status) in forbidden {
             hub.cancel(self.id, id, &reason(&status), out);

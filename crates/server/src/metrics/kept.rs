@@ -11,7 +11,7 @@ use tidewater_node::{FORMAT, Node};
 use crate::{gauge::Gauge, tls};
 
 pub(crate) struct Metrics {
-    pub(super) registry: Registry,
+    pub registry: Registry,
     pub(super) expiry_lag_ms: Gauge,
     pub(super) started: SystemTime,
     /// Watches that are owed an event from at least a second ago. Each shard adds its own.

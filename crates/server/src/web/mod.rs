@@ -107,7 +107,10 @@ async fn route(connection: &Rc<Connection>, request: Request<RequestBody>) -> Re
     let config = &server.config.gateway;
     let for_browser = match browser::check(config, request.headers(), connection.is_tls) {
         Ok(headers) => headers,
-        Err(reason) => return whole(page(StatusCode::FORBIDDEN, TEXT, reason)),
+        Err(reason) => {
+            connection.note_denial("HTTP", reason.trim_end());
+            return whole(page(StatusCode::FORBIDDEN, TEXT, reason));
+        }
     };
     let call = json::method_at(request.uri().path()).filter(|_| config.enabled);
     let mut response = match (request.method(), call) {

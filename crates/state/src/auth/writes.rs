@@ -12,6 +12,11 @@ use crate::{Caller, Op, range::key_range, validate::both_branches};
 pub type LeaseCheck<'a> = &'a dyn Fn(LeaseId) -> Result<(), Status>;
 
 impl Auth {
+    /// The roles that limit `caller`. Root has none, nor has anyone while authentication is off.
+    pub fn roles_of(&self, caller: &Caller) -> Result<&[String], Status> {
+        Ok(self.restricted(caller)?.map_or(&[], |user| &user.roles))
+    }
+
     /// Fails if `caller` lacks a right that `op` needs.
     pub fn authorize(&self, caller: &Caller, op: &Op, lease: LeaseCheck) -> Result<(), Status> {
         if self.restricted(caller)?.is_none() {

@@ -4,6 +4,7 @@
 
 mod access;
 mod admin;
+mod audit;
 mod calls;
 mod certificates;
 mod cold_start;

@@ -190,10 +190,13 @@ type dataFile struct {
 	size  int64
 }
 
-// files lists the regular files that hold anything.
+// files lists the store's regular files that hold anything. A node never reads its audit stream.
 func (d *Disk) files() ([]dataFile, error) {
 	var files []dataFile
 	err := filepath.Walk(d.dataDir, func(path string, info fs.FileInfo, err error) error {
+		if path == filepath.Join(d.dataDir, "audit") {
+			return filepath.SkipDir
+		}
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			files = append(files, dataFile{path, info.Sys().(*syscall.Stat_t).Ino, info.Size()})
 		}

@@ -51,7 +51,8 @@ async fn a_denied_write_never_reaches_the_log() {
     }
     let is_on_disk = |text: &str| {
         let mut grep = Command::new("grep");
-        grep.args(["-rqF", text])
+        // The audit stream names the keys of denials.
+        grep.args(["-rqF", "--exclude-dir=audit", text])
             .arg(cluster.data_dir(0))
             .status()
             .unwrap()
