@@ -119,6 +119,13 @@ impl Core {
         }
     }
 
+    /// Until it has replayed its log, a node may be counting against voters of long ago.
+    pub(super) fn is_among_strangers(&self) -> bool {
+        let since = self.now.saturating_sub(self.config.election_timeout);
+        self.members.is_outnumbered(since)
+            && (self.delivery.has_replayed() || self.delivery.delivered >= self.replayable())
+    }
+
     pub(super) fn occupant_of(&self, member: NodeId) -> Option<NodeId> {
         let (id, seen_at) = self.members.occupants.get(&member)?;
         (self.now < *seen_at + self.config.election_timeout).then_some(*id)

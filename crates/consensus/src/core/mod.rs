@@ -352,12 +352,7 @@ impl Core {
         let mut seats = self.members.current.incarnations(self.config.member);
         let role = match self.raft.state {
             _ if self.vetting.diverged => Role::Diverged,
-            _ if self
-                .members
-                .is_outnumbered(self.now.saturating_sub(self.config.election_timeout)) =>
-            {
-                Role::Foreign
-            }
+            _ if self.is_among_strangers() => Role::Foreign,
             _ if self.config.replica => Role::Replica,
             _ if self.members.may_leave() => {
                 match self.members.current.has_member(self.config.member) {

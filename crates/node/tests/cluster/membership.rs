@@ -114,7 +114,11 @@ async fn a_wiped_first_node_that_founded_again_unheard_stops_when_its_cluster_re
     put(first.node(), "stray").await;
 
     cluster.start_all();
-    cluster.leader().await;
+    // Their identity files may still name the first as the only voter, now a stranger.
+    tokio::select! {
+        _ = cluster.leader() => {}
+        fatal = cluster.node(0).failed() => panic!("{fatal}"),
+    }
     assert!(matches!(*first.failure().await, Fatal::Diverged));
     first.stop().await;
     let again = first.try_start().err();
