@@ -99,7 +99,7 @@ impl Audit {
             })?;
         }
         let writer = Arc::clone(&audit);
-        let thread = thread::Builder::new().name("audit".into());
+        let thread = thread::Builder::new().name("audit-stream".into());
         thread.spawn(move || writer.run())?;
         Ok(audit)
     }

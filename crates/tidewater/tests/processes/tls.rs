@@ -21,6 +21,7 @@ use tokio_rustls::{
 };
 
 use crate::{
+    audit::Stream,
     calls::{Caller, Replies, under},
     certificates::Authority,
     support::{PATIENCE, TestCluster, eventually, soon, spec},
@@ -153,6 +154,13 @@ async fn certificates_authorities_and_revocations_change_without_a_restart() {
     eventually(async || already_open.connection.is_closed()).await;
     of_old_authority.ok(Method::Range, under("any")).await;
     eventually(async || connect(&cluster, "next-ca", Some("root")).await.is_none()).await;
+    for (kind, record) in [
+        ("sessions", json!({"call": "Handshake", "user": "owner"})),
+        ("denials", json!({"call": "Connection", "user": "root"})),
+        ("denials", json!({"call": "Handshake", "user": null})),
+    ] {
+        Stream::of(&cluster, 0, kind).find(record).await;
+    }
 
     next.issue("newcomer", &[]);
     fs::copy(
