@@ -13,10 +13,7 @@ ways=("$@")
 for way in "${ways[@]}"; do
   mkdir -p "$way/bin"
   case $way in
-    archive)
-      tar -xzf "$("$checkout/scripts/release-archive.sh")" -C archive/bin --strip-components=1
-      ldd archive/bin/tidewater | grep 'statically linked'
-      ;;
+    archive) tar -xzf "$("$checkout/scripts/release-archive.sh")" -C archive/bin --strip-components=1 ;;
     path) cargo install --locked --root path --path "$checkout/crates/tidewater" ;;
     git) cargo install --locked --root git --git "file://$checkout" tidewater ;;
     *) echo "unknown way to install: $way" >&2 && exit 2 ;;

@@ -1,13 +1,17 @@
 #!/usr/bin/env bash
 # Builds dist/tidewater-VERSION-TARGET.tar.gz and its checksum, and prints the archive's path.
-# PROFILE=dev packs a debug build instead.
+# With STATIC=no it packs the ordinary release build, which saves linking it again.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-# glibc is linked in, not musl: see journal/static-binary.md.
-profile=${PROFILE:-release}
-cargo rustc --profile "$profile" --locked -p tidewater --bin tidewater -- -C target-feature=+crt-static
-binary=${CARGO_TARGET_DIR:-target}/${profile/#dev/debug}/tidewater
+binary=${CARGO_TARGET_DIR:-target}/release/tidewater
+if [[ ${STATIC:-} == no ]]; then
+  cargo build --release --locked -p tidewater
+else
+  # glibc is linked in, not musl: see journal/static-binary.md.
+  cargo rustc --release --locked -p tidewater --bin tidewater -- -C target-feature=+crt-static
+  ldd "$binary" | grep 'statically linked' >&2
+fi
 name=$("$binary" --version | head -n 1 | tr ' ' -)-$(rustc --print host-tuple)
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
