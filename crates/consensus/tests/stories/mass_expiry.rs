@@ -29,6 +29,8 @@ struct Replica {
     /// Like a stock client, the session sends no renewal until the last one is answered.
     renewing: bool,
     deadline: Duration,
+    /// The node sent it elsewhere, with half of its TTL left.
+    has_moved: bool,
 }
 
 #[derive(Debug, Default)]
@@ -79,7 +81,10 @@ impl Replica {
 }
 
 fn blip(costs: &[f64]) -> Outcome {
-    let mut cluster = Cluster::with_two_tiers(costs.len() as u64);
+    blip_on(&mut Cluster::with_two_tiers(costs.len() as u64), costs)
+}
+
+fn blip_on(cluster: &mut Cluster, costs: &[f64]) -> Outcome {
     let (mut clock, mut logged) = (cluster.lease_clock(1), cluster.node(1).applied.len());
     let dying = clock + SECOND..clock + SECOND + DYING;
     let due_at = cluster.now + SECOND + DYING;
@@ -108,7 +113,12 @@ fn blip(costs: &[f64]) -> Outcome {
         for (&id, replica) in &mut replicas {
             let serving = cluster.status(id).serving;
             outcome.stopped_serving |= !serving;
+            let was_renewing = replica.renewing;
             replica.apply(cluster.node(id), now, &dying);
+            // Its stream ends after an answer, or when the node stops serving.
+            let may_end = was_renewing && !replica.renewing || !serving;
+            replica.has_moved |=
+                may_end && cluster.status(id).badly_linked && clock + TTL / 2 <= replica.deadline;
             cluster.core(id).report_front_end(Duration::ZERO, serving);
             if serving && !replica.renewing && now >= replica.next_renewal {
                 (replica.renewing, replica.next_renewal) = (true, now + TTL / 3);
@@ -136,7 +146,9 @@ fn blip(costs: &[f64]) -> Outcome {
             outcome.late = now.saturating_sub(due_at);
         }
     }
-    let lost = replicas.values().filter(|replica| replica.deadline < clock);
+    let lost = replicas
+        .values()
+        .filter(|replica| replica.deadline < clock && !replica.has_moved);
     outcome.sessions_lost = lost.count();
     outcome
 }
@@ -177,4 +189,22 @@ fn a_slow_minority_delays_it_only_within_the_budget() {
 fn one_sick_replica_does_not_set_the_pace_for_busy_ones() {
     let outcome = blip(&[2.0, 2.0, 2.0, 2.0, 2.0, 100.0]);
     assert!(DYING + outcome.late < DYING * 7, "{outcome:?}");
+}
+
+#[test]
+fn a_few_slow_replicas_are_left_behind_and_lose_their_work() {
+    let late = |slow| {
+        let mut cluster = Cluster::with_edge(20);
+        cluster.run(10 * SECOND);
+        let mut costs = [2.0; 20];
+        costs[..2].fill(slow);
+        let outcome = blip_on(&mut cluster, &costs);
+        assert_eq!(outcome.sessions_lost, 0, "{outcome:?}");
+        (outcome.late, cluster)
+    };
+    let ((usual, _), (with_slow, cluster)) = (late(2.0), late(6.0));
+    assert!(with_slow < usual + 2 * SECOND, "{usual:?}, {with_slow:?}");
+    let sheds = |id: &u64| cluster.status(*id).badly_linked;
+    let shedding = (REPLICA..REPLICA + 20).filter(sheds);
+    assert!(shedding.eq([REPLICA, REPLICA + 1]));
 }
