@@ -48,9 +48,9 @@ pub struct Listing {
     /// It has lately been unable to keep up. The leader leaves this set only if few are.
     #[prost(bool, tag = "8")]
     pub is_slow: bool,
-    /// Its clients' connections.
+    /// How many streams of renewals it serves.
     #[prost(uint32, tag = "9")]
-    pub clients: u32,
+    pub sessions: u32,
 }
 
 impl Listing {

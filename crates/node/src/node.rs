@@ -308,9 +308,9 @@ impl Node {
         self.shared.roster.lock().clone()
     }
 
-    /// Says how many connections the front end has, for the roster.
-    pub fn report_clients(&self, connections: usize) {
-        self.shared.clients.store(connections as u64, Relaxed);
+    /// Says how many streams of renewals the front end serves, for the roster.
+    pub fn report_sessions(&self, sessions: u32) {
+        self.shared.sessions.store(sessions, Relaxed);
     }
 
     pub async fn add_member(

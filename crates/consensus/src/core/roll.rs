@@ -30,7 +30,7 @@ const FEW: usize = 4;
 pub struct Roll {
     /// A node without one is not listed.
     profile: Option<Profile>,
-    clients: u32,
+    sessions: u32,
     next_listing: Duration,
     listed_at: Option<NodeId>,
     /// On the leader, each node's latest listing. Elsewhere, those that wait to be passed on.
@@ -50,8 +50,8 @@ impl Core {
         self.roll.profile = Some(profile);
     }
 
-    pub fn report_clients(&mut self, connections: u32) {
-        self.roll.clients = connections;
+    pub fn report_sessions(&mut self, sessions: u32) {
+        self.roll.sessions = sessions;
     }
 
     /// Each new edition is a new allocation.
@@ -120,7 +120,7 @@ impl Core {
             place: None,
             is_serving: self.status.serving,
             is_slow: self.config.replica && self.loads.is_slow(self.now),
-            clients: self.roll.clients,
+            sessions: self.roll.sessions,
         })
     }
 

@@ -171,7 +171,7 @@ impl ConsensusThread {
     fn round(&mut self, now: Duration) -> Result<(), Fatal> {
         if let Some((lag, has_clients)) = self.shared.front_end.lock().take() {
             self.driver.core.report_front_end(lag, has_clients);
-            (self.driver.core).report_clients(self.shared.clients.load(Relaxed) as u32);
+            (self.driver.core).report_sessions(self.shared.sessions.load(Relaxed));
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         self.share_room(now);

@@ -110,8 +110,8 @@ pub struct Shared {
     /// Whether many clients are starting, or waiting to.
     pub is_crowded: AtomicBool,
     pub peers: Caller,
-    /// The front end's connections.
-    pub clients: AtomicU64,
+    /// The front end's streams of renewals.
+    pub sessions: std::sync::atomic::AtomicU32,
     pub roster: Mutex<tidewater_consensus::Roster>,
     room: full_disks::Room,
     inputs: mpsc::UnboundedSender<Input>,

@@ -160,7 +160,7 @@ fn start_once(
         front_end: Mutex::default(),
         is_crowded: false.into(),
         peers: caller.clone(),
-        clients: 0.into(),
+        sessions: 0.into(),
         roster: Mutex::default(),
         room: Default::default(),
         inputs,

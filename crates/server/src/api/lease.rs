@@ -27,7 +27,7 @@ const PERIODIC_AFTER: Duration = Duration::from_millis(100);
 
 const BADLY_LINKED: Status = Status::constant(
     Code::Unavailable,
-    "tidewater: this node's network is poor; renew on another if there is one",
+    "tidewater: this node or its network is slow; renew on another if there is one",
 );
 
 /// A lease's TTL, and the revision to acknowledge it under.
@@ -90,6 +90,7 @@ pub(super) async fn keep_alive(
     let mut unanswered = VecDeque::new();
     // One for each of those leases.
     let mut pending = FuturesOrdered::new();
+    let (seat, mut least_ttl) = (call.server().sessions.seat(), i64::MAX);
     let mut reading = true;
     let mut answered_at = Instant::now();
     while reading || !pending.is_empty() {
@@ -114,7 +115,7 @@ pub(super) async fn keep_alive(
                     }
                     let lease = unanswered.pop_front().expect("it was pending");
                     acknowledge(call, lease, ttl.value, revision, &mut answers);
-                    answered = Some(lease);
+                    (answered, least_ttl) = (Some(lease), least_ttl.min(ttl.value));
                     next = pending.next().now_or_never().flatten();
                 }
                 call.connection.release_events();
@@ -126,6 +127,11 @@ pub(super) async fn keep_alive(
                 let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
                 if reading && is_answered && call.node().health().borrow().badly_linked {
                     return Err(BADLY_LINKED);
+                }
+                let can_move = call.is_movable && answered.is_some() && call.connection.is_quiet();
+                if reading && is_answered && can_move && seat.must_move(least_ttl) {
+                    call.connection.send_elsewhere();
+                    return Err(crate::front::rebalancing::MOVED);
                 }
             }
             message = inbound.next(), if reading && !full => match message? {

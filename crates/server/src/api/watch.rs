@@ -12,7 +12,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::{
     call::{Call, Inbound, Outbound},
-    front::subscription::Subscription,
+    front::{rebalancing::MOVED, subscription::Subscription},
 };
 
 /// Requests answered in one write, when a client sends many without waiting.
@@ -45,11 +45,13 @@ pub(super) async fn watch(
         reading: true,
     };
     let outlet = stream.subscription.outlet(outbound);
+    let mut moved = std::pin::pin!(call.connection.moved.notified());
     loop {
         stream.subscription.rest(&outlet);
         let (mut message, mut notice_due) = (None, false);
         tokio::select! {
             biased;
+            () = &mut moved => return Err(MOVED),
             next = inbound.next(), if stream.reading => message = Some(next?),
             Some(()) = OptionFuture::from(stream.progress_timer.as_mut()) => notice_due = true,
             // Room comes first, so that no page of history is read for a client that takes nothing.

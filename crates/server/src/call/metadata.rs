@@ -61,6 +61,12 @@ pub(super) fn resumption(headers: &HeaderMap) -> Resumption {
     }
 }
 
+/// Go's clients, and the Rust client, which names no library. Others tell the program of an error.
+pub(super) fn moves_unnoticed(headers: &HeaderMap) -> bool {
+    let agent = headers.get(USER_AGENT);
+    agent.is_none_or(|agent| agent.to_str().is_ok_and(|agent| agent.contains("grpc-go/")))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

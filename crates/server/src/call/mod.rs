@@ -48,6 +48,8 @@ pub(crate) struct Call {
     pub deadline: Option<Instant>,
     /// Looked for only on a Watch call.
     pub resumption: Resumption,
+    /// A stream of renewals whose client is known to take up its session and watches on another node.
+    pub is_movable: bool,
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
@@ -78,6 +80,9 @@ impl Call {
                 Method::Watch => metadata::resumption(headers),
                 _ => Resumption::Unknown,
             },
+            is_movable: method == Method::LeaseKeepAlive
+                && !names.are_gateways
+                && metadata::moves_unnoticed(headers),
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
             trail: Trail::default(),

@@ -20,7 +20,7 @@ use std::{
 };
 
 use tidewater_flow::{fair_queue::Flow, memory::Account};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use super::{
     grants::Grants, intake::Intake, link::Link, outbox::Outbox, shard::Shard, start::Start,
@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     pub(super) outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
+    /// Ends its watches, when its client is sent to a less busy node.
+    pub moved: Notify,
     /// Checks since the client was last heard.
     silence: Cell<u64>,
     /// Only HTTP/2 can ask whether the client is there. The kernel watches the others.
@@ -106,6 +108,7 @@ impl Connection {
             watches: Cell::new(0),
             outbox: Rc::default(),
             renewals: Cell::new(0),
+            moved: Notify::new(),
             silence: Cell::new(0),
             pingable,
             is_dismissed: Cell::new(false),
@@ -219,6 +222,17 @@ impl Connection {
             self.give(Order::Close);
         }
         unused
+    }
+
+    /// Whether only one stream of renewals and lasting calls are open. A write that a move cut short
+    /// would have no known outcome.
+    pub fn is_quiet(&self) -> bool {
+        self.open_calls.get() <= self.lasting_calls.get() + 1
+    }
+
+    pub fn send_elsewhere(&self) {
+        self.wind_down();
+        self.moved.notify_waiters();
     }
 
     pub fn wind_down(&self) {

@@ -24,6 +24,7 @@ mod outbox;
 pub(crate) mod outlet;
 mod pinning;
 mod read_line;
+pub(crate) mod rebalancing;
 mod reminders;
 pub(crate) mod rounds;
 mod scheduling;
@@ -65,6 +66,7 @@ impl Front {
             tasks.spawn(listener.accept(Arc::clone(server), Arc::clone(&accept_queues)));
         }
         tasks.spawn(report_load(Arc::clone(server)));
+        tasks.spawn(rebalancing::run(Arc::clone(server)));
         Ok(Self {
             server: Arc::clone(server),
             tasks,

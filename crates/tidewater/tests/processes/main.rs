@@ -12,6 +12,7 @@ mod commands;
 mod cut_off;
 mod damage;
 mod drill;
+mod edge;
 mod formats;
 mod gateway;
 mod jobs;

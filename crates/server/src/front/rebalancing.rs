@@ -1,0 +1,91 @@
+//! Sends a few sessions elsewhere, when [`Rebalancer`] finds that this node has too many.
+//!
+//! A client is moved just after a renewal is answered, so it has a whole TTL to find another node.
+//! It gets GOAWAY, and its watches and renewals end with Unavailable. Its other calls run to their
+//! ends, so a place in a lock's queue is kept.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use tidewater_flow::rebalance::{Rebalancer, Standing};
+use tidewater_node::Listing;
+use tidewater_wire::{Code, NodeId, Status};
+
+use crate::server::Server;
+
+pub(crate) const MOVED: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node has more than its share of clients; use another if there is one",
+);
+/// In seconds. A shorter session might not outlast a slow move.
+const LEAST_TTL: i64 = 5;
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    streams: AtomicU32,
+    /// How many more may be moved in this second.
+    to_move: AtomicU32,
+}
+
+/// One open stream of renewals.
+pub(crate) struct Seat<'a>(&'a Sessions);
+
+impl Sessions {
+    pub fn seat(&self) -> Seat<'_> {
+        self.streams.fetch_add(1, Relaxed);
+        Seat(self)
+    }
+}
+
+impl Seat<'_> {
+    /// Whether this stream is one of those to move. `ttl` is the shortest that it has renewed.
+    pub fn must_move(&self, ttl: i64) -> bool {
+        let take_one = |left: u32| left.checked_sub(1);
+        ttl >= LEAST_TTL && (self.0.to_move.fetch_update(Relaxed, Relaxed, take_one)).is_ok()
+    }
+}
+
+impl Drop for Seat<'_> {
+    fn drop(&mut self) {
+        self.0.streams.fetch_sub(1, Relaxed);
+    }
+}
+
+pub(super) async fn run(server: Arc<Server>) {
+    let (node, sessions) = (&server.node, &server.sessions);
+    let (mut rebalancer, mut allowed) = (Rebalancer::default(), 0);
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let moved = allowed - sessions.to_move.swap(0, Relaxed);
+        if moved > 0 {
+            tracing::info!(moved, "sent sessions to less busy nodes");
+        }
+        let own = sessions.streams.load(Relaxed);
+        node.report_sessions(own);
+        // A move would wait in line behind a fleet that is starting, or for an election.
+        let is_calm = !server.load.is_crowded() && node.health().borrow().leader.is_some();
+        allowed = match standing(&node.roster(), node.id(), own).filter(|_| is_calm) {
+            Some(standing) => rebalancer.step(Instant::now(), standing, moved),
+            None => 0,
+        };
+        sessions.to_move.store(allowed, Relaxed);
+    }
+}
+
+/// Replicas are compared with replicas and members with members, since a fleet is given one or the other.
+fn standing(roster: &[Listing], member: NodeId, sessions: u32) -> Option<Standing> {
+    let fit = || roster.iter().filter(|listing| listing.is_fit());
+    let own = fit().find(|listing| listing.profile.member == member.0)?;
+    let others = || fit().filter(|other| other.is_replica == own.is_replica && other.id != own.id);
+    let elsewhere: u64 = others().map(|other| u64::from(other.sessions)).sum();
+    Some(Standing {
+        sessions,
+        all_sessions: elsewhere + u64::from(sessions),
+        nodes: others().count() as u32 + 1,
+    })
+}

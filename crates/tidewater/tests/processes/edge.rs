@@ -1,0 +1,91 @@
+//! Replicas that run themselves.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use tidewater_client::{SessionState, WatchOptions};
+use tidewater_cluster::Spec;
+
+use crate::support::*;
+
+async fn start(voters: usize, replicas: usize) -> TestCluster {
+    let mut cluster = TestCluster::stopped(Spec {
+        replicas,
+        ..spec(voters)
+    });
+    cluster.start_all().await;
+    cluster
+}
+
+/// Each replica's source, as `status` shows them when it is given only one node.
+fn sources(cluster: &TestCluster, asked: usize) -> BTreeMap<String, String> {
+    let args = [
+        "status",
+        "--json",
+        "--endpoints",
+        &cluster.client_url(asked),
+    ];
+    let output = tidewater(args).output().unwrap();
+    let rows = json_lines(&String::from_utf8(output.stdout).unwrap());
+    let pairs = (rows.iter()).filter_map(|row| row["name"].as_str().zip(row["source"].as_str()));
+    pairs.map(|(a, b)| (a.into(), b.into())).collect()
+}
+
+fn fed_by(sources: &BTreeMap<String, String>, source: &str) -> usize {
+    sources.values().filter(|name| *name == source).count()
+}
+
+#[tokio::test]
+async fn replicas_form_tiers_that_any_node_shows_and_mend_them() {
+    let mut cluster = start(1, 6).await;
+    let mut shown = BTreeMap::new();
+    eventually(async || {
+        shown = sources(&cluster, 6);
+        shown.len() == 6 && fed_by(&shown, "n1") == 4
+    })
+    .await;
+
+    let is_relay = |&node: &usize| fed_by(&shown, &cluster.name(node)) > 0;
+    let relay = (1..=6).find(is_relay).unwrap();
+    cluster.kill(relay).unwrap();
+    eventually(async || {
+        let shown = sources(&cluster, 0);
+        let lives = |name: &String| name == "n1" || shown.contains_key(name);
+        shown.len() == 5 && fed_by(&shown, "n1") == 4 && shown.values().all(lives)
+    })
+    .await;
+    let written = cluster.client_of(&[0]).put("k", "v").await.unwrap();
+    for node in (1..=6).filter(|&node| node != relay) {
+        let read = cluster.client_of(&[node]).list(prefix("k")).await.unwrap();
+        assert_eq!(read.entries[0].mod_revision, written.0);
+    }
+}
+
+#[tokio::test]
+async fn clients_move_to_a_replica_that_is_back_and_lose_no_session_or_event() {
+    let mut cluster = start(1, 2).await;
+    cluster.kill(2).unwrap();
+    let join = async |_| {
+        let client = cluster.client_of(&[1, 2]);
+        let watch = client.watch(prefix("k"), WatchOptions::default()).await;
+        let session = client.session(LONG_TTL / 10).await.unwrap();
+        (client, session, watch.unwrap())
+    };
+    let mut fleet = join_all((0..100).map(join)).await;
+    cluster.restart(2).unwrap();
+    cluster.wait_for(2).await;
+
+    let (writer, returned) = (cluster.client_of(&[0]), cluster.client_of(&[2]));
+    let mut written = Vec::new();
+    eventually(async || {
+        written.push(writer.put("k", "v").await.unwrap());
+        // One is that of this call.
+        status(&returned).await.node.unwrap().connections >= 3
+    })
+    .await;
+    for (_, session, watch) in &mut fleet {
+        let seen = crate::shortcuts::next_revisions(watch, written.len()).await;
+        assert_eq!(seen, written);
+        assert_ne!(session.state(), SessionState::Lost);
+    }
+}
