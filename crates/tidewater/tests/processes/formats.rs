@@ -6,7 +6,7 @@ use tidewater_client::{Error, KeyRange, Revision};
 
 use crate::{shortcuts::*, support::*};
 
-const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
+pub const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
 const FOLDERS: [&[u8]; 2] = [FOLDER, include_bytes!("../data/format-2.tar.gz")];
 const WITH_DELTA: &[u8] = include_bytes!("../data/format-1-delta.tar.gz");
 const BACKUPS: [&str; 2] = [
@@ -14,7 +14,7 @@ const BACKUPS: [&str; 2] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-2.backup"),
 ];
 
-fn with_recorded_folder(folder: &[u8]) -> TestCluster {
+pub fn with_recorded_folder(folder: &[u8]) -> TestCluster {
     let cluster = TestCluster::stopped(spec(1));
     let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(folder));
     archive.unpack(cluster.data_dir(0)).unwrap();

@@ -15,6 +15,7 @@ mod drill;
 mod edge;
 mod formats;
 mod gateway;
+mod history;
 mod jobs;
 mod late_requests;
 mod library;
