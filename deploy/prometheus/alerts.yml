@@ -55,6 +55,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Live data on {{ $labels.instance }} is over 85% of --quota-backend-bytes."
+      - alert: TidewaterHistoryCutShort
+        expr: sum by (job) (increase(tidewater_history_cut_short_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes to {{ $labels.job }} have filled the history's budget ahead of its retention. Find the writer with tidewater top, and slow it with tidewater limit."
+      - alert: TidewaterTenantNearLimit
+        expr: max by (job, kind, tenant, resource) (tidewater_limit_used{resource!="writes"} / (tidewater_limit_max > 0)) > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} {{ $labels.tenant }} uses over 85% of its {{ $labels.resource }}."
+      - alert: TidewaterTenantLimited
+        expr: sum by (job, kind, tenant, resource) (rate(tidewater_limit_hits_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} {{ $labels.tenant }} keeps running into its limit on {{ $labels.resource }}."
       - alert: TidewaterRenewalsSlow
         expr: tidewater_renewal_delay_seconds > 1
         for: 1m

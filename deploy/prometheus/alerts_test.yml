@@ -15,6 +15,38 @@ tests:
           - exp_labels: {severity: warning, job: tidewater, instance: overloaded}
             exp_annotations:
               summary: overloaded has been overloaded for longer than a restart storm lasts.
+  - name: one early compaction alerts, and so does a tenant that stays at its limit but not a burst
+    interval: 1m
+    input_series:
+      - series: tidewater_history_cut_short_total{job="tidewater", instance="leader"}
+        values: 0 0 1x12
+      - series: tidewater_limit_hits_total{job="tidewater", instance="a", kind="user", tenant="burst", resource="writes"}
+        values: 0 500x13
+      - series: tidewater_limit_hits_total{job="tidewater", instance="a", kind="user", tenant="batch", resource="writes"}
+        values: 0+500x14
+      - series: tidewater_limit_used{job="tidewater", instance="a", kind="prefix", tenant="/batch/", resource="bytes"}
+        values: 90x14
+      - series: tidewater_limit_max{job="tidewater", instance="a", kind="prefix", tenant="/batch/", resource="bytes"}
+        values: 100x14
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: TidewaterHistoryCutShort
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tidewater}
+            exp_annotations:
+              summary: Writes to tidewater have filled the history's budget ahead of its retention. Find the writer with tidewater top, and slow it with tidewater limit.
+      - eval_time: 12m
+        alertname: TidewaterTenantLimited
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tidewater, kind: user, tenant: batch, resource: writes}
+            exp_annotations:
+              summary: The user batch keeps running into its limit on writes.
+      - eval_time: 12m
+        alertname: TidewaterTenantNearLimit
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tidewater, kind: prefix, tenant: /batch/, resource: bytes}
+            exp_annotations:
+              summary: The prefix /batch/ uses over 85% of its bytes.
   - name: an election pages nobody, and a lost majority does
     interval: 15s
     input_series:

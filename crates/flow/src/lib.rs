@@ -32,6 +32,7 @@ pub mod freshness;
 pub mod handshakes;
 mod line;
 pub mod memory;
+pub mod rate;
 pub mod rebalance;
 mod scheduler;
 pub mod sealing;

@@ -22,7 +22,8 @@ mod pool;
 mod run;
 mod server;
 mod summary;
-pub mod tls;
+pub mod tenants;
+mod tls;
 mod web;
 
 pub use config::ServeArgs;

@@ -17,6 +17,7 @@ use crate::{
     },
     metrics::Metrics,
     summary::{LastSummary, Summary},
+    tenants::Tenants,
     tls::{self, Verifier},
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Server {
     pub sessions: Sessions,
     pub workers: Workers,
     pub credit: Arc<SharedCredit>,
+    pub tenants: Tenants,
     last_summary: LastSummary,
     /// A stopping node waits a little for whoever still holds a receiver.
     pub stopping: watch::Sender<bool>,
@@ -68,6 +70,7 @@ impl Server {
             sessions: Sessions::default(),
             workers: Workers::start(shards)?,
             credit: Arc::new(SharedCredit::new()),
+            tenants: Tenants::default(),
             last_summary: LastSummary::default(),
             stopping: watch::Sender::new(false),
         })

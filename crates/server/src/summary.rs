@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_node::Node;
 use tidewater_state::State;
-use tidewater_wire::pb;
+use tidewater_wire::{operatorpb::LimitUse, pb};
 
 /// Apply lets go of the lock far more often than this.
 const TRIES: usize = 50;
@@ -21,6 +21,7 @@ pub(crate) struct Summary {
     pub keys: u64,
     pub leases: u64,
     pub alarms: Vec<pb::AlarmMember>,
+    pub limits: Vec<LimitUse>,
     pub grants_held: Duration,
     /// The lease clock, while a lease keeps it running.
     pub lease_clock: Option<Duration>,
@@ -33,6 +34,7 @@ impl Summary {
             keys: state.key_count() as u64,
             leases: state.lease_count() as u64,
             alarms: state.alarms().to_vec(),
+            limits: state.limit_uses(),
             grants_held: state.grants_held(),
             lease_clock: (state.needs_ticks() && !state.is_clock_quiet())
                 .then(|| state.lease_clock()),

@@ -5,7 +5,10 @@
 mod filling;
 mod marking;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    any::Any,
+    collections::{BTreeMap, VecDeque},
+};
 
 use slab::Slab;
 use tidewater_storage::Page;
@@ -41,6 +44,8 @@ pub struct Hub<T> {
     groups: Groups,
     large_records: LargeRecords,
     watches: Slab<Watch>,
+    /// What is dropped when the watch in a slot ends. Few have any.
+    guards: BTreeMap<usize, Box<dyn Any + Send>>,
     streams: Slab<Stream<T>>,
     /// The streams that are owed something, by [`Lane`].
     due: [VecDeque<StreamId>; 3],
@@ -111,6 +116,7 @@ impl<T> Hub<T> {
             groups: Groups::new(kept_bytes),
             large_records: LargeRecords::default(),
             watches: Slab::new(),
+            guards: BTreeMap::new(),
             streams: Slab::new(),
             due: Default::default(),
         }
@@ -196,6 +202,18 @@ impl<T> Hub<T> {
         oldest: Revision,
         out: &mut Output,
     ) {
+        self.create_guarded(stream, spec, oldest, None, out);
+    }
+
+    /// As [`Hub::create`], and keeps `guard` for as long as the watch runs.
+    pub fn create_guarded(
+        &mut self,
+        stream: StreamId,
+        spec: &WatchSpec,
+        oldest: Revision,
+        guard: Option<Box<dyn Any + Send>>,
+        out: &mut Output,
+    ) {
         let id = match self.streams[stream.0].take_id(spec) {
             Ok(id) => id,
             Err(reason) => return self.refuse(reason, out),
@@ -224,6 +242,7 @@ impl<T> Hub<T> {
             fetched: false,
         });
         let stream = &mut self.streams[stream.0];
+        self.guards.extend(guard.map(|guard| (slot, guard)));
         stream.by_id.insert(id, slot);
         stream.extra_weight += extra_weight(&spec.range);
         stream.owed.push_back(slot);
@@ -288,6 +307,7 @@ impl<T> Hub<T> {
     }
 
     fn end(&mut self, slot: usize) {
+        self.guards.remove(&slot);
         let watch = &mut self.watches[slot];
         let group = watch.group;
         self.streams[watch.stream.0].extra_weight -= extra_weight(&self.groups[group].range);

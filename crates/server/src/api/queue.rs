@@ -10,7 +10,7 @@ use std::{ops::Range, rc::Rc, time::Duration};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use tidewater_flow::credit;
-use tidewater_state::{Caller, Command, Op, Record, Reply, State};
+use tidewater_state::{Auth, Caller, Command, Op, Record, Reply, State};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors, lockpb,
     pb::{self, compare::TargetUnion, request_op::Request, watch_create_request::FilterType},
@@ -93,6 +93,13 @@ pub(super) async fn acquire(
         ..Default::default()
     });
     tidewater_state::validate(&put, &call.server().config.limits.requests)?;
+    let may_write = |auth: &Auth| auth.may_write(&caller, &KeyRange::Key(key.clone())).is_ok();
+    if !call.node().auth().limits().is_empty()
+        && may_write(&call.node().auth())
+        && let Some(turn) = call.pace(&caller, &put)?
+    {
+        turn.await;
+    }
     let audited = AuditedWrite::begin(call, &caller, &put);
     let command = Command {
         caller: caller.clone(),
@@ -108,7 +115,10 @@ pub(super) async fn acquire(
         joined,
         outcome,
     ));
-    let (token, mut confirmed) = place.await.unwrap_or(Err(errors::TIMED_OUT))?;
+    let (token, mut confirmed) = place
+        .await
+        .unwrap_or(Err(errors::TIMED_OUT))
+        .inspect_err(|status| call.note_refusal(status))?;
     loop {
         let position = call.node().read(|state| line.position(state, token));
         let (revision, predecessor) = position.await?;

@@ -4,6 +4,7 @@ mod backlog;
 mod inbound;
 mod metadata;
 mod outbound;
+mod pacing;
 mod running;
 mod unencoded;
 
@@ -238,6 +239,9 @@ impl Call {
             Box::pin(self.shard().confirm()).await?;
             self.authorize(&caller, &op)?;
         }
+        if let Some(turn) = self.pace(&caller, &op)? {
+            turn.await;
+        }
         if self.node().is_loading() {
             // Here a value that is still on disk delays this call. In apply it delays all.
             Box::pin(self.node().prefetch(|state| state.cold_for([&op]))).await?;
@@ -254,7 +258,7 @@ impl Call {
         let command = Command { caller, op };
         let reply = rounds.write(flow, command, weight, None).await;
         AuditedWrite::end(audited, &reply);
-        reply
+        reply.inspect_err(|status| self.note_refusal(status))
     }
 
     fn authorize(&self, caller: &Caller, op: &Op) -> Result<(), Status> {

@@ -120,6 +120,12 @@ impl Start {
         Counted::among(&self.progress.unary_calls)
     }
 
+    /// For a counted call that is held back for its client's own sake.
+    pub fn discount_unary_call(&self) -> impl Drop {
+        self.progress.unary_calls.update(|count| count - 1);
+        OnDrop(|| self.progress.unary_calls.update(|count| count + 1))
+    }
+
     fn is_in_line(&self) -> bool {
         let stage = self.progress.stage.get();
         self.waiters.get() > 0 && !matches!(stage, Stage::Admitted | Stage::SentAway(_))

@@ -106,7 +106,7 @@ impl Subscription {
     /// Answers a request for a watch. Call [`Subscription::catch_up`] first, or "from now" may
     /// mean a little earlier.
     pub fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
-        if let Err(status) = self.try_create(spec, out) {
+        if let Err(status) = self.start(spec, true, out) {
             note_denied_watch(
                 &self.connection,
                 self.caller.as_ref().ok(),
@@ -117,13 +117,26 @@ impl Subscription {
         }
     }
 
-    /// As [`Subscription::create`], but a watch that the caller may not have is an error.
+    /// As [`Subscription::create`], but a watch that the caller may not have is an error. It is
+    /// for a candidate's or an observer's own use, and does not count against a tenant's limit.
     pub fn try_create(&mut self, spec: &WatchSpec, out: &mut Output) -> Result<(), Status> {
+        self.start(spec, false, out)
+    }
+
+    fn start(
+        &mut self,
+        spec: &WatchSpec,
+        is_limited: bool,
+        out: &mut Output,
+    ) -> Result<(), Status> {
         let caller = self.caller.as_ref().map_err(Status::clone)?;
         let node = self.shard().node();
-        self.connection
-            .credentials
-            .may_read(caller, &spec.range, &node.auth())?;
+        let auth = node.auth();
+        (self.connection.credentials).may_read(caller, &spec.range, &auth)?;
+        let permit = match is_limited && !auth.limits().is_empty() {
+            true => (self.shard().server.tenants).admit_watch(node, caller, &spec.range)?,
+            false => None,
+        };
         let mut oldest = node.history().oldest();
         if let Some(start) = spec.start
             && let Some((imported, resumed)) = self.shard().skipped()
@@ -139,7 +152,8 @@ impl Subscription {
         }
         let mut hub = self.shard().hub.borrow_mut();
         let head = hub.head();
-        hub.create(self.id, spec, oldest, out);
+        let guard = permit.map(|permit| Box::new(permit) as _);
+        hub.create_guarded(self.id, spec, oldest, guard, out);
         hub.skip_unchanged(self.id, |key| {
             // To wait for apply is cheaper than the disk, but not than the newest history.
             let is_old = spec

@@ -4,6 +4,7 @@
 
 mod calls;
 mod kept;
+mod limits;
 mod process;
 
 use std::{
@@ -62,6 +63,12 @@ pub(crate) fn render(server: &Server, summary: &Summary) -> String {
     readings.of_node(server, summary);
     readings.of_front_end(server);
     readings.of_scheduling(server);
+    let limits = server
+        .tenants
+        .complete(&server.node, summary.limits.clone());
+    readings
+        .0
+        .register_collector(Box::new(limits::Limits(limits)));
     readings.of_process(server.metrics.started);
     let mut text = String::new();
     for registry in [&server.metrics.registry, &readings.0] {

@@ -212,6 +212,7 @@ async fn the_metrics_port_has_every_series_that_the_alerts_and_dashboard_use_and
     (cluster.extra_flags_mut()).extend([urls.into(), "--auto-tls".into()]);
     cluster.start_all().await;
     cluster.client().put("key", "value").await.unwrap();
+    cluster.run(&["limit", "set", "--prefix=tenant/", "--leases=1"]);
 
     let (_, metrics) = get(address, "/metrics").await;
     let shipped = [
