@@ -374,14 +374,15 @@ The list at `e7fc3f0` stands. The cold start, overload control, write credit and
 4. **A restored member refused its own log as another cluster's** (seed 1070959). Before it had joined, both its stamp and its log were damaged. `read_stamp` takes such a log for used, and a used log beside an unfounded folder for foreign. It needs an operator, though only a minority failed.
 5. **A healthy voter stopped as foreign** (seed 1089887). The other two of three had each been given another cluster's folder, one after the other. A peer's mark as foreign ends only when that peer is heard again, so two marks made a majority. It kept its files, but its message says to move them away, which there would remove a good copy.
 
-What became of the first four:
+What became of them:
 
 1. The node now mends itself while it runs. It fetches a snapshot, apply skips to it, and the entries that it covers do nothing. Restarting the node's threads inside the process was the other option: it would have dropped every client, and set the only local checkpoint aside before another was durable. The harness excuses no exit.
 2. The simulator still demands progress in every ordinary run. It leaves a data volume unmounted when mounting it would hide the last checkpoint that reaches the logs. Calling such a run reckless would have dropped the demand.
 3. The founding record shows whether it was a restore, by its cluster id. That was true of several founders already; a lone one's id is now derived from its lineage, so that it can be checked too.
 4. A damaged log without a stamp is refused beside a restored folder only if what can be read of it shows use. An empty data folder still takes such a log for used, since it might otherwise found a second cluster.
+5. Strangers count only if they were there together ([simulating-identity.md](simulating-identity.md)), and only once the node has replayed its log ([last-copies.md](last-copies.md)).
 
-One run passed but was slow. With every read taking 20 ms, the time from a blackout to the next commit was usually a few seconds, but once 17 s and once 37 s (seed 97005). Replay may have been waiting for old values one at a time; that was not confirmed.
+One run passed but was slow. With every read taking 20 ms, the time from a blackout to the next commit was usually a few seconds, but once 17 s and once 37 s (seed 97005). Replay may have been waiting for old values one at a time; that was not confirmed. It no longer does: see [last-copies.md](last-copies.md).
 
 ### Tests that were changed
 

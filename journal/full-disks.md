@@ -41,7 +41,7 @@ Seed 100064 on `6fb46fa` lost a revision's history: a lone voter finished a chec
 | Option | Verdict |
 |---|---|
 | Keep the log and the old runs until history is sealed | They hold the room that the seal needs, so this is the circle of waits again |
-| Let such a seal use the last 32 MiB | Helps only with short histories, and takes the log's room, in which the compaction must arrive |
+| Let such a seal use the last 32 MiB | Helps only with short histories, and takes the log's room, in which the compaction must arrive. Later [chosen for a node that is being stopped](last-copies.md) |
 | **Accept the loss, and nothing wider** | Chosen. P5 allows "compacted", and P1 is about the keys |
 
 The first exception was too wide: any revision up to the newest that any node had ever left unsealed, even if it was sealed a moment later. And the old check was weaker than it looked, since a loss showed only when it was the newest revision. Any other was compacted past, which the oracle followed. Now each retained revision that is given up must lie in a span that some process still had unsealed when it last ran. My first try left out "retained", and failed 4 seeds in about 2,000: a node fresh from a snapshot gives up what the others have just compacted, which loses nothing.

@@ -52,4 +52,4 @@ The review tried counting unchecked answers as witnesses after 0.3 s when none h
 
 A node that is ahead on an abandoned history, and present after a blackout, sets a floor that the others cannot reach while they refuse it their votes. Nothing is lost, but it must be stopped by hand. Likewise when most folders are copies and one of those is also damaged.
 
-A wiped node whose flags name only itself cannot tell a first start from a cluster whose other members are all down or cut off: it has nobody to ask. It listens for half a second, and then founds a cluster of its own, which the others refuse. Only `--initial-cluster-state existing` rules that out. A longer wait would slow every first start and still prove nothing. One such founding was seen under load, at 530 ms, with a member's connection accepted and its greeting a second away. So the node waits for every greeting that has begun, and counts the half second in steps on the thread that accepts, so that its own stalls do not use it up.
+A wiped node whose flags name only itself cannot tell a first start from a cluster whose other members are all down or cut off: it has nobody to ask. It listens for half a second, and then founds a cluster of its own, which the others refuse, and which [stops once they reach it](last-copies.md). Only `--initial-cluster-state existing` rules that out. A longer wait would slow every first start and still prove nothing. One such founding was seen under load, at 530 ms, with a member's connection accepted and its greeting a second away. So the node waits for every greeting that has begun, and counts the half second in steps on the thread that accepts, so that its own stalls do not use it up.

@@ -1,0 +1,44 @@
+# Recovery's loose ends
+
+Reading the recovery code left a list of suspicions. Each became a test in `crates/node/tests/cluster`.
+
+## Joining without a leader
+
+A node with a damaged identity may be needed to elect a leader, so it could join without one if it had any log or checkpoint, on the idea that recovery would then refuse another cluster. A damaged checkpoint is set aside unread, and a log that never joined names no cluster, so either let it take the lineage of an earlier cluster's remains. Always waiting would stop a cluster whose only state is on that node. So it joins without a leader only the cluster that its log, its founding record or its checkpoint's footer names.
+
+## A snapshot before replay
+
+A fetched snapshot removed the checkpoint on which the rest of the log was to be replayed, and its install dropped whatever had been applied since the fetch. Asking for it only after replay would add the two times, and leave no way past a damaged value. So the fetch runs beside replay and only its last step waits, and the install seals first.
+
+Entries that the node holds but does not know to be committed are still dropped. The leader's reigns could often prove them, but leaders of format 1 are missing from that list, and a wrong guess would commit a lost write.
+
+## A sole founder that founds again
+
+It cannot be prevented: empty folders, flags that name nobody and silent peers are exactly a first start. It can be ended. Stopping at any foreign caller would let a mistyped `member add` kill a healthy store, and the remains of an old cluster kill a restored one. So the node must have begun empty and still be alone, and the caller must have a leader and list it under the id that only a founder with its flags gets. Until then it answers from an empty store.
+
+That test failed in 29 of about 125 runs under load, for another reason. A member's identity file still had the first node as the only voter, so one stranger was a majority, and it was not heard from again. A node now stops as foreign only after replay; 60 of 60 runs then passed. One that was down while the voters changed can still count against the old ones.
+
+## A stop on a full disk
+
+[full-disks.md](full-disks.md) keeps history out of the last 32 MiB, which the log needs. At a stop that is the worse trade: a lone node compacts past a gap, so losing the newest revisions loses all before them, while a log that later needs the room takes only the oldest. So a stop may use all but 4 MiB. A crash still loses them.
+
+## "No member has the history"
+
+A node fresh from a snapshot had yet to apply a compaction that its peers had, and took their "lacking" for a loss. Members now also say what they have compacted.
+
+## Every index damaged
+
+Nothing was wrong, and nothing is gained: the files stay through restarts, nobody serves, and one whole checkpoint brings everyone back. Without one, only a restore recovers, for the reasons in [repair.md](repair.md).
+
+## Slow reads after a blackout
+
+Apply did read the values that replay needs one block at a time, and now reads 16 at once. Whether that caused the 17 and 37 s of seed 97005 is not known. With `faulttest -seed 97005 -ballast 200 -faults cut-loading`, no start took over 8.3 s either way, and on a busy machine the two runs disagreed:
+
+| Median seconds to the next commit | One read at a time | 16 |
+|---|---|---|
+| 150 s, on builds four commits apart | 2.2 | 4.9 |
+| 70 s | 4.7 | 3.2 |
+
+## The simulator
+
+100,000 seeds from 4000000 passed on `c7ad885`. Seed 4112664 failed there and on `a58ba54`: a lone voter's log was damaged twice, and it began again at term 0. The second damage took the only sign of the first, which is the silent rollback that [storage](../docs/storage.md#recovery) states and that reckless seeds are meant to leave out. Their rehearsal compared only the lengths of the two logs. It now also requires that a lost tail still shows.
