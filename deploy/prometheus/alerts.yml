@@ -126,6 +126,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A peer keeps failing to connect to {{ $labels.instance }}. Its log says who and why."
+      - alert: TidewaterAuditRecordsDropped
+        expr: increase(tidewater_audit_records_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped audit records of {{ $labels.kind }}. The stream says whose, or the log why."
       - alert: TidewaterVersionsMixed
         expr: count by (job) (count by (job, version, format) (tidewater_build_info)) > 1
         for: 4h

@@ -47,6 +47,20 @@ tests:
           - exp_labels: {severity: warning, job: tidewater, kind: prefix, tenant: /batch/, resource: bytes}
             exp_annotations:
               summary: The prefix /batch/ uses over 85% of its bytes.
+  - name: one dropped audit record is reported
+    interval: 1m
+    input_series:
+      - series: tidewater_audit_records_dropped_total{instance="n1", kind="denials"}
+        values: 0 0 1 1
+      - series: tidewater_audit_records_dropped_total{instance="n1", kind="admin"}
+        values: 0 0 0 0
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TidewaterAuditRecordsDropped
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n1, kind: denials}
+            exp_annotations:
+              summary: n1 has dropped audit records of denials. The stream says whose, or the log why.
   - name: an election pages nobody, and a lost majority does
     interval: 15s
     input_series:
