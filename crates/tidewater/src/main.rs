@@ -14,8 +14,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use commands::{
-    Admin, access, backup, completions, dev, found, history, keys, limit, lock, member, revoke,
-    rotate_secret, service, status, watch,
+    Admin, access, backup, completions, dev, found, history, keys, kick, limit, lock, locks,
+    member, revoke, rotate_secret, service, status, top, watch,
 };
 
 #[global_allocator]
@@ -53,6 +53,12 @@ enum Command {
     Status(status::StatusArgs),
     /// End a session: revoke its lease, which deletes its keys and frees its locks
     Revoke(revoke::RevokeArgs),
+    /// Show the busiest clients of the whole cluster, and the space by prefix
+    Top(top::TopArgs),
+    /// Close a client's connections on every node
+    Kick(kick::KickArgs),
+    /// List the locks and elections, with who holds each and who waits
+    Locks(locks::LocksArgs),
     /// Save a backup, or verify one
     Backup(backup::BackupArgs),
     /// Make a member's data folder from a backup
@@ -97,6 +103,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Register(args) => block_on(service::register(args)),
         Command::Discover(args) => block_on(service::discover(args)),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Top(args) => block_on(top::run(args)),
+        Command::Kick(args) => block_on(kick::run(args)),
+        Command::Locks(args) => block_on(locks::run(args)),
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Restore(args) => block_on(found::restore(args)),
         Command::Import(args) => block_on(found::import(args)),

@@ -4,6 +4,7 @@
 
 mod filling;
 mod marking;
+mod tally;
 
 use std::{
     any::Any,
@@ -16,6 +17,7 @@ use tidewater_wire::{KeyRange, Revision};
 
 pub use filling::Fetch;
 pub use marking::Lane;
+pub use tally::Tally;
 
 use crate::{
     Output, Resumption, WatchSpec,
@@ -180,18 +182,6 @@ impl<T> Hub<T> {
     /// The stream's memory, in ordinary watches. One on very long keys counts as several.
     pub fn weight(&self, stream: StreamId) -> usize {
         self.watch_count(stream) + self.streams[stream.0].extra_weight
-    }
-
-    /// How many watches have yet to be sent everything up to `revision`.
-    pub fn lagging(&self, revision: Revision) -> usize {
-        let queued = self
-            .streams
-            .iter()
-            .flat_map(|(_, stream)| stream.owed.iter().chain(&stream.behind));
-        queued
-            .map(|&slot| &self.watches[slot])
-            .filter(|watch| watch.position == Position::Queued && watch.sent < revision)
-            .count()
     }
 
     /// Answers a request for a watch. `oldest` is the oldest start that compaction has left.

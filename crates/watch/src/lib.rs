@@ -30,6 +30,6 @@ mod latest;
 mod output;
 mod spec;
 
-pub use hub::{Fetch, Hub, Lane, StreamId};
+pub use hub::{Fetch, Hub, Lane, StreamId, Tally};
 pub use output::Output;
 pub use spec::{Resumption, WatchSpec};

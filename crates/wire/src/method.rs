@@ -128,6 +128,10 @@ methods! {
         HealthWatch = "Watch", ServerStream;
     }
     "tidewaterpb.Operator" {
+        Clients = "Clients", Unary;
+        LeaseHolders = "LeaseHolders", Unary;
+        Kick = "Kick", Unary;
+        Locks = "Locks", Unary;
         Space = "Space", Unary;
         FindTime = "FindTime", Unary;
         DateRevisions = "DateRevisions", Unary;

@@ -45,6 +45,7 @@ pub(super) async fn grant(
     } = call.write(Op::LeaseGrant(request)).await?;
     let header = call.header(reply.revision);
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
+    call.connection.usage.note_lease(LeaseId(granted.id));
     while !outbound.has_room() || !call.shard().rounds.is_fresh(window) {
         Box::pin(outbound.room()).await;
         // The grant was applied, so no failure from here on may say that it was not.
@@ -140,6 +141,7 @@ pub(super) async fn keep_alive(
                     if !waiting && answered_at.elapsed() < PERIODIC_AFTER {
                         call.shard().rounds.hurry_renewals();
                     }
+                    call.connection.usage.count(|it| it.calls += 1);
                     unanswered.push_back(LeaseId(request.id));
                     pending.push_back(renew(call, &caller, LeaseId(request.id)));
                 }
@@ -173,6 +175,9 @@ fn renew<'a>(
 }
 
 fn acknowledge(call: &Call, lease: LeaseId, ttl: i64, revision: Revision, out: &mut BytesMut) {
+    if ttl > 0 {
+        call.connection.usage.note_lease(lease);
+    }
     let response = pb::LeaseKeepAliveResponse {
         header: call.header(revision),
         id: lease.0,

@@ -93,6 +93,9 @@ async fn serve<O: Borrow<Outbound>>(
         }
         Err(status) => status,
     };
+    if !matches!(status.code, Code::Ok | Code::Cancelled) {
+        call.connection.usage.count(|it| it.failures += 1);
+    }
     outbound.borrow().finish(&status);
     calls.handled(call.method, status.code, started.elapsed());
 }

@@ -4,19 +4,30 @@ mod limits;
 
 mod chronicle;
 
+mod clients;
+
+use std::time::UNIX_EPOCH;
+
 use bytes::Bytes;
 use prost::Message;
+use tidewater_state::State;
 use tidewater_wire::{
-    Code, Method, Status,
-    operatorpb::{SpaceRequest, SpaceResponse},
+    Code, Method, Revision, Status,
+    operatorpb::{LocksRequest, LocksResponse, SpaceRequest, SpaceResponse},
 };
 
 use crate::call::{Answer, Call};
 
 const MAX_PARTS: u32 = 10_000;
+const MAX_QUEUES: u32 = 10_000;
+const MAX_WAITERS: u32 = 1000;
 
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     match call.method {
+        Method::Clients => clients::list(call, Message::decode(request)?).await,
+        Method::LeaseHolders => clients::holders(call, Message::decode(request)?).await,
+        Method::Kick => clients::kick(call, Message::decode(request)?).await,
+        Method::Locks => locks(call, Message::decode(request)?).await,
         Method::Space => space(call, Message::decode(request)?).await,
         Method::LimitSet | Method::LimitRemove => {
             limits::change(call, Message::decode(request)?).await
@@ -41,4 +52,30 @@ async fn space(call: &Call, request: SpaceRequest) -> Result<Answer, Status> {
         total: Some(total),
     };
     Ok(response.into())
+}
+
+async fn locks(call: &Call, request: LocksRequest) -> Result<Answer, Status> {
+    let found = call.read_slowly(false, move |state, caller| {
+        state.auth().require_root(caller)?;
+        let limit = request.limit.min(MAX_QUEUES) as usize;
+        let waiters = request.waiters.min(MAX_WAITERS) as usize;
+        let (mut queues, has_more) = state.queues(&request.prefix, limit, waiters);
+        for contender in queues.iter_mut().flat_map(|queue| &mut queue.contenders) {
+            contender.age_seconds = age_seconds(state, Revision(contender.token));
+        }
+        Ok((state.revision(), queues, has_more))
+    });
+    let (revision, queues, has_more) = found.await?;
+    let response = LocksResponse {
+        header: call.header(revision),
+        queues,
+        has_more,
+    };
+    Ok(response.into())
+}
+
+/// How long ago `revision` was committed, if that is known.
+fn age_seconds(state: &State, revision: Revision) -> Option<u64> {
+    let committed = UNIX_EPOCH + state.chronicle().time_of(revision)?;
+    Some(committed.elapsed().unwrap_or_default().as_secs())
 }

@@ -92,6 +92,7 @@ pub(super) async fn acquire(
         prev_kv: true,
         ..Default::default()
     });
+    call.connection.usage.count(|it| it.writes += 1);
     tidewater_state::validate(&put, &call.server().config.limits.requests)?;
     let may_write = |auth: &Auth| auth.may_write(&caller, &KeyRange::Key(key.clone())).is_ok();
     if !call.node().auth().limits().is_empty()
@@ -312,6 +313,7 @@ async fn default_lease(call: &Call) -> Result<LeaseId, Status> {
     };
     let reply = call.write(Op::LeaseGrant(request)).await?.value;
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
+    call.connection.usage.note_lease(LeaseId(granted.id));
     Ok(LeaseId(granted.id))
 }
 

@@ -25,13 +25,14 @@ pub(super) const fn kind_of(method: Method) -> Option<Kind> {
         | UserAdd | UserDelete | UserChangePassword | UserGrantRole | UserRevokeRole
         | RoleAdd | RoleDelete | RoleGrantPermission | RoleRevokePermission
         | MemberAdd | MemberRemove | MemberUpdate | MemberPromote
-        | MoveLeader | Compact | Alarm
+        | MoveLeader | Compact | Kick | Alarm
         | LimitSet | LimitRemove => Some(Kind::Admin),
         Range | RangeStream | Put | DeleteRange | Txn | Watch
         | LeaseGrant | LeaseKeepAlive | LeaseTimeToLive | LeaseLeases
         | Lock | Unlock | Campaign | Proclaim | Leader | Observe | Resign
         | MemberList | Status | Defragment | Hash | HashKV | Downgrade
         | AuthStatus | UserGet | UserList | RoleGet | RoleList
+        | Clients | LeaseHolders | Locks
         | HealthCheck | HealthWatch
         | Space | FindTime | DateRevisions | LimitList => None,
     }
@@ -128,6 +129,12 @@ fn describe_cluster(method: Method, request: Bytes, line: &mut Line) -> Result<(
         Method::MemberRemove => member(line, pb::MemberRemoveRequest::decode(request)?.id),
         Method::MemberPromote => member(line, pb::MemberPromoteRequest::decode(request)?.id),
         Method::MoveLeader => member(line, pb::MoveLeaderRequest::decode(request)?.target_id),
+        Method::Kick => {
+            let filter = (tidewater_wire::operatorpb::KickRequest::decode(request)?.filter)
+                .unwrap_or_default();
+            line.text("target_user", &filter.user)
+                .text("target_address", &filter.address)
+        }
         Method::Alarm => {
             let alarm = pb::AlarmRequest::decode(request)?;
             member(line, alarm.member_id)

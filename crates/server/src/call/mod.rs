@@ -70,6 +70,7 @@ impl Call {
             .or_else(|| headers.get(AUTHORIZATION));
         let require_leader = headers.get(&names.require_leader);
         connection.open_calls.update(|calls| calls + 1);
+        connection.usage.count(|it| it.calls += 1);
         Ok(Self {
             connection,
             method,
@@ -117,6 +118,7 @@ impl Call {
         }
         let auth = self.node().auth();
         let found = self.identify_by(&auth)?;
+        self.connection.usage.note_caller(&found);
         backup_role::confine(&auth, &found, self.method)?;
         Ok(self.caller.get_or_init(|| found).clone())
     }
@@ -231,6 +233,7 @@ impl Call {
 
     /// Checks, commits and applies `op` on the caller's behalf.
     pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
+        self.connection.usage.count(|it| it.writes += 1);
         tidewater_state::validate(&op, &self.server().config.limits.requests)?;
         let caller = self.caller()?;
         // Apply checks again. This keeps what it would deny out of the log and off the network.

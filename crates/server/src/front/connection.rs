@@ -24,6 +24,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::{
     grants::Grants, intake::Intake, link::Link, outbox::Outbox, shard::Shard, start::Start,
+    usage::Usage,
 };
 use crate::{audit::Outcome, auth::Credentials, call::Backlogs, counted::Counted};
 
@@ -43,6 +44,7 @@ const HEAVY_READS: usize = 4;
 pub(crate) struct Connection {
     pub shard: Rc<Shard>,
     pub credentials: Credentials,
+    pub usage: Usage,
     pub is_tls: bool,
     pub start: Start,
     pub intake: Intake,
@@ -87,12 +89,14 @@ impl Connection {
         shard: Rc<Shard>,
         start: Start,
         credentials: Credentials,
+        usage: Usage,
         is_tls: bool,
         pingable: bool,
     ) -> Self {
         let memory = Account::new(&shard.purse);
         Self {
             credentials,
+            usage,
             is_tls,
             intake: Intake::new(Rc::clone(&memory), Rc::clone(&shard.calls_in_progress)),
             start,
@@ -237,6 +241,10 @@ impl Connection {
 
     pub fn wind_down(&self) {
         self.give(Order::WindDown);
+    }
+
+    pub(super) fn close(&self) {
+        self.give(Order::Close);
     }
 
     fn give(&self, order: Order) {

@@ -9,6 +9,7 @@
 
 pub(crate) mod admission;
 mod batcher;
+pub(crate) mod clients;
 mod confirmations;
 pub(crate) mod connection;
 pub(crate) mod connection_limit;
@@ -35,6 +36,7 @@ mod start;
 pub(crate) mod subscription;
 mod thread;
 pub(crate) mod upload;
+mod usage;
 pub(crate) mod workers;
 pub(crate) mod write_queue;
 

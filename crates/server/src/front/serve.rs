@@ -1,9 +1,8 @@
 //! Takes a connection from the accept queue, through its handshake and greeting, to its protocol.
 
-use std::{cell::RefCell, io, rc::Rc};
+use std::{io, rc::Rc};
 
 use bytes::BytesMut;
-use slab::Slab;
 use tokio::{
     io::{AsyncReadExt, Interest},
     net::TcpStream,
@@ -11,12 +10,14 @@ use tokio::{
 };
 
 use super::{
+    clients::Clients,
     connection::{Connection, HANDSHAKE_TIMEOUT},
     greeting, grpc,
     listener::AcceptedSocket,
     shard::{Service, Shard},
     socket::{Io, Socket, UnderTls},
     start::Start,
+    usage::Usage,
 };
 use crate::{audit::Outcome, auth::Credentials, tls::log_refusal, web};
 
@@ -28,19 +29,16 @@ const HTTP2_START: &[u8] = b"PRI";
 /// The audit stream's name for a login by certificate.
 const HANDSHAKE: &str = "Handshake";
 
-/// A shard's connections that have been greeted.
-pub(super) type Connections = Rc<RefCell<Slab<Rc<Connection>>>>;
-
 /// Starts handshakes a few at a time, so that a wave of them cannot hold up everything else.
 pub(super) async fn accept_all(
     shard: Rc<Shard>,
-    connections: Connections,
+    clients: Rc<Clients>,
     mut queue: mpsc::Receiver<AcceptedSocket>,
 ) {
     let mut accepted = Vec::new();
     while queue.recv_many(&mut accepted, HANDSHAKES_PER_PASS).await > 0 {
         for socket in accepted.drain(..) {
-            tokio::task::spawn_local(serve(Rc::clone(&shard), Rc::clone(&connections), socket));
+            tokio::task::spawn_local(serve(Rc::clone(&shard), Rc::clone(&clients), socket));
         }
         tokio::task::yield_now().await;
     }
@@ -57,7 +55,7 @@ fn note_failed_handshake(shard: &Shard, address: std::net::SocketAddr, error: &i
 }
 
 /// Runs a connection from its first byte to its last.
-async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocket) {
+async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
     let AcceptedSocket {
         stream,
         address,
@@ -114,19 +112,23 @@ async fn serve(shard: Rc<Shard>, connections: Connections, socket: AcceptedSocke
         Rc::clone(&shard),
         start,
         credentials,
+        Usage::new(address, &clients.leases),
         is_tls,
         http2,
     ));
     if shard.service() == Service::Stopping {
         connection.wind_down();
     }
-    let slot = connections.borrow_mut().insert(Rc::clone(&connection));
+    let slot = clients
+        .connections
+        .borrow_mut()
+        .insert(Rc::clone(&connection));
     let socket = Socket::new(io, received.freeze(), Rc::clone(&connection));
     if http2 {
         grpc::serve(&connection, socket).await;
     } else {
         Box::pin(web::serve(connection, socket)).await;
     }
-    connections.borrow_mut().remove(slot);
+    clients.remove(slot);
     drop(permit);
 }

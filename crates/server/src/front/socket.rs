@@ -183,6 +183,7 @@ impl AsyncRead for Socket {
         self.connection.heard();
         let shard = &self.connection.shard;
         shard.load().bytes_received.add(read as u64);
+        self.connection.usage.count(|it| it.bytes_in += read as u64);
         Poll::Ready(Ok(()))
     }
 }
@@ -205,6 +206,7 @@ impl AsyncWrite for Socket {
         ready!(self.poll_turn_to_end(cx));
         let written = ready!(poll_send(&mut self.io, cx, slices))?;
         self.connection.shard.load().bytes_sent.add(written as u64);
+        (self.connection.usage).count(|it| it.bytes_out += written as u64);
         Poll::Ready(Ok(written))
     }
 

@@ -18,14 +18,8 @@ use tokio::{
 
 use self::stragglers::Stragglers;
 use super::{
-    connection::CHECK_EVERY,
-    fan_out,
-    listener::AcceptedSocket,
-    load::BEAT,
-    pinning::Pinning,
-    reminders,
-    serve::{self, Connections},
-    shard::Shard,
+    clients::Clients, connection::CHECK_EVERY, fan_out, listener::AcceptedSocket, load::BEAT,
+    pinning::Pinning, reminders, serve, shard::Shard,
 };
 use crate::server::Server;
 
@@ -49,24 +43,21 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             .expect("descriptors for a shard's runtime");
         runtime.block_on(async {
             let shard = Rc::new(Shard::new(server, index));
-            let connections = Connections::default();
+            let clients = Clients::start(&shard);
             spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
             spawn_local(read(Rc::clone(&shard)));
             spawn_local(schedule(Rc::clone(&shard)));
             spawn_local(serve::accept_all(
                 Rc::clone(&shard),
-                Rc::clone(&connections),
+                Rc::clone(&clients),
                 queue,
             ));
             spawn_local(reminders::run(Rc::clone(&shard)));
             spawn_local(beat(Rc::clone(&shard)));
             spawn_local(count_lagging_watches(Rc::clone(&shard)));
-            spawn_local(check_connections(
-                Rc::clone(&shard),
-                Rc::clone(&connections),
-            ));
+            spawn_local(check_connections(Rc::clone(&shard), Rc::clone(&clients)));
             shard.follow_health().await;
-            for (_, connection) in connections.borrow().iter() {
+            for (_, connection) in clients.connections.borrow().iter() {
                 connection.wind_down();
             }
             std::future::pending::<()>().await;
@@ -117,16 +108,16 @@ async fn count_lagging_watches(shard: Rc<Shard>) {
 }
 
 /// One timer serves all connections, so that an idle one costs nothing else.
-async fn check_connections(shard: Rc<Shard>, connections: Connections) {
+async fn check_connections(shard: Rc<Shard>, clients: Rc<Clients>) {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
         let mut to_shed = match shard.server.connection_limit.is_near() {
             true => SHED_PER_CHECK,
             false => 0,
         };
-        let slots = connections.borrow().capacity();
+        let slots = clients.connections.borrow().capacity();
         for slot in 0..slots {
-            if let Some(connection) = connections.borrow().get(slot) {
+            if let Some(connection) = clients.connections.borrow().get(slot) {
                 connection.check();
                 if to_shed > 0 && connection.shed_if_unused() {
                     to_shed -= 1;

@@ -2,13 +2,16 @@
 
 pub mod access;
 pub mod backup;
+mod clients;
 pub mod completions;
 pub mod dev;
 pub mod found;
 pub mod history;
 pub mod keys;
+pub mod kick;
 pub mod limit;
 pub mod lock;
+pub mod locks;
 pub mod member;
 mod moment;
 mod nodes;
@@ -18,6 +21,7 @@ pub mod rotate_secret;
 pub mod service;
 mod staleness;
 pub mod status;
+pub mod top;
 pub mod watch;
 
 use std::{ffi::OsString, os::unix::ffi::OsStringExt, time::Duration};

@@ -32,5 +32,6 @@ mod support;
 mod surroundings;
 mod tenants;
 mod tls;
+mod top;
 mod unruly;
 mod web_client;

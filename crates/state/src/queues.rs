@@ -1,0 +1,105 @@
+//! Finding the locks and elections among the keys.
+//!
+//! Nothing marks a key as a contender's. But etcd's recipes and the Lock and Election calls all put
+//! `<name>/<lease in hex>` under that lease, and our clients add `-<number>`, so a name is taken to
+//! be a queue if it has such a key. Its holder is the oldest key under it, of whatever shape.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use bytes::Bytes;
+use tidewater_wire::{
+    KeyRange, Revision,
+    operatorpb::{Contender, Queue},
+};
+
+use crate::{Record, State};
+
+/// Enough for an address or a host's name.
+const SHOWN_VALUE_BYTES: usize = 256;
+/// The list ends once its keys and values, with this much more for each, fill the reply.
+const CONTENDER_BYTES: usize = 64;
+const REPLY_BYTES: usize = 8 << 20;
+
+impl State {
+    /// The first `limit` queues whose keys start with `prefix`, each with its first `waiters`, and
+    /// whether there are more. Looks at each key, so ask a snapshot.
+    pub fn queues(&self, prefix: &Bytes, limit: usize, waiters: usize) -> (Vec<Queue>, bool) {
+        let mut found: BTreeMap<&[u8], BinaryHeap<(Revision, &[u8])>> = BTreeMap::new();
+        let mut has_more = false;
+        for record in self.records(&KeyRange::prefix(prefix.clone())) {
+            let Some(under) = queue_of(record) else {
+                continue;
+            };
+            let oldest = found.entry(under).or_default();
+            oldest.push((record.create_revision(), record.key()));
+            if oldest.len() > waiters + 1 {
+                oldest.pop();
+            }
+            if found.len() > limit {
+                found.pop_last();
+                has_more = true;
+            }
+        }
+        let (mut queues, mut bytes) = (Vec::new(), 0);
+        for (under, oldest) in found {
+            let holder = self.oldest(under).expect("it has a key");
+            let behind = oldest.into_sorted_vec().into_iter();
+            let behind = behind.filter(|&(_, key)| key != holder.key()).take(waiters);
+            let mut contenders = Vec::new();
+            for record in [holder]
+                .into_iter()
+                .chain(behind.filter_map(|(_, key)| self.get(key)))
+            {
+                if bytes > REPLY_BYTES {
+                    break;
+                }
+                let contender = self.contender(record);
+                bytes += 2 * contender.key.len() + contender.value.len() + CONTENDER_BYTES;
+                contenders.push(contender);
+            }
+            if contenders.is_empty() {
+                return (queues, true);
+            }
+            let under = Bytes::copy_from_slice(under);
+            queues.push(Queue {
+                name: under.slice(..under.len() - 1),
+                waiting: self.count(&KeyRange::prefix(under)) as u64 - 1,
+                contenders,
+            });
+        }
+        (queues, has_more)
+    }
+
+    fn contender(&self, record: &Record) -> Contender {
+        let value = if record.is_cold() {
+            &[]
+        } else {
+            record.value()
+        };
+        Contender {
+            key: Bytes::copy_from_slice(record.key()),
+            value: Bytes::copy_from_slice(&value[..value.len().min(SHOWN_VALUE_BYTES)]),
+            value_size: record.value_len() as u64,
+            token: record.create_revision().0,
+            lease: record.lease().0,
+            ttl: self.lease_ttl(record.lease()).unwrap_or_default(),
+            age_seconds: None,
+        }
+    }
+}
+
+/// The name that `record` contends for, with the slash after it.
+fn queue_of(record: &Record) -> Option<&[u8]> {
+    let (key, lease) = (record.key(), record.lease().0);
+    if lease == 0 {
+        return None;
+    }
+    let (under, last) = key.split_at(key.iter().rposition(|&byte| byte == b'/')? + 1);
+    let last = str::from_utf8(last).ok()?;
+    let id = match last.rsplit_once('-') {
+        Some((id, claim)) if !id.is_empty() && claim.parse::<u64>().is_ok() => id,
+        _ => last,
+    };
+    // Go writes a negative id with a sign, and Rust in two's complement.
+    (i128::from_str_radix(id, 16).ok()? as i64 == lease).then_some(under)
+}
