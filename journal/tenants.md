@@ -53,3 +53,8 @@ Instructions to apply one overwrite of 256 bytes among 100,000 keys, by `crates/
 
 The search is over the bounds of all ranges, so it grows with the logarithm of their number. Counting 2,000,000 keys for new
 limits took 0.4 s in one run on a busy machine. Writes wait for that, and a start from a checkpoint makes the same pass.
+
+The front end's part has not been counted: a node faults under valgrind 3.19, where rustix looks for the vDSO. With no limit
+a write there reads the access rules once more, with no lock or allocation. With some it makes two searches, and takes a
+bucket's lock twice for each rate that binds it. Apply also takes the lock on its notes once more for each group of entries,
+to see whether the reserve is allowed yet.
