@@ -1,4 +1,5 @@
 # Prometheus alert rules. Check changes with: promtool test rules alerts_test.yml
+# What to do when one fires: docs/runbook.md
 groups:
   - name: tidewater
     rules:

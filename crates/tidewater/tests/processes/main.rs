@@ -23,6 +23,7 @@ mod membership;
 mod migration;
 mod queues;
 mod reports;
+mod runbook;
 mod serve;
 mod service;
 mod shortcuts;
