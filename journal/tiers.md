@@ -25,6 +25,13 @@ A place is only a rank in the [choice of a source](replica-sources.md), so a rep
 first, since that link is open already. The followers carry it until the new leader's first roster. In the story with 100 replicas, the leader and 20 of them die:
 the rest have the next write within a second, need no snapshot, and are in even tiers 3 s later.
 
+Real processes on one busy machine agreed, in one run of each size, with five voters and no clients:
+
+| Replicas, started together | Tiers | Formed by | The slowest write after the kill | Even again by |
+|---|---|---|---|---|
+| 30 | 16, 14 | 2.1 s | 0.30 s | 2.5 s |
+| 100 | 16, 64, 20 | 3.6 s | 0.46 s | 2.7 s |
+
 That story failed at first. A replica rests for up to 10 s after a move that soon fails, and so orphans stayed on the followers. The rest now bars only the source that failed.
 
 The roster replaced the list of replicas that each node gathered from their greetings.
@@ -47,5 +54,8 @@ Sending sessions away reuses what a badly linked voter does. Write credit needed
 
 Connections are the wrong count. etcd's Go client connects to every endpoint, so they are level again a second after a restart, while its sessions stay where they
 fled to. So nodes count streams of renewals. A node cannot know whether a client has anywhere to go, and finds out by trying a tenth of them once.
+
+The first version compared a node's present count with the others' from the roster. In a fleet that is starting, every node would have thought itself ahead.
+It now takes all the counts from the roster, and waits 5 s.
 
 It moves only clients that hide the move from their program. A watch that is ended with Unavailable is an error in some libraries, and evenness is not worth that.

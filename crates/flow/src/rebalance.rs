@@ -5,7 +5,7 @@
 //! sheds for one round, and looks at what that did:
 //!
 //! ```text
-//! over 1.2 shares ──▶ shed 1% a second for 10 s ──▶ wait 3 s ──▶ fewer sessions? ── yes: again, down to 1.1
+//! 1.2 shares, 5 s ──▶ shed 1% a second for 10 s ──▶ wait 3 s ──▶ fewer sessions? ── yes: again, down to 1.1
 //!                                                                   └── no: stop until something changes
 //! ```
 
@@ -16,6 +16,8 @@ const TOO_MANY: f64 = 1.2;
 const ENOUGH: f64 = 1.1;
 /// So few sessions beyond that are not worth moving, and may be chance.
 const SLACK: f64 = 16.0;
+/// The counts are not all of one moment, so those of a growing fleet differ for a while.
+const PATIENCE: Duration = Duration::from_secs(5);
 const SHED_PER_SECOND: f64 = 0.01;
 const ROUND: Duration = Duration::from_secs(10);
 /// For clients to come back, and for the other nodes' counts to arrive.
@@ -53,6 +55,9 @@ impl Standing {
 pub enum Rebalancer {
     #[default]
     Level,
+    Crowded {
+        since: Instant,
+    },
     Shedding {
         since: Instant,
         before: Standing,
@@ -76,8 +81,12 @@ impl Rebalancer {
         };
         match self {
             _ if !standing.exceeds(ENOUGH) => *self = Self::Level,
-            Self::Level if standing.exceeds(TOO_MANY) => *self = round,
-            Self::Level => {}
+            Self::Level | Self::Crowded { .. } if !standing.exceeds(TOO_MANY) => {
+                *self = Self::Level
+            }
+            Self::Level => *self = Self::Crowded { since: now },
+            Self::Crowded { since } if now >= *since + PATIENCE => *self = round,
+            Self::Crowded { .. } => {}
             Self::Shedding {
                 since,
                 before,
@@ -175,6 +184,14 @@ mod tests {
     fn small_differences_move_nobody() {
         assert_eq!(Fleet::new(&[4400, 4000, 3600]).run(600, Some(3)), 0);
         assert_eq!(Fleet::new(&[20, 0, 0]).run(600, Some(3)), 0);
+    }
+
+    #[test]
+    fn a_brief_lead_moves_nobody() {
+        let mut fleet = Fleet::new(&[400, 200, 200]);
+        assert_eq!(fleet.run(4, Some(3)), 0);
+        fleet.sessions = vec![1100, 900, 900];
+        assert_eq!(fleet.run(60, Some(3)), 0);
     }
 
     #[test]

@@ -2,8 +2,13 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/trial"
@@ -29,5 +34,50 @@ func TestReplicasKeepThePromisesWhileTheirTiersChange(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		s.must(s.Mend())
+	}
+}
+
+// These clients know only one node, so those that it sends away come back to it.
+func TestStockClientsThatAreSentElsewhereLoseNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, trial.Config{Direct: true, Voters: 3, PlainDisks: true})
+	crowded, key := s.Voters[0], bulkKey(0)
+	var sessions []*concurrency.Session
+	var watches []clientv3.WatchChan
+	for range 40 {
+		client, err := crowded.Client()
+		s.must(err)
+		t.Cleanup(func() { client.Close() })
+		session, err := concurrency.NewSession(client, concurrency.WithTTL(int(sessionTTL.Seconds())))
+		s.must(err)
+		watch := client.Watch(s.ctx, key, clientv3.WithCreatedNotify())
+		require.True(t, (<-watch).Created)
+		sessions, watches = append(sessions, session), append(watches, watch)
+	}
+	var written []int64
+	write := func() {
+		put, err := s.On(s.Voters[1]).Etcd.Put(s.ctx, key, "v")
+		s.must(err)
+		written = append(written, put.Header.Revision)
+	}
+	s.await(2*trial.Patience, "a session to be sent away", func() bool {
+		write()
+		return strings.Contains(crowded.LogTail(), "sent sessions to less busy nodes")
+	})
+	// A session that was not taken up again would end in this time.
+	for end := time.Now().Add(sessionTTL + time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		write()
+	}
+	for i, watch := range watches {
+		var seen []int64
+		for len(seen) < len(written) {
+			response, open := <-watch
+			require.True(t, open && response.Err() == nil, "a watch ended: %v", response.Err())
+			for _, event := range response.Events {
+				seen = append(seen, event.Kv.ModRevision)
+			}
+		}
+		require.Equal(t, written, seen)
+		require.NoError(t, sessions[i].Ctx().Err(), "a session was lost")
 	}
 }

@@ -65,11 +65,10 @@ pub(super) async fn run(server: Arc<Server>) {
         if moved > 0 {
             tracing::info!(moved, "sent sessions to less busy nodes");
         }
-        let own = sessions.streams.load(Relaxed);
-        node.report_sessions(own);
+        node.report_sessions(sessions.streams.load(Relaxed));
         // A move would wait in line behind a fleet that is starting, or for an election.
         let is_calm = !server.load.is_crowded() && node.health().borrow().leader.is_some();
-        allowed = match standing(&node.roster(), node.id(), own).filter(|_| is_calm) {
+        allowed = match standing(&node.roster(), node.id()).filter(|_| is_calm) {
             Some(standing) => rebalancer.step(Instant::now(), standing, moved),
             None => 0,
         };
@@ -78,14 +77,14 @@ pub(super) async fn run(server: Arc<Server>) {
 }
 
 /// Replicas are compared with replicas and members with members, since a fleet is given one or the other.
-fn standing(roster: &[Listing], member: NodeId, sessions: u32) -> Option<Standing> {
+/// This node's count is taken from the roster too, or it would be newer than the rest.
+fn standing(roster: &[Listing], member: NodeId) -> Option<Standing> {
     let fit = || roster.iter().filter(|listing| listing.is_fit());
     let own = fit().find(|listing| listing.profile.member == member.0)?;
-    let others = || fit().filter(|other| other.is_replica == own.is_replica && other.id != own.id);
-    let elsewhere: u64 = others().map(|other| u64::from(other.sessions)).sum();
+    let alike = || fit().filter(|other| other.is_replica == own.is_replica);
     Some(Standing {
-        sessions,
-        all_sessions: elsewhere + u64::from(sessions),
-        nodes: others().count() as u32 + 1,
+        sessions: own.sessions,
+        all_sessions: alike().map(|node| u64::from(node.sessions)).sum(),
+        nodes: alike().count() as u32,
     })
 }
