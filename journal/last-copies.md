@@ -42,3 +42,5 @@ Apply did read the values that replay needs one block at a time, and now reads 1
 ## The simulator
 
 100,000 seeds from 4000000 passed on `c7ad885`. Seed 4112664 failed there and on `a58ba54`: a lone voter's log was damaged twice, and it began again at term 0. The second damage took the only sign of the first, which is the silent rollback that [storage](../docs/storage.md#recovery) states and that reckless seeds are meant to leave out. Their rehearsal compared only the lengths of the two logs. It now also requires that a lost tail still shows.
+
+The other 49,999 from 4100000 passed on `a58ba54`. Of 25,000 from 4200000 on `6335611`, one failed. **Open:** in seed 4210056 a majority commits, but a deposed leader that had a twin stays recovering and never serves again (P8). Its member ends with a voter and a learner, and it warns, wrongly, that three of five voters have empty disks. The cause is not known.
