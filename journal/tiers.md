@@ -32,7 +32,10 @@ Real processes on one busy machine agreed, in one run of each size, with five vo
 | 30 | 16, 14 | 2.1 s | 0.30 s | 2.5 s |
 | 100 | 16, 64, 20 | 3.6 s | 0.46 s | 2.7 s |
 
-That story failed at first. A replica rests for up to 10 s after a move that soon fails, and so orphans stayed on the followers. The rest now bars only the source that failed.
+A `failover` of 1,500 instances on 30 replicas passed every check, with a leadership lag of 3.65 s against 3.78 s without tiers (`d2c42dc`). The two ran
+side by side on an overloaded machine, so that shows only that the tiers are not why both miss 3 s.
+
+The story failed at first. A replica rests for up to 10 s after a move that soon fails, and so orphans stayed on the followers. The rest now bars only the source that failed.
 
 The roster replaced the list of replicas that each node gathered from their greetings.
 
