@@ -30,6 +30,15 @@ of create revisions, which say who holds a lock, would be wrong meanwhile.
 
 The guess was 50 ns a key, as for a range. That figure is for keys written in order, whose records lie together in memory.
 
+## On all cores
+
+The walk now prefetches, and sums the totals as it goes, so it reads each record once. Subtrees are independent, so each 131,072 keys
+get a thread. Where the work is cut depends only on the trees, and the result does not depend on it at all.
+
+With 5,000,000 keys on a busy machine, once each: 0.96 s before, under a profiler; 0.62 s on three shared cores, and 0.29 s on 32. The state hash was the same.
+
+The wait is still linear in the keys. Ghosts were not built, for the reason above.
+
 ## Ordinary leases: unchanged
 
 A blip of 400,000 in the same benchmark, one run of each at the same time, under the same load:
@@ -46,5 +55,4 @@ the change feed, within a millisecond, while the other shards waited for it. So 
 
 In that profile, searching and changing the key tree is about two fifths of the thread, the directories of the lease maps a
 tenth, and fresh pages and the allocator an eighth. Reaching 2.5 µs therefore needs removal in parallel, and cheaper directories
-too. Neither is built. Nor has apply a core of its own: it already outranks the shards, and nothing has been measured
-that says whether it still waits for one.
+too. [keeping-a-copy.md](keeping-a-copy.md) has what came of that.
