@@ -21,6 +21,9 @@ Only the last was built. The others lost on paper.
 Four to a source is what the leader of five voters sends already. Five would fit a hundred replicas in two tiers instead of three, for a quarter
 more traffic on the busiest, and links ran short before round trips did.
 
+Replicas fed four too at first, as in the tables below. On separate machines, at 100,000 instances, a copy was 6.5 MB/s and a replica's clients took 27 MB/s.
+So at 400,000 a first-tier replica would send 130 MB/s, on links that queue from 70. Feeding two makes that 80, and a hundred are still three tiers: 16, 32 and 52.
+
 A place is only a rank in the [choice of a source](replica-sources.md), so a replica still asks before it moves, and still refuses a loop. An orphan goes to a follower
 first, since that link is open already. The followers carry it until the new leader's first roster. In the story with 100 replicas, the leader and 20 of them die:
 the rest have the next write within a second, need no snapshot, and are in even tiers 3 s later.

@@ -1,11 +1,11 @@
 //! Which node should feed which replica. Only the leader works it out, so nobody competes for a place.
 //!
 //! The followers are the roots. Each tier is filled, evenly, before the next is begun, so the tree
-//! is as shallow as [`FAN_OUT`] allows and has no cycle. Under four followers:
+//! is as shallow as the fan-outs allow and has no cycle. Under four followers:
 //!
 //! ```text
 //! replicas    10     25       100
-//! tiers       10     16, 9    16, 64, 20
+//! tiers       10     16, 9    16, 32, 52
 //! ```
 //!
 //! A replica keeps its place if it can. A gap is filled first by one that has lost its source, and
@@ -19,7 +19,9 @@ use tidewater_wire::NodeId;
 use crate::Listing;
 
 /// No node sends more copies of the log than the leader of five voters does.
-const FAN_OUT: usize = 4;
+const MEMBER_FAN_OUT: usize = 4;
+/// A replica's link is mostly its clients'. At 400,000 instances they take as much as one copy.
+const REPLICA_FAN_OUT: usize = 2;
 
 /// Sets the `place` of each replica that wants one, starting from the places that they have. Those
 /// that are left over when no fit node has room get none, and stay with the source that they have.
@@ -31,12 +33,21 @@ pub fn arrange(roster: &mut [Listing], leader: NodeId) {
     if tier.len() > 1 {
         tier.retain(|&id| id != leader.0);
     }
+    let mut fan_out = MEMBER_FAN_OUT;
     while !tier.is_empty() {
-        tier = tree.fill_below(&tier);
+        tier = tree.fill_below(&tier, fan_out);
+        fan_out = REPLICA_FAN_OUT;
         tier.retain(|&id| Listing::find(roster, NodeId(id)).is_some_and(Listing::is_fit));
     }
     for listing in roster {
         listing.place = tree.places.get(&listing.id).copied();
+    }
+}
+
+fn fan_out_of(source: &Listing) -> usize {
+    match source.is_replica {
+        true => REPLICA_FAN_OUT,
+        false => MEMBER_FAN_OUT,
     }
 }
 
@@ -72,8 +83,8 @@ impl Tree {
             let siblings = tree.former.entry(source).or_default();
             let seat = siblings.len() + tree.pinned.get(&source).unwrap_or(&0);
             siblings.push_back(replica.id);
-            let is_settled = seat < FAN_OUT
-                && Listing::find(roster, NodeId(source)).is_some_and(Listing::is_fit);
+            let is_settled = Listing::find(roster, NodeId(source))
+                .is_some_and(|source| source.is_fit() && seat < fan_out_of(source));
             let order = (!replica.is_fit(), is_settled, feeds(replica), Reverse(seat));
             movers.push((order, replica.id));
         }
@@ -83,16 +94,16 @@ impl Tree {
     }
 
     /// Gives each source one replica at a time, and returns them all.
-    fn fill_below(&mut self, sources: &[u64]) -> Vec<u64> {
+    fn fill_below(&mut self, sources: &[u64], fan_out: usize) -> Vec<u64> {
         // Taking one of these would only open another gap in this tier.
         let staying: BTreeSet<u64> = (sources.iter())
             .filter_map(|source| self.former.get(source))
-            .flat_map(|fed| fed.iter().take(FAN_OUT).copied())
+            .flat_map(|fed| fed.iter().take(fan_out).copied())
             .collect();
         let mut movers = self.movers.clone();
         movers.sort_by_key(|id| staying.contains(id));
         let (mut movers, mut tier) = (movers.into_iter(), Vec::new());
-        for seat in 0..FAN_OUT {
+        for seat in 0..fan_out {
             let mut gaps = Vec::new();
             for &source in sources {
                 if self.pinned.get(&source).is_some_and(|&taken| seat < taken) {
@@ -165,7 +176,7 @@ mod tests {
             let Some(most @ 1..) = loads().max() else {
                 return sizes;
             };
-            assert!(most <= FAN_OUT && loads().all(|load| load + 1 >= most));
+            assert!(most <= fan_out_of(tier[0]) && loads().all(|load| load + 1 >= most));
             tier = tier.iter().flat_map(|node| below(node.id)).collect();
             sizes.push(tier.len());
         }
@@ -175,8 +186,8 @@ mod tests {
     fn each_tier_is_filled_evenly_before_the_next() {
         assert_eq!(tiers(&arranged(10)), [10]);
         assert_eq!(tiers(&arranged(25)), [16, 9]);
-        assert_eq!(tiers(&arranged(100)), [16, 64, 20]);
-        assert_eq!(tiers(&arranged(1000)), [16, 64, 256, 664]);
+        assert_eq!(tiers(&arranged(100)), [16, 32, 52]);
+        assert_eq!(tiers(&arranged(1000)), [16, 32, 64, 128, 256, 504]);
     }
 
     #[test]
@@ -187,7 +198,10 @@ mod tests {
             let before = roster.len();
             roster.retain(|node| node.id <= 2 || !rng.random_ratio(1, 5));
             let (lost, moved) = (before - roster.len(), rearrange(&mut roster));
-            assert!(moved <= lost * 2 * FAN_OUT, "{seed}: {moved} for {lost}");
+            assert!(
+                moved <= lost * 2 * MEMBER_FAN_OUT,
+                "{seed}: {moved} for {lost}"
+            );
             let replicas = roster.iter().filter(|node| node.is_replica).count();
             assert_eq!(tiers(&roster).iter().sum::<usize>(), replicas);
             assert_eq!(rearrange(&mut roster), 0, "{seed}");
@@ -209,7 +223,7 @@ mod tests {
                 .iter()
                 .all(|node| node.place != Some(roster[slow].id))
         );
-        assert_eq!(tiers(&roster), [16, 60, 24]);
+        assert_eq!(tiers(&roster), [16, 30, 54]);
     }
 
     #[test]
@@ -233,6 +247,6 @@ mod tests {
         roster.drain(1..5);
         rearrange(&mut roster);
         let first = roster.iter().filter(|node| node.place == Some(LEADER.0));
-        assert_eq!(first.count(), FAN_OUT);
+        assert_eq!(first.count(), MEMBER_FAN_OUT);
     }
 }

@@ -58,7 +58,7 @@ impl Cluster {
 fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die() {
     let mut cluster = Cluster::with_edge(100);
     cluster.run(2 * SECOND);
-    assert_eq!(cluster.tiers(), [16, 64, 20]);
+    assert_eq!(cluster.tiers(), [16, 32, 52]);
     let moves = cluster.moves();
     cluster.run(2 * SECOND);
     assert_eq!(cluster.moves(), moves);
@@ -75,7 +75,7 @@ fn a_hundred_replicas_form_tiers_and_mend_them_when_the_leader_and_a_fifth_die()
         cluster.replicas().all(|id| cluster.payloads(id) == ["a"])
     });
     cluster.run(3 * SECOND);
-    assert_eq!(cluster.tiers(), [12, 48, 20]);
+    assert_eq!(cluster.tiers(), [12, 24, 44]);
     assert!((cluster.replicas()).all(|id| !cluster.saw(id, Event::SnapshotInstalled)));
     assert_eq!(cluster.core(REPLICA + 1).roster().len(), 84);
 }
