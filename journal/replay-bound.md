@@ -103,3 +103,7 @@ Asking the kernel whether a read is cached (`RWF_NOWAIT`) was the other option. 
 **Checkpoints ran back to back,** at 0.3 to 0.7 of a core. By arithmetic 400,000 instances make two periods' work a second, and a checkpoint takes two seconds,
 so their ordinary writes are a flood. The period now grows with the fleet, and so does the bound on replay. The count of leases and the index both collapse in
 the expiry, so it is the recent peak that counts.
+
+**The log's scrub had the merge's fault,** found by reading. It runs between checkpoints, on their thread, and read each frame by itself, up to 4,096 in a step.
+Each read may wait 160 ms, so beside the log's syncs one step could keep checkpoints away for minutes. `scrub_costs.rs` counted 502 reads for 500 frames, and now 2.
+A step through a run made one for each block, and now makes one in all. Left: a log segment that the start did not read takes 16 reads, or 2.6 s at worst.

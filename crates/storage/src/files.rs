@@ -233,12 +233,22 @@ pub(crate) fn read_what_is_left(
 
 pub(crate) fn read_block(file: &dyn DiskFile, extent: Extent, seed: u64) -> Result<Vec<u8>> {
     let mut block = file.read(extent.offset, extent.len as usize)?;
-    let Some(contents) = codec::open_block(&block, seed ^ extent.offset) else {
-        let reason = format!("the checksum is wrong at offset {}", extent.offset);
+    block.truncate(check_block(file, &block, extent.offset, seed)?);
+    Ok(block)
+}
+
+/// Checks a block that was read at `offset`, and returns the length of its contents.
+pub(crate) fn check_block(
+    file: &dyn DiskFile,
+    block: &[u8],
+    offset: u64,
+    seed: u64,
+) -> Result<usize> {
+    let Some(contents) = codec::open_block(block, seed ^ offset) else {
+        let reason = format!("the checksum is wrong at offset {offset}");
         return Err(StorageError::damaged(file.path(), reason));
     };
-    block.truncate(contents.len());
-    Ok(block)
+    Ok(contents.len())
 }
 
 /// Checks a file's preamble, and parses its footer.

@@ -12,7 +12,7 @@ use super::{
     index::{Index, Span},
 };
 use crate::{
-    Disk,
+    Disk, DiskFile,
     error::{Result, StorageError},
     files,
 };
@@ -153,8 +153,12 @@ impl LogReader {
             SegmentId::decode(file.path(), first.segment.number, &header)?;
             let (offset, len) = (first.extent.offset, last.extent.end() - first.extent.offset);
             file.distrust_cache(offset, len);
-            file.read(offset, len as usize)?;
-            self.read_spans(&spans, from, through, usize::MAX).map(drop)
+            // One read, since each waits for the disk's budget while no checkpoint can be written.
+            let bytes = Bytes::from(file.read(offset, len as usize)?);
+            spans.iter().try_for_each(|(span, _)| {
+                let (start, end) = (span.extent.offset - offset, span.extent.end() - offset);
+                decode(&*file, span, &bytes.slice(start as usize..end as usize)).map(drop)
+            })
         };
         // A segment that was recycled under us is not damaged.
         let verdict = check().or_else(|error| match self.still_has(&first, from) {
@@ -204,13 +208,9 @@ impl LogReader {
                 .disk
                 .open(&SegmentId::name(spans[0].0.segment.number))?;
             for &(span, last) in spans {
-                let (offset, mut bytes) = (span.extent.offset, Vec::new());
+                let mut bytes = Vec::new();
                 files::read_what_is_left(&*file, span.extent, &mut bytes)?;
-                let bytes = Bytes::from(bytes);
-                let Some((frame, _)) = Frame::decode(&bytes, span.segment, offset) else {
-                    let reason = format!("the frame at offset {offset} is wrong");
-                    return Err(StorageError::damaged(file.path(), reason));
-                };
+                let frame = decode(&*file, &span, &bytes.into())?;
                 let wanted = from..=last.min(through);
                 for entry in frame.entries {
                     if wanted.contains(&entry.index) {
@@ -225,4 +225,13 @@ impl LogReader {
         }
         Ok(entries)
     }
+}
+
+fn decode(file: &dyn DiskFile, span: &Span, bytes: &Bytes) -> Result<Frame> {
+    let offset = span.extent.offset;
+    let Some((frame, _)) = Frame::decode(bytes, span.segment, offset) else {
+        let reason = format!("the frame at offset {offset} is wrong");
+        return Err(StorageError::damaged(file.path(), reason));
+    };
+    Ok(frame)
 }

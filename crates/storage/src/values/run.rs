@@ -130,14 +130,21 @@ impl Run {
     /// Checks about `bytes` from block `first` on, as the device has them. Returns the block to go
     /// on from, if any is left.
     pub fn scrub(&self, first: usize, bytes: u64) -> Result<Option<usize>> {
-        let mut checked = 0;
-        for (number, block) in self.blocks.iter().enumerate().skip(first) {
-            if checked >= bytes {
-                return Ok(Some(number));
+        let rest = self.blocks.get(first..).unwrap_or_default();
+        let offset = rest.first().map_or(0, |block| block.offset);
+        let blocks = &rest[..rest.partition_point(|block| block.offset - offset < bytes)];
+        if let Some(last) = blocks.last() {
+            // One read, since each waits for the disk's budget while no checkpoint can be written.
+            let len = last.end() - offset;
+            self.file.distrust_cache(offset, len);
+            let read = self.file.read(offset, len as usize)?;
+            for block in blocks {
+                let read = &read[(block.offset - offset) as usize..][..block.len as usize];
+                files::check_block(&*self.file, read, block.offset, self.seed)?;
             }
-            self.file.distrust_cache(block.offset, block.len);
-            files::read_block(&*self.file, *block, self.seed)?;
-            checked += block.len;
+        }
+        if blocks.len() < rest.len() {
+            return Ok(Some(first + blocks.len()));
         }
         let footer = self.blocks.last().map_or(0, |block| block.end());
         (self.file).distrust_cache(footer, self.file.size()?.saturating_sub(footer));
