@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,6 +18,9 @@ import (
 
 // maxBatch leaves some of the usual limit of 128 operations for nested ones.
 const maxBatch = 100
+
+// overALimit begins the refusal for a tenant's limit, which has the same code as gRPC's for size.
+const overALimit = "tidewater: over the limit of "
 
 // answer is the response to one operation, and the transaction that it came in.
 type answer struct {
@@ -51,7 +55,7 @@ func transact(ctx context.Context, call *conn.Call, count int, op func(i int, fi
 
 func isTooLarge(err error) bool {
 	return errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge) ||
-		status.Code(err) == codes.ResourceExhausted
+		status.Code(err) == codes.ResourceExhausted && !strings.HasPrefix(rpctypes.ErrorDesc(err), overALimit)
 }
 
 // keysIn returns what the first read in a response found, however deeply that is nested.

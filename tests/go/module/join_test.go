@@ -3,6 +3,8 @@ package module
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"tidewater"
+	"tidewater/tests/internal/cluster"
 	"tidewater/tidewatertest"
 )
 
@@ -49,6 +52,22 @@ func TestJoinSendsEachRoundTripAtOnce(t *testing.T) {
 	require.Equal(t, tidewater.Listed, instance.Registration())
 	require.EqualValues(t, 1, s.list("/leader/").Count)
 	s.untilShown(instance.View(tidewater.Prefix("/peers/")), "/peers/a=a")
+}
+
+// Split as if it were too large, it would announce a part of the instance.
+func TestAStartPastATenantsLimitPutsNothing(t *testing.T) {
+	skipOnEtcd(t, "etcd has no limits for tenants")
+	s := start(t, 1)
+	limit := exec.CommandContext(s.ctx, os.Getenv(cluster.BinaryEnv),
+		"limit", "set", "--prefix=/own/", "--bytes=1500", "--endpoints="+s.Endpoints()[0])
+	output, err := limit.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	before := s.list("/own/").Header.Revision
+
+	value := strings.Repeat("v", 1000)
+	_, err = s.admin.Join(s.ctx, tidewater.Plan{TTL: longTTL, Keys: map[string]string{"/own/a": value, "/own/b": value}})
+	require.ErrorContains(t, err, "over the limit")
+	require.Equal(t, before, s.list("/own/").Header.Revision)
 }
 
 func TestALargeStartIsSplitAndItsViewsShareARevision(t *testing.T) {
