@@ -58,7 +58,7 @@ public final class Store implements AutoCloseable {
   /** A reply, and the {@link System#nanoTime} at which its request was sent. */
   public record Answer<T>(T reply, long sentAt) {}
 
-  enum WatchEnd { WANTED, BROKEN, COMPACTED }
+  enum WatchEnd { WANTED, BROKEN, COMPACTED, REFUSED }
 
   interface Step {
     void run() throws InterruptedException;
@@ -146,7 +146,9 @@ public final class Store implements AutoCloseable {
             leave(tried, notice == null ? new TimeoutException() : notice.error);
           }
           pause();
-          return WatchEnd.BROKEN;
+          // jetcd gives this code to a watch that the node would not create, as past a limit.
+          boolean wasRefused = notice != null && codeOf(notice.error).equals("INTERNAL");
+          return wasRefused ? WatchEnd.REFUSED : WatchEnd.BROKEN;
         }
         if (!reader.test(notice.name, notice.response)) {
           return WatchEnd.WANTED;

@@ -122,6 +122,10 @@ class Store:
                 for line in reply.iter_lines(chunk_size=None):
                     if line and (result := json.loads(line).get("result")):
                         was_answered = True
+                        # Its caller asks again at once, and a limit would refuse that too.
+                        if result.get("canceled"):
+                            log.warning("watch on %s: %s", url, result)
+                            time.sleep(pause())
                         yield result
         except requests.RequestException as error:
             if not was_answered:
