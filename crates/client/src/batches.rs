@@ -95,5 +95,7 @@ fn is_too_large(error: &Error) -> bool {
     error.is(&errors::TOO_MANY_OPS)
         || error.is(&errors::REQUEST_TOO_LARGE)
         || matches!(error, Error::Rejected(status)
-            if status.code == Code::ResourceExhausted && !status.is(&errors::NO_SPACE) && !status.is_over_a_limit())
+            if status.code == Code::ResourceExhausted
+                && !status.is(&errors::NO_SPACE)
+                && !status.is_over_a_limit())
 }
