@@ -10,7 +10,7 @@ use std::{ops::Range, rc::Rc, time::Duration};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use tidewater_flow::credit;
-use tidewater_state::{Auth, Caller, Command, Op, Record, Reply, State};
+use tidewater_state::{Caller, Command, Op, Record, Reply, State};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors, lockpb,
     pb::{self, compare::TargetUnion, request_op::Request, watch_create_request::FilterType},
@@ -72,13 +72,9 @@ pub(super) async fn acquire(
     outbound: &Outbound,
 ) -> Result<Grant, Status> {
     let prefix = prefix(name);
-    let caller = call.read(true, |state, caller| {
-        state
-            .auth()
-            .may_read(caller, &KeyRange::prefix(prefix.clone()))?;
-        Ok(caller.clone())
-    });
-    let caller = caller.await?;
+    let queue = KeyRange::prefix(prefix.clone());
+    call.read(true, |state, caller| state.auth().may_read(caller, &queue))
+        .await?;
     let lease = if lease.0 == 0 {
         default_lease(call).await?
     } else {
@@ -92,15 +88,7 @@ pub(super) async fn acquire(
         prev_kv: true,
         ..Default::default()
     });
-    call.connection.usage.count(|it| it.writes += 1);
-    tidewater_state::validate(&put, &call.server().config.limits.requests)?;
-    let may_write = |auth: &Auth| auth.may_write(&caller, &KeyRange::Key(key.clone())).is_ok();
-    if !call.node().auth().limits().is_empty()
-        && may_write(&call.node().auth())
-        && let Some(turn) = call.pace(&caller, &put)?
-    {
-        turn.await;
-    }
+    let caller = call.admit_write(&put).await?;
     let audited = AuditedWrite::begin(call, &caller, &put);
     let command = Command {
         caller: caller.clone(),

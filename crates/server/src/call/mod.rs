@@ -231,20 +231,26 @@ impl Call {
         keys.min(state.max_reach())
     }
 
-    /// Checks, commits and applies `op` on the caller's behalf.
-    pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
+    /// Returns the caller once `op` may be proposed: it is valid, allowed, and has had its turn.
+    pub async fn admit_write(&self, op: &Op) -> Result<Caller, Status> {
         self.connection.usage.count(|it| it.writes += 1);
-        tidewater_state::validate(&op, &self.server().config.limits.requests)?;
+        tidewater_state::validate(op, &self.server().config.limits.requests)?;
         let caller = self.caller()?;
         // Apply checks again. This keeps what it would deny out of the log and off the network.
-        if self.authorize(&caller, &op).is_err() {
+        if self.authorize(&caller, op).is_err() {
             // This node may not yet know of a right that has been granted.
             Box::pin(self.shard().confirm()).await?;
-            self.authorize(&caller, &op)?;
+            self.authorize(&caller, op)?;
         }
-        if let Some(turn) = self.pace(&caller, &op)? {
+        if let Some(turn) = self.pace(&caller, op)? {
             turn.await;
         }
+        Ok(caller)
+    }
+
+    /// Checks, commits and applies `op` on the caller's behalf.
+    pub async fn write(&self, op: Op) -> Result<Fresh<Reply>, Status> {
+        let caller = self.admit_write(&op).await?;
         if self.node().is_loading() {
             // Here a value that is still on disk delays this call. In apply it delays all.
             Box::pin(self.node().prefetch(|state| state.cold_for([&op]))).await?;

@@ -15,7 +15,11 @@ impl Call {
     /// so that a stranger cannot use up a prefix's rate.
     ///
     /// The wait is on a timer of its own, outside the shard's queue and the node's write credit.
-    pub fn pace(&self, caller: &Caller, op: &Op) -> Result<Option<LocalBoxFuture<'_, ()>>, Status> {
+    pub(super) fn pace(
+        &self,
+        caller: &Caller,
+        op: &Op,
+    ) -> Result<Option<LocalBoxFuture<'_, ()>>, Status> {
         if self.node().auth().limits().is_empty() {
             return Ok(None);
         }
