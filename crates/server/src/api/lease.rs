@@ -17,7 +17,7 @@ use tidewater_wire::{Code, LeaseId, Revision, Status, errors, frame, pb};
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
     counted::Counted,
-    front::rounds::Fresh,
+    front::{rebalancing::MOVED, rounds::Fresh},
 };
 
 /// Renewals in progress on one connection. Past this, each stream is read one renewal at a time.
@@ -126,13 +126,13 @@ pub(super) async fn keep_alive(
                 // no other node comes back, and is answered again. One that repeats a renewal while it
                 // waits would never have none pending.
                 let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
-                if reading && is_answered && call.node().health().borrow().badly_linked {
+                if reading && is_answered && call.shard().health().badly_linked {
                     return Err(BADLY_LINKED);
                 }
                 let can_move = call.is_movable && answered.is_some() && call.connection.is_quiet();
                 if reading && is_answered && can_move && seat.must_move(least_ttl) {
                     call.connection.send_elsewhere();
-                    return Err(crate::front::rebalancing::MOVED);
+                    return Err(MOVED);
                 }
             }
             message = inbound.next(), if reading && !full => match message? {

@@ -152,9 +152,12 @@ async fn wait_for_admission(call: &Call) -> Result<(), Status> {
     })
 }
 
-/// Go's client takes "no leader" as final, so a node that is merely behind must not say it.
+/// Go's client takes "no leader" as final, so a node that is merely behind must not say it. Nor
+/// must a shard whose copy of the node's health is.
 fn lacks_required_leader(call: &Call) -> bool {
-    call.require_leader && call.node().health().borrow().leader.is_none()
+    call.require_leader
+        && call.shard().health().leader.is_none()
+        && call.node().health().borrow().leader.is_none()
 }
 
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tidewater_flow::memory::Purse;
-use tidewater_node::Node;
+use tidewater_node::{Health, Node};
 use tidewater_watch::{Hub, Output};
 use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
@@ -34,6 +34,7 @@ pub(crate) struct Shard {
     pub(super) spare_output: Cell<Option<Box<Output>>>,
     pub(super) scheduling: Rc<Scheduling>,
     pub(super) calls_in_progress: Rc<Cell<usize>>,
+    health: Cell<Health>,
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
     is_starting: Cell<bool>,
@@ -70,6 +71,7 @@ impl Shard {
             spare_output: Cell::new(None),
             scheduling: Rc::new(Scheduling::new()),
             calls_in_progress: Rc::default(),
+            health: Cell::default(),
             service: watch::Sender::new(Service::NotCurrent),
             service_since: Cell::new(Instant::now()),
             is_starting: Cell::new(true),
@@ -106,6 +108,11 @@ impl Shard {
             revision: revision.0,
             raft_term: node.term().0,
         }
+    }
+
+    /// The node's health as this thread last saw it, which takes no lock.
+    pub fn health(&self) -> Health {
+        self.health.get()
     }
 
     pub fn service(&self) -> Service {
@@ -149,7 +156,8 @@ impl Shard {
         let mut health = self.node().health();
         let mut stopping = self.server.stopping.subscribe();
         loop {
-            let now = match health.borrow_and_update().serving {
+            self.health.set(*health.borrow_and_update());
+            let now = match self.health().serving {
                 true => Service::Open,
                 false => Service::NotCurrent,
             };
