@@ -6,6 +6,7 @@
 //! | `front` | Threads, connections, admission, and rounds with the node |
 //! | `call`, `api` | One call as a handler sees it, and the handlers |
 //! | `auth`, `audit` | Who is calling, and the record of what they did |
+//! | `tenants` | The limits that each node keeps by itself: rates and watches |
 //! | `web`, `metrics`, `summary` | The JSON gateway, health checks and metrics |
 
 mod api;
@@ -22,7 +23,7 @@ mod pool;
 mod run;
 mod server;
 mod summary;
-pub mod tenants;
+mod tenants;
 mod tls;
 mod web;
 

@@ -1,8 +1,8 @@
 //! The Maintenance service.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use tidewater_node::{FORMAT, Role};
+use tidewater_node::{FORMAT, Node, NodeStatus, Role};
 use tidewater_state::{Op, State};
 use tidewater_wire::{
     NodeId, Revision, Status, errors,
@@ -32,26 +32,13 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let summary = server.summary().await;
     // `etcdctl endpoint status` divides by the size.
     let size = summary.live_bytes.max(1) as i64;
-    let has_no_vote_yet = status.health.recovering && status.health.serving;
-    let staleness = node.staleness();
-    let answers_nothing = !status.health.serving && staleness.is_none();
-    let problems = [
-        (status.health.leader.is_none(), errors::NO_LEADER),
-        (status.disk_full, errors::NO_SPACE),
-    ];
-    let problems = problems
-        .into_iter()
-        .filter(|(holds, _)| *holds)
-        .map(|(_, error)| error.message.into_owned())
-        .chain(staleness.map(|age| {
-            format!("tidewater: answers only serializable reads, up to {} s stale", age.as_secs() + 1)
-        }))
-        .chain(answers_nothing.then(|| "tidewater: has not caught up, and answers no reads".into()))
-        .chain(has_no_vote_yet.then(|| "tidewater: does not count towards a majority yet".into()))
-        .chain(gap.map(|gap| {
-            let (first, last) = (gap.after.next(), gap.through);
-            format!("tidewater: lacks the history of revisions {first} to {last}, and is asking its peers")
-        }));
+    let lacks_history = gap.map(|gap| {
+        let (first, last) = (gap.after.next(), gap.through);
+        format!(
+            "tidewater: lacks the history of revisions {first} to {last}, and is asking its peers"
+        )
+    });
+    let problems = problems(&status, node.staleness()).chain(lacks_history);
     let alarms = summary.alarms.iter().map(|alarm| {
         format!(
             "memberID:{} alarm:{}",
@@ -96,7 +83,28 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     Ok(response.into())
 }
 
-fn source_of(node: &tidewater_node::Node) -> Option<String> {
+fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<Item = String> {
+    let health = status.health;
+    let reads = match staleness {
+        Some(age) => Some(format!(
+            "tidewater: answers only serializable reads, up to {} s stale",
+            age.as_secs() + 1
+        )),
+        None if health.serving => None,
+        None => Some("tidewater: has not caught up, and answers no reads".into()),
+    };
+    let has_no_vote_yet = health.recovering && health.serving;
+    let problems = [
+        (health.leader.is_none()).then(|| errors::NO_LEADER.message.into_owned()),
+        (status.disk_full).then(|| errors::NO_SPACE.message.into_owned()),
+        reads,
+        has_no_vote_yet.then(|| "tidewater: does not count towards a majority yet".into()),
+    ];
+    problems.into_iter().flatten()
+}
+
+/// The name of the node that a replica copies from.
+fn source_of(node: &Node) -> Option<String> {
     let roster = node.roster();
     let own = (roster.iter()).find(|listing| listing.profile.member == node.id().0)?;
     let source = roster
@@ -201,7 +209,7 @@ pub(super) async fn move_leader(
     .into())
 }
 
-/// There is no earlier format to go back to.
+/// A cluster never goes back to an earlier format.
 pub(super) async fn downgrade(
     call: &Call,
     request: pb::DowngradeRequest,
