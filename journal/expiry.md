@@ -35,7 +35,15 @@ The guess was 50 ns a key, as for a range. That figure is for keys written in or
 The walk now prefetches, and sums the totals as it goes, so it reads each record once. Subtrees are independent, so each 131,072 keys
 get a thread. Where the work is cut depends only on the trees, and the result does not depend on it at all.
 
-With 5,000,000 keys on a busy machine, once each: 0.96 s before, under a profiler; 0.62 s on three shared cores, and 0.29 s on 32. The state hash was the same.
+With 5,000,000 keys, on a quiet 32-core machine without LTO, three runs of each alternately. The old figures are CPU time on one thread, and the new are
+wall time. All ended with the same state hash.
+
+| Cores | `0246a1b` | `0540f44` |
+|---|---|---|
+| 3 | 0.73, 0.91, 0.73 s | 0.37, 0.21, 0.27 s |
+| 16 | 0.98, 0.82, 0.81 s | 0.11, 0.09, 0.10 s |
+
+On three cores that were shared with other work it took 0.62 s. [Limits by prefix](../docs/tenants.md) add a pass over the keys on one thread, which was not timed.
 
 The wait is still linear in the keys. Ghosts were not built, for the reason above.
 

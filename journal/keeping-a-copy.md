@@ -16,7 +16,7 @@ twice, four tombstones and four slots of history are about 1 µs more. So this t
 
 `cargo bench -p tidewater-node --bench blip`, which now has real hubs and UUID keys too. Old (`0366d49`) and new (`0540f44`) ran alternately, three times
 each, without LTO, on a 32-core AMD EPYC virtual machine with the files in memory. Three copies ran at once, and nothing else, so memory was
-contended. Median and range of CPU time. In runs elsewhere, both ended with the same state hash.
+contended. Median and range of CPU time. In other runs with plain keys, both ended with the same state hash.
 
 | | Before | After | With UUID keys: before; after |
 |---|---|---|---|
@@ -42,7 +42,8 @@ Puts and starts did not move. Its three parts were not timed apart:
 - The nearest deadlines are a sorted list with a cursor, where they were a tree.
 
 **History and matching** (`8603576`). Indexing, sealing, freeing and matching prefetch their records. An index sorts keys as numbers, seven
-bytes at a time, where it hashed and then compared them.
+bytes at a time, where it hashed and then compared them. One copy at a time, three runs each of `0246a1b` and `0540f44`: history took 4.2 s (4.0–5.8) and
+then 3.0 (2.8–3.6), and matching 2.3 s (2.2–2.5) and then 1.9 (1.9–2.0). An expiry took 5.3 µs (5.2–6.1) and then 4.7 (4.3–5.4), which is within the noise.
 
 **A vast lease** is in [expiry.md](expiry.md#on-all-cores).
 
@@ -62,4 +63,4 @@ The core was tried without code: a node started on one core fewer, and `taskset`
 
 Two thirds of an expiry is the key tree, mostly waiting for leaves and the lowest branches. The lease maps and tombstones are an eighth each.
 In the expiry apply needs about one core of this machine, so a core half as fast still slows the lease clock. Every shard still matches every change,
-at about 0.3 µs each. Decoding the log was 1% of apply, and was left alone.
+at about 0.4 µs each. Decoding the log hardly showed in the profile, and was left alone.
