@@ -2,8 +2,8 @@
 //!
 //! A start is some 27 round trips in a row, so a node finishes a few quickly or all of them late. A
 //! connection therefore takes a place in the window when it is admitted, and keeps it until its
-//! client goes quiet. Whatever slows a start then slows admission by itself. The window grows while
-//! no queue stands, so a slow disk or a long path only widens it.
+//! client goes quiet or leaves. Whatever slows a start then slows admission by itself. The window grows
+//! while no queue stands, so a slow disk or a long path only widens it.
 //!
 //! **A client is held before its greeting,** the server's HTTP/2 settings. gRPC's libraries dial
 //! every endpoint, and send each call to the next one that has greeted them. So the first node with
@@ -105,6 +105,12 @@ impl<T: Clone> Starts<T> {
         for line in &mut self.lines {
             line.remove(&ticket);
         }
+    }
+
+    /// Frees the place of a client that has gone, and tells whether it had one.
+    pub fn end(&mut self, is_it: impl Fn(&T) -> bool) -> bool {
+        let place = self.starting.iter().position(|start| is_it(&start.client));
+        place.map(|place| self.starting.remove(place)).is_some()
     }
 
     /// Whether a new client that checks the node's health as it waits had better come back later.

@@ -116,6 +116,11 @@ impl Scheduling {
         self.flow()
     }
 
+    /// Someone who stands in line may now have a turn.
+    pub(super) fn note_room(&self) {
+        self.changed.notify_one();
+    }
+
     pub(super) fn gauges(&self) -> Gauges {
         self.flow().gauges(Instant::now())
     }

@@ -127,8 +127,9 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
     if http2 {
         grpc::serve(&connection, socket).await;
     } else {
-        Box::pin(web::serve(connection, socket)).await;
+        Box::pin(web::serve(Rc::clone(&connection), socket)).await;
     }
+    connection.start.end();
     clients.remove(slot);
     drop(permit);
 }

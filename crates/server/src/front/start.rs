@@ -115,6 +115,15 @@ impl Start {
         self.progress.was_heard.set(true);
     }
 
+    /// The connection has closed. If it kept its place until it counted as quiet, clients that
+    /// connect for each call would wait behind connections that no longer exist.
+    pub(super) fn end(&self) {
+        let is_it = |client: &_| Rc::ptr_eq(client, &self.progress);
+        if self.scheduling.flow().starts.end(is_it) {
+            self.scheduling.note_room();
+        }
+    }
+
     /// A client that waits for a reply has not gone quiet.
     pub fn count_unary_call(&self) -> Counted<'_> {
         Counted::among(&self.progress.unary_calls)
@@ -221,6 +230,18 @@ mod tests {
         starts[1].note_health_check();
         let _calls = starts.each_ref().map(call);
         assert_eq!(admitted(&starts), [2, 0, 1]);
+    }
+
+    #[test]
+    fn a_connection_that_closes_gives_its_place_to_the_next_at_once() {
+        const WINDOW: usize = Tuning::DEFAULT.usual_window;
+        let starts = starts::<{ WINDOW + 2 }>();
+        let _calls = starts.each_ref().map(call);
+        assert_eq!(admitted(&starts).len(), WINDOW);
+        starts[WINDOW + 1].end();
+        assert_eq!(admitted(&starts), [0; 0]);
+        starts[3].end();
+        assert_eq!(admitted(&starts), [WINDOW]);
     }
 
     #[test]
