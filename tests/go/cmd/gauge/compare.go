@@ -83,19 +83,19 @@ func compare(chosen *regexp.Regexp) error {
 		rows, err := compareOn(picked[0], chosen)
 		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(rows))
 	}
-	free := make(chan int, runtime.NumCPU())
-	for first := *firstCore; first+laneCores <= runtime.NumCPU(); first += laneCores {
-		free <- first
-	}
-	if len(free) == 0 {
+	room := (runtime.NumCPU() - *firstCore) / laneCores
+	if room < 1 {
 		return fmt.Errorf("the comparison needs %d cores, from -first-core up", laneCores)
 	}
 	var lanes sync.WaitGroup
 	rows, errs := make([][]row, len(picked)), make([]error, len(picked))
 	for i, s := range picked {
-		first := <-free
+		// They start in waves, so that they fill and read together before any needs the disk to itself.
+		if i%room == 0 {
+			lanes.Wait()
+		}
+		first := *firstCore + i%room*laneCores
 		lanes.Go(func() {
-			defer func() { free <- first }()
 			own := []string{"-lane", "-shapes=^" + s.name + "$", fmt.Sprint("-first-core=", first)}
 			words := cluster.Pinned(first, laneCores, slices.Concat(os.Args, own)...)
 			cmd := exec.Command(words[0], words[1:]...)
@@ -111,7 +111,17 @@ func compare(chosen *regexp.Regexp) error {
 	return errors.Join(errs...)
 }
 
+// compareOn times writes only while the other lanes rest: they share a disk, on which a sync waits for
+// everyone's data. The lanes take turns by locking the one file that they all know, this program.
 func compareOn(on shape, chosen *regexp.Regexp) (rows []row, failures error) {
+	disk, err := os.Open("/proc/self/exe")
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	if err := unix.Flock(int(disk.Fd()), unix.LOCK_SH); err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp("", "gauge-")
 	if err != nil {
 		return nil, err
@@ -128,7 +138,13 @@ func compareOn(on shape, chosen *regexp.Regexp) (rows []row, failures error) {
 			return nil, fmt.Errorf("fill %s: %w", binary, err)
 		}
 	}
-	for _, s := range slices.Concat(reads, writes, operations) {
+	for i, s := range slices.Concat(reads, writes, operations) {
+		if i == len(reads) {
+			if err := unix.Flock(int(disk.Fd()), unix.LOCK_EX); err != nil {
+				return rows, err
+			}
+			unix.Sync()
+		}
 		for _, via := range []string{viaGRPC, viaJSON} {
 			if chosen.MatchString(s.name) && s.scope.covers(on, via) {
 				measured, err := s.alternate(stores, via)
