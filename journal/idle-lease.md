@@ -9,5 +9,14 @@ While any lease existed, the leader logged the lease clock every 50 ms. Each ent
 | Longer gaps between measurements | A leader that was paused could not be told from one that was idle |
 | **Measure every 50 ms as before, and log once a second while no lease ends within a minute** | Chosen: 0.71 GB a day against 7.05, over 15 s each. A twentieth of the entries, but each also moves `log/synced`. A time to live is in whole seconds anyway |
 
-etcd writes nothing here, and pays by restarting leases at an election. With authentication on nothing has changed: tokens expire
-by the same clock, and the state does not know how short their life is.
+etcd writes nothing here, and pays by restarting leases at an election.
+
+## With authentication on
+
+Tokens expire by the same clock, and the state does not know how short their life is, so at first authentication kept the 50 ms steps.
+
+| Option | Verdict |
+|---|---|
+| Long steps, and tokens dated as before | A token is dated from a clock that is up to a second behind. With a TTL of one second it could end at once |
+| Tell the leader the TTL, and keep short steps if it is under a minute | Nodes' flags may differ, and short TTLs would still pay in full |
+| **Long steps, and date every token a second later** | Chosen. A token never ends early for it, and may outlast its TTL by three seconds: this one, the rounding, and a step |

@@ -23,7 +23,7 @@ pub use machine::Applied;
 pub use node::Node;
 pub use priority::Priority;
 pub use status::{Health, NodeStatus};
-pub use tidewater_consensus::{FORMAT, Listing, Role, Roster};
+pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Roster};
 
 /// The parsers of what peers send, for the fuzzer.
 #[doc(hidden)]

@@ -23,11 +23,10 @@ impl State {
         self.leases.clock_ms = self.leases.clock_ms.saturating_add(elapsed_ms);
     }
 
-    /// Whether nothing waits for the lease clock in the next minute. Login tokens may at any time.
+    /// Whether nothing needs the lease clock to be exact in the next minute. Login tokens never do:
+    /// they are dated with room for its steps.
     pub fn is_clock_quiet(&self) -> bool {
-        !self.auth.enabled()
-            && self.grants_held().is_zero()
-            && self.time_until_ended(1, Duration::from_secs(60)).is_none()
+        self.grants_held().is_zero() && self.time_until_ended(1, Duration::from_secs(60)).is_none()
     }
 
     /// How far the lease clock must move to end `items` leases and keys together, unless they are

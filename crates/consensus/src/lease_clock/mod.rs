@@ -31,6 +31,8 @@ const MAX_ADVANCE: Duration = Duration::from_millis(200);
 /// While the clock is quiet, an idle leader logs about this much at a time. A lease's time to live is
 /// told in whole seconds, from the logged clock.
 const QUIET_ADVANCE: Duration = Duration::from_millis(900);
+/// How far an idle leader's logged clock may be behind the time that it has measured.
+pub const QUIET_LAG: Duration = QUIET_ADVANCE.saturating_add(Duration::from_millis(100));
 /// The budget for holds, in election timeouts.
 const BUDGET_TIMEOUTS: u32 = 3;
 /// Pacing leaves this many of them, since a node may die in the middle of an expiry.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_consensus::{Committed, Entry};
-use tidewater_state::{Op, Record};
+use tidewater_node::Node;
+use tidewater_state::{AuthOp, Caller, Credentials, Op, Proposal, Record};
 use tidewater_storage::Log;
 use tidewater_wire::{LogIndex, Revision, pb};
 
@@ -51,8 +52,27 @@ async fn the_leader_stops_the_clock_where_a_mass_expiry_begins() {
     panic!("the clock ran past every expiry");
 }
 
+async fn enable_auth(node: &Node) {
+    let root = Credentials {
+        name: "root".into(),
+        no_password: true,
+        ..Credentials::default()
+    };
+    let role = pb::AuthUserGrantRoleRequest {
+        user: "root".into(),
+        role: "root".into(),
+    };
+    for op in [
+        AuthOp::UserAdd(root),
+        AuthOp::UserGrantRole(role),
+        AuthOp::Enable("secret".into()),
+    ] {
+        run(node, Op::auth(op)).await.unwrap();
+    }
+}
+
 #[tokio::test]
-async fn a_long_lease_costs_an_entry_a_second_and_a_short_one_still_ends_on_time() {
+async fn a_long_lease_and_tokens_cost_an_entry_a_second_and_a_short_one_still_ends_on_time() {
     let cluster = Cluster::start_members(1, |member| {
         member.tuning.checkpoint_work = u64::MAX / 4;
     })
@@ -70,15 +90,15 @@ async fn a_long_lease_costs_an_entry_a_second_and_a_short_one_still_ends_on_time
     };
     let is_long = |step: &Duration| *step >= Duration::from_millis(900);
     run(node, grant_op(1, 3600)).await.unwrap();
+    enable_auth(node).await;
     eventually("the clock moves in long steps", || {
         last_steps(2).iter().all(is_long)
     })
     .await;
 
     let before = clock_readings(&cluster.members[0]).len();
-    node.write(proposal([grant_op(2, 2), leased_put_op("key", 2)]))
-        .await
-        .unwrap();
+    let ops = [grant_op(2, 2), leased_put_op("key", 2)];
+    node.write(Proposal::of(Caller::Server, ops)).await.unwrap();
     eventually("the lease has ended", || node.state().key_count() == 0).await;
     // No step is over 200 ms, however slow the machine.
     let readings = clock_readings(&cluster.members[0]).split_off(before);

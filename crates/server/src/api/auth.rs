@@ -96,7 +96,7 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
     let claims = Claims {
         user: request.name.into(),
         auth_revision: auth.revision(),
-        expires: Expiry::after(server.config.auth.token_ttl, cluster_time(call.node())),
+        expires: Expiry::after(server.config.auth.token_life(), cluster_time(call.node())),
     };
     Ok(pb::AuthenticateResponse {
         header: call.header(revision),

@@ -47,7 +47,8 @@ pub(crate) async fn extend_used_tokens(server: Arc<Server>) {
         let tokens = mem::take(&mut *uses.reported.lock());
         if !tokens.is_empty() && node.is_upgraded() {
             let now = node.read(|state| state.lease_clock()).await;
-            let op = Op::auth(AuthOp::extend_tokens(tokens, now, ttl));
+            let life = server.config.auth.token_life();
+            let op = Op::auth(AuthOp::extend_tokens(tokens, now, life));
             // If it fails, the tokens are reported five more times before they end.
             _ = node.write(Proposal::of(Caller::Server, [op])).await;
         }

@@ -53,6 +53,14 @@ pub struct AuthConfig {
     pub exposed_url: Option<Url>,
 }
 
+impl AuthConfig {
+    /// How far past a reading of the lease clock a token ends. The reading may be a step behind,
+    /// which the next entry makes up at once, and that must not come out of the token's TTL.
+    pub(crate) fn token_life(&self) -> Duration {
+        self.token_ttl + tidewater_node::QUIET_LAG
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
     pub enabled: bool,

@@ -300,12 +300,12 @@ async fn a_client_logs_in_when_it_must_and_again_when_its_token_expires() {
     let root = logged_in(&cluster, "root", "secret");
     enable_auth(&root).await;
     root.put("k", "1").await.unwrap();
-    sleep(Duration::from_secs(3)).await;
+    sleep(Duration::from_secs(4)).await;
     let mut watch = root
         .watch(prefix("k"), WatchOptions::default())
         .await
         .unwrap();
-    sleep(Duration::from_secs(3)).await;
+    sleep(Duration::from_secs(4)).await;
     let revision = root.put("k", "2").await.unwrap();
     assert_eq!(next_revisions(&mut watch, 1).await, [revision]);
 
