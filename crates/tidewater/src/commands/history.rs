@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     Keys,
-    moment::{Moment, ask, format_time},
+    moment::{Moment, format_time},
     parse_revision,
     watch::{event_json, event_line, revision_of},
 };
@@ -121,7 +121,9 @@ async fn print(client: &Client, events: &[Event], printer: &mut Printer) -> anyh
         let request = DateRevisionsRequest {
             revisions: numbers.collect(),
         };
-        let reply: DateRevisionsResponse = ask(client, Method::DateRevisions, &request).await?;
+        let reply: DateRevisionsResponse = client
+            .read_from_newer(Method::DateRevisions, &request)
+            .await?;
         ensure!(reply.dates.len() == some.len(), "the reply lacks dates");
         for (events, date) in some.iter().zip(reply.dates) {
             for event in *events {

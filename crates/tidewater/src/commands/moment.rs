@@ -3,11 +3,10 @@
 use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
-use prost::Message;
 use tidewater_client::{
     Client, Error, Revision,
     wire::{
-        Code, Method,
+        Method,
         operatorpb::{FindTimeRequest, FindTimeResponse},
     },
 };
@@ -59,7 +58,8 @@ impl Moment {
             is_age: self.is_age,
             at_end,
         };
-        ask(client, Method::FindTime, &request).await.map(Found)
+        let found = client.read_from_newer(Method::FindTime, &request);
+        found.await.map(Found)
     }
 }
 
@@ -151,21 +151,6 @@ impl Found {
             let time = self.time();
             format!("{time} {verb} before the retained history, which starts at {start}")
         })
-    }
-}
-
-/// Makes one of the calls about times.
-pub async fn ask<Reply: Message + Default>(
-    client: &Client,
-    method: Method,
-    request: &impl Message,
-) -> Result<Reply, Error> {
-    match client.read(method, request).await {
-        Err(Error::Rejected(mut status)) if status.code == Code::Unimplemented => {
-            status.message = "this server keeps no times: ask a node of a newer version".into();
-            Err(Error::Rejected(status))
-        }
-        outcome => outcome,
     }
 }
 
