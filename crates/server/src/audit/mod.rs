@@ -94,6 +94,7 @@ impl Outcome {
         // A message that was made for the occasion may quote the request.
         let reason = match status.message {
             std::borrow::Cow::Borrowed(constant) => constant,
+            std::borrow::Cow::Owned(_) if status.is_over_a_limit() => "over a tenant's limit",
             std::borrow::Cow::Owned(_) => "",
         };
         let is = |errors: &[Status]| errors.iter().any(|error| status.is(error));

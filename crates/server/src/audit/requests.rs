@@ -6,8 +6,7 @@ use bytes::Bytes;
 use prost::{DecodeError, Message};
 use tidewater_state::{Auth, Caller};
 use tidewater_wire::{
-    KeyRange, LeaseId, Method, NodeId, Url, electionpb, lockpb,
-    operatorpb::{self, limit::Tenant},
+    KeyRange, LeaseId, Method, NodeId, Url, electionpb, lockpb, operatorpb,
     pb::{self, request_op::Request},
 };
 
@@ -130,8 +129,7 @@ fn describe_cluster(method: Method, request: Bytes, line: &mut Line) -> Result<(
         Method::MemberPromote => member(line, pb::MemberPromoteRequest::decode(request)?.id),
         Method::MoveLeader => member(line, pb::MoveLeaderRequest::decode(request)?.target_id),
         Method::Kick => {
-            let filter = (tidewater_wire::operatorpb::KickRequest::decode(request)?.filter)
-                .unwrap_or_default();
+            let filter = (operatorpb::KickRequest::decode(request)?.filter).unwrap_or_default();
             line.text("target_user", &filter.user)
                 .text("target_address", &filter.address)
         }
@@ -143,21 +141,16 @@ fn describe_cluster(method: Method, request: Bytes, line: &mut Line) -> Result<(
         }
         Method::LimitSet | Method::LimitRemove => {
             let limits = operatorpb::LimitChangeRequest::decode(request)?.limits;
-            let limits: Vec<_> = limits.iter().map(limit_text).collect();
+            let text = |limit: &operatorpb::Limit| match method {
+                Method::LimitSet => limit.to_string(),
+                _ => limit.subject(),
+            };
+            let limits: Vec<_> = limits.iter().map(text).collect();
             line.text("limits", &limits.join(", "))
         }
         _ => line,
     };
     Ok(())
-}
-
-fn limit_text(limit: &operatorpb::Limit) -> String {
-    let tenant = match &limit.tenant {
-        Some(Tenant::User(name)) => format!("user {name:?}"),
-        Some(Tenant::Prefix(prefix)) => format!("prefix \"{}\"", prefix.escape_ascii()),
-        None => String::new(),
-    };
-    format!("{tenant} {} {}", limit.resource().as_str_name(), limit.max)
 }
 
 fn lease(line: &mut Line, id: i64) -> &mut Line {

@@ -110,9 +110,7 @@ async fn a_replica_records_who_did_what_and_no_secret() {
     admin.find(json!({"call": "MemberRemove", "member": "10", "outcome": "failed"})).await;
     admin.find(json!({"call": "UserChangePassword", "user": "root", "target_user": "app", "outcome": "ok"})).await;
     anyone.call(Method::LimitSet, json!({"limits": [{"user": "app", "resource": "LEASES", "max": 7}]})).await.unwrap_err();
-    denials.find(json!({"call": "LimitSet", "limits": "user \"app\" LEASES 7"})).await;
-    root.call(Method::LimitRemove, json!({"limits": [{"user": "app", "resource": "LEASES"}]})).await.ok();
-    admin.find(json!({"call": "LimitRemove", "user": "root"})).await;
+    denials.find(json!({"call": "LimitSet", "limits": "7 leases for user \"app\""})).await;
     let visitor = Caller::at(&cluster, 1).await;
     root.add_user("guest").await;
     let guest = visitor.log_in("guest").await;
@@ -164,6 +162,33 @@ async fn writes_under_a_prefix_are_recorded_however_they_come() {
     fs::rename(&writes.0, writes.0.with_extension("old")).unwrap();
     caller.ok(Method::Put, put("/pay/after")).await;
     writes.find(json!({"key": "/pay/after"})).await;
+}
+
+#[rustfmt::skip]
+#[tokio::test]
+async fn limits_what_they_refuse_and_kicks_are_recorded() {
+    let cluster = cluster(spec(1), &["--audit-writes=/app/"]).await;
+    let [admin, writes] = ["admin", "writes"].map(|kind| Stream::of(&cluster, 0, kind));
+    let anyone = Caller::at(&cluster, 0).await;
+    anyone.secure(&["app"]).await;
+    let root = anyone.log_in("root").await;
+    let app = Caller::at(&cluster, 0).await.log_in("app").await;
+
+    let limits = json!({"limits": [{"user": "app", "resource": "BYTES", "max": 7}]});
+    eventually(async || root.call(Method::LimitSet, limits.clone()).await.is_ok()).await;
+    app.call(Method::Put, put("/app/large")).await.unwrap_err();
+    root.ok(Method::LimitRemove, limits).await;
+    root.ok(Method::Kick, json!({"filter": {"user": "app", "address": "192.0.2.1"}})).await;
+
+    writes.find(json!({"user": "app", "outcome": "failed", "error": "over a tenant's limit"})).await;
+    for (call, field, value) in [
+        ("LimitSet", "limits", "7 bytes for user \"app\""),
+        ("LimitRemove", "limits", "bytes for user \"app\""),
+        ("Kick", "target_user", "app"),
+        ("Kick", "target_address", "192.0.2.1"),
+    ] {
+        admin.find(json!({"call": call, "user": "root", field: value, "outcome": "ok"})).await;
+    }
 }
 
 #[tokio::test]

@@ -33,6 +33,12 @@ impl Limit {
         }
     }
 
+    /// What it limits, such as `leases for user "batch"`.
+    pub fn subject(&self) -> String {
+        let (resource, (kind, name)) = (self.resource().name(), self.tenant_name());
+        format!("{resource} for {kind} \"{}\"", name.escape_ascii())
+    }
+
     /// The answer to a request that would pass it, and so was not applied.
     pub fn exceeded(&self) -> Status {
         Status::new(Code::ResourceExhausted, format!("{EXCEEDED}{self}"))
@@ -49,8 +55,6 @@ impl Status {
 /// Such as `100 leases for user "batch"`.
 impl fmt::Display for Limit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (resource, (kind, name)) = (self.resource().name(), self.tenant_name());
-        let (max, name) = (self.max, name.escape_ascii());
-        write!(f, "{max} {resource} for {kind} \"{name}\"")
+        write!(f, "{} {}", self.max, self.subject())
     }
 }
