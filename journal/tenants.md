@@ -52,7 +52,7 @@ Instructions to apply one overwrite of 256 bytes among 100,000 keys, by `crates/
 | 100 limits on bytes, and every put under one | 4,865 |
 
 The search is over the bounds of all ranges, so it grows with the logarithm of their number. Counting 2,000,000 keys for new
-limits took 0.4 s in one run on a busy machine. Writes wait for that, and a start from a checkpoint makes the same pass.
+limits took 0.24 to 0.57 s, and 0.11 to 0.14 s with the tree's prefetching walk (three alternating runs on a busy machine). Writes wait for that, and a start from a checkpoint makes the same pass.
 
 The front end's part has not been counted: a node faults under valgrind 3.19, where rustix looks for the vDSO. With no limit
 a write there reads the access rules once more, with no lock or allocation. With some it makes two searches, and takes a

@@ -131,7 +131,9 @@ impl State {
                     continue;
                 }
                 let mut part = Tally::default();
-                (self.records(&range)).for_each(|record| part.add(resource, record));
+                let span = self.keys.tree.span(&range);
+                (self.records_from(span.start).take(span.len()))
+                    .for_each(|record| part.add(resource, record));
                 for &at in due {
                     counted[at].bytes += part.bytes;
                     for (&lease, keys) in &part.leases {
