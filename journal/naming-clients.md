@@ -44,4 +44,5 @@ threads' CPU time from `schedstat`, summed over the four shards and over the rea
 | `kick` | 5 ms | 0 ms |
 
 A shard yields after every 128 connections or leases. Its watches are tallied in one pass, as they already were each
-second for the metrics; that pass was not measured with many watches.
+second for the metrics; with 8,000 streams of 20 watches on one shard and a cold cache, that pass took 0.4 to 0.6 ms when all
+were current and 3.6 to 5.9 ms when all were behind (five runs each, by the wall clock of a busy machine). So it is not sliced.
