@@ -12,6 +12,9 @@
 //!
 //! A write's *weight* is its bytes, and what applying it costs, expressed in bytes. One may overdraw
 //! what is left, or a large one would never leave.
+//!
+//! Known gap: the budget and the rate are divided equally, and an idle node's part goes unused. Among
+//! 105 nodes, a rate of 20 MiB/s leaves each about 400 small puts a second.
 
 use std::{
     collections::{BTreeMap, VecDeque},

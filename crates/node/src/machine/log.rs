@@ -101,7 +101,7 @@ pub struct Trimmer {
 }
 
 impl Trimmer {
-    /// Call about once a second. If it returns an index, the core has let go of the entries up
+    /// Call a few times a second. If it returns an index, the core has let go of the entries up
     /// to there, and the caller passes it to [`Log::trim`] after the writes output so far.
     pub fn step(&mut self, store: &Store, core: &mut Core, now: Duration) -> Option<LogIndex> {
         let mut notes = store.notes();

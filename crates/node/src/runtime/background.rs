@@ -1,4 +1,4 @@
-//! The loops of the threads that nothing waits for. Each has its own, because each can block.
+//! The loops of the background jobs. Each has a thread of its own, because each can block.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
