@@ -28,6 +28,8 @@ pub struct Members {
     /// Once removed: the voters who are known to have heard of it, and when to tell them again.
     informed: BTreeSet<NodeId>,
     next_farewell: Duration,
+    /// Once removed: a later change has committed, so a majority had heard of this one.
+    is_superseded: bool,
     /// The voters at whose URLs, or in whose names, another lineage last spoke, and from when
     /// until when it was heard.
     foreign: BTreeMap<NodeId, RangeInclusive<Duration>>,
@@ -67,7 +69,7 @@ impl Members {
 
     /// Voters who have not heard that the removal committed may still need this node for a majority.
     pub fn may_leave(&self) -> bool {
-        self.removed && self.informed.len() >= self.current.majority()
+        self.removed && (self.is_superseded || self.informed.len() >= self.current.majority())
     }
 
     pub fn forget_logged(&mut self) {
@@ -104,7 +106,8 @@ impl Core {
             current.voters().count(),
             current.voters().filter(is_lost).count(),
         );
-        if self.leader().is_some() || voters - lost >= current.majority() {
+        // A removed node is not told of later voters, and would take each for an empty disk.
+        if self.leader().is_some() || self.members.removed || voters - lost >= current.majority() {
             self.members.next_warning = None;
             return;
         }
@@ -252,13 +255,21 @@ impl Core {
         }
     }
 
+    /// The voters that it knows may be replaced before they answer, so any peer's word counts.
     pub(super) fn handle_after_removal(&mut self, from: NodeId, body: Body) {
-        if let Body::Answer(answer) = body
-            && self.members.current.is_voter(from)
-            && answer.membership.version >= self.members.current.version
-        {
-            self.members.informed.insert(from);
-        }
+        let members = &mut self.members;
+        let version = match body {
+            Body::Answer(answer) => {
+                let version = answer.membership.version;
+                if members.current.is_voter(from) && version >= members.current.version {
+                    members.informed.insert(from);
+                }
+                version
+            }
+            Body::Raft(message) => message.members,
+            _ => return,
+        };
+        members.is_superseded |= version > members.current.version;
     }
 
     pub(super) fn adopt_members(&mut self, membership: Membership) {

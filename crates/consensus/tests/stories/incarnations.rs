@@ -182,3 +182,48 @@ fn the_format_rises_only_when_every_member_has_shown_that_it_knows_it() {
     cluster.within(2 * SECOND, |cluster| cluster.votes(4));
     assert!(cluster.membership.is_upgraded());
 }
+
+/// Node 5 learns that its twin has its place, and is cut off before a majority has answered it.
+fn replace_and_strand_the_fifth() -> Cluster {
+    let mut cluster = Cluster::new(5);
+    cluster.separate(&[5], &[1, 2, 3, 4, TWIN + 5]);
+    start_twin(&mut cluster, 5);
+    cluster.within(3 * SECOND, |cluster| cluster.votes(TWIN + 5));
+    cluster.cut.retain(|link| ![(4, 5), (5, 4)].contains(link));
+    cluster.within(3 * SECOND, |cluster| cluster.status(5).recovering);
+    cluster.separate(&[5], &[4]);
+    cluster.run(SECOND);
+    assert_eq!(cluster.status(5).role, Role::Follower);
+    cluster
+}
+
+fn replace_in_turn(cluster: &mut Cluster, ids: impl IntoIterator<Item = u64>) {
+    for id in ids {
+        cluster.restart_with(id, Disk::empty());
+        cluster.within(5 * SECOND, |cluster| cluster.votes(id));
+        cluster.run(100 * MS);
+    }
+}
+
+#[test]
+fn a_replaced_node_does_not_wait_for_voters_that_have_been_replaced_since() {
+    let mut cluster = replace_and_strand_the_fifth();
+    replace_in_turn(&mut cluster, [2, 3, TWIN + 5]);
+    cluster.cut.clear();
+    cluster.within(SECOND, |cluster| cluster.status(5).role == Role::Replaced);
+}
+
+#[test]
+fn a_replaced_node_that_is_wanted_again_returns_though_it_knows_none_of_the_voters() {
+    let mut cluster = replace_and_strand_the_fifth();
+    replace_in_turn(&mut cluster, 1..=4);
+    cluster.stop(TWIN + 5);
+    cluster.moved.clear();
+    cluster.cut.clear();
+    cluster.within(3 * SECOND, |cluster| {
+        cluster.status(5).role == Role::Replaced
+    });
+    cluster.start(5);
+    cluster.within(3 * SECOND, Cluster::is_whole);
+    assert!(cluster.votes(5));
+}
