@@ -17,6 +17,8 @@ use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Ou
 
 /// For how many election timeouts a majority's logs are missing before the log says so.
 const LOST_LOGS_TIMEOUTS: u32 = 3;
+/// For how many election timeouts a node that is outnumbered waits to be told of other voters.
+const STRANGERS_TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Members {
@@ -59,12 +61,13 @@ impl Members {
         (self.current.member_of(incarnation)).or_else(|| self.previous.member_of(incarnation))
     }
 
-    /// Only those heard `since` count, and only if they were there at one moment. Strangers that
-    /// came and went in turn were never a majority.
-    pub fn is_outnumbered(&self, since: Duration) -> bool {
-        let recent = || self.foreign.values().filter(|heard| *heard.end() >= since);
-        let present_at = |moment| recent().filter(|heard| heard.contains(moment)).count();
-        recent().any(|heard| present_at(heard.start()) >= self.current.majority())
+    /// Strangers that came and went in turn were never a majority.
+    fn was_outnumbered_at(&self, moment: Duration) -> bool {
+        let present = self
+            .foreign
+            .values()
+            .filter(|heard| heard.contains(&moment));
+        present.count() >= self.current.majority()
     }
 
     /// Voters who have not heard that the removal committed may still need this node for a majority.
@@ -122,10 +125,11 @@ impl Core {
         }
     }
 
-    /// Until it has replayed its log, a node may be counting against voters of long ago.
+    /// Until it has replayed its log, and today's voters have had time to dial it, a node may be
+    /// counting against voters of long ago. It can serve nobody meanwhile.
     pub(super) fn is_among_strangers(&self) -> bool {
-        let since = self.now.saturating_sub(self.config.election_timeout);
-        self.members.is_outnumbered(since)
+        let patience = self.config.election_timeout * STRANGERS_TIMEOUTS;
+        (self.now.checked_sub(patience)).is_some_and(|then| self.members.was_outnumbered_at(then))
             && (self.delivery.has_replayed() || self.delivery.delivered >= self.replayable())
     }
 

@@ -1,7 +1,10 @@
+use std::time::Duration;
+
 use tidewater_consensus::{Event, Grounds, MemberChange, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
+use crate::members::{add, change};
 
 /// Commits "a" on nodes 1 to 3 only, and returns node 3's disk from before.
 pub fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
@@ -314,35 +317,65 @@ fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     cluster.within(3 * SECOND, |cluster| cluster.payloads(4) == ["a"]);
 }
 
-/// Returns whether the first node then takes itself for the stranger.
-fn meet_stranger_at(cluster: &mut Cluster, voter: u64) -> bool {
-    let stranger = tidewater_consensus::Occupant {
-        id: NodeId(99),
-        member: NodeId(voter),
-        lineage: 99,
-    };
-    cluster.core(1).handle_occupant(stranger.member, stranger);
-    cluster.run(5 * MS);
-    cluster.status(1).role == Role::Foreign
+/// Has node 1 find strangers at these voters' URLs for that long. Returns whether it ever takes
+/// itself for the stranger.
+fn meet_strangers_at(cluster: &mut Cluster, voters: &[u64], time: Duration) -> bool {
+    (0..time.as_millis() / 50).any(|_| {
+        for &voter in voters {
+            let stranger = tidewater_consensus::Occupant {
+                id: NodeId(99),
+                member: NodeId(voter),
+                lineage: 99,
+            };
+            cluster.core(1).handle_occupant(stranger.member, stranger);
+        }
+        cluster.run(50 * MS);
+        cluster.status(1).role == Role::Foreign
+    })
 }
 
 #[test]
 fn strangers_that_come_and_go_in_turn_outnumber_nobody() {
-    let mut cluster = Cluster::new(3);
-    cluster.stop(2);
-    cluster.stop(3);
-    assert!(!meet_stranger_at(&mut cluster, 2));
-    cluster.run(3 * SECOND);
-    assert!(!meet_stranger_at(&mut cluster, 3));
-    assert!(meet_stranger_at(&mut cluster, 2), "both are there now");
+    for gap in [Duration::ZERO, 3 * SECOND] {
+        let mut cluster = Cluster::new(3);
+        cluster.stop(2);
+        cluster.stop(3);
+        assert!(!meet_strangers_at(&mut cluster, &[2], 3 * SECOND));
+        cluster.run(gap);
+        assert!(!meet_strangers_at(&mut cluster, &[3], 3 * SECOND));
+        assert!(meet_strangers_at(&mut cluster, &[2, 3], 3 * SECOND));
+    }
 }
 
 #[test]
-fn a_stranger_that_is_not_heard_again_after_the_next_came_outnumbers_nobody() {
+fn a_node_that_was_down_while_the_voters_changed_is_not_outnumbered_at_their_old_urls() {
     let mut cluster = Cluster::new(3);
-    cluster.stop(2);
-    cluster.stop(3);
-    assert!(!meet_stranger_at(&mut cluster, 2));
-    assert!(!meet_stranger_at(&mut cluster, 3));
-    assert!(meet_stranger_at(&mut cluster, 2), "both are there now");
+    let founders = cluster.membership.clone();
+    cluster.stop(1);
+    cluster.write(2, "a");
+    for id in 4..=7 {
+        change(&mut cluster, 2, add(id, true)).unwrap();
+        cluster.start(id);
+        cluster.within(3 * SECOND, Cluster::is_whole);
+        change(&mut cluster, 2, MemberChange::Promote { id: NodeId(id) }).unwrap();
+    }
+    for id in [3, 2] {
+        cluster.run(SECOND);
+        let removal = MemberChange::Remove {
+            id: NodeId(id),
+            checked: None,
+        };
+        change(&mut cluster, 4, removal).unwrap();
+        cluster.run(SECOND);
+        cluster.stop(id);
+    }
+    let current = std::mem::replace(&mut cluster.membership, founders);
+    cluster.start(1);
+    cluster.membership = current;
+    // Its own dialling finds the strangers before the voters have dialled it again.
+    cluster.separate(&[1], &[4, 5, 6, 7]);
+    assert!(!meet_strangers_at(&mut cluster, &[2, 3], SECOND));
+    cluster.cut.clear();
+    assert!(!meet_strangers_at(&mut cluster, &[2, 3], 5 * SECOND));
+    assert!(cluster.status(1).serving);
 }
