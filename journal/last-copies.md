@@ -16,7 +16,9 @@ Entries that the node holds but does not know to be committed are still dropped.
 
 It cannot be prevented: empty folders, flags that name nobody and silent peers are exactly a first start. It can be ended. Stopping at any foreign caller would let a mistyped `member add` kill a healthy store, and the remains of an old cluster kill a restored one. So the node must have begun empty and still be alone, and the caller must have a leader and list it under the id that only a founder with its flags gets. Until then it answers from an empty store.
 
-That test failed in 29 of about 125 runs under load, for another reason. A member's identity file still had the first node as the only voter, so one stranger was a majority, and it was not heard from again. A node now stops as foreign only after replay; 60 of 60 runs then passed. One that was down while the voters changed can still count against the old ones.
+That test failed in 29 of about 125 runs under load, for another reason. A member's identity file still had the first node as the only voter, so one stranger was a majority, and it was not heard from again. A node now stops as foreign only after replay; 60 of 60 runs then passed.
+
+One that was down while the voters changed still counted against the old ones. If another cluster had taken their URLs, its own dialling found the strangers at once, before today's voters could dial it again, which takes up to 0.25 s. It now stops only when the strangers have been a majority for two election timeouts, during which it can serve nobody. If no member reaches it in that time it still stops, changing nothing, since a folder that is really foreign looks the same. Any later start at which one does reach it succeeds.
 
 ## A stop on a full disk
 
@@ -32,15 +34,19 @@ Nothing was wrong, and nothing is gained: the files stay through restarts, nobod
 
 ## Slow reads after a blackout
 
-Apply did read the values that replay needs one block at a time, and now reads 16 at once. Whether that caused the 17 and 37 s of seed 97005 is not known. With `faulttest -seed 97005 -ballast 200 -faults cut-loading`, no start took over 8.3 s either way, and on a busy machine the two runs disagreed:
+Apply reads the values that replay needs one block at a time, and `a58ba54` tried 16 at once. Whether single reads caused the 17 and 37 s of seed 97005 is not known. With `faulttest -seed 97005 -ballast 200 -faults cut-loading`, no start took over 8.3 s either way, and on a busy machine the two runs disagreed:
 
 | Median seconds to the next commit | One read at a time | 16 |
 |---|---|---|
 | 150 s, on builds four commits apart | 2.2 | 4.9 |
 | 70 s | 4.7 | 3.2 |
 
+It started up to 15 threads for each batch of entries and showed no gain, so it was taken out.
+
 ## The simulator
 
 100,000 seeds from 4000000 passed on `c7ad885`. Seed 4112664 failed there and on `a58ba54`: a lone voter's log was damaged twice, and it began again at term 0. The second damage took the only sign of the first, which is the silent rollback that [storage](../docs/storage.md#recovery) states and that reckless seeds are meant to leave out. Their rehearsal compared only the lengths of the two logs. It now also requires that a lost tail still shows.
 
-The other 49,999 from 4100000 passed on `a58ba54`. Of 25,000 from 4200000 on `6335611`, one failed. **Open:** in seed 4210056 a majority commits, but a deposed leader that had a twin stays recovering and never serves again (P8). Its member ends with a voter and a learner, and it warns, wrongly, that three of five voters have empty disks. The cause is not known.
+The other 49,999 from 4100000 passed on `a58ba54`. Of 25,000 from 4200000 on `6335611`, one failed.
+
+In that seed, 4210056, a deposed leader learned that its twin had its place. Such a node stays until a majority of the voters that it knows has heard so, and takes in no later membership. Three of those five were then replaced or switched off, so it neither stopped nor served (P8), and took their successors for empty disks. A later membership is committed only once a majority has logged it, and a log with two changes proves the first. So word of one, in any peer's answer or from a leader that wants the node back, now lets it stop. Adopting that membership would do as well for the first case, but a node that knows none of today's voters gets no answer to adopt it from.

@@ -24,8 +24,6 @@ const RENEWAL_WORK: u64 = 300;
 pub(super) const BYTE_WORK: u64 = 8;
 /// Readers get the lock after this much work.
 const SLICE_WORK: u64 = 300_000;
-/// Of values that entries are waiting for.
-const READS_AT_ONCE: usize = 16;
 /// Hashes kept for peers to compare: over ten seconds' worth at the busiest.
 const HASHES_KEPT: usize = 1 << 15;
 
@@ -81,7 +79,7 @@ impl Applier {
         });
         let commands: Vec<_> = proposals.flat_map(|proposal| proposal.commands).collect();
         let cold = (store.state()).cold_for(commands.iter().map(|command| &command.op));
-        self.fill_together(&cold)?;
+        values.fill_all(&cold)?;
         let awaited = cold.into_iter().find(Record::is_cold);
         let is_ready = awaited.is_none();
         store.notes().apply_awaits = awaited;
@@ -93,24 +91,6 @@ impl Applier {
             }
         }
         Ok(is_ready)
-    }
-
-    /// Replay may need thousands of values, and each read waits for the disk far longer than it
-    /// occupies it. The stubs are in key order, so those of one block mostly fall to one thread.
-    fn fill_together(&self, stubs: &[Record]) -> Result<(), StorageError> {
-        let values = self.store.history.values();
-        let readers = match self.store.tuning.load_threads {
-            1 => 1,
-            _ => READS_AT_ONCE,
-        };
-        let mut shares = stubs.chunks(stubs.len().div_ceil(readers).max(1));
-        std::thread::scope(|scope| {
-            let own = shares.next().unwrap_or_default();
-            let helpers = Vec::from_iter(shares.map(|it| scope.spawn(move || values.fill_all(it))));
-            values.fill_all(own)?;
-            let mut helpers = helpers.into_iter();
-            helpers.try_for_each(|helper| helper.join().expect("reading does not panic").map(drop))
-        })
     }
 
     /// Applies the next entry, and appends the answers to this node's batches in it. Returns how

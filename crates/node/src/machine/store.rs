@@ -95,7 +95,6 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     /// Leases and keys whose end may be in the log at once. The default is about 35 ms of a quick core.
     pub expiry_window: usize,
-    /// Threads that decode a checkpoint. With 1, neither that nor apply starts another.
     pub load_threads: usize,
     pub log: LogOptions,
     pub history: HistoryOptions,
@@ -110,7 +109,7 @@ impl Default for Tuning {
             reserve_bytes: 32 << 20,
             expiry_window: 32_768,
             load_threads: std::thread::available_parallelism()
-                .map_or(2, |cores| cores.get().clamp(2, 8)),
+                .map_or(1, |cores| cores.get().min(8)),
             log: LogOptions::default(),
             history: HistoryOptions::default(),
         }

@@ -19,8 +19,6 @@ use tidewater_wire::{KeyRange, NodeId, Revision, pb};
 use crate::support::*;
 
 const KEYS: usize = 400;
-/// Where a run's preamble ends.
-const FIRST_BLOCK: u64 = 24;
 
 fn key(number: usize) -> String {
     format!("key{number:04}")
@@ -457,20 +455,6 @@ async fn a_value_that_peers_have_compacted_is_forgotten_unless_an_entry_needs_it
         assert_eq!(node.store.state().hash(), peer.store.state().hash());
         node.assert_holds(|number| usize::from(matches!(number, 10 | 11)));
     }
-}
-
-#[tokio::test]
-async fn an_entry_that_needs_many_values_does_not_wait_for_one_block_after_another() {
-    let node = Manual::filled(1).await.restarted(0);
-    let (path, _) = find(&node.disk, "checkpoints/", &value(0, 0)).unwrap();
-    let stall = node.disk.stall_reads(&path, FIRST_BLOCK);
-    let entry = node.entry([keep_value(0), keep_value(KEYS - 1)]);
-    let applier = Applier::new(node.store.clone(), Origin::default());
-    let fetching = std::thread::spawn(move || applier.prefetch([&entry]).unwrap());
-    eventually("the last is in", || !node.record(KEYS - 1).is_cold()).await;
-    assert!(node.record(0).is_cold());
-    drop(stall);
-    assert!(fetching.join().unwrap());
 }
 
 #[tokio::test]
