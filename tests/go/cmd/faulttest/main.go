@@ -41,6 +41,7 @@ var (
 	pause     = flag.Duration("pause", 10*time.Millisecond, "mean rest of each reader and writer between calls")
 	instances = flag.Int("instances", 100, "number of clients with a session, watches and an election")
 	joined    = flag.Int("joined", 30, "number of instances of the Go module, whose views and leaderships are recorded")
+	residents = flag.Int("residents", 120, "number of lasting sessions, which crowd onto two nodes")
 	parent    = flag.String("dir", "", "`folder` under which a failed run leaves its logs, data and record (default: the system's for temporary files)")
 )
 
@@ -92,6 +93,9 @@ func startWorkloads(l *load.Load, dir string) {
 	}
 	l.Mix(*pause, *instances)
 	l.Joined(*joined)
+	l.Residents(*residents)
+	l.Tenant(5 * *pause)
+	l.Dates(2 * *pause)
 	l.Tree(*pause)
 	l.OldValues(*ballast)
 	if *compact {

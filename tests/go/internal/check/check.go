@@ -40,6 +40,7 @@ var checkers = []struct {
 	{"P3", readsMatchTheirRevision},
 	{"P4", revisionsFollowRealTime},
 	{"P4", registersAreLinearizable},
+	{"P4", staleReadsAreAsFreshAsTheySay},
 	{"P5", watchesAreComplete},
 	{"P5", viewsAreAsFreshAsTheySay},
 	{"P6", grantsGoToTheOldest},
@@ -52,6 +53,9 @@ var checkers = []struct {
 	{"P7", endedLeasesStayEnded},
 	{"P9", amnesiacsCatchUpFirst},
 	{"P9", nodesNeverGoBack},
+	{"Times", revisionsHaveOneDate},
+	{"Causes", causesAreTrue},
+	{"Limits", limitsAreExact},
 }
 
 // Safety checks the promises that hold under any fault: all but P8.

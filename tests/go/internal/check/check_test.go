@@ -147,6 +147,18 @@ func (st *story) hold(at h.Time, holder string, token int64) {
 	st.believe(at, h.Op{Kind: h.Hold, Queue: "/q/", Holder: holder, Token: token})
 }
 
+// limit bounds the two leased keys, which take 69 bytes each, and has a third refused beside them.
+func (st *story) limit(most h.Use) {
+	tenant := h.Prefixed("/k")
+	st.ops["limit"] = &h.Op{Kind: h.Limit, Range: tenant, Use: &most, Revision: 1, Outcome: h.OK}
+	st.ops["usage"] = &h.Op{Kind: h.Usage, Call: 14 * s, Return: 15 * s, Range: tenant, Use: &h.Use{Bytes: 138, Leases: 1}, Revision: 6, Outcome: h.OK}
+	st.ops["excess"] = &h.Op{Kind: h.Put, Call: 17 * s, Return: 18 * s, Range: h.Range{Key: "/k3"}, Value: "v8", Outcome: h.OverLimit}
+}
+
+func (st *story) date(revision int64, seconds uint64, cause h.Cause) {
+	st.tell(h.Op{Kind: h.Date, At: revision, Seconds: seconds, Cause: cause})
+}
+
 func TestCorrectRecordsPass(t *testing.T) {
 	for name, vary := range map[string]func(*story){
 		"as told":                  func(*story) {},
@@ -158,6 +170,9 @@ func TestCorrectRecordsPass(t *testing.T) {
 		"a page of new keys":       func(st *story) { st.page(h.Shape{KeysOnly: true, MinMod: 8, Limit: 1}, created("/a", "", 11, 0)) },
 		"a view says it is old":    func(st *story) { st.look(3*s, 2, a1) },
 		"a holder acts in time":    func(st *story) { st.hold(27*s, "/q/1", 7) },
+		"a read says it is old":    func(st *story) { st.ops["stale"].Age = 2 * s },
+		"a tenant is at its limit": func(st *story) { st.limit(h.Use{Bytes: 138, Leases: 1}) },
+		"revisions are dated":      func(st *story) { st.date(4, 8, h.Deleted); st.date(10, 28, h.Expired); st.date(10, 0, h.UnknownCause) },
 		"jobs take turns":          func(st *story) { st.jobs(7, 7, 8) },
 		"a lock is released":       func(st *story) { st.tell(h.Op{Kind: h.Release, Holder: "/q/1", Revision: 11}) },
 		"leaders take turns":       func(st *story) { st.views(h.View{Term: 1, Leader: 1}, h.View{Term: 2}, h.View{Term: 2, Leader: 2}) },
@@ -249,6 +264,17 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a revocation leaves the keys", leasesEndAtOnce, func(st *story) { st.move("gone", 12*s); st.ops["gone"].Kind, st.ops["gone"].Outcome = h.Revoke, h.OK }},
 		{"a dead lease is reported alive", endedLeasesStayEnded, func(st *story) { st.tell(h.Op{Kind: h.Inspect, Lease: 1}) }},
 		{"a lease id is used again", endedLeasesStayEnded, func(st *story) { st.ops["x"] = new(*st.ops["grant"]) }},
+
+		{"a read is older than it says", staleReadsAreAsFreshAsTheySay, func(st *story) { st.ops["stale"].Age = s / 2 }},
+		{"a revision has two times", revisionsHaveOneDate, func(st *story) { st.date(5, 12, 0); st.date(5, 13, 0) }},
+		{"a time is forgotten", revisionsHaveOneDate, func(st *story) { st.limit(h.Use{}); st.date(5, 0, 0) }},
+		{"a deletion is called an expiry", causesAreTrue, func(st *story) { st.date(4, 8, h.Expired) }},
+		{"an expiry is called a revocation", causesAreTrue, func(st *story) { st.date(10, 28, h.Revoked) }},
+		{"a cause is forgotten", causesAreTrue, func(st *story) { st.limit(h.Use{}); st.date(10, 28, h.UnknownCause) }},
+		{"a tenant passes its bytes", limitsAreExact, func(st *story) { st.limit(h.Use{Bytes: 137, Leases: 1}) }},
+		{"a tenant passes its leases", limitsAreExact, func(st *story) { st.limit(h.Use{Bytes: 138}) }},
+		{"a tenant with room is refused", limitsAreExact, func(st *story) { st.limit(h.Use{Bytes: 207, Leases: 1}) }},
+		{"a tenant's use is miscounted", limitsAreExact, func(st *story) { st.limit(h.Use{Bytes: 138, Leases: 1}); st.ops["usage"].Revision = 5 }},
 
 		{"a node goes back unnoted", nodesNeverGoBack, func(st *story) { st.ops["swap"].Node = "n1" }},
 		{"a rolled-back node answers", amnesiacsCatchUpFirst, func(st *story) { st.faults = []h.Fault{{At: 4*s + 1, Stopped: []string{"n1"}}} }},

@@ -181,6 +181,15 @@ func revisionsFollowRealTime(m *model, report reporter) {
 	}
 }
 
+// staleReadsAreAsFreshAsTheySay checks that a read lacks nothing that is older than its stated age.
+func staleReadsAreAsFreshAsTheySay(m *model, report reporter) {
+	for _, op := range m.Ops {
+		if known := m.floor.before(op.Call - op.Age); op.Age != 0 && op.Outcome == history.OK && op.Revision < known {
+			report("revision %d had been seen longer ago than the age of %v", known, op)
+		}
+	}
+}
+
 // amnesiacsCatchUpFirst checks that a restarted node, which may have lost data, answers nothing,
 // not even a call that may be stale, until it has all that was committed before it came back.
 func amnesiacsCatchUpFirst(m *model, report reporter) {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -73,6 +74,12 @@ const (
 
 	// Status asks a node for its View.
 	Status Kind = "status"
+	// Date asks for the time and the Cause of revision At.
+	Date Kind = "date"
+	// Limit bounds the Use of the range, which is still empty. Only an upgraded cluster takes it.
+	Limit Kind = "limit"
+	// Usage asks for the Use of the range.
+	Usage Kind = "usage"
 )
 
 // Outcome says what the client knows of a call's effect.
@@ -86,6 +93,7 @@ const (
 	NoLease        Outcome = "no-lease"
 	Compacted      Outcome = "compacted"
 	FutureRevision Outcome = "future-revision"
+	OverLimit      Outcome = "over-limit"
 )
 
 // Op is one call and its reply.
@@ -118,6 +126,28 @@ type Op struct {
 	Count  int64      `json:",omitempty"`
 	More   bool       `json:",omitempty"`
 	View   *View      `json:",omitempty"`
+	// Age, if set, is how stale a node that was cut off said that its answer may be.
+	Age Time `json:",omitempty"`
+	// Seconds is a revision's wall-clock time, or zero if the node does not know it.
+	Seconds uint64 `json:",omitempty"`
+	Cause   Cause  `json:",omitempty"`
+	Use     *Use   `json:",omitempty"`
+}
+
+// Cause says why a revision deleted keys, as numbered on the wire.
+type Cause uint64
+
+// The causes.
+const (
+	UnknownCause Cause = iota
+	Deleted
+	Revoked
+	Expired
+)
+
+// Use is what a tenant's keys count against its limits.
+type Use struct {
+	Bytes, Leases int
 }
 
 // View is what a node says of its cluster. Leader is zero if it knows of none.
@@ -189,6 +219,14 @@ func Digest(value []byte) string {
 		return string(value)
 	}
 	return fmt.Sprintf("%s#%d#%08x", value[:kept], len(value), crc32.ChecksumIEEE(value))
+}
+
+// Size returns the length of the value that has the digest.
+func Size(digest string) int {
+	_, rest, _ := strings.Cut(digest, "#")
+	size := len(digest)
+	_, _ = fmt.Sscanf(rest, "%d#", &size) // A short value is its own digest.
+	return size
 }
 
 // Watch is one reader's view of a range, across however many connections it took.

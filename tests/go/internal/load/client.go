@@ -98,6 +98,8 @@ func outcome(err error) history.Outcome {
 		return history.Compacted
 	case errors.Is(err, rpctypes.ErrFutureRev):
 		return history.FutureRevision
+	case strings.Contains(err.Error(), "over the limit of"):
+		return history.OverLimit
 	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests),
 		errors.Is(err, rpctypes.ErrNoSpace), strings.Contains(err.Error(), "there is no connection available"):
 		return history.Refused
@@ -182,7 +184,7 @@ func (c *Client) Get(ctx context.Context, keys history.Range) history.Op {
 func (c *Client) Read(ctx context.Context, op history.Op) history.Op {
 	op.Kind = history.Get
 	return c.call(ctx, op, func(ctx context.Context, op *history.Op) error {
-		reply, err := c.Etcd.Do(ctx, request(*op))
+		reply, err := c.Etcd.Do(context.WithValue(ctx, ageKey{}, &op.Age), request(*op))
 		if err == nil {
 			noteList(op, reply.Get().Header.Revision, (*pb.RangeResponse)(reply.Get()))
 		}
@@ -324,12 +326,22 @@ func (c *Client) tapHints(ctx context.Context, method string, request, reply any
 ) error {
 	var trailer metadata.MD
 	err := invoke(ctx, method, request, reply, conn, append(slices.Clip(options), grpc.Trailer(&trailer))...)
-	for _, text := range trailer.Get("grpc-retry-pushback-ms") {
-		if millis, err := strconv.ParseInt(text, 10, 64); err == nil {
-			c.hint.Store(millis * int64(time.Millisecond))
-		}
+	if hint := duration(trailer, "grpc-retry-pushback-ms"); hint != 0 {
+		c.hint.Store(int64(hint))
+	}
+	if age, wanted := ctx.Value(ageKey{}).(*history.Time); wanted {
+		*age = duration(trailer, "tidewater-stale-ms")
 	}
 	return err
+}
+
+// ageKey marks, in a read's context, where its age is to be noted. etcd's client hides trailers.
+type ageKey struct{}
+
+// duration reads a trailer of milliseconds, which is zero if absent.
+func duration(trailer metadata.MD, name string) time.Duration {
+	millis, _ := strconv.ParseInt(strings.Join(trailer.Get(name), ""), 10, 64)
+	return time.Duration(millis) * time.Millisecond
 }
 
 // tapRenewals records renewals at the stream, since the client sends most of them by itself.

@@ -17,6 +17,8 @@ const (
 	instancesPerService = 5
 	watchesPerInstance  = 3
 	meanTenure          = 300 * time.Millisecond
+	// residentTTL is long enough that a node may move the session.
+	residentTTL = 8 * time.Second
 )
 
 // Fleet describes services that register, watch each other and elect leaders.
@@ -66,11 +68,46 @@ func (c *Client) KeepAlive(ctx context.Context, lease int64) (context.Context, *
 	return alive, session
 }
 
-func (l *Load) runInstance(ctx context.Context, fleet Fleet) {
+func (l *Load) dialAll() *Client {
 	c, err := Dial(l.Recorder, l.Endpoints()...)
 	if err != nil {
 		panic(fmt.Sprint("endpoints that were dialled before are refused: ", err))
 	}
+	return c
+}
+
+// Residents keeps sessions that last, each with a watch. They all begin on the first node or the
+// last and only then learn of the others, so those two have reason to send them away.
+func (l *Load) Residents(count int) {
+	for i := range count {
+		l.Go(func(ctx context.Context) {
+			for dawdle(ctx, time.Second) {
+				l.reside(ctx, l.slot(i%2*(len(l.Endpoints())-1)).node)
+			}
+		})
+	}
+}
+
+func (l *Load) reside(ctx context.Context, home string) {
+	c := l.dialAll()
+	defer c.Close()
+	c.Etcd.SetEndpoints(home)
+	grant := c.Grant(ctx, residentTTL)
+	if grant.Outcome != history.OK {
+		return
+	}
+	ctx, _ = c.KeepAlive(ctx, grant.Lease)
+	c.Put(ctx, l.Key("residents/%x", grant.Lease), 0, grant.Lease)
+	go func() {
+		for Sleep(ctx, time.Second) {
+			c.Etcd.SetEndpoints(l.Endpoints()...)
+		}
+	}()
+	l.discover(ctx, c, history.Range{Key: l.Key("blobs/%d", rand.IntN(blobCount))})
+}
+
+func (l *Load) runInstance(ctx context.Context, fleet Fleet) {
+	c := l.dialAll()
 	var watches sync.WaitGroup
 	defer watches.Wait()
 	ctx, die := context.WithCancel(ctx)

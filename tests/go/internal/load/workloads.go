@@ -290,7 +290,14 @@ func (l *Load) Compactions() {
 func Summary(record *history.Record) string {
 	succeeded, total := map[history.Kind]int{}, map[history.Kind]int{}
 	var kinds []history.Kind
+	aged, limited := 0, 0
 	for _, op := range record.Ops {
+		if op.Age != 0 {
+			aged++
+		}
+		if op.Outcome == history.OverLimit {
+			limited++
+		}
 		if total[op.Kind]++; total[op.Kind] == 1 {
 			kinds = append(kinds, op.Kind)
 		}
@@ -311,6 +318,6 @@ func Summary(record *history.Record) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d calls (succeeded/sent: %s); %d watches (%d compacted) with %d events",
-		len(record.Ops), strings.Join(calls, ", "), len(record.Watches), compacted, events)
+	return fmt.Sprintf("%d calls (succeeded/sent: %s; %d with an age, %d over a limit); %d watches (%d compacted) with %d events",
+		len(record.Ops), strings.Join(calls, ", "), aged, limited, len(record.Watches), compacted, events)
 }
