@@ -159,11 +159,15 @@ func TestKnown15WatchOnCutOffNodeFails(t *testing.T) {
 		require.Equal(t, codes.Unavailable, status.Code(<-ended))
 		read := s.On(node).Read(s.ctx, history.Op{Range: allBulk})
 		require.NotEqual(t, history.OK, read.Outcome, "a cut-off node answers a linearizable read")
-		// A replica that hears nobody greets no gRPC client.
-		if node != s.Replicas[0] {
+		stale := history.Op{Range: allBulk, Serializable: true}
+		if node == s.Replicas[0] {
+			require.NotEqual(t, history.OK, s.On(node).Read(s.ctx, stale).Outcome, "a replica that hears nobody still answers")
+		} else {
 			s.await(withinSeconds, "a serializable read", func() bool {
-				return s.On(node).Read(s.ctx, history.Op{Range: allBulk, Serializable: true}).Outcome == history.OK
+				read = s.On(node).Read(s.ctx, stale)
+				return read.Outcome == history.OK
 			})
+			require.Positive(t, read.Age, "a cut-off node does not say how stale it is")
 		}
 		s.Load.Watch(watcher, func(ctx context.Context) { watcher.Follow(ctx, s.On(others[1])) })
 		s.must(s.Mend())
