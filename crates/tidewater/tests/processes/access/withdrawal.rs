@@ -18,7 +18,8 @@ use crate::{
 
 #[tokio::test]
 async fn a_denied_write_never_reaches_the_log() {
-    const MARK: &str = "a mark that nothing else has";
+    const VALUE: &str = "a value that nothing else has";
+    const NAME: &str = "a name that nothing else has";
     let (cluster, anonymous) = secured(1, &[]).await;
     let (owner, stranger) = (
         anonymous.log_in("owner").await,
@@ -30,15 +31,15 @@ async fn a_denied_write_never_reaches_the_log() {
     owner
         .ok(Method::Put, json!({"key": base64("/owner/a"), "lease": 1}))
         .await;
-    let mark = base64(MARK);
+    let mark = base64(VALUE);
     let foreign = json!({"key": base64("/owner/key"), "value": mark});
     let leased = json!({"key": base64("/stranger/key"), "value": mark, "lease": 1});
     for (method, request) in [
         (Method::Put, foreign.clone()),
         (Method::Put, leased),
         (Method::Txn, json!({"failure": [{"request_put": foreign}]})),
-        (Method::DeleteRange, json!({"key": mark})),
-        (Method::RoleAdd, json!({"name": MARK})),
+        (Method::DeleteRange, json!({"key": base64(NAME)})),
+        (Method::RoleAdd, json!({"name": NAME})),
     ] {
         assert_eq!(
             stranger.call(method, request.clone()).await,
@@ -49,17 +50,31 @@ async fn a_denied_write_never_reaches_the_log() {
             Err(errors::USER_EMPTY)
         );
     }
-    let is_on_disk = |text: &str| {
+    let root = anonymous.log_in("root").await;
+    let mut readable = under("owner");
+    readable["permType"] = "READ".into();
+    let grant = json!({"name": "stranger", "perm": readable});
+    root.ok(Method::RoleGrantPermission, grant).await;
+    stranger
+        .ok(Method::LeaseGrant, json!({"ID": 2, "TTL": 600}))
+        .await;
+    let campaign = json!({"name": base64("/owner/vote"), "value": mark, "lease": 2});
+    assert_eq!(
+        stranger.call(Method::Campaign, campaign).await,
+        Err(errors::PERMISSION_DENIED)
+    );
+
+    let data = cluster.data_dir(0);
+    let files_with = |text: &str| {
         let mut grep = Command::new("grep");
-        // The audit stream names the keys of denials.
-        grep.args(["-rqF", "--exclude-dir=audit", text])
-            .arg(cluster.data_dir(0))
-            .status()
-            .unwrap()
-            .success()
+        let found = grep.args(["-rlF", text]).current_dir(&data).output();
+        String::from_utf8(found.unwrap().stdout).unwrap()
     };
-    assert!(is_on_disk("/owner/a"));
-    assert!(!is_on_disk(MARK));
+    // Its record is the last.
+    eventually(async || files_with("/owner/vote").contains("audit/")).await;
+    assert!(files_with("/owner/a").contains("log/"));
+    assert_eq!(files_with(VALUE), "");
+    assert_eq!(files_with(NAME), "audit/denials.jsonl\n");
 }
 
 #[tokio::test]
