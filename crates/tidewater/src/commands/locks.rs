@@ -117,7 +117,7 @@ fn cells(contender: &Contender, holder: Holder) -> Vec<String> {
         renewed,
         contender.token.to_string(),
         match contender.lease {
-            0 => "none".into(),
+            0 => format!("none (key {})", escape(&contender.key)),
             lease => format!("{} (TTL {}s)", LeaseId(lease), contender.ttl),
         },
         escape(&contender.value) + if is_cut { "..." } else { "" },

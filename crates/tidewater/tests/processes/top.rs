@@ -234,4 +234,11 @@ async fn locks_name_their_holders_or_say_that_nobody_knows() {
         json!(["ff", null])
     );
     assert!(text(&cluster).contains("unknown"));
+
+    // The operator has to delete such a holder, and so needs its key.
+    let root = logged_in(&cluster, 0, "root").await;
+    for (key, lease) in [("/a/stuck/note", 0), ("/a/stuck/10", 16)] {
+        (root.ok(Method::Put, json!({"key": base64(key), "lease": lease}))).await;
+    }
+    assert!(text(&cluster).contains("none (key /a/stuck/note)"));
 }
