@@ -1,5 +1,6 @@
 //! Reads the change feed, and marks the watches and streams that are owed something.
 
+use smallvec::SmallVec;
 use tidewater_state::{Change, Record};
 use tidewater_storage::History;
 use tidewater_wire::{KeyRange, Revision};
@@ -55,7 +56,8 @@ impl<T> Hub<T> {
 
     /// Returns false if it gave up at [`MAX_MATCHES`].
     fn match_all(&mut self, changes: &[&Change]) -> bool {
-        let (mut groups, mut matched, mut matches) = (Vec::new(), Vec::new(), 0);
+        let (mut groups, mut matches) = (Vec::new(), 0);
+        let mut matched = SmallVec::<[_; 2 * MATCH_BATCH]>::new();
         for batch in changes.chunks(MATCH_BATCH) {
             for &change in batch {
                 self.groups.matching(change.record.key(), &mut groups);
