@@ -60,7 +60,8 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     {
         eprintln!(
             "A node answered, but asked to try later: it is busy, has no leader, or was just \
-             restored. See `tidewater status`."
+             restored, or these writes are over a tenant's limit. See `tidewater status` and \
+             `tidewater limit list`."
         );
     }
     ExitCode::from(match error.downcast_ref() {
