@@ -13,7 +13,7 @@
 //!
 //! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
-//! later term no longer acknowledge that leader. `docs/guarantees.md` has the whole argument.
+//! later term no longer acknowledge that leader. `docs/consensus.md` has the whole argument.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
