@@ -1,6 +1,6 @@
 # Naming clients
 
-An operator could see that the store was flooded or a lock was stuck, and not by whom. [The commands](../docs/clients.md)
+An operator could see that the store was flooded or a lock was stuck, and not by whom. [The commands](../docs/top.md)
 that say so must cost a restarting fleet next to nothing.
 
 ## Choices
