@@ -186,11 +186,16 @@ impl World {
     fn step_log(&mut self, machine: usize) -> Result<(), Fatal> {
         let process = self.process(machine);
         if process.staged.is_some() {
-            process.log.sync()?;
+            let (synced, base) = (process.log.sync(), process.log.base().index);
+            // A frame whose sync failed may still be there at the next start, and its trim with it.
+            if !matches!(synced, Err(StorageError::Full(_))) {
+                self.machines[machine].volumes.log_notes.base = base;
+            }
+            synced?;
         }
+        let process = self.process(machine);
         if let Some((last, entries)) = process.staged.take() {
-            let (id, base) = (process.store.id, process.log.base().index);
-            self.machines[machine].volumes.log_notes.base = base;
+            let id = process.store.id;
             self.oracle.note_synced(id, entries);
             last.into_iter()
                 .for_each(|last| self.give(machine, Input::Synced(last)));
