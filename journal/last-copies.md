@@ -50,3 +50,7 @@ It started up to 15 threads for each batch of entries and showed no gain, so it 
 The other 49,999 from 4100000 passed on `a58ba54`. Of 25,000 from 4200000 on `6335611`, one failed.
 
 In that seed, 4210056, a deposed leader learned that its twin had its place. Such a node stays until a majority of the voters that it knows has heard so, and takes in no later membership. Three of those five were then replaced or switched off, so it neither stopped nor served (P8), and took their successors for empty disks. A later membership is committed only once a majority has logged it, and a log with two changes proves the first. So word of one, in any peer's answer or from a leader that wants the node back, now lets it stop. Adopting that membership would do as well for the first case, but a node that knows none of today's voters gets no answer to adopt it from.
+
+Seed 5126107 was the simulator's mistake. A node trimmed its log against a durable checkpoint, the sync failed, and the frame survived. A fault then hid that checkpoint. The simulator noted a trim only after a good sync, so it blamed the node at its next start. It now notes one after a failed sync too. If the frame does not survive, those entries are excused until the next fault.
+
+The planted bug `swapped-voter` was caught by only 2 of the first 4,000 seeds, the first being 2432 of the test's 3,000, so any change to the code might have failed the test. Twins seldom lasted until a promotion. Leaving them alone after the split changed nothing: the same 2. Holding other faults back for 5 s from the start of one twin in four gives 50, the first being 57.

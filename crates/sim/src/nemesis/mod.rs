@@ -136,6 +136,9 @@ pub struct Nemesis {
     /// It loses data on any number of members, so only safety can be demanded.
     pub reckless: bool,
     twins: usize,
+    /// It holds other faults back until then, so that a twin can be promoted, the network split, and
+    /// each side commit. Chance alone seldom leaves that much time.
+    staged_until: Duration,
     faults: Vec<Fault>,
     longest_gap: Duration,
     /// Whether it lies in wait for delicate moments.
@@ -203,6 +206,10 @@ impl World {
         self.nemesis.relieving &= loss_is_hidden;
         match next {
             _ if self.nemesis.relieving => {}
+            Move::Random | Move::Aimed(_) if self.now < self.nemesis.staged_until => {}
+            Move::Reroute(_) | Move::EndTwins(_) if self.now < self.nemesis.staged_until => {
+                self.schedule(self.nemesis.staged_until, Event::Nemesis(next));
+            }
             Move::Random => {
                 let fault = self.dice.pick(&self.nemesis.faults);
                 let anyone = self.dice.below(self.machines.len());

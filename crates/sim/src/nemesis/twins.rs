@@ -39,7 +39,11 @@ impl World {
         self.machines[original].twin = Some(twin);
         if !self.dice.one_in(4) {
             let all: Vec<_> = (0..self.machines.len()).collect();
-            let until = self.now + self.dice.time(500 * MS..=4 * SECOND);
+            let mut until = self.now + self.dice.time(500 * MS..=4 * SECOND);
+            if self.dice.one_in(3) {
+                until = self.now + 5 * SECOND;
+                self.nemesis.staged_until = until;
+            }
             self.network.0.lock().separate(&[original], &all, until);
         }
         self.reroute(twin, true);
@@ -74,7 +78,7 @@ impl World {
 
     /// Says that a leader is logging a change of voters, which may be the moment to split twins.
     pub fn tempt_twins(&mut self, leader: usize) {
-        if self.nemesis.twins > 0 && self.dice.one_in(2) {
+        if self.now < self.nemesis.staged_until || (self.nemesis.twins > 0 && self.dice.one_in(2)) {
             self.schedule(self.now, Event::Nemesis(Move::SplitTwins(leader)));
         }
     }
