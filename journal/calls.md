@@ -56,3 +56,36 @@ The rest is for each connection, round or watched range.
 An instance causes about one, and ten without huge pages. They were 0.4 to 3.9% of a shard in seven profiles, three of them from runs that did
 not finish. The quarter was not seen again. It may need memory that a virtual machine has never touched, which these runs did not arrange.
 Touching pages beforehand is still [not built](starting.md#memory).
+
+# Calls that were slower than etcd's
+
+## Single writes
+
+Seventeen rows lost with ten times the keys or history. Five shapes shared a disk, and one's writes were timed while another filled its store.
+The same server was run under both benchmarks, once each, on one quiet machine. A put through gRPC, in ms, with etcd's in brackets:
+
+| Benchmark | Usual | Keys × 10 | History × 10 | Plain writes that lose | Takes |
+|---|---|---|---|---|---|
+| Shapes write at any time | 0.86 (1.3) | 2.7 (1.0) | 0.92 (3.7) | 2 | 135 s |
+| **One shape writes at a time** | 0.71 (1.0) | 0.85 (1.0) | 0.70 (0.89) | 0 | 284 s |
+
+So sharing struck either server. That explains two rows here, not seventeen: the first run also had a busy host, and merges that stalled
+upkeep (mended in `fe7cbde`). Those two were not separated.
+
+## Listing everything
+
+Counted around the call, through gRPC, on a busy machine. Medians of two to seven calls.
+
+| Shape | Node's CPU, ms | Its page faults | Client's CPU, ms | Its page faults |
+|---|---|---|---|---|
+| Usual | 11 | 0 | 13 | 7 |
+| Keys × 10 | 113 | 196 | 197 | 15,300 |
+| Values × 10 | 39 | 0 | 99 | 6,500 |
+
+The node's work follows the data. Go's client gathers a reply into one buffer, which at the larger sizes is fresh memory. Nothing was changed.
+
+## A new connection for each call
+
+Ending a JSON stream closes its HTTP/1 connection, so the next call needs admission. A closed connection kept its place in the window until it
+counted as quiet, 100 ms later. Now it gives the place up at once. With 300 callers, in one run of each on a busy machine, a new watch's first event
+went from 140 to 50 ms, and Resign from 284 to 155. Resign still waits, since the other callers' live connections fill the window.
