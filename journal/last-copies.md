@@ -54,3 +54,5 @@ In that seed, 4210056, a deposed leader learned that its twin had its place. Suc
 Seed 5126107 was the simulator's mistake. A node trimmed its log against a durable checkpoint, the sync failed, and the frame survived. A fault then hid that checkpoint. The simulator noted a trim only after a good sync, so it blamed the node at its next start. It now notes one after a failed sync too. If the frame does not survive, those entries are excused until the next fault.
 
 The planted bug `swapped-voter` was caught by only 2 of the first 4,000 seeds, the first being 2432 of the test's 3,000, so any change to the code might have failed the test. Twins seldom lasted until a promotion. Leaving them alone after the split changed nothing: the same 2. Holding other faults back for 5 s from the start of one twin in four gives 50, the first being 57.
+
+Of 70,000 seeds from 5100000, run with the changes of `edcd37c`, only 5126107 failed. All 52,000 from 5200000 then passed with those of `a2651f8`.
