@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
-use tidewater_consensus::MemberChange;
+use tidewater_consensus::{Core, MemberChange};
 use tidewater_flow::credit::Grant;
 use tidewater_state::{Auth, Proposal, Record, State};
 use tidewater_storage::History;
@@ -268,6 +268,13 @@ impl Node {
     pub fn staleness(&self) -> Option<Duration> {
         let cut_off = self.shared.health.borrow().cut_off;
         cut_off.then(|| self.shared.staleness())
+    }
+
+    /// The state's age, if it is more than a current node's may be. Consensus does not count a
+    /// pause, so a node that has just woken may have one and still be serving.
+    pub fn excess_staleness(&self) -> Option<Duration> {
+        let bound = Core::current_for(self.shared.config.election_timeout);
+        Some(self.shared.staleness()).filter(|&age| age > bound)
     }
 
     /// How long the oldest committed entry that is not yet applied has waited.

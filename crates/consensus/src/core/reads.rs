@@ -84,7 +84,7 @@ impl Core {
         self.reads.own
     }
 
-    /// Everything that was committed before this time has been applied here.
+    /// Everything that was committed before this time, by the caller's clock, has been applied here.
     pub fn complete_at(&self) -> Duration {
         self.reads.complete_at
     }
@@ -92,7 +92,12 @@ impl Core {
     pub(super) fn is_current(&self) -> bool {
         self.reads
             .current_at
-            .is_some_and(|at| self.now < at + self.config.election_timeout * CURRENT_TIMEOUTS)
+            .is_some_and(|at| self.now < at + Self::current_for(self.config.election_timeout))
+    }
+
+    /// How long a node serves without a fresh confirmation.
+    pub fn current_for(election_timeout: Duration) -> Duration {
+        election_timeout * CURRENT_TIMEOUTS
     }
 
     /// How long a confirmed read has waited for its entries to come and be applied. Zero once this
@@ -172,7 +177,7 @@ impl Core {
     pub(super) fn poll_reads(&mut self) {
         let gap = self.config.heartbeat * PROBE_HEARTBEATS;
         if self.reads.probe.is_none() && self.now >= self.reads.next_probe {
-            self.reads.probe = Some((self.reads.issue(), self.now));
+            self.reads.probe = Some((self.reads.issue(), self.callers_now));
             self.reads.next_probe = self.now + gap;
         }
         self.start_read_round(gap);

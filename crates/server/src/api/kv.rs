@@ -40,15 +40,13 @@ pub(super) fn may_be_serializable(method: Method) -> bool {
     matches!(method, Method::Range | Method::RangeStream | Method::Txn)
 }
 
-/// On a node that is not current, refuses the call or marks its replies as stale.
-fn allow_for_staleness(
-    call: &Call,
-    outbound: &Outbound,
-    serializable: impl FnOnce() -> bool,
-) -> Result<(), Status> {
+/// On a node that is not current, or was paused, refuses the call or marks its replies as stale.
+fn allow_for_staleness(call: &Call, outbound: &Outbound, serializable: bool) -> Result<(), Status> {
     if call.shard().service() == Service::NotCurrent {
-        let age = call.node().staleness().filter(|_| serializable());
+        let age = call.node().staleness().filter(|_| serializable);
         outbound.mark_stale(age.ok_or(errors::REFUSED)?);
+    } else if serializable && let Some(age) = call.node().excess_staleness() {
+        outbound.mark_stale(age);
     }
     Ok(())
 }
@@ -58,7 +56,7 @@ pub(super) async fn range(
     request: pb::RangeRequest,
     outbound: &Outbound,
 ) -> Result<Answer, Status> {
-    allow_for_staleness(call, outbound, || request.serializable)?;
+    allow_for_staleness(call, outbound, request.serializable)?;
     validate_range(&request)?;
     let reply = call.read(request.serializable, |state, caller| {
         state.range_through(&call.server().lists, caller, &request)
@@ -71,7 +69,7 @@ pub(super) async fn range_stream(
     request: pb::RangeRequest,
     outbound: &Outbound,
 ) -> Result<(), Status> {
-    allow_for_staleness(call, outbound, || request.serializable)?;
+    allow_for_staleness(call, outbound, request.serializable)?;
     validate_range(&request)?;
     match (request.sort_order(), request.sort_target()) {
         (SortOrder::None, _) | (SortOrder::Ascend, SortTarget::Key) => {}
@@ -117,17 +115,16 @@ pub(super) async fn txn(
     request: pb::TxnRequest,
     outbound: &Outbound,
 ) -> Result<Answer, Status> {
-    allow_for_staleness(call, outbound, || {
-        is_read_only(&request) && is_serializable(&request)
-    })?;
-    if !is_read_only(&request) {
+    let read_only = is_read_only(&request);
+    let serializable = read_only && is_serializable(&request);
+    allow_for_staleness(call, outbound, serializable)?;
+    if !read_only {
         return call.commit(Op::Txn(request)).await;
     }
     validate_txn(&request, &call.server().config.limits.requests)?;
     if call.node().is_loading() {
         Box::pin(call.node().prefetch(|state| state.cold_for_txn(&request))).await?;
     }
-    let serializable = is_serializable(&request);
     let slow = call.keys_compared(&request) > QUICK_COMPARISON_KEYS;
     let reply = if slow {
         let server = Arc::clone(call.server());

@@ -1,6 +1,6 @@
 //! What a node answers when it has no majority.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tidewater_client::wire::{Method, errors};
@@ -81,6 +81,35 @@ async fn it_answers_serializable_reads_with_their_age_until_it_restarts() {
     );
     assert_eq!(get(address, "/readyz/serializable_read").await.0, 503);
     assert_eq!(get(address, "/livez").await.0, 200);
+}
+
+#[tokio::test]
+async fn a_pause_counts_towards_the_age_until_the_node_has_caught_up() {
+    const PAUSE: Duration = Duration::from_secs(4);
+    let cluster = TestCluster::start(2).await;
+    cluster.client_of(&[0]).put("key", "value").await.unwrap();
+    let read = json!({ "key": base64("key"), "serializable": true });
+    let ask = async || post(cluster.client_address(0), "/v3/kv/range", &[], &read).await;
+
+    cluster.pause(0).unwrap();
+    cluster.pause(1).unwrap();
+    tokio::time::sleep(PAUSE).await;
+    cluster.resume(0).unwrap();
+    // It may refuse between ceasing to be current and giving up on its leader.
+    let mut reply = ask().await;
+    if reply.status() != 200 {
+        wait_until_cut_off(&cluster, 0).await;
+        reply = ask().await;
+    }
+    let millis = reply.headers()["tidewater-stale-ms"].to_str().unwrap();
+    assert!(millis.parse::<u128>().unwrap() >= PAUSE.as_millis() * 3 / 4);
+
+    cluster.resume(1).unwrap();
+    eventually(async || {
+        let reply = ask().await;
+        reply.status() == 200 && !reply.headers().contains_key("tidewater-stale-ms")
+    })
+    .await;
 }
 
 #[tokio::test]
