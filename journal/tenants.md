@@ -20,6 +20,9 @@ The options below were reasoned about, not built.
 The last stops a filler with one lease, or with long ones, at the quota. One with many short leases cannot be told from a
 fleet. It stops at the end of the reserve, and a limit on its leases stops it sooner.
 
+A share of the reserve for each user was not built. The fleet may be one user, so any share that stops a job also stops a
+fleet of the same size, which the whole reserve would have held. Only the operator knows which is which, and says so with a limit.
+
 The reserve is a sixteenth, and the default quota gives up a seventeenth so that the sum fits in the same memory. With an
 eighth, 6 GiB would no longer hold the fleet's 2,000,000 keys. It travels in each proposal, and is left out until every node
 can read it, so old logs replay as they did.

@@ -89,7 +89,7 @@ struct Guard {
 pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
     let (client, range) = (args.connect.client()?, args.keys.range());
     let revision = match args.at {
-        Some(moment) => Some(moment.end(&client).await?.revision()?),
+        Some(moment) => Some(moment.revision(&client).await?),
         None => args.rev,
     };
     let mut scan = match args.serializable {

@@ -52,6 +52,15 @@ impl Moment {
         self.find(client, true).await
     }
 
+    /// The one revision that the store was at. The present needs no change to be dated.
+    pub async fn revision(self, client: &Client) -> anyhow::Result<Revision> {
+        let found = self.end(client).await?;
+        match self {
+            Self::NOW => Ok(found.head()),
+            _ => found.revision(),
+        }
+    }
+
     async fn find(self, client: &Client, at_end: bool) -> Result<Found, Error> {
         let request = FindTimeRequest {
             seconds: self.seconds,
@@ -64,8 +73,7 @@ impl Moment {
 }
 
 impl Found {
-    /// The one revision that the store was at.
-    pub fn revision(&self) -> anyhow::Result<Revision> {
+    fn revision(&self) -> anyhow::Result<Revision> {
         self.check_not_future()?;
         let revision = self.last()?;
         if let Some(doubt) = self.doubt() {

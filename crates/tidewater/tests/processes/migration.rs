@@ -497,6 +497,9 @@ async fn a_lone_survivor_seeds_a_new_cluster() {
         restored.client().list(prefix("")).await.unwrap().entries,
         before.entries
     );
+    // No change has a time yet, and the present needs none.
+    let get = |flags: &[&str]| restored.run(&[&["get", "", "--prefix"], flags].concat());
+    assert_eq!(get(&["--at=0s"]), get(&[]));
 }
 
 #[tokio::test]
