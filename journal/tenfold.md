@@ -1,0 +1,64 @@
+# 400,000 instances, through a failover
+
+**Not achieved.** A blip of 400,000 kept every session, but had a ready p99 of 20 s and failed one check. With the leader and a fifth of the replicas killed,
+the fleet **had not got through after 65 s**. The limit is still that every node applies every write on one thread. [separate-machines.md](separate-machines.md) has 0.1.0's runs.
+
+## The runs
+
+Single runs on separate machines, without TLS, with the drill's stock fleet. Each block is another set of machines. Their network is a tunnel that takes about
+1.3 cores of a loaded replica. † marks a build without link-time optimization. No run lost a session or gave a wrong answer.
+
+| Build | Instances; replicas | Cores of a replica; of a generator's machine | Also | Ready p50; p99 | Leadership lag | Checks |
+|---|---|---|---|---|---|---|
+| `c7ad885`† | 100,000; 25 | 4; 2 | | 766 ms; 16.9 s | 3.0 s | **4,423 puts unacknowledged** |
+| `0246a1b`† | 100,000; 25 | 4; 2 | | 872 ms; 27.4 s | 0.86 s | Passed |
+| | | | Failover, 30,000 puts a second | 1.4; 17.2 s | 5.6 s | Passed |
+| `d44c818`† | 100,000; 25 | 5; 3 | 2 GB | 231 ms; 1.17 s | 0.78 s | Passed |
+| | | | 2 GB, 65,000 puts a second | 502 ms; 3.9 s | 8.2 s | Passed |
+| `533461a`† | 100,000; 25 | 6; 3 | | 191; 705 ms | 0.38 s | Passed |
+| | | | Three shards, not pinned | 174; 819 ms | 0.34 s | Passed |
+| 0.1.0† | The same machines | | | 198 ms; 1.73 s | 1.62 s | Passed |
+| `c33563b` | 400,000; 100 | 6; 3 | 2 GB | 2.9; 20.2 s | 39.3 s | **99,183 of 2.6 million puts unacknowledged** |
+| | | | 2 GB, failover | 5.6; 66 s | **No leaders at the end** | **52,670 never ready; views incomplete** |
+
+## What the rehearsals found
+
+**Writes were paced with nothing full.** [replay-bound.md](replay-bound.md#the-bound-throttled-a-large-fleet) has the two causes. Their fixes were measured together: put p99 went from 11 s to 22 ms.
+
+**The generators were full,** which I missed in the first run and which is why the second is no better. Their processes used under half a core, but their machines
+were busy for 1.4 cores and lost 0.5 more to the host, of 2. With 3 cores their timers were 12 to 28 ms late at p99 instead of 340 to 470.
+
+**A wrong guess.** Shards waited for a core longer than they ran, so I suspected pinning. Three unpinned shards on six cores, by a patch that read the number from the environment, changed nothing.
+
+**The drill overloaded a dead replica's neighbour.** A new instance whose endpoint was down took the next in the list, so four replicas held 7,400 clients and the rest 4,400. Its first step is now random. That is the drill's gain, not the server's.
+
+## Why 400,000 fails
+
+| Through the ramp | 100,000 | 400,000 |
+|---|---|---|
+| Apply on the median replica: running; waiting for a core | 0.23; 0.15 | 0.74; 0.15 |
+| Apply on a voter, which has no fleet and 8 cores at 400,000 | 0.3 | 0.7 to 0.95 |
+| The median replica's cores in use | 3.0 | 3.9 of 6 |
+| The leader sends | 34 MB/s | 100 to 135 MB/s, with under 2 ms of queue |
+
+I had expected the expiry to be the limit, as before. But the lease clock stood almost still through the ramp, and **starts, renewals and background puts alone filled apply.** These cores take about twice the
+benchmark's time for each. The test network's share is the 0.15 that apply waits, and the tunnel's cores. It does not explain the voters. So the rest is ours.
+
+With apply full, three mechanisms made things worse:
+
+1. **Equal shares of write credit.** Each of 105 nodes has 156 KiB. A voter that takes 6,000 puts a second needs its writes back within 50 ms, and they took longer. Those are the unacknowledged puts. 0.1.0 gave every node 2 MiB, and passed that check.
+2. **Slow replicas shed their sessions when all are nearly as slow.** Up to a quarter may count as slow, and which ones keeps changing. The blip made 180,000 such moves, and rebalancing 14,000 more, since a node asks only whether its own clients are starting.
+3. **A replica 3 s behind sends all its clients away at once.** After the failover that happened over 600 times, to 80 replicas. The clients crowded others, up to 19,000 on one, and each move brought 20 watches to resume. Renewals timed out 1.4 million times.
+
+The lease clock held throughout, which is why no session was lost and no leadership passed on. Dead leases were still draining when the run gave up. So P8's "gets through the storm" is not shown at this size, and the loop in 3 may feed itself.
+
+## What is left to try
+
+| Step | Expected | |
+|---|---|---|
+| Relays that mirror only the prefixes that their clients follow | The edge skips the data puts and two of a session's keys | Not built. The voters' apply would still be 80% full on these cores |
+| Apply an entry's puts in key order, or on several threads | Lifts the voters too | Not built |
+| Shares of credit by demand | Ends 1 | Not built. The bound must still hold at the first instant of a flood |
+| Send clients away only while others have room | Ends 2 and 3 | Not built. The roster has what it needs |
+
+The last two are small, but there was no machine time to try them at this size, and the storm model has no replicas.
