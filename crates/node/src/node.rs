@@ -277,6 +277,12 @@ impl Node {
         Some(self.shared.staleness()).filter(|&age| age > bound)
     }
 
+    /// Says so if the node is cut off because too many voters have empty disks.
+    pub fn lost_disks(&self) -> Option<String> {
+        self.staleness()?;
+        self.shared.lost_disks.lock().clone()
+    }
+
     /// How long the oldest committed entry that is not yet applied has waited.
     pub fn apply_lag(&self) -> Duration {
         Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))

@@ -47,9 +47,27 @@ struct Encoded {
     has_data: bool,
 }
 
+impl Identity {
+    /// What to say if `lost` empty voters leave this cluster without a majority.
+    pub fn lost_disks(&self, lost: usize) -> Option<String> {
+        let voters = self.membership.voters().count();
+        (voters < lost + self.membership.majority()).then(|| {
+            format!(
+                "{lost} of {voters} voters have empty disks, so waiting will not help: mount \
+                 them, or {}",
+                tidewater_wire::errors::LOST_MAJORITY_CURE
+            )
+        })
+    }
+}
+
 impl Description {
     pub fn is_founded(&self) -> bool {
         matches!(self.stage, Stage::Led | Stage::Leaderless)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_founded() && !self.has_data
     }
 
     pub fn encode(&self) -> Vec<u8> {

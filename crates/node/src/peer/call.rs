@@ -41,12 +41,17 @@ impl Caller {
     /// Asks a node of another cluster, if one has dialled this as a member since the last call.
     pub fn describe_claimant(&self) -> Option<Description> {
         let url = self.credentials.claimant.lock().take()?;
+        self.describe_as_stranger(&url)
+    }
+
+    /// Asks whoever is at `url`, whether or not it is of this cluster.
+    pub fn describe_as_stranger(&self, url: &Url) -> Option<Description> {
         let stranger = Self::new(Credentials {
             cluster: Default::default(),
             lineage: 0,
             ..self.credentials.clone()
         });
-        describe(&mut *stranger.open_url(&url, None).ok()?).ok()
+        describe(&mut *stranger.open_url(url, None).ok()?).ok()
     }
 
     pub fn open_url(&self, url: &Url, peer: Option<NodeId>) -> io::Result<Box<dyn Call>> {

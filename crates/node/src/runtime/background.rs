@@ -21,6 +21,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// them most of the disk, and of the core that loading takes. See `journal/power-cut.md`.
 const LOADER_REST: Duration = Duration::from_millis(10);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
+const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(2);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
@@ -122,6 +123,25 @@ pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
     while shared.pause(AUDIT_INTERVAL) {
         (shared.store).check_sole_founding(|| shared.peers.describe_claimant())?;
         unless_full(auditor.step(&shared.store, peers, shared.now()))?;
+    }
+    Ok(())
+}
+
+/// While the node is cut off, asks the other voters whether their disks are empty.
+pub fn diagnose(shared: &Shared) -> Result<(), Fatal> {
+    while shared.pause(DIAGNOSIS_INTERVAL) {
+        let is_cut_off = || shared.health.borrow().cut_off;
+        let diagnosis = is_cut_off().then(|| {
+            let cluster = shared.store.description().identity;
+            let empty = (cluster.membership.members.values())
+                .filter(|member| !member.learner && member.id != shared.store.member)
+                .take_while(|_| is_cut_off() && !shared.is_stopping())
+                .filter_map(|member| member.peer_urls.first()?.parse().ok())
+                .filter_map(|url| shared.peers.describe_as_stranger(&url))
+                .filter(|peer| peer.is_empty());
+            cluster.lost_disks(empty.count())
+        });
+        *shared.lost_disks.lock() = diagnosis.flatten();
     }
     Ok(())
 }

@@ -100,6 +100,8 @@ pub struct Shared {
     pub apply_lag_micros: AtomicU64,
     /// Everything that was committed before this time since the start has been applied.
     complete_at_millis: AtomicU64,
+    /// Set while this node is cut off because too many voters have empty disks.
+    pub lost_disks: Mutex<Option<String>>,
     pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].
     pub quota_bytes: AtomicU64,

@@ -156,6 +156,7 @@ fn start_once(
         committed: store.applied().0.into(),
         apply_lag_micros: 0.into(),
         complete_at_millis: 0.into(),
+        lost_disks: Mutex::default(),
         grant: Mutex::default(),
         front_end: Mutex::default(),
         is_crowded: false.into(),
@@ -270,6 +271,12 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;
+    spawn(
+        shared,
+        "diagnosis",
+        Priority::Background,
+        background::diagnose,
+    )?;
     spawn(shared, "chores", Priority::Background, move |shared| {
         runtime.block_on(background::propose(shared))
     })?;

@@ -38,7 +38,10 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
             "tidewater: lacks the history of revisions {first} to {last}, and is asking its peers"
         )
     });
-    let problems = problems(&status, node.staleness()).chain(lacks_history);
+    let lost_disks = node.lost_disks().map(|cause| format!("tidewater: {cause}"));
+    let problems = problems(&status, node.staleness())
+        .chain(lacks_history)
+        .chain(lost_disks);
     let alarms = summary.alarms.iter().map(|alarm| {
         format!(
             "memberID:{} alarm:{}",

@@ -11,7 +11,7 @@
 mod founding;
 
 use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
-use tidewater_wire::{NodeId, errors::LOST_MAJORITY_CURE};
+use tidewater_wire::NodeId;
 
 use super::{
     CHECKPOINT_FOLDER, Description, Disks, HISTORY_FOLDER, Identity, Stage, Tuning,
@@ -346,17 +346,9 @@ impl Enrolment {
 
     /// What to add if this empty node, and others like it, leave `cluster` without a majority.
     fn lost_disks(&self, heard: &Heard, cluster: &Identity) -> Option<String> {
-        let is_empty = |peer: &&Description| !peer.is_founded() && !peer.has_data;
-        let voters = cluster.membership.voters().count();
-        let lost = 1 + heard.contacts.iter().filter(is_empty).count();
-        (self.config.replica_of.is_empty() && voters < lost + cluster.membership.majority()).then(
-            || {
-                format!(
-                    "; {lost} of {voters} voters have empty disks, so waiting will not help: mount \
-                 them, or {LOST_MAJORITY_CURE}"
-                )
-            },
-        )
+        let lost = 1 + heard.contacts.iter().filter(|peer| peer.is_empty()).count();
+        let diagnosis = cluster.lost_disks(lost)?;
+        (self.config.replica_of.is_empty()).then(|| format!("; {diagnosis}"))
     }
 
     fn ready(&self, identity: Identity, tenure: Tenure, entropy: u64) -> Step {

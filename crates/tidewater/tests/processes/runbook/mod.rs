@@ -236,8 +236,9 @@ async fn a_lost_majority() {
         cluster.wipe(node).unwrap();
         cluster.restart(node).unwrap();
     }
+    let says_why = |said: &str| said.contains("2 of 3 voters have empty disks");
+    operator.run_until(false, says_why).await;
     operator.set("log", cluster.log_path(1).display()).step();
-    let says_why = |log: &str| log.contains("2 of 3 voters have empty disks");
     operator.run_until(true, says_why).await;
     let is_stale = |read: &str| read.starts_with("teal") && read.contains("cut off");
     operator.step().run_until(true, is_stale).await;
