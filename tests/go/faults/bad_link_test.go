@@ -96,7 +96,7 @@ func TestNodeWithABadLinkSendsItsSessionsAway(t *testing.T) {
 			}
 		}
 		require.Equal(t, codes.Unavailable, status.Code(err))
-		require.ErrorContains(t, err, "network is poor")
+		require.ErrorContains(t, err, "this node or its network is slow")
 	}
 	time.Sleep(sessionTTL + time.Second)
 	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
