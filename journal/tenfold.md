@@ -20,6 +20,8 @@ Single runs on separate machines, without TLS, with the drill's stock fleet. Eac
 | 0.1.0† | The same machines | | | 198 ms; 1.73 s | 1.62 s | Passed |
 | `c33563b` | 400,000; 100 | 6; 3 | 2 GB | 2.9; 20.2 s | 39.3 s | **99,183 of 2.6 million puts unacknowledged** |
 | | | | 2 GB, failover | 5.6; 66 s | **No leaders at the end** | **52,670 never ready; views incomplete** |
+| `29d4149` | 200,000; 50 | 6; 3 | Failover | 410 ms; 2.54 s | 6.4 s | Passed |
+| `29d4149` | 40,000; 10 | 6; 4 | | 158; 367 ms | 0.25 s | Passed |
 
 ## What the rehearsals found
 
