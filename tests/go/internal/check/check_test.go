@@ -266,6 +266,7 @@ func TestEachCheckerCatchesItsFault(t *testing.T) {
 		{"a lease id is used again", endedLeasesStayEnded, func(st *story) { st.ops["x"] = new(*st.ops["grant"]) }},
 
 		{"a read is older than it says", staleReadsAreAsFreshAsTheySay, func(st *story) { st.ops["stale"].Age = s / 2 }},
+		{"an old read states no age", staleReadsAreAsFreshAsTheySay, func(st *story) { st.limit(h.Use{}); st.move("stale", 8*s) }},
 		{"a revision has two times", revisionsHaveOneDate, func(st *story) { st.date(5, 12, 0); st.date(5, 13, 0) }},
 		{"a time is forgotten", revisionsHaveOneDate, func(st *story) { st.limit(h.Use{}); st.date(5, 0, 0) }},
 		{"a deletion is called an expiry", causesAreTrue, func(st *story) { st.date(4, 8, h.Expired) }},

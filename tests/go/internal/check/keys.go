@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/tests/internal/history"
 )
@@ -181,10 +182,19 @@ func revisionsFollowRealTime(m *model, report reporter) {
 	}
 }
 
-// staleReadsAreAsFreshAsTheySay checks that a read lacks nothing that is older than its stated age.
+// unstatedAge is how stale an answer with no age may be, at the default election timeout.
+const unstatedAge = 3 * time.Second
+
+// staleReadsAreAsFreshAsTheySay checks that a read lacks nothing that is older than its age. A limit
+// shows that every node has been upgraded, and so would state one.
 func staleReadsAreAsFreshAsTheySay(m *model, report reporter) {
+	limits := m.answered(history.Limit)
 	for _, op := range m.Ops {
-		if known := m.floor.before(op.Call - op.Age); op.Age != 0 && op.Outcome == history.OK && op.Revision < known {
+		age := op.Age
+		if age == 0 && op.Serializable && len(limits) > 0 && op.Call > limits[0].Return {
+			age = unstatedAge
+		}
+		if known := m.floor.before(op.Call - age); age != 0 && op.Outcome == history.OK && op.Revision < known {
 			report("revision %d had been seen longer ago than the age of %v", known, op)
 		}
 	}
