@@ -404,9 +404,9 @@ One run passed but was slow. With every read taking 20 ms, the time from a black
 
 Logins, real certificates and the JSON gateway under the recorded load; only the suite's own tests log in. The Rust process tests and `tests/go/front` on two cores. P8 and the memory budget at full size. Restores and imports under load, a disk lost in mid-upgrade, and two voters. Real power cuts with TLS, or with gigabytes of data. Only the two planted bugs of P7 were run, so nothing here shows that the real power cuts would have caught a missing sync.
 
-## The check of tiers, tenants and reads without a majority
+## The check at `29d4149`
 
-By a tester who wrote none of the code, on one machine of 32 cores that others were using. Each row ran once.
+By a tester who wrote none of the product's code, on one machine of 32 cores whose load average was mostly 50 to 150. It began on earlier commits, to find faults sooner. Each row ran once. **No record of real processes showed a lost write, a wrong answer, a gap in a watch or an early expiry.** One documented promise was broken, and is fixed. Two seeds of the simulator lost a write, each within a stated limit, and one of those still fails.
 
 ### What is promised besides
 
@@ -416,7 +416,7 @@ The lists at `e7fc3f0` and `a0ec98a` stand.
 |---|---|---|
 | A cut-off node shows only committed writes, never goes back, and is silent after a start | As P3 and P9 | Existed |
 | It says how stale it is | An answer lacks a write that is older than its age | **New** |
-| It says so after three election timeouts | An answer with no age lacks an older write | A one-off test |
+| It says so after three election timeouts | An answer with no age lacks an older write | A one-off test, and **new** from `29d4149` on |
 | Replicas keep every promise while their tiers change | Any check | Existed; now run with 10 replicas under random faults |
 | A session that is sent away keeps its lease and its watches | As P5, P7 and P8 | **New** load: no recorded session had lasted long enough to be moved |
 | A replica that the clock leaves behind costs no session that can move | A client that knows three replicas gives up | A one-off test |
@@ -429,16 +429,34 @@ The lists at `e7fc3f0` and `a0ec98a` stand.
 
 | Commit | What | Calls | Result |
 |---|---|---|---|
-| `0e842e6` | Random faults at a load average of 60 to 150: partitions; an upgrade; TLS. Seeds 110001 to 110003 | | Passed |
-| | A node is cut off, with and without a pause | | Failure 1 |
-| | A lease of 400,000 keys expires, or is revoked; then a blackout and a wipe | | Passed |
-| | Sessions on a full quota, through an upgrade, a wipe and a blackout | 11,337 | Passed. None started until the last node was upgraded |
-| | 600 sessions on two of six nodes, with TLS and a rolling restart | 76,079 | Some were moved, and none was lost |
-| | 480,000 keys expire while one of 12 replicas has an eighth of a core and half of 96 sessions | | Gone after 11.9 s, and no session was lost |
+| `0e842e6` | 4 runs of random faults, one an upgrade, seeds 110001 to 110003 and 110005 | 800,056 | Passed |
+| | A node is cut off, with and without a pause | 4,057 | Failure 1 |
+| | The four one-off tests below | 105,585 | Passed |
+| `6abc950` | 4 runs, two of them upgrades, seeds 110011 to 110014 | 1,034,671 | Passed |
+| | 20,000 seeds of the simulator, from 5000000 | | Passed |
+| `a36f66d` | 2 runs, seeds 110021 and 110022 | 593,155 | Passed |
+| `29d4149` | A soak of 30 minutes: 220 rounds of every fault, with two replicas, seed 111000 | 2,172,430 | Passed |
+| | 5 runs of 4 or 5 minutes, with 3 to 5 voters and up to 10 replicas: TLS, the commands, changes of members and damage. Seeds 111002, 111003, 111005, 111007 and 111008 | 1,644,909 | Passed |
+| | 3 upgrades from `76b6cf1` under faults, seeds 111001, 111004 and 111006 | 423,058 | Passed |
+| | A node is cut off, with and without a pause | | Every answer after a pause had its age |
+| | One-off: a lease of 400,000 keys expires, or is revoked; then a blackout and a wipe | 14,661 | Passed |
+| | One-off: sessions on a full quota, through an upgrade, a wipe and a blackout | 9,862 | Passed. None started until the last node was upgraded |
+| | One-off: 600 sessions on two of six nodes, with TLS and a rolling restart | 66,295 | Some were moved, and none was lost |
+| | One-off: 480,000 keys expire while one of 12 replicas has an eighth of a core and half of 96 sessions | 1,092 | Gone after 13.3 s, and no session was lost |
+| | The drill: `failover` of 6,000 instances on 10 replicas; `failover-pause`, `blackout` and `rolling-restart` of 4,000 on 5 | | All 15 checks passed in each; failure 4 |
+| | Seeds of the simulator from 7000000, stopped some way past 7023763 for the fix of failure 2 | | Failures 2 and 3 |
+| `52ab5ef` | 100,000 seeds from 7100000. The server's code is that of `29d4149` | | Passed |
+
+The soak, seeds 111001 and 111002 and the cut-off node ran a build without link-time optimization, and the other runs at `29d4149` the release build. Its nine runs of random faults checked 7,054 answers with an age and 21,292 refusals at a limit, and nodes moved sessions in each. The one-off tests are not in the repository.
 
 ### Failures
 
-1. **A node that had been paused gave stale answers with no age.** It was cut off and paused for 12 s. For 2.8 s after it woke, its serializable reads lacked writes from up to 14.8 s before, with no `tidewater-stale-ms`. Paused time does not count towards the three timeouts. With no pause, the worst was 2.9 s.
+1. **A node that had been paused gave stale answers with no age.** It was cut off and paused for 12 s. For 2.8 s after it woke, its serializable reads lacked writes from up to 14.8 s before, with no `tidewater-stale-ms`, since paused time did not count towards the three timeouts. With no pause, the worst was 2.9 s. Fixed in `b15bbcd`.
+2. **Seed 7002805 lost a committed entry** to a silent rollback while only a bare majority answered, which is [the limit](../docs/guarantees.md#the-limit). The simulator is meant to bring the witness back in time, but had left a failing sync armed on it. `52ab5ef` disarms that, and the seed passes. **Open in the product:** only the log's disk had been rolled back. The checkpoint was at term 4 and index 175, and the log at term 0 and empty, yet the survey saw nothing to suggest a rollback. A checkpoint may be ahead of its log, so that is no proof, but a node that took the hint would have waited and lost nothing.
+3. **Seed 7023763, a reckless one, lost a committed entry** to a stale copy. A replacement had just retired one of three voters, and the entry was on that one and on the one that was then copied back. The originals were no majority of the two that were left, so the copy kept its vote, with its warning. That too is a stated limit, and the guarantees now say that one copy is enough at such a time. **Open:** the simulator still deals this fault, so the seed fails.
+4. **A failover with replicas misses the target for leadership lag,** which is 3 s. With 10 replicas, two of them killed, it was 3.60, 3.49 and 3.57 s, and with none 1.50 s. That is too steady to be the machine's load. The dead replicas probably hold the lease clock, which was not confirmed. It is within P7's bound. **Open.**
+
+The longest time without an acknowledged write was 21 s, in the soak. Some rounds leave no majority or make every sync take 2 s, but a record that passes is not kept, so that stall was not traced to its round.
 
 ### Tests that were changed
 
@@ -449,7 +467,17 @@ The lists at `e7fc3f0` and `a0ec98a` stand.
 | The simulator's P9 checks cover cut-off nodes | Stricter. It does not check the age, and no fixed seed is required to reach such a read |
 | The simulator's tenant | Added. Its oracle is the same state machine, so it shows that nodes agree on bytes, not that they are right. The fault test now does |
 | `069ce7b`: no second damage that hides a lost tail | One fault fewer and the same checks. The guarantees exclude that fault |
-| `4f5a3a4`: a write before two members stop | Yes for its subject. It steps around a wait that P9 does not allow: if one of three is wiped just after a promotion and the others stop before they sync it, they need the lost one |
+| `4f5a3a4`: a write before two members stop | Yes for its subject. It steps around a wait that P9 does not allow: if one of three is wiped just after a promotion and the others stop before they sync it, they need the lost one. The guarantees now say so. Six runs without the write did not meet it |
 | `a25e494`: history may go with the checkpoints | Yes. It excuses only revisions that no node could have kept, and P5 allows "compacted" |
 | The story of a mass expiry does not count a session that could have moved | Looser only for the new story, which loses two otherwise. The four older ones pass without that excuse |
-| Damage, and the search for a denied write, skip the audit folder | Yes. The node never reads it, and it is meant to name denied keys |
+| Damage skips the audit folder | Yes. The node never reads it |
+| `cbca601`: the simulator counts a trim whose sync failed | Nearly. An uncovered trim still fails. If the frame did not survive, its entries go unguarded until the next loss |
+| `a2651f8`: some twins get 5 s without other faults | The same checks. It reaches more changes of voters, as in failure 3 |
+| `52ab5ef`: relief disarms failing syncs | Yes. It keeps a seed within the limit |
+| `9b9bc5e`: two stories of strangers become one | Both cases remain, and must hold for longer. A node gets 3 s to stop as foreign, as the product now waits |
+| A test of tokens sleeps 4 s, not 3 | Yes. The sleep lets the token end, and one was seen alive at 3 s. The test never asserts that it has ended |
+| `b1d9555`: the text of a node that sends sessions away | Yes |
+
+### Not checked
+
+Real power loss, separate machines and lost packets: every cut was the preloaded library's. P8 above 6,000 instances, so not the storm at 400,000 that the guarantees say is not met; more than 12 replicas, so no third tier. Logins, the JSON gateway, the audit stream, `top` and `kick` under the recorded load. Limits for users, on writes and on watches. That a time is right, and not only the same on every node. Restores and imports under load, a disk lost in mid-upgrade, and two voters. The suite of `tests/go/faults` and the planted bugs, which are left to CI. The new checkers were tried on spoilt records, not on planted bugs.
