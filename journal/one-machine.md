@@ -134,3 +134,52 @@ our puts, gets and transactions with 1,000 clients were all below those of 0.1.0
 - The first second of every full `blip` has a ready p99 of over 120 ms, on both builds. That is when 40,000 connections are reset. Its 1,333 instances are 3% of the fleet, so they can set the p99.
 - After `failover-pause` the p99 of each second stays at 1.6 and then 2.6 s. The drill's client goes on dialling the frozen node, which is the likely cause.
 - Nothing was changed for `overload`'s recovery.
+
+## The final build
+
+Two sittings, each on a fresh machine that built its own binaries, with the options, warm-ups and kept folders of the last section. Every run passed every check.
+`29d4149` is the final code. It differs from `a36f66d` in serializable reads, `status` and `get --at`.
+
+| Sitting, build | Workload | Seed | Steal, % | Ready p99 | All ready, s | Leadership lag, s | Put p99 | Delivery p99 | Renewal p99 | Cores | MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8, `a36f66d` | `blip --start quick` | 1494207877 | 0.6 | 19 | 30.0 | 0.22 | 10 | 181 | 20 | 8.6 | 3,145 |
+| | `burst --start quick` | 2616022546 | 2.6 | 5,898 | 7.2 | 0.20 | 72 | 1,368 | 97 | 12.5 | 3,439 |
+| | `failover` | 2694687005 | 1.1 | 367 | 30.0 | 1.51 | 31 | 207 | 24 | 9.0 | 3,340 |
+| | `failover-pause` | 1080337495 | 0.4 | 2,556 | 32.5 | 2.20 | 717 | 268 | 32 | 8.5 | 3,399 |
+| | `two-down` | 1128156462 | 0.3 | 181 | 30.1 | 0.21 | 12 | 590 | 27 | 7.3 | 3,364 |
+| | `bad-link` | 1564965232 | 0.1 | 16,910 | 47.8 | 5.76 | 2,802 | 1,810 | 1,180 | 7.6 | 3,566 |
+| | `renewal-storm` | 3366767133 | 0.3 | | | | 84 | 569 | 166 | 7.3 | 3,208 |
+| | `blip-silent` | 3899461799 | 0.3 | 58 | 30.0 | 0.20 | 11 | 184 | 25 | 10.0 | 3,340 |
+| | `overload --duration 30` | 1852174595 | 0.8 | | | | 4,194 | 4,456 | 254 | 10.4 | 3,458 |
+| 9, `29d4149` | `blip` | 1411307715 | 2.1 | 48 | 30.0 | 0.20 | 11 | 184 | 24 | 10.35 | 3,186 |
+| 9, 0.1.0 | `blip` | 672195739 | 1.1 | 142 | 30.0 | 0.23 | 34 | 193 | 35 | 10.26 | 3,550 |
+| 9, `29d4149` | `burst` | 317242217 | 0.5 | 6,226 | 7.5 | 0.20 | 49 | 2,392 | 66 | 13.8 | 3,484 |
+| 9, 0.1.0 | `burst` | 1987392989 | 7.3 | 12,520 | 14.3 | 0.43 | 256 | 8,651 | 537 | 14.0 | 3,896 |
+| 9, `29d4149` | `blip` | 3308465453 | 9.1 | 71 | 30.0 | 0.20 | 13 | 192 | 27 | 10.21 | 3,264 |
+| 9, 0.1.0 | `blip` | 3535944748 | 12.7 | 713 | 30.1 | 0.21 | 83 | 236 | 99 | 11.17 | 3,548 |
+| 9, `29d4149` | `burst` | 206052259 | 2.0 | 6,029 | 7.6 | 0.20 | 49 | 2,327 | 63 | 13.5 | 3,382 |
+| 9, 0.1.0 | `burst` | 362681226 | 0.5 | 10,550 | 12.0 | 1.02 | 175 | 8,028 | 680 | 14.3 | 4,105 |
+| 9, `29d4149` | `blip` | 4218251500 | 2.5 | 77 | 30.1 | 0.20 | 15 | 238 | 29 | 10.87 | 3,267 |
+| 9, 0.1.0 | `blip` | 1446787051 | 2.6 | 963 | 30.4 | 0.20 | 100 | 301 | 135 | 11.97 | 3,604 |
+| 9, `29d4149` | `burst` | 3132532686 | 0.6 | 5,767 | 7.2 | 0.20 | 43 | 2,195 | 55 | 13.2 | 3,320 |
+| 9, 0.1.0 | `burst` | 2873669857 | 0.1 | 10,940 | 12.3 | 0.40 | 160 | 7,045 | 463 | 14.2 | 3,953 |
+| 9, `29d4149` | `blip` | 2450588095 | 0.4 | 38 | 30.0 | 0.20 | 8.0 | 183 | 22 | 9.36 | 3,149 |
+| 9, 0.1.0 | `blip` | 755761294 | 0.8 | 71 | 30.1 | 0.20 | 13 | 201 | 30 | 10.48 | 3,629 |
+| 9, `29d4149` | `blip` | 2474021273 | 0.2 | 36 | 30.0 | 0.20 | 7.8 | 181 | 21 | 9.31 | 3,089 |
+| 9, 0.1.0 | `blip` | 3952998299 | 0.8 | 70 | 30.0 | 0.20 | 12 | 192 | 30 | 10.64 | 3,588 |
+| 9, `29d4149` | `steady --duration 30` | 2033506794 | 0.2 | | | | 9.0 | 63 | 38 | 6.0 | 3,123 |
+| | `blip --instances 80000 --data-keys 1000000` | 2197903799 | 2.5 | 205 | 30.1 | 0.23 | 22 | 664 | 31 | 13.0 | 2,171 |
+| | `blip-secure` | 3014569054 | 0.5 | 54 | 30.0 | 0.20 | 11 | 187 | 24 | 10.7 | 3,216 |
+| | `blip --endpoints`, nothing on | 3461544514 | 1.1 | 109 | 30.0 | 0.20 | 24 | 181 | 29 | 9.5 | |
+| | `blip-password --endpoints`, all on | 3641905319 | 2.2 | 63 | 30.0 | 0.20 | 11 | 192 | 26 | 10.3 | |
+| | `power-cut --go-client 2` | 4074495478 | 1.6 | 1,335 | 30.0 | 3.19 | 3,523 | 295 | 34 | 10.2 | 3,311 |
+
+Other programs wrote 148 MiB to the disk in `failover`, 146 in `blip-silent`, 178 in the second `blip` of `29d4149`, and at most 35 in the other runs that report it.
+`raw --duration 1.5` ran once in the eighth sitting (seed 1223823907). With 1,000 clients it made 150,000 puts, 384,000 gets, 138,000 transactions and 700 hand-overs a second, and with one 891, 2,423, 940 and 481.
+
+- **`bad-link`** had a ready p99 of 6.6 s in the second sitting, and has 16.9 s here on a quiet host, though the leader gave way in 2.5 s. Not traced.
+- **`overload`** served 65% of a peak of 192,000 puts a second, and 86% in the surge. In the sixth sitting it served 96% of 179,000. This cluster's folder had been through eight workloads. Not traced.
+- `steady` was slower than the seventh sitting's, whose global key took 104 ms against 173 for 0.1.0. Here it took 123 ms.
+- For the pair with `--endpoints` I started the nodes, pinned as the drill would, and read CPU and steal from `/proc` for the blip's 30 s. The first run followed the load, and the second a restart.
+  The second had passwords, `--audit-writes` on the config prefix, seven limits too high to be reached, and `top` in a loop, which succeeded 46 times of 46.
+- Time ran out before `steady`, `blip-secure`, `blip` at 80,000 and `raw` could be alternated with 0.1.0, and before `slow-watchers`, `slow-commits` and a warm `catch-up`.
