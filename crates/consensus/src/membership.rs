@@ -15,7 +15,7 @@ use tidewater_wire::planted::Bug;
 use crate::{DecodeError, proto};
 
 /// The newest format of entries and messages.
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
 /// The most members, learners included. Replicas are not members.
 const MAX_MEMBERS: usize = 32;
 
@@ -144,9 +144,9 @@ impl Membership {
         self.members.values().map(|seat| (seat.id, seat)).collect()
     }
 
-    /// Whether every node knows [`FORMAT`]. Once true it stays so.
-    pub fn is_upgraded(&self) -> bool {
-        self.format >= FORMAT
+    /// Whether every node knows format 2 or a later one. Once true it stays so.
+    pub fn is_past_format_1(&self) -> bool {
+        self.format >= 2
     }
 
     /// Whether a node of that lineage certainly has another cluster's data.
@@ -185,7 +185,7 @@ impl Membership {
                     return Err(Refusal::TooManyMembers);
                 }
                 // Its id holds the place of the incarnation that its first start will draw.
-                let awaits_vote = !learner && self.is_upgraded();
+                let awaits_vote = !learner && self.is_past_format_1();
                 let seat = Member {
                     id,
                     peer_urls,
@@ -206,7 +206,8 @@ impl Membership {
             }
             MemberChange::Remove { id, checked } => {
                 self.check_exists(id)?;
-                if self.is_upgraded() && checked.is_some_and(|version| version != self.version) {
+                if self.is_past_format_1() && checked.is_some_and(|version| version != self.version)
+                {
                     return Err(Refusal::Outdated);
                 }
                 next.members.retain(|_, seat| seat.id != id);

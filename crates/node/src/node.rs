@@ -136,9 +136,9 @@ impl Node {
         self.shared.store.member
     }
 
-    /// Whether every member and connected replica knows the newest format. Once true it stays so.
-    pub fn is_upgraded(&self) -> bool {
-        self.shared.store.is_upgraded()
+    /// Whether every member and connected replica knows format 2 or a later one. Once true it stays so.
+    pub fn is_past_format_1(&self) -> bool {
+        self.shared.store.is_past_format_1()
     }
 
     pub fn cluster_id(&self) -> ClusterId {

@@ -26,7 +26,29 @@ pub struct Proposal {
     pub quota_bytes: u64,
     /// How far sessions may go past the quota. A node of format 1 cannot read any but 0.
     pub reserve_bytes: u64,
+    pub rules: Rules,
     pub commands: Vec<Command>,
+}
+
+/// Which rules decide a proposal's commands. They travel in the log, so that every build decides
+/// an entry alike, however long after it was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rules {
+    /// Those of formats 1 and 2.
+    #[default]
+    Original,
+    /// A node of an older format cannot read a proposal that names them.
+    Format3,
+}
+
+impl Rules {
+    /// The newest that every node of a cluster in `format` knows.
+    pub fn of_format(format: u8) -> Self {
+        match format {
+            ..=2 => Self::Original,
+            3.. => Self::Format3,
+        }
+    }
 }
 
 /// The settings of a [`Proposal`], under which each of its commands is applied.
@@ -35,6 +57,7 @@ pub struct Terms {
     pub slack: Duration,
     pub quota_bytes: u64,
     pub reserve_bytes: u64,
+    pub rules: Rules,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -177,6 +200,8 @@ const CALLER_TOKEN: u32 = 14;
 const CALLER_CERTIFICATE: u32 = 15;
 const CALLER_SERVER: u32 = 16;
 const RESERVE_BYTES: u32 = 17;
+/// Later rules must take another field, so that a node that lacks them stops.
+const RULES_OF_FORMAT_3: u32 = 18;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -196,6 +221,7 @@ impl Proposal {
             slack: self.slack,
             quota_bytes: self.quota_bytes,
             reserve_bytes: self.reserve_bytes,
+            rules: self.rules,
         }
     }
 
@@ -214,6 +240,9 @@ impl Proposal {
         if self.reserve_bytes != 0 {
             encoding::uint64::encode(RESERVE_BYTES, &self.reserve_bytes, &mut out);
         }
+        if self.rules == Rules::Format3 {
+            encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out);
+        }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
         for Command { caller, op } in &self.commands {
@@ -223,8 +252,8 @@ impl Proposal {
         out.into()
     }
 
-    /// Of several encodings side by side, the largest slack and the last quota hold for all.
-    /// Given `Bytes`, the commands' keys and values share its buffer.
+    /// Of several encodings side by side, the largest slack, the last quota and the newest rules
+    /// hold for all. Given `Bytes`, the commands' keys and values share its buffer.
     pub fn decode(mut encoded: impl Buf) -> Result<Self, MalformedProposal> {
         let input = &mut encoded;
         let mut proposal = Self::default();
@@ -257,6 +286,10 @@ impl Proposal {
                 }
                 QUOTA_BYTES => proposal.quota_bytes = number(kind, input)?,
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
+                RULES_OF_FORMAT_3 => {
+                    number(kind, input)?;
+                    proposal.rules = Rules::Format3;
+                }
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,
                 CALLER_TOKEN => {
                     let user = text(kind, input)?;

@@ -62,7 +62,7 @@ pub use builder::Builder;
 pub use checkpoint::{CheckpointError, Chunk, IndexEncoder};
 pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{
-    AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Terms,
+    AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Rules, Terms,
 };
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,16 +15,27 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// releaseEnv names the variable that holds the path of the last release's server.
-const releaseEnv = "TIDEWATER_RELEASE_BIN"
+// releasesEnv names the variable that lists the path of each release's server, oldest first.
+const releasesEnv = "TIDEWATER_RELEASE_BINS"
+
+func releases(t *testing.T) []string {
+	paths := filepath.SplitList(os.Getenv(releasesEnv))
+	if len(paths) == 0 {
+		t.Skipf("set %s to the paths of the releases' servers", releasesEnv)
+	}
+	return paths
+}
+
+func TestRollingUpgradeFromEachRelease(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases(t) {
+		t.Run(filepath.Base(release), func(t *testing.T) { rollingUpgrade(t, release) })
+	}
+}
 
 // Every workload runs throughout. Both builds lead the mixed cluster, and each sends the other a
 // snapshot. Afterwards the cluster replaces a lost disk and comes back from a blackout.
-func TestRollingUpgradeFromTheRelease(t *testing.T) {
-	release := os.Getenv(releaseEnv)
-	if release == "" {
-		t.Skipf("set %s to the path of the last release's server", releaseEnv)
-	}
+func rollingUpgrade(t *testing.T, release string) {
 	t.Parallel()
 	s := start(t, trial.Config{Command: cluster.Command(release), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
 	s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
@@ -37,17 +49,9 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		lease, _ := s.session(c, sessionTTL)
 		sessions[lease] = true
 	}
-	stop := func(node *cluster.Node) {
-		ctx, cancel := trial.Deadline()
-		defer cancel()
-		s.must(node.Stop(ctx))
-	}
 	upgrade := func(nodes ...*cluster.Node) {
 		for _, node := range nodes {
-			s.Note("upgrade %v", node)
-			stop(node)
-			node.Install(os.Getenv(cluster.BinaryEnv))
-			s.must(s.Mend())
+			s.install(node, os.Getenv(cluster.BinaryEnv))
 			time.Sleep(500 * time.Millisecond)
 		}
 	}
@@ -61,7 +65,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 			}
 			return present == leader
 		})
-		stop(laggard)
+		s.stop(laggard)
 		for range 600 {
 			s.fill([]*cluster.Node{leader}, 1, 1, 1)
 		}
@@ -86,4 +90,45 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	s.must(s.Wipe(early[0]))
 	s.must(s.Mend())
 	s.deal(1, "blackout")
+}
+
+// The voters run this build, and a replica runs each release in turn. The release at index i has
+// format i+1.
+func TestTheFormatFollowsTheOldestBuild(t *testing.T) {
+	t.Parallel()
+	builds := append(releases(t), os.Getenv(cluster.BinaryEnv))
+	s := start(t, trial.Config{Command: cluster.Command(builds[0]), Replicas: 1})
+	for _, voter := range s.Voters {
+		s.install(voter, builds[len(builds)-1])
+	}
+	for i, build := range builds {
+		s.install(s.Replicas[0], build)
+		for _, voter := range s.Voters {
+			s.await(trial.Patience, "the format to rise", func() bool { return formatOf(s, voter) > i })
+		}
+		// A leader raises the format after three quiet election timeouts, if it is going to.
+		time.Sleep(5 * time.Second)
+		require.Equal(t, i+1, formatOf(s, s.Voters[0]))
+		s.fill(s.Replicas, 1, 1, 1)
+	}
+}
+
+// formatOf reads the version of a node's identity file, which follows its 12 bytes of kind.
+func formatOf(s scene, node *cluster.Node) int {
+	identity, err := os.ReadFile(filepath.Join(node.DataDir, "identity"))
+	s.must(err)
+	return int(identity[12])
+}
+
+func (s scene) stop(node *cluster.Node) {
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	s.must(node.Stop(ctx))
+}
+
+func (s scene) install(node *cluster.Node, build string) {
+	s.Note("install %s on %v", filepath.Base(build), node)
+	s.stop(node)
+	node.Install(build)
+	s.must(s.Mend())
 }

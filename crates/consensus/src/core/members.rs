@@ -39,8 +39,8 @@ pub struct Members {
     pub occupants: BTreeMap<NodeId, (NodeId, Duration)>,
     /// When to say that a majority's logs are missing.
     next_warning: Option<Duration>,
-    /// When a node of an older release last reported its load here, or one that feeds such a node.
-    pub older_heard_at: Option<Duration>,
+    /// By older format: when a node that knows no newer one, or feeds such a node, last reported.
+    pub older_heard_at: BTreeMap<u8, Duration>,
     /// Changes in the log that are not known to be committed.
     logged: VecDeque<(LogIndex, Membership)>,
 }
@@ -149,13 +149,11 @@ impl Core {
         *heard = *heard.start()..=self.now;
     }
 
-    /// For reports of load, which carry it to the leader.
-    pub(super) fn format_known_behind(&self) -> u8 {
-        let lately = |at| self.now < at + self.config.election_timeout;
-        match self.members.older_heard_at.is_some_and(lately) {
-            true => FORMAT - 1,
-            false => FORMAT,
-        }
+    /// The newest format known to this node and to all that have reported to it in the last `span`.
+    pub(super) fn least_format_within(&self, span: Duration) -> u8 {
+        (self.members.older_heard_at.iter())
+            .find(|(_, at)| self.now < **at + span)
+            .map_or(FORMAT, |(format, _)| *format)
     }
 
     pub(super) fn other_members(&self) -> Vec<NodeId> {

@@ -232,9 +232,9 @@ impl Core {
             Body::Listings(passed) => self.handle_listings(passed.listings),
             Body::Roster(roster) => self.handle_roster(from, roster),
             Body::Load(load) => {
-                let format = load.format.try_into().unwrap_or(u8::MAX);
+                let format = load.format.try_into().unwrap_or(u8::MAX).max(1);
                 if format < FORMAT {
-                    self.members.older_heard_at = Some(self.now);
+                    self.members.older_heard_at.insert(format, self.now);
                 }
                 if let Some(follower) = self.follower_if_leading(from) {
                     follower.format = format;
@@ -334,7 +334,7 @@ impl Core {
 
     fn send(&mut self, to: NodeId, mut body: Body) {
         if let Body::Load(load) = &mut body {
-            load.format = self.format_known_behind().into();
+            load.format = (self.least_format_within(self.config.election_timeout)).into();
         }
         let message = Message {
             format: self.members.current.format,

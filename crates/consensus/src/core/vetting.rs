@@ -35,7 +35,7 @@ impl Core {
     pub(super) fn sign_first_entry(&mut self) {
         let members = &self.members.current;
         let begins_lineage =
-            members.is_upgraded() && members.version == 0 && self.reigns.is_empty();
+            members.is_past_format_1() && members.version == 0 && self.reigns.is_empty();
         let seed = begins_lineage.then_some(self.config.seed);
         let body = EntryBody {
             nonce: self.rng.random_range(1..=u64::MAX),

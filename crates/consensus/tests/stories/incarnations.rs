@@ -177,10 +177,10 @@ fn the_format_rises_only_when_every_member_has_shown_that_it_knows_it() {
     cluster.restart_with(4, Disk::empty());
     cluster.start(1);
     cluster.run(15 * SECOND);
-    assert!(!cluster.membership.is_upgraded() && !cluster.votes(4));
+    assert!(!cluster.membership.is_past_format_1() && !cluster.votes(4));
     cluster.start(5);
     cluster.within(2 * SECOND, |cluster| cluster.votes(4));
-    assert!(cluster.membership.is_upgraded());
+    assert!(cluster.membership.is_past_format_1());
 }
 
 /// Node 5 learns that its twin has its place, and is cut off before a majority has answered it.

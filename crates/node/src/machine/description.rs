@@ -117,8 +117,13 @@ impl Store {
         self.notes().status = Some(status);
     }
 
-    /// Whether every member and connected replica knows the newest format. Once true it stays so.
-    pub fn is_upgraded(&self) -> bool {
-        self.notes().membership.is_upgraded()
+    /// What every member and connected replica knows. It never falls. It runs ahead of apply, so
+    /// nothing that apply decides may depend on it.
+    pub fn format(&self) -> u8 {
+        self.notes().membership.format
+    }
+
+    pub fn is_past_format_1(&self) -> bool {
+        self.notes().membership.is_past_format_1()
     }
 }

@@ -58,7 +58,7 @@ struct Encoded {
 impl Identity {
     /// A restore or an import leaves an identity that has no lineage yet.
     pub fn is_founded(&self) -> bool {
-        self.membership.lineage != 0 || !self.membership.is_upgraded()
+        self.membership.lineage != 0 || !self.membership.is_past_format_1()
     }
 
     /// Whether an empty node may heed this description from a member that dialled it. Any cluster
@@ -194,11 +194,15 @@ impl Identity {
         bytes.map(|bytes| Self::decode(&bytes)).transpose()
     }
 
-    /// The file's version closes the folder to builds of format 1 where they would do harm. They
-    /// write the log without its names, erase a diverged state, and let a cut log vote.
+    /// The file's version closes the folder to builds that do not know the cluster's format, and to
+    /// those of format 1 where they would erase a diverged state or let a cut log vote.
     pub fn save(&self, disk: &Arc<dyn Disk>) -> Result<(), StorageError> {
-        let is_closed = self.membership.is_upgraded() || self.diverged || self.incomplete;
-        let version = if is_closed { FORMAT } else { 1 };
+        let least = if self.diverged || self.incomplete {
+            2
+        } else {
+            1
+        };
+        let version = self.membership.format.max(least);
         write_small_file_for(version.into(), disk, FILE, &self.encode())
     }
 

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU8, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -12,7 +12,7 @@ use std::{
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tidewater_consensus::Occupant;
+use tidewater_consensus::{FORMAT, Occupant};
 use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -74,6 +74,9 @@ struct Names {
     lineage: u64,
     #[prost(fixed64, tag = "3")]
     boot: u64,
+    /// The newest that the node knows. Absent in format 2.
+    #[prost(uint32, optional, tag = "4")]
+    format: Option<u32>,
 }
 
 #[derive(Clone, prost::Message)]
@@ -109,8 +112,8 @@ pub struct Credentials {
     pub id: NodeId,
     pub member: NodeId,
     pub boot: u64,
-    /// Whether nodes of format 1 are refused.
-    pub upgraded: Arc<AtomicBool>,
+    /// The cluster's. Nodes that do not know it are refused.
+    pub format: Arc<AtomicU8>,
     pub url: String,
     pub tls: Option<PeerTls>,
     pub same_user_only: bool,
@@ -244,6 +247,7 @@ impl Credentials {
             member: self.member.0,
             lineage: self.lineage,
             boot: self.boot,
+            format: Some(FORMAT.into()),
         }
     }
 
@@ -265,9 +269,10 @@ impl Credentials {
     }
 
     fn check_format(&self, names: Option<Names>) -> Result<(), String> {
-        match names {
-            None if self.upgraded.load(Relaxed) => Err(OLDER_RELEASE.into()),
-            _ => Ok(()),
+        let known = names.map_or(1, |names| names.format.unwrap_or(2));
+        match known < self.format.load(Relaxed).into() {
+            true => Err(OLDER_RELEASE.into()),
+            false => Ok(()),
         }
     }
 

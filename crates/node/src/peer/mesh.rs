@@ -136,7 +136,7 @@ impl Mesh {
     /// Dials these members from now on, and no others.
     pub fn set_members(&mut self, membership: &Membership) {
         let credentials = &self.tasks.credentials;
-        (credentials.upgraded).store(membership.is_upgraded(), Relaxed);
+        credentials.format.store(membership.format, Relaxed);
         let members: BTreeMap<_, (_, Vec<Url>)> = (membership.members.iter())
             .filter(|(_, member)| member.id != credentials.member)
             .map(|(peer, member)| {

@@ -34,7 +34,7 @@ mod start;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -44,7 +44,7 @@ use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_flow::credit::Grant;
-use tidewater_state::{Proposal, may_grow};
+use tidewater_state::{Proposal, Rules, may_grow};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -107,6 +107,8 @@ pub struct Shared {
     pub quota_bytes: AtomicU64,
     /// How far sessions may go past it. Zero until every node can read that.
     reserve_bytes: AtomicU64,
+    /// The cluster's, as of the last entries applied.
+    format: AtomicU8,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
     pub front_end: Mutex<Option<(Duration, bool)>>,
     /// Whether many clients are starting, or waiting to.
@@ -174,6 +176,7 @@ impl Shared {
         } else {
             proposal.quota_bytes = self.quota_bytes.load(Relaxed);
             proposal.reserve_bytes = self.reserve_bytes.load(Relaxed);
+            proposal.rules = Rules::of_format(self.format.load(Relaxed));
             self.queue(&proposal, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();
@@ -204,10 +207,11 @@ impl Shared {
         }));
     }
 
-    fn update_quota(&self, keys: usize) {
+    fn update_terms(&self, keys: usize) {
         let quota = self.config.quota_with(keys);
         self.quota_bytes.store(quota, Relaxed);
-        if self.store.is_upgraded() {
+        self.format.store(self.store.format(), Relaxed);
+        if self.store.is_past_format_1() {
             (self.reserve_bytes).store(quota / RESERVE_DIVISOR, Relaxed);
         }
     }

@@ -147,6 +147,7 @@ fn start_once(
     let shared = Arc::new(Shared {
         quota_bytes: 0.into(),
         reserve_bytes: 0.into(),
+        format: 0.into(),
         config,
         metrics: Arc::default(),
         health: watch::Sender::default(),
@@ -228,7 +229,7 @@ fn start_once(
         loaded => loaded?,
     }
     let state = shared.store.state();
-    shared.update_quota(state.key_count());
+    shared.update_terms(state.key_count());
     shared.revision.send_replace(state.revision());
     shared.board.note_loaded(state.needs_ticks());
     tracing::info!(keys = state.key_count(), "loaded the checkpoint");

@@ -42,7 +42,7 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::AuthEnable => AuthOp::Enable(new_secret()),
         Method::RotateSecret => {
             call.require_root(false).await?;
-            if !call.node().is_upgraded() {
+            if !call.node().is_past_format_1() {
                 return Err(NOT_UPGRADED);
             }
             AuthOp::RotateSecret(new_secret())

@@ -85,7 +85,7 @@ pub(crate) fn cluster_time(node: &Node) -> ClusterTime {
     ClusterTime {
         cluster: node.cluster_id(),
         lease_clock: node.state().lease_clock(),
-        wall_clock: (!node.is_upgraded()).then(SystemTime::now),
+        wall_clock: (!node.is_past_format_1()).then(SystemTime::now),
     }
 }
 

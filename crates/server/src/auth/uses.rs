@@ -45,7 +45,7 @@ pub(crate) async fn extend_used_tokens(server: Arc<Server>) {
     loop {
         uses.any.notified().await;
         let tokens = mem::take(&mut *uses.reported.lock());
-        if !tokens.is_empty() && node.is_upgraded() {
+        if !tokens.is_empty() && node.is_past_format_1() {
             let now = node.read(|state| state.lease_clock()).await;
             let life = server.config.auth.token_life();
             let op = Op::auth(AuthOp::extend_tokens(tokens, now, life));

@@ -60,6 +60,7 @@ fn proposals_side_by_side_decode_as_one() {
         slack: Duration::from_millis(slack_ms),
         quota_bytes: 9,
         reserve_bytes: 3,
+        rules: tidewater_state::Rules::Format3,
         commands: commands.to_vec(),
     };
     let joined = [
@@ -80,4 +81,20 @@ fn a_command_from_a_newer_version_is_an_error() {
         Proposal::decode(&[0xfa, 0x01, 0][..]),
         Err(MalformedProposal::UnknownField(31))
     );
+}
+
+#[test]
+fn a_proposal_names_no_rules_until_the_cluster_is_in_format_3() {
+    let encoded = |format| {
+        let proposal = Proposal {
+            rules: tidewater_state::Rules::of_format(format),
+            ..Proposal::default()
+        };
+        proposal.encode()
+    };
+    // The slack and the quota, which are all that format 1 knows.
+    let original = [0x58, 0, 0x60, 0];
+    assert_eq!(encoded(1), original[..]);
+    assert_eq!(encoded(2), original[..]);
+    assert_eq!(encoded(3), [&original[..], &[0x90, 1, 1]].concat());
 }

@@ -3,9 +3,12 @@
 use std::{fs, os::unix::fs::FileExt, path::Path};
 
 use tidewater_client::{Error, KeyRange, Revision};
+use tidewater_node::FORMAT;
 
 use crate::{shortcuts::*, support::*};
 
+/// A version that no file of this build has.
+const LATER: u32 = FORMAT as u32 + 1;
 pub const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
 const FOLDERS: [&[u8]; 2] = [FOLDER, include_bytes!("../data/format-2.tar.gz")];
 const WITH_DELTA: &[u8] = include_bytes!("../data/format-1-delta.tar.gz");
@@ -105,34 +108,39 @@ async fn a_backup_in_each_format_restores() {
 async fn each_kind_of_file_is_refused_in_a_newer_format() {
     for part in ["identity", "log", "checkpoints", "history"] {
         let mut cluster = with_recorded_folder(FOLDER);
-        mark_as_version_3(&cluster.data_dir(0).join(part));
+        mark_as_a_later_version(&cluster.data_dir(0).join(part));
         cluster.restart(0).unwrap();
         eventually(async || cluster.check_alive().is_err()).await;
         let log = cluster.log_tail(0);
-        assert!(log.contains("format version 3"), "{part}: {log}");
+        assert!(
+            log.contains(&format!("format version {LATER}")),
+            "{part}: {log}"
+        );
     }
 }
 
-/// A build of format 1 would write the log without its names, and no build could open it again.
+/// An older build would write a log that no build could open again, or replay it by other rules.
 #[tokio::test]
-async fn an_upgraded_folder_is_closed_to_format_1() {
-    let mut cluster = with_recorded_folder(FOLDER);
-    let identity = cluster.data_dir(0).join("identity");
-    let version = || fs::read(&identity).unwrap()[12];
-    assert_eq!(version(), 1);
-    cluster.start_all().await;
-    eventually(async || version() == 2).await;
+async fn an_upgraded_folder_is_closed_to_older_builds() {
+    for (format, folder) in (1..).zip(FOLDERS) {
+        let mut cluster = with_recorded_folder(folder);
+        let identity = cluster.data_dir(0).join("identity");
+        let version = || fs::read(&identity).unwrap()[12];
+        assert_eq!(version(), format);
+        cluster.start_all().await;
+        eventually(async || version() == FORMAT).await;
+    }
 }
 
 /// Every file starts with 12 bytes that name its kind, its version, and their checksum.
-fn mark_as_version_3(path: &Path) {
+fn mark_as_a_later_version(path: &Path) {
     if path.is_dir() {
         let files = fs::read_dir(path)
             .unwrap()
             .map(|entry| entry.unwrap().path());
         files
             .filter(|file| !file.ends_with("synced"))
-            .for_each(|file| mark_as_version_3(&file));
+            .for_each(|file| mark_as_a_later_version(&file));
         return;
     }
     let file = fs::File::options()
@@ -142,7 +150,7 @@ fn mark_as_version_3(path: &Path) {
         .unwrap();
     let mut preamble = vec![0; 12];
     file.read_exact_at(&mut preamble, 0).unwrap();
-    preamble.extend(3u32.to_le_bytes());
+    preamble.extend(LATER.to_le_bytes());
     preamble.extend(xxhash_rust::xxh3::xxh3_64(&preamble).to_le_bytes());
     file.write_all_at(&preamble, 0).unwrap();
 }

@@ -29,12 +29,13 @@ impl Core {
         if !self.may_change_members() {
             return None;
         }
-        if !current.is_upgraded() {
+        if !current.is_past_format_1() {
             return self.upgrade();
         }
         self.promotion()
             .or_else(|| self.retirement())
             .or_else(|| self.admission())
+            .or_else(|| self.upgrade())
     }
 
     pub(super) fn announce_own_change(&mut self, event: Event, next: &mut Membership) {
@@ -46,19 +47,28 @@ impl Core {
         self.count(event);
     }
 
+    /// Moves to the newest format that every member, and every replica lately heard of, knows.
     fn upgrade(&self) -> Option<(Event, Membership)> {
         let (current, leading) = (&self.members.current, self.leading.as_ref()?);
-        let quiet_since = (leading.elected_at).max(self.members.older_heard_at.unwrap_or_default());
-        let is_ready = |(id, member): (&NodeId, &Member)| {
-            *id == self.config.id
-                || (leading.followers.get(id)).is_some_and(|follower| follower.format >= FORMAT)
-                || self.newcomer_at(member.id).is_some()
+        let quiet = self.config.election_timeout * UPGRADE_TIMEOUTS;
+        if current.format >= FORMAT || self.now < leading.elected_at + quiet {
+            return None;
+        }
+        let known_by = |(id, member): (&NodeId, &Member)| {
+            if *id == self.config.id {
+                FORMAT
+            } else if self.newcomer_at(member.id).is_some() {
+                // Only format 2 has newcomers. It says what else it knows once it is admitted.
+                2
+            } else {
+                (leading.followers.get(id)).map_or(0, |follower| follower.format)
+            }
         };
-        (self.now >= quiet_since + self.config.election_timeout * UPGRADE_TIMEOUTS
-            && current.members.iter().all(is_ready))
-        .then(|| {
+        let format = (current.members.iter().map(known_by))
+            .fold(self.least_format_within(quiet), std::cmp::min);
+        (format > current.format).then(|| {
             let mut next = current.next_version();
-            next.format = FORMAT;
+            next.format = format;
             (Event::Upgraded, next)
         })
     }

@@ -146,6 +146,8 @@ impl Enrolment {
             };
             members.insert(founder.incarnation, member);
         }
+        let formats = founders.iter().map(|it| it.identity.membership.format);
+        record.membership.format = formats.fold(record.membership.format, std::cmp::min);
         record.membership.lineage = entropy.max(1);
         if !restored {
             record.cluster = id_without_data(&record.membership, record.cluster);

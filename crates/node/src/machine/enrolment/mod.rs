@@ -106,7 +106,7 @@ impl Enrolled {
     /// Whether a build of format 1 may have written the log last. Only the identity file keeps
     /// such a build out, and a checkpoint can learn of the upgrade first.
     pub(super) fn may_be_format_1(&self) -> bool {
-        !self.identity.membership.is_upgraded()
+        !self.identity.membership.is_past_format_1()
     }
 }
 

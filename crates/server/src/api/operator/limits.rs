@@ -15,7 +15,7 @@ const NOT_UPGRADED: Status = Status::constant(
 
 pub(super) async fn change(call: &Call, request: LimitChangeRequest) -> Result<Answer, Status> {
     call.require_root(false).await?;
-    if !call.node().is_upgraded() {
+    if !call.node().is_past_format_1() {
         return Err(NOT_UPGRADED);
     }
     let limits = LimitList {
