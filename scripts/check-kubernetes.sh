@@ -77,8 +77,8 @@ start_pod() {
   eventually kubectl get pod "$pod"
   kubectl get pod "$pod" -o json | jq .spec >spec.json
   mapfile -t args < <(jq -r --arg pod "$pod" '.containers[0].args[] | gsub("\\$\\(POD_NAME\\)"; $pod)' spec.json)
-  mapfile -t settings < <(kubectl get configmap "$(jq -r '.containers[0].envFrom[0].configMapRef.name' spec.json)" \
-    -o json | jq -r '.data | to_entries[] | "\(.key)=\(.value)"')
+  mapfile -t settings < <(jq -r '.containers[0].envFrom[].configMapRef.name' spec.json |
+    xargs -n 1 kubectl get --ignore-not-found -o json configmap | jq -r '.data | to_entries[] | "\(.key)=\(.value)"')
   user=$(jq -r '.securityContext | "\(.runAsUser):\(.runAsGroup)"' spec.json)
   mkdir -p "volume$n"
   chown -R "$user" "volume$n" certs/secret
@@ -117,6 +117,7 @@ make_network
 start_control_plane
 deploy/kubernetes/make-certificates.sh certs 2>certificates.log
 kubectl apply --validate=strict --warnings-as-errors -k deploy/kubernetes
+kubectl create configmap tidewater-first-start --from-literal=ETCD_INITIAL_CLUSTER_STATE=new
 kubectl create secret generic tidewater-tls --from-file=certs/secret
 
 echo "== Four of five are alive, and found nothing"
@@ -130,7 +131,8 @@ for n in "${members[@]}"; do eventually probe "$n" readiness; done
 as_root put kept yes
 
 echo "== A rolling restart, to the state existing"
-sed -i s/STATE=new/STATE=existing/ deploy/kubernetes/kustomization.yaml
+kubectl delete configmap tidewater-first-start
+sed -i /ALLOWED_CN/d deploy/kubernetes/kustomization.yaml
 kubectl apply -k deploy/kubernetes
 eventually kubectl wait statefulset/tidewater --for=jsonpath='{.status.observedGeneration}'=2
 for n in 4 3 2 1 0; do

@@ -13,7 +13,7 @@ images:
 configMapGenerator:
   - name: tidewater
     literals:
-      # Change it to `existing` once the cluster has formed, so that empty volumes never found another.
-      - ETCD_INITIAL_CLUSTER_STATE=new
+      # Empty volumes found no cluster, unless the ConfigMap `tidewater-first-start` says so.
+      - ETCD_INITIAL_CLUSTER_STATE=existing
       # Until `tidewater auth enable`, every certificate that is let in may do anything. Remove this then.
       - ETCD_CLIENT_CERT_ALLOWED_CN=root

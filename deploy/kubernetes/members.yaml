@@ -67,6 +67,8 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
           envFrom:
             - configMapRef: {name: tidewater}
+            # It exists only while the cluster is being founded: see docs/containers.md.
+            - configMapRef: {name: tidewater-first-start, optional: true}
           ports:
             - {name: client, containerPort: 2379}
             - {name: peer, containerPort: 2380}

@@ -13,7 +13,10 @@ use tidewater_consensus::Profile;
 use tidewater_storage::RealDisk;
 use tidewater_wire::NodeId;
 
-use crate::{StartError, machine::Disks};
+use crate::{
+    StartError,
+    machine::{Disks, IDENTITY_FILE},
+};
 
 /// A node's settings. The default is one node on loopback.
 #[derive(Clone, Debug)]
@@ -95,6 +98,11 @@ impl NodeConfig {
         self.quota_bytes.min(fits.max(1))
     }
 
+    /// Whether the data folder already says who the node is.
+    pub fn has_identity(&self) -> bool {
+        self.data_dir.join(IDENTITY_FILE).exists()
+    }
+
     /// Whether an empty node has to find a running cluster.
     pub(crate) fn must_join(&self) -> bool {
         self.cluster_state_existing || !self.replica_of.is_empty()
@@ -150,7 +158,9 @@ impl NodeConfig {
             .initial_cluster
             .iter()
             .filter(|(name, _)| *name != self.name);
-        others.flat_map(|(_, urls)| urls.clone()).collect()
+        let urls = others.flat_map(|(_, urls)| urls.clone());
+        urls.filter(|url| !self.advertise_peer_urls.contains(url))
+            .collect()
     }
 }
 

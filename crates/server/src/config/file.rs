@@ -94,7 +94,9 @@ fn collect(
 /// Whether an unknown entry was probably meant to protect the node, or to say where its data and
 /// its cluster are. Without those it would start open, or found a new cluster.
 fn seems_vital(key: &str, value: &Yaml) -> bool {
-    let places = |name: &str| name.ends_with("-dir") || name.starts_with("initial-cluster");
+    let places = |name: &str| {
+        name.ends_with("-dir") || name.starts_with("initial-cluster") || name == "replica-of"
+    };
     let flags = Flag::all().filter(|flag| flag.affects_safety() || places(flag.name));
     let mut vital = flags
         .map(|flag| flag.name)

@@ -27,15 +27,22 @@ impl PeerUrls {
         let advertise = advertised_urls(settings, "initial-advertise-peer-urls", &listen)?;
         let replica_of: Vec<Url> = settings.list("replica-of")?;
         let listed: Vec<MemberUrl> = settings.list("initial-cluster")?;
-        let members =
-            match (listed.is_empty(), replica_of.is_empty()) {
-                (true, _) => Vec::new(),
-                (false, true) => group_members(listed, name(settings), &advertise)?,
-                (false, false) => return Err(ConfigError::Conflict(
+        match (settings.origin("replica-of"), &listed[..], &replica_of[..]) {
+            (_, [_, ..], [_, ..]) => {
+                return Err(ConfigError::Conflict(
                     "a replica is not a member: give --replica-of or --initial-cluster, not both"
                         .into(),
-                )),
-            };
+                ));
+            }
+            (Some(origin), [], []) => {
+                return Err(ConfigError::Conflict(format!(
+                    "{origin} names no peer, so this node would be a cluster of its own: give the \
+                     members' peer URLs, or leave it out"
+                )));
+            }
+            _ => {}
+        }
+        let members = group_members(listed)?;
         Ok(Self {
             listen,
             advertise,
@@ -78,7 +85,7 @@ pub fn read(
         .map(|bytes| bytes.try_into().unwrap_or(i64::MAX as u64));
     let data_dir = data_dir(settings)?;
     let texts = |urls: &[Url]| urls.iter().map(Url::to_string).collect();
-    Ok(NodeConfig {
+    let config = NodeConfig {
         name: name(settings).to_owned(),
         retention: retention(settings)?,
         data_dir,
@@ -113,7 +120,12 @@ pub fn read(
         same_user_peers: settings.path("peer-trusted-ca-file").is_none()
             && !settings.is_on("allow-unauthenticated")?,
         ..defaults
-    })
+    };
+    // The list of a member's first start goes out of date, and its folder then knows better.
+    if !peers.members.is_empty() && !config.has_identity() {
+        check_own_entry(peers, &config.name)?;
+    }
+    Ok(config)
 }
 
 fn name(settings: &Settings) -> &str {
@@ -177,11 +189,7 @@ impl FromStr for MemberUrl {
     }
 }
 
-fn group_members(
-    listed: Vec<MemberUrl>,
-    own_name: &str,
-    own_urls: &[Url],
-) -> Result<Vec<(String, Vec<Url>)>, ConfigError> {
+fn group_members(listed: Vec<MemberUrl>) -> Result<Vec<(String, Vec<Url>)>, ConfigError> {
     let mut members: Vec<(String, Vec<Url>)> = Vec::new();
     for MemberUrl(name, url) in listed {
         if members.iter().any(|(_, urls)| urls.contains(&url)) {
@@ -194,6 +202,11 @@ fn group_members(
             None => members.push((name, vec![url])),
         }
     }
+    Ok(members)
+}
+
+fn check_own_entry(peers: &PeerUrls, own_name: &str) -> Result<(), ConfigError> {
+    let (members, own_urls) = (&peers.members, &peers.advertise);
     let Some((_, listed_urls)) = members.iter().find(|(name, _)| name == own_name) else {
         return Err(ConfigError::Conflict(format!(
             "--initial-cluster has no member called {own_name:?}; check --name"
@@ -214,5 +227,5 @@ fn group_members(
             "--initial-cluster puts {own_name:?} at {url}, which is not among its --initial-advertise-peer-urls; if the member has moved, change both"
         )));
     }
-    Ok(members)
+    Ok(())
 }

@@ -26,6 +26,8 @@ pub struct Setting {
 #[derive(Default)]
 pub struct Settings {
     values: BTreeMap<&'static str, Setting>,
+    /// Where each flag was given with no value, which counts as not given.
+    blanks: BTreeMap<&'static str, String>,
     pub notices: Vec<String>,
 }
 
@@ -56,7 +58,9 @@ impl Settings {
                     .push(format!("{origin} is not a known setting and is ignored")),
             }
         }
-        given.retain(|setting| !setting.text.is_empty());
+        for blank in given.extract_if(.., |setting| setting.text.is_empty()) {
+            settings.add(blank)?;
+        }
 
         if let Some(file) = given
             .iter()
@@ -98,6 +102,7 @@ impl Settings {
         // A file of variables saved with CRLF leaves a carriage return on every value.
         setting.text = setting.text.trim().to_owned();
         if setting.text.is_empty() {
+            self.blanks.insert(setting.flag.name, setting.origin);
             return Ok(());
         }
         let name = match setting.flag.effect {
@@ -132,6 +137,12 @@ impl Settings {
             "{name} is not in the table of flags"
         );
         self.values.get(name).map(|setting| &setting.text[..])
+    }
+
+    /// How the operator named the flag, if at all, even without a value.
+    pub fn origin(&self, name: &str) -> Option<&String> {
+        let given = self.values.get(name).map(|setting| &setting.origin);
+        given.or(self.blanks.get(name))
     }
 
     pub fn path(&self, name: &str) -> Option<PathBuf> {

@@ -284,3 +284,61 @@ fn a_file_is_refused_where_ignoring_a_line_would_be_unsafe() {
         assert!(error.contains(expected), "{text}: {error}");
     }
 }
+
+#[test]
+fn a_used_folder_starts_with_a_list_of_first_members_that_is_out_of_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let start = |listed: &str| {
+        let folder = dir.path().display();
+        load(
+            &format!("--data-dir {folder} --initial-cluster {listed}"),
+            &[],
+        )
+    };
+    let stale = [
+        "old-name=http://localhost:2380",
+        "default=http://localhost:1",
+    ];
+    assert!(stale.iter().all(|listed| start(listed).is_err()));
+    std::fs::write(dir.path().join("identity"), "").unwrap();
+    for listed in stale {
+        start(listed).unwrap();
+    }
+}
+
+#[test]
+fn a_replica_that_names_no_source_founds_no_cluster() {
+    let unset = [("ETCD_REPLICA_OF", "")];
+    for (loaded, expected) in [
+        (load("--replica-of=", &[]), "--replica-of names no peer"),
+        (load("--replica-of ,", &[]), "--replica-of names no peer"),
+        (load("", &unset), "ETCD_REPLICA_OF names no peer"),
+        (load_file("name: a\nreplica-of:", ""), "names no peer"),
+        (load_file("replica_of: http://a:1", ""), "`replica_of`"),
+    ] {
+        let error = loaded.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    // Members may share a template with replicas.
+    load("--initial-cluster default=http://localhost:2380", &unset).unwrap();
+}
+
+#[test]
+fn the_shipped_unit_and_manifests_found_no_cluster_unless_told_to() {
+    for (text, prefix) in [
+        (
+            include_str!("../../../../deploy/systemd/tidewater.service"),
+            "Environment=",
+        ),
+        (
+            include_str!("../../../../deploy/kubernetes/kustomization.yaml"),
+            "- ",
+        ),
+    ] {
+        let variables: Vec<_> = (text.lines())
+            .filter_map(|line| line.trim().strip_prefix(prefix)?.split_once('='))
+            .filter(|(name, _)| name.starts_with("ETCD_INITIAL_"))
+            .collect();
+        assert!(load("", &variables).unwrap().node.cluster_state_existing);
+    }
+}
