@@ -32,6 +32,10 @@ const COMPARED_KEY_WEIGHT: u64 = 4;
 const SHARD_WRITES: usize = 1024;
 const ROUND_WRITES: usize = SHARD_WRITES / 4;
 
+/// The values that a write keeps count as its bytes, up to this much. Such a write already leaves
+/// alone, and a heavier one would find no room in a queue that others use.
+pub const MOST_KEPT_BYTES: usize = 16 << 20;
+
 pub fn weight(bytes: usize, keys_compared: usize) -> u64 {
     bytes as u64 + COMMAND_WEIGHT + COMPARED_KEY_WEIGHT * keys_compared as u64
 }

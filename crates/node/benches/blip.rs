@@ -288,7 +288,7 @@ impl<'a> Log<'a> {
         let cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let before = cpu();
         self.applier
-            .apply(entry, &mut Vec::new(), Duration::default)
+            .apply(entry, &mut Vec::new(), Duration::default, || ())
             .unwrap();
         cpu() - before
     }

@@ -105,7 +105,7 @@ impl Node {
     /// It waits until every value is loaded.
     pub async fn backup(&self) -> Result<Backup, Status> {
         while !self.shared.is_stopping() {
-            if let Some(image) = self.shared.store.capture_whole() {
+            if let Some(image) = self.shared.store.try_capture_whole() {
                 return Ok(Backup::new(image, SystemTime::now()));
             }
             tokio::time::sleep(LOADING_POLL).await;

@@ -8,15 +8,22 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Body, Caller, Cause, Change, Command, MAX_TTL, Op, Reply, State, Sweep, Terms,
+    AuthOp, Body, Caller, Cause, Change, Command, Effort, MAX_TTL, Op, Reply, State, Sweep, Terms,
     validate::{requests, require},
     write::Writer,
 };
 
 /// The longest wait that a refusal during a restore's hold suggests.
 const MAX_HOLD_HINT: Duration = Duration::from_secs(1);
+/// A change of the access rules may go through every user and limit. Each takes as long as so many keys.
+const KEYS_PER_RULE: usize = 16;
 
 impl State {
+    /// What commands have taken since the last call, those that failed included.
+    pub fn take_effort(&mut self) -> Effort {
+        std::mem::take(&mut self.effort)
+    }
+
     /// Moves the lease clock by whole milliseconds, rounding down.
     pub fn advance_clock(&mut self, elapsed: Duration) {
         let elapsed_ms = u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX);
@@ -97,7 +104,10 @@ impl State {
                 return Ok(Writer::new(self, want_reply, changes, sweep).delete(&delete));
             }
             Op::Txn(txn) => {
-                let plan = self.plan(&caller, &txn)?;
+                let mut compared = 0;
+                let plan = self.plan(&caller, &txn, &mut compared);
+                self.effort.keys += compared;
+                let plan = plan?;
                 self.admit_puts(&caller, &plan.puts(), terms)?;
                 self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
                 return Ok(Writer::new(self, want_reply, changes, sweep).txn(&plan));
@@ -113,7 +123,12 @@ impl State {
             Op::Alarm(request) => body = Body::of(&self.alarm(&caller, &request)?),
             Op::Auth(change) => {
                 let op = change.op.ok_or(errors::INVALID_AUTH_MANAGEMENT)?;
+                let users = match op {
+                    AuthOp::RotateSecret(_) | AuthOp::RoleDelete(_) => self.auth.users().count(),
+                    _ => 0,
+                };
                 self.auth.apply(&caller, op)?;
+                self.effort.keys += KEYS_PER_RULE * (users + self.auth.limits().all().len());
                 self.count_usage();
             }
             Op::PublishMember(member) => self.set_member(member),

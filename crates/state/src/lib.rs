@@ -69,7 +69,7 @@ pub use list_cache::ListCache;
 pub use past::{Past, Undone};
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
-pub use state::State;
+pub use state::{Effort, State};
 pub use sweep::Sweep;
 pub use tenants::{LimitList, TenantLimits};
 pub use validate::{

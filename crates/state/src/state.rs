@@ -40,6 +40,17 @@ pub struct State {
     pub(crate) members: Arc<Vec<pb::Member>>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
+    /// Neither hashed nor saved.
+    pub(crate) effort: Effort,
+}
+
+/// The work of commands that neither their length nor the number of their changes shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    /// Keys that were looked at, or other work that took as long.
+    pub keys: usize,
+    /// Of values that puts kept, and so copied.
+    pub kept_bytes: usize,
 }
 
 impl Default for State {
@@ -56,6 +67,7 @@ impl Default for State {
             members: Arc::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
+            effort: Effort::default(),
         }
     }
 }

@@ -27,6 +27,9 @@ use crate::{
 /// let one request scan it 100,000 times, on every node, and again at each replay of the log.
 const SPARE_REACH: usize = 1 << 20;
 
+/// To compare this many bytes of a value takes as long as to look at a key.
+const COMPARED_BYTES_PER_KEY: usize = 256;
+
 const TOO_WIDE: Status = Status::constant(
     Code::InvalidArgument,
     "tidewater: the transaction's ranges cover too many keys between them; split it up",
@@ -37,6 +40,8 @@ struct Reach {
     left: usize,
     /// The puts planned so far, which later reads may find too.
     puts: usize,
+    /// The keys that comparisons have looked at, with a long value as several.
+    compared: usize,
 }
 
 impl Reach {
@@ -98,7 +103,7 @@ impl State {
         // A snapshot may have been installed since they were loaded.
         require(self.cold_for_txn(txn).is_empty(), errors::TIMED_OUT)?;
         self.read_plan(
-            &self.plan(caller, txn)?,
+            &self.plan(caller, txn, &mut 0)?,
             &mut cache.allowance(),
             &mut Budget::default(),
         )
@@ -132,22 +137,31 @@ impl State {
         })
     }
 
+    /// Adds the keys that it looks at to `compared`, even if it fails.
     pub(crate) fn plan<'a>(
         &self,
         caller: &Caller,
         txn: &'a pb::TxnRequest,
+        compared: &mut usize,
     ) -> Result<Plan<'a>, Status> {
         if self.auth.enabled() {
             self.auth.require_valid_token(caller)?;
             (self.auth).authorize_txn(caller, txn, &|lease| self.may_renew(caller, lease))?;
         }
-        let left = self.max_reach();
-        self.choose(txn, &mut Reach { left, puts: 0 })
+        let mut reach = Reach {
+            left: self.max_reach(),
+            puts: 0,
+            compared: 0,
+        };
+        let plan = self.choose(txn, &mut reach);
+        *compared += reach.compared;
+        plan
     }
 
     fn choose<'a>(&self, txn: &'a pb::TxnRequest, reach: &mut Reach) -> Result<Plan<'a>, Status> {
         own_compared_ranges(txn).try_for_each(|range| reach.spend(self.count(&range)))?;
-        let succeeded = txn.compare.iter().all(|compare| self.holds(compare));
+        let succeeded =
+            (txn.compare.iter()).all(|compare| self.holds(compare, &mut reach.compared));
         let branch = if succeeded {
             &txn.success
         } else {
@@ -173,12 +187,21 @@ impl State {
     }
 
     /// A comparison over a range must hold for every key in it.
-    fn holds(&self, compare: &pb::Compare) -> bool {
+    fn holds(&self, compare: &pb::Compare, compared: &mut usize) -> bool {
         if compare.range_end.is_empty() {
             return holds_for(compare, self.get(&compare.key));
         }
         let mut records = self.records(&key_range(&compare.key, &compare.range_end));
-        holds_for(compare, records.next()) && records.all(|record| holds_for(compare, Some(record)))
+        let operand_len = match &compare.target_union {
+            Some(TargetUnion::Value(value)) => value.len(),
+            _ => 0,
+        };
+        let mut holds = |record: Option<&Record>| {
+            let bytes = record.map_or(0, Record::value_len).min(operand_len);
+            *compared += 1 + bytes / COMPARED_BYTES_PER_KEY;
+            holds_for(compare, record)
+        };
+        holds(records.next()) && records.all(|record| holds(Some(record)))
     }
 
     pub(crate) fn check_put(&self, put: &pb::PutRequest) -> Result<(), Status> {

@@ -1,6 +1,6 @@
 //! The checks that need only the request. Front ends run them, so bad requests never reach the log.
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, ops::Deref};
 
 use prost::Message;
 use tidewater_wire::{
@@ -12,7 +12,7 @@ use tidewater_wire::{
     },
 };
 
-use crate::{Op, range::key_range};
+use crate::{Op, Record, State, range::key_range};
 
 /// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
 pub const MAX_TXN_DEPTH: usize = 32;
@@ -87,6 +87,39 @@ pub fn may_grow(op: &Op) -> bool {
     match op {
         Op::Txn(txn) => puts(txn),
         op => matches!(op, Op::Put(_) | Op::LeaseGrant(_)),
+    }
+}
+
+/// The keys whose values `op` may keep, with `ignore_value`, whichever branches it takes.
+fn kept_keys(op: &Op) -> Vec<&[u8]> {
+    fn note_put<'a>(put: &'a pb::PutRequest, keys: &mut Vec<&'a [u8]>) {
+        keys.extend(put.ignore_value.then_some(&put.key[..]));
+    }
+    fn note_txn<'a>(txn: &'a pb::TxnRequest, keys: &mut Vec<&'a [u8]>) {
+        for request in both_branches(txn) {
+            match request {
+                Request::RequestPut(put) => note_put(put, keys),
+                Request::RequestTxn(nested) => note_txn(nested, keys),
+                Request::RequestRange(_) | Request::RequestDeleteRange(_) => {}
+            }
+        }
+    }
+    let mut keys = Vec::new();
+    match op {
+        Op::Put(put) => note_put(put, &mut keys),
+        Op::Txn(txn) => note_txn(txn, &mut keys),
+        _ => {}
+    }
+    keys
+}
+
+impl Op {
+    /// The most bytes of values that it keeps, and so copies. Few keep any, and the rest do not
+    /// ask for the `state`.
+    pub fn kept_bytes<S: Deref<Target = State>>(&self, state: impl FnOnce() -> S) -> usize {
+        let state = LazyCell::new(state);
+        let kept = kept_keys(self).into_iter().filter_map(|key| state.get(key));
+        kept.map(Record::value_len).sum()
     }
 }
 
@@ -171,7 +204,7 @@ fn validate_level(txn: &pb::TxnRequest, max_ops: usize, depth_left: usize) -> Re
 /// What a part of a transaction may write. No key may change twice in one revision.
 #[derive(Default)]
 struct Writes<'a> {
-    puts: BTreeSet<&'a [u8]>,
+    puts: Vec<&'a [u8]>,
     deletes: Vec<KeyRange>,
 }
 
@@ -183,33 +216,45 @@ impl<'a> Writes<'a> {
         Ok(either)
     }
 
+    /// No put may meet a put or a deletion of another of the branch's requests.
     fn of_branch(branch: &'a [pb::RequestOp]) -> Result<Self, Status> {
-        let mut all = Self::default();
-        for request in requests(branch) {
-            let mut next = Self::default();
+        // Each with the number of its request.
+        let (mut puts, mut deletes) = (Vec::new(), Vec::new());
+        for (number, request) in requests(branch).enumerate() {
             match request {
-                Request::RequestRange(_) => continue,
-                Request::RequestPut(put) => next.puts = BTreeSet::from([&put.key[..]]),
+                Request::RequestRange(_) => {}
+                Request::RequestPut(put) => puts.push((&put.key[..], number)),
                 Request::RequestDeleteRange(delete) => {
-                    next.deletes.push(key_range(&delete.key, &delete.range_end));
+                    deletes.push((key_range(&delete.key, &delete.range_end), number));
                 }
-                Request::RequestTxn(nested) => next = Self::of_txn(nested)?,
+                Request::RequestTxn(nested) => {
+                    let nested = Self::of_txn(nested)?;
+                    puts.extend(nested.puts.into_iter().map(|key| (key, number)));
+                    deletes.extend(nested.deletes.into_iter().map(|range| (range, number)));
+                }
             }
-            let clash = !all.puts.is_disjoint(&next.puts)
-                || all.deletes_a_put_of(&next)
-                || next.deletes_a_put_of(&all);
-            require(!clash, errors::DUPLICATE_KEY)?;
-            all.absorb(next);
         }
-        Ok(all)
-    }
-
-    fn deletes_a_put_of(&self, other: &Self) -> bool {
-        !other.puts.is_empty()
-            && self.deletes.iter().any(|range| {
-                let first = other.puts.range(range.start()..).next();
-                first.is_some_and(|key| range.contains(key))
-            })
+        puts.sort_unstable();
+        puts.dedup();
+        let is_put_twice = puts.array_windows().any(|[a, b]| a.0 == b.0);
+        // Where a put belongs to another request than the one before it.
+        let turns: Vec<_> = (1..puts.len())
+            .filter(|&at| puts[at].1 != puts[at - 1].1)
+            .collect();
+        let deletes_anothers_put = |(range, number): &(KeyRange, usize)| {
+            let mut at = puts.partition_point(|(key, _)| *key < range.start());
+            if puts.get(at).is_some_and(|put| put.1 == *number) {
+                let next = turns.get(turns.partition_point(|&turn| turn <= at));
+                at = next.copied().unwrap_or(puts.len());
+            }
+            puts.get(at).is_some_and(|(key, _)| range.contains(key))
+        };
+        let clash = is_put_twice || deletes.iter().any(deletes_anothers_put);
+        require(!clash, errors::DUPLICATE_KEY)?;
+        Ok(Self {
+            puts: puts.into_iter().map(|(key, _)| key).collect(),
+            deletes: deletes.into_iter().map(|(range, _)| range).collect(),
+        })
     }
 
     fn absorb(&mut self, other: Self) {

@@ -60,6 +60,9 @@ impl<'a> Writer<'a> {
         let mut body = Body::default();
         if let Some(prev) = &change.prev {
             self.state.leases.detach(prev);
+            if put.ignore_value {
+                self.state.effort.kept_bytes += prev.value_len();
+            }
             if self.want_reply && put.prev_kv {
                 body.push_records(PREV_KV, [prev].into_iter(), &mut self.budget.bytes);
             }

@@ -34,15 +34,16 @@ impl<W, R> Announcer<W, R> {
         }
     }
 
-    /// Applies the next entry. `clock` is the thread's CPU time.
+    /// Calls [`Applier::apply`]. `clock` is the thread's CPU time.
     pub fn apply(
         &mut self,
         applier: &Applier,
         entry: Committed,
         clock: impl Fn() -> Duration,
+        await_history: impl Fn(),
     ) -> Result<(), Fatal> {
         self.time.advance += entry.advance;
-        self.time.expiring += applier.apply(entry, &mut self.outcomes, clock)?;
+        self.time.expiring += applier.apply(entry, &mut self.outcomes, clock, await_history)?;
         Ok(())
     }
 

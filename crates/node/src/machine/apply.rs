@@ -20,6 +20,8 @@ const ENTRY_WORK: u64 = 2_000;
 const COMMAND_WORK: u64 = 1_000;
 const CHANGE_WORK: u64 = 2_000;
 const RENEWAL_WORK: u64 = 300;
+/// A key that a command only looks at.
+const KEY_WORK: u64 = 32;
 /// A cold disk of 125 MiB/s.
 pub(super) const BYTE_WORK: u64 = 8;
 /// Readers get the lock after this much work.
@@ -95,11 +97,16 @@ impl Applier {
 
     /// Applies the next entry, and appends the answers to this node's batches in it. Returns how
     /// long ending leases took by `clock`.
+    ///
+    /// Let history's [backlog](tidewater_storage::History::is_backlogged) pass first. Puts that
+    /// keep their values can make a short entry add any amount to it, and then `await_history` is
+    /// called between two commands, with the state open to readers.
     pub fn apply(
         &self,
         entry: Committed,
         outcomes: &mut Vec<Outcome>,
         clock: impl Fn() -> Duration,
+        await_history: impl Fn(),
     ) -> Result<Duration, Fatal> {
         let store = &*self.store;
         let mut point = store.point.lock();
@@ -129,7 +136,10 @@ impl Applier {
             work: ENTRY_WORK,
             work_at_slice: 0,
             prepared: 0,
+            await_history: &await_history,
         };
+        // Loading a state is no work of the log's.
+        writer.state.take_effort();
         let compacted = writer.state.compact_revision();
         if let Some(seed) = entry.seed {
             writer
@@ -264,6 +274,7 @@ struct Writer<'a> {
     work_at_slice: u64,
     /// How many of the coming commands the state has looked ahead to.
     prepared: usize,
+    await_history: &'a dyn Fn(),
 }
 
 impl Writer<'_> {
@@ -292,7 +303,13 @@ impl Writer<'_> {
                 self.store.auth.store(Arc::new(self.state.auth().clone()));
             }
             applied.replies.extend(ours.then_some(reply));
-            self.finish_step(COMMAND_WORK, before, sweep);
+            let effort = self.state.take_effort();
+            let work = KEY_WORK * effort.keys as u64 + BYTE_WORK * effort.kept_bytes as u64;
+            self.finish_step(COMMAND_WORK + work, before, sweep);
+            if effort.kept_bytes > 0 && self.store.history.is_backlogged() {
+                self.publish();
+                RwLockWriteGuard::unlocked(&mut self.state, self.await_history);
+            }
         }
         applied.revision = self.state.revision();
         applied

@@ -92,7 +92,10 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         for entry in log::read(&store.log, store.applied().next(), last, READ_BYTES)? {
             let entry = Committed::decode(&entry)
                 .map_err(|error| Fatal::unreadable(format!("log entry {}", entry.index), error))?;
-            applier.apply(entry, &mut Vec::new(), Default::default)?;
+            // Only the state is wanted, and nothing seals history here.
+            let forget = || store.history.forget_recent();
+            applier.apply(entry, &mut Vec::new(), Default::default, forget)?;
+            forget();
         }
     }
     // Its vote shows that it had caught up, even if the identity file has yet to say so.

@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use arc_swap::ArcSwap;
@@ -19,6 +20,9 @@ use super::{
     Disks, Identity, Image, Point, log,
     shelf::{Contents, Shelf},
 };
+
+/// Longer than an ordinary entry takes.
+const CAPTURE_PATIENCE: Duration = Duration::from_millis(20);
 
 /// Locks are taken in the order of the fields.
 pub struct Store {
@@ -132,8 +136,17 @@ impl Store {
 
     /// The same, unless it may hold values that are not loaded yet.
     pub fn capture_whole(&self) -> Option<Image> {
-        let point = self.point.lock();
-        (!self.history.values().is_loading()).then(|| self.capture_at(&point))
+        self.capture_whole_at(&self.point.lock())
+    }
+
+    /// The same, unless apply is in the middle of a long entry.
+    pub fn try_capture_whole(&self) -> Option<Image> {
+        let point = self.point.try_lock_for(CAPTURE_PATIENCE)?;
+        self.capture_whole_at(&point)
+    }
+
+    fn capture_whole_at(&self, point: &Point) -> Option<Image> {
+        (!self.history.values().is_loading()).then(|| self.capture_at(point))
     }
 
     fn capture_at(&self, point: &Point) -> Image {

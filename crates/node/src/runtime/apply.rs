@@ -45,11 +45,11 @@ fn apply_until_stopped(
         announcer: Announcer::new(shared.store.clone(), shared.board.clone()),
         revisions: Default::default(),
     };
+    let history = &shared.store.history;
     for job in jobs {
         match job {
             Job::Entries(entries) => {
                 let (mut announced, mut used) = (Instant::now(), cpu_time());
-                while shared.store.history.is_backlogged() && shared.pause(BACKLOG_PAUSE) {}
                 while !applier.prefetch(&entries)? {
                     if !shared.pause(REPAIR_PAUSE) {
                         return Ok(());
@@ -58,9 +58,16 @@ fn apply_until_stopped(
                 let started = Instant::now();
                 let mut entries = entries.into_iter().peekable();
                 while let Some(entry) = entries.next() {
-                    publisher.announcer.apply(&applier, entry, cpu_time)?;
+                    while history.is_backlogged() {
+                        if !shared.pause(BACKLOG_PAUSE) {
+                            return Ok(());
+                        }
+                    }
+                    let wait = || await_history_within_entry(shared);
+                    publisher.announcer.apply(&applier, entry, cpu_time, wait)?;
                     let now = Instant::now();
-                    if now - announced > ANSWER_INTERVAL || entries.peek().is_none() {
+                    let is_last = entries.peek().is_none() || history.is_backlogged();
+                    if now - announced > ANSWER_INTERVAL || is_last {
                         let used_before = std::mem::replace(&mut used, cpu_time());
                         publisher.publish(used - used_before);
                         announced = now;
@@ -83,6 +90,16 @@ fn apply_until_stopped(
         }
     }
     Ok(())
+}
+
+/// An entry cannot be left half done. At a stop history's thread has gone, so this one does its work.
+fn await_history_within_entry(shared: &Shared) {
+    let history = &shared.store.history;
+    while history.is_backlogged() {
+        if !shared.pause(BACKLOG_PAUSE) && history.maintain(shared.now()).is_err() {
+            history.shed();
+        }
+    }
 }
 
 /// What the calling thread has used.

@@ -137,7 +137,7 @@ impl Manual {
         let entry = self.entry(ops);
         assert!(self.applier.prefetch([&entry]).unwrap());
         self.applier
-            .apply(entry, &mut Vec::new(), Duration::default)
+            .apply(entry, &mut Vec::new(), Duration::default, || ())
             .unwrap();
     }
 
@@ -449,7 +449,10 @@ async fn a_value_that_peers_have_compacted_is_forgotten_unless_an_entry_needs_it
     needs.store.allow_skip_to(point.position);
     assert!((0..2).any(|_| needs.applier.prefetch([&entry]).unwrap()));
     let mut outcomes = Vec::new();
-    (needs.applier.apply(entry, &mut outcomes, Duration::default)).unwrap();
+    (needs
+        .applier
+        .apply(entry, &mut outcomes, Duration::default, || ()))
+    .unwrap();
     assert!(outcomes.is_empty(), "the snapshot covers the entry");
     for mut node in [needs.restarted(0), needs] {
         assert_eq!(node.store.state().hash(), peer.store.state().hash());
@@ -515,4 +518,56 @@ async fn a_lone_node_stops_at_a_damaged_value_and_keeps_its_files() {
         Err(Fatal::NoPeerToRepair(_))
     ));
     assert_eq!(node.disk.files(), before);
+}
+
+#[tokio::test]
+async fn puts_that_keep_their_values_wait_for_history_within_one_entry() {
+    let node = Manual::filled(1).await;
+    let history = &node.store.history;
+    let entry = node.entry((0..2000).map(|_| keep_value(0)));
+    let most = std::cell::Cell::new(0);
+    let measure = || most.set(most.get().max(history.backlog().unsealed));
+    let seal = || {
+        assert!(node.store.try_state().is_some(), "readers may come in");
+        measure();
+        history.seal_through(history.head()).unwrap();
+    };
+    (node.applier)
+        .apply(entry, &mut Vec::new(), Duration::default, seal)
+        .unwrap();
+    measure();
+    // Each change weighs two values of a kilobyte, so the entry makes over 4 MB.
+    assert!(most.get() < 8 * history.backlog().segment, "{most:?}");
+    assert_eq!(node.record(0).version(), 2001);
+}
+
+#[tokio::test]
+async fn replay_is_reckoned_by_what_commands_keep_and_compare_even_if_they_fail() {
+    let mut node = Manual::filled(1).await;
+    let mut work_of = |op: Op| {
+        let before = node.store.capture().point.work;
+        node.apply([op]);
+        node.store.capture().point.work - before
+    };
+    assert!(work_of(keep_value(0)) >= work_of(put_value(0, 1)) * 9 / 10);
+
+    let failing = |range_end: &'static str| {
+        let every_key_exists = pb::Compare {
+            key: key(0).into(),
+            range_end: range_end.into(),
+            result: pb::compare::CompareResult::Greater.into(),
+            ..Default::default()
+        };
+        let put = pb::request_op::Request::RequestPut(pb::PutRequest {
+            key: key(0).into(),
+            lease: 404,
+            ..Default::default()
+        });
+        Op::Txn(pb::TxnRequest {
+            compare: vec![every_key_exists],
+            success: vec![pb::RequestOp { request: Some(put) }],
+            failure: Vec::new(),
+        })
+    };
+    assert!(work_of(failing("kez")) >= work_of(failing("")) + 25 * KEYS as u64);
 }

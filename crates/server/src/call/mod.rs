@@ -231,6 +231,19 @@ impl Call {
         keys.min(state.max_reach())
     }
 
+    /// What `op` takes of the node's write credit.
+    pub fn weigh(&self, op: &Op) -> u64 {
+        let compared = match op {
+            Op::Txn(txn) => self.keys_compared(txn),
+            _ => 0,
+        };
+        let kept = op.kept_bytes(|| self.node().state());
+        credit::weight(
+            op.encoded_len() + kept.min(credit::MOST_KEPT_BYTES),
+            compared,
+        )
+    }
+
     /// Returns the caller once `op` may be proposed: it is valid, allowed, and has had its turn.
     pub async fn admit_write(&self, op: &Op) -> Result<Caller, Status> {
         self.connection.usage.count(|it| it.writes += 1);
@@ -255,11 +268,7 @@ impl Call {
             // Here a value that is still on disk delays this call. In apply it delays all.
             Box::pin(self.node().prefetch(|state| state.cold_for([&op]))).await?;
         }
-        let compared = match &op {
-            Op::Txn(txn) => self.keys_compared(txn),
-            _ => 0,
-        };
-        let weight = credit::weight(op.encoded_len(), compared);
+        let weight = self.weigh(&op);
         self.has_proposed.set(true);
         self.trail.note_begun();
         let audited = AuditedWrite::begin(self, &caller, &op);

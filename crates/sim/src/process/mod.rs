@@ -254,7 +254,8 @@ impl World {
                 .pop_front_if(|_| !store.history.is_backlogged())
             {
                 Some(ApplyJob::Entry(entry)) => {
-                    process.announcer.apply(&process.applier, entry, clock)?
+                    // One thread plays every job, so apply waits only between entries.
+                    (process.announcer).apply(&process.applier, entry, clock, || ())?
                 }
                 Some(ApplyJob::Install(position)) => {
                     process.applier.install(position)?;

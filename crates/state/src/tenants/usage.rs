@@ -132,6 +132,7 @@ impl State {
                 }
                 let mut part = Tally::default();
                 let span = self.keys.tree.span(&range);
+                self.effort.keys += span.len();
                 (self.records_from(span.start).take(span.len()))
                     .for_each(|record| part.add(resource, record));
                 for &at in due {

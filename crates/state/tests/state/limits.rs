@@ -78,12 +78,14 @@ fn no_key_may_change_twice_in_one_transaction() {
             nested(writes("x"), writes("a")),
             nested(deletes("a", ""), writes("y")),
         ],
+        [nested(writes("a"), deletes("a", "c")), writes("b")],
     ] {
         assert_eq!(check(clash), Err(errors::DUPLICATE_KEY));
     }
     for fine in [
         [deletes("a", "c"), deletes("b", "d")],
         [writes("c"), deletes("a", "c")],
+        [nested(writes("a"), deletes("a", "c")), writes("c")],
         [
             nested(writes("a"), writes("a")),
             nested(writes("b"), deletes("b", "")),
@@ -91,6 +93,22 @@ fn no_key_may_change_twice_in_one_transaction() {
     ] {
         assert_eq!(check(fine), Ok(()));
     }
+}
+
+/// To test each put against each deletion would take many minutes.
+#[test]
+fn a_long_transaction_of_deletions_and_puts_is_checked_without_pairing_them() {
+    const EACH: usize = 300_000;
+    let limits = Limits {
+        max_txn_ops: usize::MAX,
+        max_request_bytes: usize::MAX,
+    };
+    let deletions = (0..EACH).map(|number| deletes(format!("{number}d").leak(), ""));
+    let puts = (0..EACH).map(|number| writes(&format!("{number}p")));
+    let mut long = txn(deletions.chain(puts), []);
+    assert_eq!(validate_txn(&long, &limits), Ok(()));
+    long.success.extend(txn([writes("77d")], []).success);
+    assert_eq!(validate_txn(&long, &limits), Err(errors::DUPLICATE_KEY));
 }
 
 #[test]

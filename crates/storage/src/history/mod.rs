@@ -309,13 +309,22 @@ impl History {
             (tail.changes_after(tail.after())).any(|it| cold_prev(it).is_some())
         };
         if head > self.head() || (head == self.head() && has_stubs()) {
-            let mut retired = self.retired.lock();
-            retired.extend(self.view.load().tail.runs.iter().cloned());
-            let weight = self.appended_weight();
-            *chunk = Arc::new(Chunk::new(0, head, weight, self.options.chunk_changes));
-            self.update(|view| view.tail = Tail::new(chunk.clone()));
-            self.head.store(head.0, Ordering::Release);
+            self.restart_tail(&mut chunk, head);
         }
+    }
+
+    /// Makes a gap of whatever is not sealed, for a caller that has no use for history.
+    pub fn forget_recent(&self) {
+        self.restart_tail(&mut self.filling.lock(), self.head());
+    }
+
+    fn restart_tail(&self, chunk: &mut Arc<Chunk>, head: Revision) {
+        let mut retired = self.retired.lock();
+        retired.extend(self.view.load().tail.runs.iter().cloned());
+        let weight = self.appended_weight();
+        *chunk = Arc::new(Chunk::new(0, head, weight, self.options.chunk_changes));
+        self.update(|view| view.tail = Tail::new(chunk.clone()));
+        self.head.store(head.0, Ordering::Release);
     }
 
     /// Notes a committed compaction. The files go later, in [`maintain`](Self::maintain).
