@@ -78,6 +78,17 @@ impl Attempts {
             any_unanswered: false,
         }
     }
+
+    /// The error of a write that was repeated. What the last attempt was told says nothing of an
+    /// earlier one that went unanswered.
+    pub fn doubt(&self, error: Error) -> Error {
+        match error {
+            Error::Unavailable(status) | Error::Rejected(status) if self.any_unanswered => {
+                Error::OutcomeUnknown(status)
+            }
+            error => error,
+        }
+    }
 }
 
 impl Config {
@@ -179,7 +190,7 @@ impl Client {
         }
     }
 
-    /// Makes any call that does no harm if it is carried out more than once.
+    /// Makes any call that changes nothing, as often as it takes.
     pub async fn read<Reply: Message + Default>(
         &self,
         method: Method,
@@ -235,6 +246,18 @@ impl Client {
         let attempts = &mut Attempts::new();
         self.call(method, request, Repeat::OnlyIfRefused, pending(), attempts)
             .await
+    }
+
+    /// Makes a write that does no harm if it is carried out more than once, as often as it takes.
+    /// If it fails after an attempt has gone unanswered, the error is [`Error::OutcomeUnknown`].
+    pub async fn write_repeatably<Reply: Message + Default>(
+        &self,
+        method: Method,
+        request: &impl Message,
+    ) -> Result<Reply> {
+        let mut attempts = Attempts::new();
+        let reply = self.call(method, request, Repeat::Freely, pending(), &mut attempts);
+        reply.await.map_err(|error| attempts.doubt(error))
     }
 
     /// Once `give_up` is ready, nothing more is sent, but an attempt in flight is heard out.

@@ -70,12 +70,24 @@ impl Error {
         matches!(self, Self::Compacted { .. } | Self::Replaced)
     }
 
-    /// For calls that name a session's lease.
+    /// For calls that name a session's lease. Once that has ended, whatever an earlier attempt put
+    /// under it has gone too.
     pub(crate) fn in_session(self) -> Self {
-        if self.is(&errors::LEASE_NOT_FOUND) {
-            Self::SessionLost
-        } else {
-            self
+        match self {
+            Self::Rejected(status) | Self::OutcomeUnknown(status)
+                if status.is(&errors::LEASE_NOT_FOUND) =>
+            {
+                Self::SessionLost
+            }
+            error => error,
+        }
+    }
+
+    /// For work that goes on in the background when the wait for it runs out.
+    pub(crate) fn still_going(self) -> Self {
+        match self {
+            Self::Unavailable(status) => Self::OutcomeUnknown(status),
+            error => error,
         }
     }
 }

@@ -89,7 +89,11 @@ impl Session {
         match candidate.turn {
             Turn::Won(tenure) => Ok(Some(Grant::new(tenure, candidate.claim))),
             Turn::Unknown | Turn::InDoubt => Err(client.unavailable()),
-            Turn::Behind(..) => candidate.claim.withdraw().await.map(|()| None),
+            Turn::Behind(..) => {
+                // The answer is known, and a withdrawal that fails goes on in the background.
+                let _ = candidate.claim.withdraw().await;
+                Ok(None)
+            }
             Turn::Gone => Err(Error::SessionLost),
         }
     }
@@ -290,10 +294,11 @@ impl Grant {
         self.tenure.gone().await;
     }
 
-    /// Hands the lock or leadership to the next in the queue.
+    /// Hands the lock or leadership to the next in the queue. If that takes longer than the
+    /// client's timeout, this fails with [`Error::OutcomeUnknown`], and goes on in the background.
     pub async fn release(self) -> Result<()> {
         drop(self.tenure);
-        self.claim.withdraw().await
+        self.claim.withdraw().await.map_err(Error::still_going)
     }
 }
 

@@ -23,8 +23,12 @@ use tokio::{
 };
 
 use crate::{
-    Client, Condition, Error, KeyRange, LeaseId, Operation, Result, SessionState, Txn,
-    client::Attempts, clock::Moment, link::LinkId, retry::Backoff, route::Route,
+    Client, Condition, Error, KeyRange, LeaseId, Operation, Result, Revision, SessionState, Txn,
+    client::{Attempts, revision_of},
+    clock::Moment,
+    link::LinkId,
+    retry::Backoff,
+    route::Route,
     txn::delete_request,
 };
 
@@ -48,6 +52,8 @@ pub(crate) struct Lease {
     pub client: Client,
     pub id: LeaseId,
     pub ttl: Duration,
+    /// The cluster's revision when it was granted.
+    pub granted_at: Revision,
     standing: watch::Sender<Standing>,
     /// Keys that nobody wants, but that a request which went unanswered may yet create. It gains
     /// one for each claim that was in flight when a connection broke.
@@ -82,6 +88,7 @@ impl Lease {
             client,
             id: LeaseId(granted.id),
             ttl: Duration::from_secs(granted.ttl.unsigned_abs()),
+            granted_at: revision_of(granted.header),
             standing: watch::Sender::new(Standing::Renewed(Renewal {
                 sent: attempts.last_sent,
                 link: attempts.last_link,
@@ -170,9 +177,9 @@ impl Lease {
     pub async fn resigned(&self) -> Result<()> {
         match self.client.in_time(self.ended()).await {
             Err(Error::Unavailable(_)) if !self.grants.is_closed() => {
-                Err(Error::Unavailable(STILL_HELD))
+                Err(Error::OutcomeUnknown(STILL_HELD))
             }
-            outcome => outcome,
+            outcome => outcome.map_err(Error::still_going),
         }
     }
 
@@ -291,9 +298,9 @@ impl Lease {
             pb::LeaseRevokeRequest { id: self.id.0 },
         );
         let reply: Result<pb::LeaseRevokeResponse> =
-            client.read(Method::LeaseRevoke, &request).await;
-        match reply {
-            Err(error) if !error.is(&errors::LEASE_NOT_FOUND) => {
+            client.write_repeatably(Method::LeaseRevoke, &request).await;
+        match reply.map_err(Error::in_session) {
+            Err(error) if error != Error::SessionLost => {
                 tracing::warn!(lease = %self.id, %error, "the lease is left to expire");
                 Err(error)
             }
@@ -333,7 +340,7 @@ impl Lease {
         reply.keys.retain(|key| self.strays.borrow().contains(key));
         for key in reply.keys {
             let _: pb::TxnResponse = client
-                .read(Method::Txn, &delete_if_leased(&key, self.id).0)
+                .write_repeatably(Method::Txn, &delete_if_leased(&key, self.id).0)
                 .await?;
         }
         Ok(())
@@ -351,6 +358,8 @@ pub(crate) fn delete_if_leased(key: &Bytes, lease: LeaseId) -> Txn {
 /// Repeating this is safe, because no later claim uses the same key.
 pub(crate) async fn delete_claim(client: &Client, key: Bytes) -> Result<()> {
     let request = delete_request(KeyRange::Key(key));
-    let _: pb::DeleteRangeResponse = client.read(Method::DeleteRange, &request).await?;
+    let _: pb::DeleteRangeResponse = client
+        .write_repeatably(Method::DeleteRange, &request)
+        .await?;
     Ok(())
 }

@@ -65,10 +65,9 @@ impl Presence {
         let entries = claims.iter().zip(plan.elections.values());
         let entries = entries.map(|(claim, value)| claim.entry(value.clone(), true));
         let mut batches = Batches::new(&client.patient(), puts.chain(entries).map(Operation::txn));
-        let mut replies = batches
-            .finish()
-            .await
-            .map_err(Error::in_session)?
+        let replies = batches.finish().await;
+        let mut replies = replies
+            .map_err(|error| batches.attempts.doubt(error).in_session())?
             .into_iter();
 
         let registrations = announcers.into_iter().zip(&mut replies);

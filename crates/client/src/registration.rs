@@ -78,17 +78,23 @@ impl Client {
 impl Announcer {
     /// Puts the key if the conditions of `txn` hold. Safe to repeat: it fails once the lease has
     /// ended, and the outcome is read from the key.
+    ///
+    /// It replaces only what is older than the session. Otherwise an attempt that lands late would
+    /// undo a replacement of this instance.
     pub fn put(&self, session: &Session, txn: Txn) -> Txn {
         let get = Operation::get(self.range());
-        txn.then(Operation::put_leased(&self.key, &self.value, session.id()))
+        let granted_at = session.lease().granted_at;
+        txn.when(Condition::not_put_since(&self.key, granted_at))
+            .then(Operation::put_leased(&self.key, &self.value, session.id()))
             .then(get.clone())
             .otherwise(get)
     }
 
     async fn announce(&self, client: &Client, session: &Session, txn: Txn) -> Result<Entry> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
-        let reply: Result<pb::TxnResponse> =
-            client.read(Method::Txn, &self.put(session, txn).0).await;
+        let reply: Result<pb::TxnResponse> = client
+            .write_repeatably(Method::Txn, &self.put(session, txn).0)
+            .await;
         let reply = reply.map_err(Error::in_session)?;
         Ok(self.entry(
             session,

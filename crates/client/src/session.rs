@@ -172,10 +172,12 @@ impl Session {
     }
 
     /// Ends the session for every clone, and deletes its keys. If that takes longer than the
-    /// client's timeout, this fails, and the work goes on in the background.
+    /// client's timeout, this fails with [`Error::OutcomeUnknown`], and the work goes on in the
+    /// background.
     pub async fn close(&self) -> Result<()> {
         let client = &self.lease().client;
-        client.in_time(self.close_and_wait()).await
+        let closed = client.in_time(self.close_and_wait()).await;
+        closed.map_err(Error::still_going)
     }
 
     /// Closes the session as [`Self::close`] does, but waits through any outage.

@@ -110,6 +110,14 @@ impl Condition {
         Self::equal(owned(key), CompareTarget::Mod, value)
     }
 
+    /// The key does not exist, or has not been put since `revision`.
+    pub(crate) fn not_put_since(key: impl AsRef<[u8]>, revision: Revision) -> Self {
+        Self(pb::Compare {
+            result: CompareResult::Less.into(),
+            ..Self::modified_at(key, revision.next()).0
+        })
+    }
+
     /// The key exists and holds `value`.
     pub fn holds(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
         let value = TargetUnion::Value(owned(value));

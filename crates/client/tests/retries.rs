@@ -22,6 +22,8 @@ enum Answer {
     Lease(pb::LeaseGrantResponse),
     Members(pb::MemberListResponse),
     HangUp,
+    /// What HAProxy says of a request whose node has died.
+    RefuseStream,
     Silence,
 }
 
@@ -85,6 +87,7 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
                 open.push((request, body));
             }
             Some(Answer::HangUp) => return None,
+            Some(Answer::RefuseStream) => respond.send_reset(h2::Reason::REFUSED_STREAM),
             Some(Answer::Silence) => unanswered.push((request, respond)),
         }
     }
@@ -115,7 +118,8 @@ fn doubtful_answers() -> [Answer; 5] {
 
 #[tokio::test]
 async fn a_write_of_unknown_outcome_is_sent_once() {
-    for answer in doubtful_answers().into_iter().chain([Answer::Silence]) {
+    let others = [Answer::Silence, Answer::RefuseStream];
+    for answer in doubtful_answers().into_iter().chain(others) {
         let (config, script) = nodes(2, [answer]).await;
         let client = Client::new(config).unwrap();
         let outcome = client

@@ -1,5 +1,14 @@
 //! The `tidewater` command: the server, the client commands and the operator's tools.
 
+/// Takes the place of the standard macro in every module. That one panics if nobody reads standard
+/// error, and a panic aborts: nothing would be cleaned up, and the exit code would be lost.
+macro_rules! eprintln {
+    ($($message:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($message)*);
+    }};
+}
+
 mod allocator_options;
 mod commands;
 mod connect;

@@ -45,6 +45,14 @@ impl Format {
         printer.record(text, json)?;
         printer.flush()
     }
+
+    /// Prints the record of a change that has been made. If that fails, the command must not, or its
+    /// exit code would deny the change.
+    pub fn confirm(self, text: impl FnOnce() -> String, json: impl FnOnce() -> Value) {
+        if let Err(error) = self.print(text, json) {
+            eprintln!("warning: it is done, but the result cannot be printed: {error}");
+        }
+    }
 }
 
 impl<W: Write> Printer<W> {

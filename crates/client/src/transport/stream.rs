@@ -170,14 +170,10 @@ fn early_status(response: &http::Response<RecvStream>) -> Option<Status> {
     })
 }
 
-/// HTTP/2 promises this for refused streams, and for those beyond a graceful GOAWAY.
+/// HTTP/2 promises this for streams beyond a graceful GOAWAY. It also does for REFUSED_STREAM, but
+/// HAProxy sends that for a request which it has passed on, if the node then dies.
 fn was_never_processed(error: &h2::Error) -> bool {
-    error.is_remote()
-        && match error.reason() {
-            Some(Reason::REFUSED_STREAM) => error.is_reset(),
-            Some(Reason::NO_ERROR) => error.is_go_away(),
-            _ => false,
-        }
+    error.is_remote() && error.is_go_away() && error.reason() == Some(Reason::NO_ERROR)
 }
 
 fn lost(cause: &dyn std::fmt::Display) -> Status {

@@ -304,7 +304,7 @@ impl Change<'_> {
         done: &str,
     ) -> anyhow::Result<ExitCode> {
         let () = self.0.write(method, request).await?;
-        self.1.print(|| done.into(), || json!({ "done": done }))?;
+        self.1.confirm(|| done.into(), || json!({ "done": done }));
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -76,12 +76,12 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
     let saved = format!("saved {} ({})", path.display(), progress::size(bytes));
     let object = json!({ "file": path.display().to_string(), "bytes": bytes });
     match header {
-        Some(header) => args.format.print(
+        Some(header) => args.format.confirm(
             || format!("{saved}: {}", header_text(header)),
             || with_header(object.clone(), header),
-        )?,
+        ),
         // From etcd.
-        None => args.format.print(|| saved.clone(), || object.clone())?,
+        None => args.format.confirm(|| saved.clone(), || object.clone()),
     }
     Ok(ExitCode::SUCCESS)
 }

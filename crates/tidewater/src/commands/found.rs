@@ -125,7 +125,7 @@ impl FoundArgs {
             object["grants_held_seconds"] = grants_held.as_secs().into();
             object
         };
-        self.format.print(text, json)?;
+        self.format.confirm(text, json);
         Ok(ExitCode::SUCCESS)
     }
 }

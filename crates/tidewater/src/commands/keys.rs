@@ -156,10 +156,10 @@ pub async fn put(args: PutArgs) -> anyhow::Result<ExitCode> {
     let put = Operation::put_leased(bytes(&args.key), value, args.lease.unwrap_or_default());
     let reply = args.guard.apply(&client, put).await?;
     let revision = reply.header.unwrap_or_default().revision;
-    args.format.print(
+    args.format.confirm(
         || format!("written at revision {revision}"),
         || json!({ "revision": revision }),
-    )?;
+    );
     Ok(ExitCode::SUCCESS)
 }
 
@@ -193,10 +193,10 @@ pub async fn del(args: DelArgs) -> anyhow::Result<ExitCode> {
     let Some(Response::ResponseDeleteRange(pb::DeleteRangeResponse { deleted, .. })) = first else {
         anyhow::bail!("the server's reply does not say what was deleted");
     };
-    args.format.print(
+    args.format.confirm(
         || format!("deleted {deleted} at revision {revision}"),
         || json!({ "deleted": deleted, "revision": revision }),
-    )?;
+    );
     Ok(ExitCode::SUCCESS)
 }
 

@@ -39,10 +39,10 @@ pub async fn run(args: KickArgs) -> anyhow::Result<ExitCode> {
     let request = KickRequest { filter };
     let answers = nodes::ask::<KickResponse>(&client, &nodes, Method::Kick, &request).await?;
     for (node, KickResponse { connections, .. }) in &answers.replies {
-        args.format.print(
+        args.format.confirm(
             || format!("{}: {connections} closed", escape(node.name.as_bytes())),
             || json!({ "type": "kicked", "node": node.name, "connections": connections }),
-        )?;
+        );
     }
     Ok(answers.report_silent(args.format)?)
 }

@@ -137,10 +137,10 @@ pub async fn run(args: Admin<Member>) -> anyhow::Result<ExitCode> {
         }
     };
     let id = NodeId(id).to_string();
-    format.print(
+    format.confirm(
         || format!("member {id} {done}"),
         || json!({ "done": done, "id": id }),
-    )?;
+    );
     Ok(ExitCode::SUCCESS)
 }
 
@@ -216,7 +216,7 @@ fn print_settings(
     let lines = settings
         .iter()
         .map(|(name, value)| format!("{name}={}", escape(value.as_bytes())));
-    format.print(
+    format.confirm(
         || {
             format!(
                 "# member {id} added\n{}",
@@ -224,7 +224,7 @@ fn print_settings(
             )
         },
         || json!({ "done": "added", "id": id, "settings": Value::from_iter(settings.clone()) }),
-    )?;
+    );
     Ok(ExitCode::SUCCESS)
 }
 

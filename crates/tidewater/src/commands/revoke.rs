@@ -10,8 +10,8 @@ use std::{
 };
 
 use tidewater_client::{
-    LeaseId, Session,
-    wire::{Method, pb},
+    Error, LeaseId, Session,
+    wire::{Method, errors, pb},
 };
 
 use super::parse_lease;
@@ -32,7 +32,13 @@ pub struct RevokeArgs {
 pub async fn run(args: RevokeArgs) -> anyhow::Result<ExitCode> {
     let request = pb::LeaseRevokeRequest { id: args.lease.0 };
     let client = args.connect.client()?;
-    let _: pb::LeaseRevokeResponse = client.read(Method::LeaseRevoke, &request).await?;
+    let reply: Result<pb::LeaseRevokeResponse, _> =
+        client.write_repeatably(Method::LeaseRevoke, &request).await;
+    match reply {
+        // An attempt that went unanswered has ended it, or it is gone anyway.
+        Err(Error::OutcomeUnknown(last)) if last.is(&errors::LEASE_NOT_FOUND) => {}
+        reply => _ = reply?,
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -3,6 +3,7 @@
 mod cancelling;
 mod gate;
 mod joining;
+mod outcomes;
 mod relay;
 mod states;
 mod surprises;

@@ -1,10 +1,15 @@
 //! A gRPC proxy that shows a client's requests, and holds their replies back until it is told.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::HashMap,
+    future::pending,
+    sync::{Arc, Mutex},
+};
 
 use bytes::Bytes;
 use h2::{RecvStream, server::SendResponse};
 use tidewater_client::{
+    Client,
     transport::{Connection, Metadata},
     wire::{
         Method, Status,
@@ -13,7 +18,7 @@ use tidewater_client::{
 };
 use tokio::{net::TcpListener, sync::watch};
 
-use crate::support::{TestCluster, eventually};
+use crate::support::{TestCluster, client_at, eventually};
 
 /// Health checks and renewals pass freely, and are not shown.
 pub struct Gate {
@@ -29,6 +34,19 @@ struct Shared {
     calls: Mutex<Vec<Method>>,
     /// How often the gate has opened, and what it last put in place of the replies.
     openings: watch::Sender<(u32, Option<Status>)>,
+    faults: Mutex<HashMap<Method, Fault>>,
+    late: Mutex<Vec<(Connection, Method, Bytes)>>,
+}
+
+/// What becomes of the calls of one method that begin while it is set.
+#[derive(Clone)]
+pub enum Fault {
+    /// They reach the node, and no reply comes back.
+    Mute,
+    /// They reach the node, and fail with this.
+    Fail(Status),
+    /// They fail with this, and reach the node only at [`Gate::land_late_calls`].
+    Late(Status),
 }
 
 impl Gate {
@@ -53,6 +71,30 @@ impl Gate {
             }
         });
         gate
+    }
+
+    /// A gate that holds nothing back.
+    pub async fn open_to(cluster: &TestCluster) -> Self {
+        let gate = Self::to(cluster).await;
+        gate.open_for_good();
+        gate
+    }
+
+    pub fn client(&self) -> Client {
+        client_at([self.endpoint.clone()])
+    }
+
+    pub fn spoil(&self, method: Method, fault: Fault) {
+        self.shared.faults.lock().unwrap().insert(method, fault);
+    }
+
+    pub fn mend(&self, method: Method) {
+        self.shared.faults.lock().unwrap().remove(&method);
+    }
+
+    /// Waits until there has been another call of `method` than the `known` ones.
+    pub async fn called_again(&self, method: Method, known: usize) {
+        eventually(async || self.calls_of(method) > known).await;
     }
 
     /// Waits for one round trip's requests, which must be just these, and lets their replies through.
@@ -84,6 +126,16 @@ impl Gate {
         self.shared.openings.send_replace((u32::MAX, None));
     }
 
+    /// Has the node carry out the calls that were [`Fault::Late`].
+    pub async fn land_late_calls(&self) {
+        let late = std::mem::take(&mut *self.shared.late.lock().unwrap());
+        assert!(!late.is_empty());
+        for (node, method, message) in late {
+            let metadata = Metadata::default();
+            node.unary_raw(method, message, &metadata).await.unwrap();
+        }
+    }
+
     pub fn calls_of(&self, method: Method) -> usize {
         self.shared
             .calls
@@ -106,7 +158,14 @@ async fn forward(
         method,
         Method::HealthCheck | Method::HealthWatch | Method::LeaseKeepAlive
     );
+    let fault = shared.faults.lock().unwrap().get(&method).cloned();
     shared.calls.lock().unwrap().push(method);
+    if let Some(Fault::Late(status)) = fault {
+        let message = request.into_body().data().await?.ok()?;
+        shared.late.lock().unwrap().push((node, method, message));
+        let mut out = respond.send_response(http::Response::new(()), false).ok()?;
+        return out.send_trailers(status.to_trailers()).ok();
+    }
     let (mut requests, mut replies) = node.stream(method, &Metadata::default()).ok()?;
     let (mut body, mut deframer) = (request.into_body(), Deframer::new(usize::MAX));
     let (mut openings, held_from) = (shared.openings.subscribe(), shared.openings.borrow().0);
@@ -126,6 +185,11 @@ async fn forward(
         if is_held {
             let opened = openings.wait_for(|&(count, _)| count > held_from || count == u32::MAX);
             reply = opened.await.ok()?.1.clone().map_or(reply, Err);
+        }
+        match &fault {
+            Some(Fault::Mute) => pending().await,
+            Some(Fault::Fail(status)) => reply = Err(status.clone()),
+            _ => {}
         }
         let mut out = respond.send_response(http::Response::new(()), false).ok()?;
         while let Ok(Some(message)) = reply {

@@ -1,0 +1,85 @@
+//! An error or an exit code never denies a write that was applied, and a late write undoes nothing.
+
+use std::{fs::File, io::pipe, time::Duration};
+
+use tidewater_client::{
+    Error, RegistrationState,
+    wire::{Method, errors},
+};
+
+use super::gate::{Fault, Gate};
+use crate::support::*;
+
+#[tokio::test]
+async fn steps_whose_replies_are_lost_have_an_unknown_outcome() {
+    let cluster = TestCluster::start(1).await;
+    let gate = Gate::open_to(&cluster).await;
+    let client = gate.client().with_timeout(Duration::from_secs(2));
+    let session = soon(client.wait_for_session(LONG_TTL)).await.unwrap();
+    let grant = soon(session.lock("l")).await.unwrap();
+    for method in [Method::DeleteRange, Method::LeaseRevoke] {
+        gate.spoil(method, Fault::Mute);
+    }
+    for outcome in [grant.release().await, session.close().await] {
+        let is_unknown = matches!(outcome, Err(Error::OutcomeUnknown(_)));
+        assert!(is_unknown, "{outcome:?}");
+    }
+
+    // The rejection of a later attempt does not speak for the first.
+    let (client, known) = (gate.client(), gate.calls_of(Method::Txn));
+    gate.spoil(Method::Txn, Fault::Fail(errors::LEADER_CHANGED));
+    let (outcome, ()) = tokio::join!(client.register("api", "one", "", LONG_TTL), async {
+        gate.called_again(Method::Txn, known).await;
+        gate.spoil(Method::Txn, Fault::Fail(errors::NO_SPACE));
+    });
+    assert_eq!(
+        outcome.unwrap_err(),
+        Error::OutcomeUnknown(errors::NO_SPACE)
+    );
+}
+
+#[tokio::test]
+async fn a_registration_that_lands_late_does_not_undo_its_replacement() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let client = gate.client();
+    gate.spoil(Method::Txn, Fault::Late(errors::LEADER_CHANGED));
+    let (older, ()) = tokio::join!(client.register("api", "one", "old", LONG_TTL), async {
+        gate.called_again(Method::Txn, 0).await;
+        gate.mend(Method::Txn);
+    });
+    let older = older.unwrap();
+    let newer = direct.register("api", "one", "new", LONG_TTL).await;
+    gate.land_late_calls().await;
+    assert_eq!(direct.get(older.key()).await.unwrap().unwrap().value, "new");
+    assert_eq!(newer.unwrap().state(), RegistrationState::Listed);
+}
+
+#[tokio::test]
+async fn a_command_whose_output_fails_keeps_its_exit_code() {
+    let cluster = TestCluster::start(1).await;
+    let full = || File::create("/dev/full").unwrap();
+    for (write, after) in [(&["put", "k", "v"][..], 0), (&["del", "k"], 3)] {
+        succeed(cluster.tidewater(write).stdout(full()));
+        let (_, unread) = pipe().unwrap();
+        fail(cluster.tidewater(&["get", "k"]).stderr(unread), after);
+    }
+    let mut fenced = cluster.tidewater(&["put", "k", "v", "--fence=1:l/gone"]);
+    fail(fenced.stderr(full()), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_whose_first_reply_is_lost_succeeds() {
+    let cluster = TestCluster::start(1).await;
+    let gate = Gate::open_to(&cluster).await;
+    let session = cluster.client().session(LONG_TTL).await.unwrap();
+    gate.spoil(Method::LeaseRevoke, Fault::Fail(errors::LEADER_CHANGED));
+    let lease = session.id().to_string();
+    let mut revoke = tidewater(["revoke", &lease, "--timeout=60s"]);
+    revoke.env("TIDEWATER_ENDPOINTS", &gate.endpoint);
+    let revoke = Background::start(revoke);
+    gate.called_again(Method::LeaseRevoke, 0).await;
+    gate.mend(Method::LeaseRevoke);
+    assert_eq!(revoke.finish(), Some(0));
+    fail(&mut cluster.tidewater(&["revoke", &lease]), 1);
+}
