@@ -22,6 +22,9 @@ use crate::Listing;
 const MEMBER_FAN_OUT: usize = 4;
 /// A replica's link is mostly its clients'. At 400,000 instances they take as much as one copy.
 const REPLICA_FAN_OUT: usize = 2;
+/// A batch is relayed only so often, which ends its travels if replicas have chosen each other as
+/// sources. A replica further down could write nothing.
+pub const MAX_TIERS: usize = 8;
 
 /// Sets the `place` of each replica that wants one, starting from the places that they have. Those
 /// that are left over when no fit node has room get none, and stay with the source that they have.
@@ -34,7 +37,7 @@ pub fn arrange(roster: &mut [Listing], leader: NodeId) {
         tier.retain(|&id| id != leader.0);
     }
     let mut fan_out = MEMBER_FAN_OUT;
-    while !tier.is_empty() {
+    for _ in 0..MAX_TIERS {
         tier = tree.fill_below(&tier, fan_out);
         fan_out = REPLICA_FAN_OUT;
         tier.retain(|&id| Listing::find(roster, NodeId(id)).is_some_and(Listing::is_fit));

@@ -70,6 +70,12 @@ impl AckDeadline {
     pub fn is_fresh(self, now: Duration) -> bool {
         now <= self.proposed + self.slack
     }
+
+    /// Whether a round that came too late is worth another. One that had the most slack is not: each
+    /// try would extend the lease, and none be acknowledged.
+    pub fn may_repeat(self) -> bool {
+        self.slack < MOST_SLACK
+    }
 }
 
 /// Whether a write has just shown that this node is not behind, which saves asking the leader.
@@ -115,6 +121,16 @@ mod tests {
             assert_eq!(again.slack, MOST_SLACK.min(2 * took));
             assert_eq!(slack.begin_round(took + LONGEST_MEMORY).slack, LEAST_SLACK);
         }
+    }
+
+    #[test]
+    fn a_round_that_outlasts_any_slack_is_repeated_once() {
+        let (mut slack, took) = (Slack::default(), MOST_SLACK + 500 * MS);
+        let first = slack.begin_round(Duration::ZERO);
+        slack.end_round(first, took);
+        assert!(!first.is_fresh(took) && first.may_repeat());
+        let second = slack.begin_round(took);
+        assert!(!second.is_fresh(2 * took) && !second.may_repeat());
     }
 
     #[test]

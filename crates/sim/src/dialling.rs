@@ -2,7 +2,7 @@
 //! member has a twin, it depends on the caller.
 
 use tidewater_consensus::Occupant;
-use tidewater_node::machine::{Call, Description, Peers, describe};
+use tidewater_node::machine::{Call, Description, describe};
 use tidewater_wire::NodeId;
 
 use crate::boot::Lobby;
@@ -34,7 +34,7 @@ impl World {
     pub fn call(&self, caller: usize, url: &str) -> Option<Box<dyn Call>> {
         let machine = &self.machines[self.reach(caller, url)?];
         match &machine.process {
-            Some(process) => self.dialler(caller).open(process.store.id).ok(),
+            Some(process) => self.dialler(caller).open_by_url(process.store.id).ok(),
             None => machine.lobby.as_ref().map(Lobby::open),
         }
     }

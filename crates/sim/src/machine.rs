@@ -300,9 +300,12 @@ impl World {
     }
 
     pub fn dialler(&self, machine: usize) -> Dialler {
+        let host = &self.machines[machine];
+        let member = host.process.as_ref().filter(|_| !host.is_replica());
         Dialler {
             network: self.network.clone(),
             machine,
+            known: member.map(|it| it.store.membership().members.into_keys().collect()),
         }
     }
 

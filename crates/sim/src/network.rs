@@ -113,10 +113,21 @@ impl Wires {
 pub struct Dialler {
     pub network: Network,
     pub machine: usize,
+    /// A running member knows only the addresses in its membership.
+    pub known: Option<Vec<NodeId>>,
 }
 
 impl Peers for Dialler {
     fn open(&self, peer: NodeId) -> io::Result<Box<dyn Call>> {
+        if (self.known.as_ref()).is_some_and(|known| !known.contains(&peer)) {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
+        self.open_by_url(peer)
+    }
+}
+
+impl Dialler {
+    pub fn open_by_url(&self, peer: NodeId) -> io::Result<Box<dyn Call>> {
         let mut wires = self.network.0.lock();
         let (callee, store) = wires
             .listeners

@@ -109,18 +109,35 @@ impl World {
                 operator.removal_requested = true;
                 MemberChange::Remove { id, checked: None }
             }
-            _ if operator.additions < 3 => {
-                operator.additions += 1;
-                MemberChange::Add {
-                    id: NodeId(self.dice.number()),
-                    peer_urls: vec![url(MAX_MACHINES + operator.additions)],
-                    learner: self.dice.one_in(2),
-                }
+            _ => {
+                let learner = self.dice.one_in(2);
+                return self.add_member(machine, learner);
             }
-            _ => return,
         };
+        self.ask_for(machine, change);
+    }
+
+    pub fn add_a_voter(&mut self) {
+        if let Some(machine) = self.pick_server() {
+            self.add_member(machine, false);
+        }
+    }
+
+    fn add_member(&mut self, machine: usize, learner: bool) {
+        if self.operator.additions < 3 {
+            self.operator.additions += 1;
+            let change = MemberChange::Add {
+                id: NodeId(self.dice.number()),
+                peer_urls: vec![url(MAX_MACHINES + self.operator.additions)],
+                learner,
+            };
+            self.ask_for(machine, change);
+        }
+    }
+
+    fn ask_for(&mut self, machine: usize, change: MemberChange) {
         tracing::info!(machine, ?change, "asked for a change of membership");
-        operator.requested += 1;
+        self.operator.requested += 1;
         self.give(machine, Input::Change(change));
     }
 
@@ -180,11 +197,14 @@ impl World {
     /// Makes a leader hand over, to a voter of the operator's choice or of its own.
     pub fn move_leader(&mut self, leader: usize) {
         let target = self.dice.below(self.machines.len());
-        let target = (self.machines[target]
-            .process
-            .as_ref()
-            .map(|process| process.store.member))
-        .filter(|_| self.dice.one_in(2));
-        self.give(leader, Input::Transfer(target));
+        match self.dice.one_in(2) {
+            true => self.move_leader_to(leader, target),
+            false => self.give(leader, Input::Transfer(None)),
+        }
+    }
+
+    pub fn move_leader_to(&mut self, leader: usize, target: usize) {
+        let target = self.machines[target].process.as_ref();
+        self.give(leader, Input::Transfer(target.map(|it| it.store.member)));
     }
 }

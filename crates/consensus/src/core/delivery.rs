@@ -12,6 +12,9 @@ use crate::log::{Log, Unreadable, weight};
 use crate::proto::{Body, Mark, Trimmed};
 use crate::{Committed, Content, Event, Membership, Output, Position, Reigns};
 
+/// How often a snapshot is asked of the upstream alone. After that the voters get every other turn.
+const REQUESTS_OF_UPSTREAM: usize = 3;
+
 pub struct Delivery {
     pub delivered: LogIndex,
     pub applied: LogIndex,
@@ -97,7 +100,10 @@ impl Core {
         self.raft.raft_log.commit_to(position.index.0);
         self.delivery.delivered = position.index;
         (self.delivery.delivered_at).push_back((position.index, self.now));
-        self.delivery.next_snapshot_request = self.now;
+        (
+            self.delivery.next_snapshot_request,
+            self.delivery.snapshot_requests,
+        ) = (self.now, 0);
         self.adopt_members(membership);
         while let Some((seq, fate)) = self.upstream.pending.pop_tagged() {
             self.abandon(seq, fate);
@@ -122,7 +128,7 @@ impl Core {
         if !self.raft.store().holds(base) && base.index > self.committed() {
             return match self.is_excluded_by(&trimmed.reigns.into()) {
                 true => self.dispute(),
-                false => self.request_snapshot(from, base.index),
+                false => _ = self.request_snapshot(base.index),
             };
         }
         if self.is_contradicted(Mark::new(base, 0), &[]) {
@@ -142,12 +148,25 @@ impl Core {
         }
     }
 
-    fn request_snapshot(&mut self, from: NodeId, at_least: LogIndex) {
-        if self.now >= self.delivery.next_snapshot_request {
-            self.delivery.next_snapshot_request = self.now + self.config.election_timeout;
-            self.delivery.snapshot_requests += 1;
-            self.out.push(Output::FetchSnapshot { from, at_least });
+    /// Says whom it has asked, if it was time to. Without an upstream any member will do, so they
+    /// are asked in turn: there may be no leader until this node can stand.
+    fn request_snapshot(&mut self, at_least: LogIndex) -> Option<NodeId> {
+        if self.now < self.delivery.next_snapshot_request {
+            return None;
         }
+        let turn = self.delivery.snapshot_requests;
+        let nth = |peers: Vec<NodeId>, n: usize| peers.get(n % peers.len().max(1)).copied();
+        let from = match self.upstream_peer() {
+            Some(upstream) if turn < REQUESTS_OF_UPSTREAM || turn.is_multiple_of(2) => upstream,
+            Some(upstream) => nth(self.other_voters(), turn / 2).unwrap_or(upstream),
+            None => nth(self.other_members(), turn)?,
+        };
+        self.delivery.next_snapshot_request = self.now + self.config.election_timeout;
+        self.delivery.snapshot_requests += 1;
+        // A node can call only the members that it knows, and these may have changed since.
+        self.send(from, Body::Members((&self.members.current).into()));
+        self.out.push(Output::FetchSnapshot { from, at_least });
+        Some(from)
     }
 
     pub(super) fn poll_delivery(&mut self) {
@@ -191,20 +210,14 @@ impl Core {
         }
     }
 
-    /// This node's own disk lacks its checkpoint, or entries that it has yet to apply. Any peer
-    /// will do, so they are asked in turn: there may be no leader until this node can stand.
+    /// This node's own disk lacks its checkpoint, or entries that it has yet to apply.
     fn replace_unreadable_entries(&mut self) {
-        if self.now < self.delivery.next_snapshot_request || self.vetting.is_disputed() {
-            return;
-        }
-        let (base, turn) = (self.raft.store().base(), self.delivery.snapshot_requests);
-        let members = self.other_members();
-        let peer =
-            (self.upstream_peer()).or_else(|| members.get(turn % members.len().max(1)).copied());
-        if let Some(peer) = peer {
+        let base = self.raft.store().base();
+        if !self.vetting.is_disputed()
+            && let Some(peer) = self.request_snapshot(base.index)
+        {
             // It may hold the entries without knowing that they are committed.
             self.send(peer, Body::Commit(base.into()));
-            self.request_snapshot(peer, base.index);
         }
     }
 }

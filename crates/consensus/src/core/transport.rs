@@ -29,7 +29,8 @@ impl Core {
         else {
             return;
         };
-        if !self.may_take_part() && message.members > self.members.current.version {
+        let has_no_teacher = !self.may_take_part() || self.leader().is_none();
+        if has_no_teacher && message.members > self.members.current.version {
             // Every peer that this node knows of may have been replaced while it was away.
             self.send(from, Body::Members((&self.members.current).into()));
         }

@@ -14,10 +14,9 @@ use super::Core;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
 use crate::proto::{Body, Content, Forward, Load, Run};
+use crate::tiers::MAX_TIERS;
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
-/// Ends a batch's travels if replicas have chosen each other as sources.
-const MAX_HOPS: u32 = 8;
 /// Batches that have seen no progress for this many heartbeats are sent again.
 const RESEND_HEARTBEATS: u32 = 3;
 /// A load that has changed is reported this soon, since the leader paces an expiry by it.
@@ -83,7 +82,7 @@ impl Core {
             if self.leading.is_some() {
                 self.take_run(run);
             } else if self.upstream_peer().is_some()
-                && run.hops < MAX_HOPS
+                && (run.hops as usize) < MAX_TIERS
                 && self.upstream.relayed_bytes < self.config.limits.queue
             {
                 run.hops += 1;

@@ -1,5 +1,5 @@
 use tidewater_consensus::{Event, Fate, Limits, Overloaded};
-use tidewater_wire::LogIndex;
+use tidewater_wire::{LogIndex, NodeId};
 
 use crate::cluster::*;
 
@@ -143,4 +143,35 @@ fn only_a_write_that_just_misses_a_lone_one_gets_an_entry_before_that_commits() 
     assert_eq!(cluster.core(1).last_index().0, before + 2);
     cluster.run(2 * MS);
     assert_eq!(cluster.core(1).last_index().0, before + 3);
+}
+
+#[test]
+fn a_follower_gets_a_snapshot_from_a_leader_that_joined_while_it_was_paused() {
+    let mut cluster = Cluster::new(5);
+    let paused = cluster.nodes.remove(&5).unwrap();
+    cluster.restart_with(4, Disk::empty());
+    cluster.within(5 * SECOND, |cluster| cluster.votes(4) && cluster.is_whole());
+    cluster
+        .core(1)
+        .transfer_leadership(Some(NodeId(4)))
+        .unwrap();
+    cluster.within(SECOND, |cluster| cluster.leader() == Some(4));
+    cluster.write(4, "a");
+    cluster.run(SECOND);
+    cluster.trim(4);
+    cluster.nodes.insert(5, paused);
+    cluster.separate(&[5], &[1, 2, 3]);
+    cluster.within(2 * SECOND, |cluster| cluster.payloads(5) == ["a"]);
+}
+
+#[test]
+fn a_follower_takes_a_snapshot_from_another_if_the_leader_gives_none() {
+    let mut cluster = Cluster::new(3);
+    cluster.stop(3);
+    cluster.write(1, "a");
+    cluster.run(2 * SECOND);
+    cluster.trim(1);
+    cluster.withholds_snapshots.insert(1);
+    cluster.start(3);
+    cluster.within(8 * SECOND, Cluster::all_serve);
 }

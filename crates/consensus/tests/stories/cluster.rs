@@ -76,6 +76,7 @@ pub struct Cluster {
     pub moved: BTreeSet<u64>,
     pub repeat_messages: bool,
     pub snapshots_stalled: bool,
+    pub withholds_snapshots: BTreeSet<u64>,
     /// From one incarnation to another.
     pub in_flight: Vec<(u64, u64, Bytes)>,
     /// Counts starts, and so seeds each core.
@@ -129,6 +130,7 @@ impl Cluster {
             moved: BTreeSet::new(),
             repeat_messages: false,
             snapshots_stalled: false,
+            withholds_snapshots: BTreeSet::new(),
             in_flight: Vec::new(),
             starts: 0,
         }
@@ -464,7 +466,11 @@ impl Cluster {
             Output::FetchSnapshot { from, at_least } => {
                 let peer = from.0 % GENERATION;
                 let has_applied = |peer: &Node| peer.applied.len() as u64 >= at_least.0;
-                if self.cut.contains(&(id, peer)) || !self.nodes.get(&peer).is_some_and(has_applied)
+                let has_address = peer >= REPLICA || node.membership.members.contains_key(&from);
+                if !has_address
+                    || self.cut.contains(&(id, peer))
+                    || self.withholds_snapshots.contains(&peer)
+                    || !self.nodes.get(&peer).is_some_and(has_applied)
                 {
                     return;
                 }

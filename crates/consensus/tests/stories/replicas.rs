@@ -226,3 +226,22 @@ fn replicas_that_list_each_other_in_a_ring_settle() {
     cluster.run(15 * SECOND);
     assert!(longest_stall(&mut cluster, REPLICA, 15) < 50 * MS);
 }
+
+#[test]
+fn every_replica_of_a_long_chain_writes() {
+    let mut cluster = Cluster::new(3);
+    start_replica(&mut cluster, REPLICA, 2);
+    (REPLICA + 1..REPLICA + 12).for_each(|id| start_replica(&mut cluster, id, id - 1));
+    cluster.run(SECOND);
+    for id in REPLICA..REPLICA + 12 {
+        assert!(cluster.write(id, &id.to_string()) < 100 * MS);
+    }
+    assert_eq!(
+        cluster.core(REPLICA + 7).source(),
+        Some(NodeId(REPLICA + 6))
+    );
+    assert_eq!(
+        cluster.core(REPLICA + 9).source(),
+        Some(NodeId(REPLICA + 8))
+    );
+}

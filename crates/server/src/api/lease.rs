@@ -1,7 +1,8 @@
 //! The Lease service.
 //!
 //! An acknowledgement is written only while it is fresh (see `tidewater_flow::freshness`). One that has been
-//! held up, by an election or by a client that was not reading, is earned again first.
+//! held up, by an election or by a client that was not reading, is earned again first, unless no slack
+//! would be enough.
 
 use std::{
     collections::VecDeque,
@@ -47,8 +48,11 @@ pub(super) async fn grant(
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
     call.connection.usage.note_lease(LeaseId(granted.id));
     while !outbound.has_room() || !call.shard().rounds.is_fresh(window) {
-        Box::pin(outbound.room()).await;
         // The grant was applied, so no failure from here on may say that it was not.
+        if outbound.has_room() && !window.may_repeat() {
+            return Err(errors::TIMED_OUT);
+        }
+        Box::pin(outbound.room()).await;
         let renewed = call.shard().rounds.renew(LeaseId(granted.id)).await;
         window = renewed
             .ok()
@@ -92,7 +96,7 @@ pub(super) async fn keep_alive(
     // One for each of those leases.
     let mut pending = FuturesOrdered::new();
     let (seat, mut least_ttl) = (call.server().sessions.seat(), i64::MAX);
-    let mut reading = true;
+    let (mut reading, mut is_repeat) = (true, false);
     let mut answered_at = Instant::now();
     while reading || !pending.is_empty() {
         let waiting = !pending.is_empty();
@@ -110,11 +114,16 @@ pub(super) async fn keep_alive(
                 while let Some(outcome) = next {
                     let (ttl, revision, _counted) = outcome?;
                     if !call.shard().rounds.is_fresh(ttl.window) {
+                        if std::mem::replace(&mut is_repeat, true) && !ttl.window.may_repeat() {
+                            outbound.send_framed(answers, Bytes::new());
+                            return Err(errors::TIMED_OUT);
+                        }
                         // Those behind it would go stale as they waited, and each need a round more.
                         pending = unanswered.iter().map(|&lease| renew(call, &caller, lease)).collect();
                         break;
                     }
                     let lease = unanswered.pop_front().expect("it was pending");
+                    is_repeat = false;
                     acknowledge(call, lease, ttl.value, revision, &mut answers);
                     (answered, least_ttl) = (Some(lease), least_ttl.min(ttl.value));
                     next = pending.next().now_or_never().flatten();

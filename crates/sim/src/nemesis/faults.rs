@@ -112,12 +112,19 @@ impl World {
                 .into_iter()
                 .for_each(|leader| self.move_leader(leader)),
             // With data lost, a change could leave too few who hold it.
-            Fault::ChangeMembership
+            Fault::ChangeMembership | Fault::Away
                 if self.members().any(|(_, m)| m.damaged || m.loss.is_some()) =>
             {
                 return;
             }
             Fault::ChangeMembership => self.change_membership(),
+            Fault::Away => {
+                let back_at = self.now + self.dice.time(3 * SECOND..=8 * SECOND);
+                network.0.lock().paused_until[victim] = back_at;
+                network.0.lock().separate(&[victim], &all, back_at);
+                self.add_a_voter();
+                self.schedule(self.now + 2 * SECOND, Event::Nemesis(Move::Crown));
+            }
             Fault::RollBack | Fault::CopyBack if self.machines[victim].old_volumes.is_none() => {
                 return self.copy_disk(victim);
             }

@@ -52,6 +52,8 @@ enum Fault {
     Overload,
     MoveLeader,
     ChangeMembership,
+    /// A node sleeps while a voter is added, and wakes when that one leads.
+    Away,
     Wipe,
     RollBack,
     /// An old copy comes back as new files.
@@ -124,6 +126,8 @@ pub enum Move {
     },
     /// Eases the faults before a rolled-back node runs out of patience.
     Relieve,
+    /// Has the newest machine lead.
+    Crown,
     Mount(usize),
     Reroute(usize),
     /// This leader has just sent out a change of voters.
@@ -249,6 +253,11 @@ impl World {
                 self.heal_all_but_a_few(6 * SECOND);
             }
             Move::Relieve => {}
+            Move::Crown => {
+                if let Some(leader) = self.leader() {
+                    self.move_leader_to(leader, self.machines.len() - 1);
+                }
+            }
             Move::Mount(index) => self.mount(index),
             Move::Reroute(twin) => self.reroute(twin, false),
             Move::SplitTwins(leader) => self.split_twins(leader),

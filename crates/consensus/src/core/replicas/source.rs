@@ -16,6 +16,7 @@ use tidewater_wire::NodeId;
 
 use crate::core::{Core, SILENT_HEARTBEATS};
 use crate::proto::{self, Body, Pull};
+use crate::tiers::MAX_TIERS;
 use crate::{Event, Listing};
 
 /// A pull after this index only asks whether its receiver would make a good source. No log gets
@@ -178,7 +179,12 @@ impl Core {
         let useful_at = fed_at.min(link.since.max(self.reads.confirmed_at));
         self.now >= heard_at.max(self.reads.confirmed_at) + silence
             || self.now >= useful_at + timeout * SOURCE_TIMEOUTS
-            || link.via.contains(&self.config.id.0)
+            || self.is_dead_end(&link.via)
+    }
+
+    /// Whether this replica's writes would never reach the leader through a source with this `via`.
+    fn is_dead_end(&self, via: &[u64]) -> bool {
+        via.len() >= MAX_TIERS || via.contains(&self.config.id.0)
     }
 
     fn replace_source(&mut self, source: &mut Source) {
@@ -294,11 +300,10 @@ impl Core {
     pub(super) fn handle_enquiry_answer(&mut self, from: NodeId, answer: &proto::Feed) {
         // A node of format 1 says only whether it knows a leader.
         let is_ready = !answer.unready && answer.leader != raft::INVALID_ID;
-        let is_fed_from_here =
-            answer.via.contains(&self.config.id.0) || self.feeds.contains_key(&from);
+        let is_dead_end = self.is_dead_end(&answer.via) || self.feeds.contains_key(&from);
         let is_better = |source| self.better_sources(source).contains(&from);
         if is_ready
-            && !is_fed_from_here
+            && !is_dead_end
             && answer.base <= self.committed().0
             && self.source.as_ref().is_some_and(is_better)
         {
