@@ -25,6 +25,10 @@ pub use priority::Priority;
 pub use status::{Health, NodeStatus};
 pub use tidewater_consensus::{FORMAT, Listing, QUIET_LAG, Role, Roster};
 
+/// Set by a program whose allocator keeps freed memory for the thread that had it. The values of a
+/// snapshot are loaded by another, and would come on top of those that it replaces.
+pub static RETURN_FREED_MEMORY: std::sync::OnceLock<fn()> = std::sync::OnceLock::new();
+
 /// The parsers of what peers send, for the fuzzer.
 #[doc(hidden)]
 pub mod decoders {

@@ -20,7 +20,9 @@ pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Io, IoScope, Overlay, Real
 pub use disk::{DiskSpeed, MemDisk};
 pub use error::StorageError;
 pub use files::{Pace, read_small_file, scrub_small_file, write_small_file, write_small_file_for};
-pub use history::{Backfill, Backlog, Gap, History, HistoryError, HistoryOptions, Page, Query};
+pub use history::{
+    Backfill, Backlog, Bookmark, Gap, History, HistoryError, HistoryOptions, Long, Page, Query,
+};
 pub use log::{
     DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,
 };

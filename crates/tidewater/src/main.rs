@@ -13,6 +13,7 @@ mod allocator_options;
 mod commands;
 mod connect;
 mod exit;
+mod freed_memory;
 mod interrupt;
 mod job;
 mod output;
@@ -94,6 +95,7 @@ enum Command {
 
 fn main() -> ExitCode {
     static_names::use_only_built_in_sources();
+    tidewater_node::RETURN_FREED_MEMORY.get_or_init(|| freed_memory::return_to_system);
     run(Command::parse()).unwrap_or_else(|error| exit::report(&error))
 }
 

@@ -13,7 +13,7 @@ use tidewater_storage::{Loading, Pace, StorageError};
 use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
 use super::{Image, Store, backfill::fill_skipped, shelf::Loaded};
-use crate::Fatal;
+use crate::{Fatal, RETURN_FREED_MEMORY};
 
 /// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
 const ENTRY_WORK: u64 = 2_000;
@@ -261,6 +261,7 @@ impl Store {
         (notes.apply_awaits, notes.needs_snapshot) = (None, false);
         drop((notes, state, point));
         drop(old);
+        RETURN_FREED_MEMORY.get().inspect(|give_back| give_back());
     }
 }
 

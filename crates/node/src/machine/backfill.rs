@@ -95,6 +95,7 @@ impl Backfiller {
             after: after.0,
             through: through.0,
             lineage: store.membership().lineage,
+            taken: Some(part.taken() as u64),
         });
         let error = match ask(&mut *visit.call, question) {
             Ok(page) => match part.receive(&store.history, &page) {

@@ -9,7 +9,7 @@
 use std::{io, sync::Arc};
 
 use bytes::{Buf, Bytes};
-use tidewater_storage::Gap;
+use tidewater_storage::{Bookmark, Gap};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{Description, Holdings, Store, image::Chunks, loader::WantedValues, mend::Wanted};
@@ -71,6 +71,10 @@ pub(super) struct Span {
     /// The caller's, since equal revisions mean nothing between clusters.
     #[prost(fixed64, tag = "3")]
     pub lineage: u64,
+    /// The caller takes a long revision in parts, and has so many changes of the first. Older builds
+    /// neither say nor heed this, and send only whole revisions.
+    #[prost(uint64, optional, tag = "4")]
+    pub taken: Option<u64>,
 }
 
 #[derive(Clone, prost::Message)]
@@ -125,6 +129,7 @@ pub struct Session {
     store: Arc<Store>,
     snapshot: Option<(LogIndex, Chunks)>,
     has_history: bool,
+    bookmark: Bookmark,
 }
 
 impl Drop for Session {
@@ -141,6 +146,7 @@ impl Session {
             store,
             snapshot: None,
             has_history: false,
+            bookmark: Bookmark::default(),
         }
     }
 
@@ -175,6 +181,7 @@ impl Session {
                 after,
                 through,
                 lineage,
+                taken,
             }) => {
                 if store.membership().lineage != lineage {
                     return Err(OTHER_LINEAGE.into());
@@ -188,7 +195,14 @@ impl Session {
                     after: Revision(after),
                     through: Revision(through),
                 };
-                let exported = store.history.export(gap, HISTORY_BYTES_PER_ANSWER);
+                let (history, segment) = (&store.history, store.tuning.history.segment_bytes);
+                let most = HISTORY_BYTES_PER_ANSWER.min(segment as usize / 4);
+                let exported = match taken {
+                    Some(taken) => {
+                        history.export_from(gap, taken as usize, &mut self.bookmark, most)
+                    }
+                    None => history.export(gap, most),
+                };
                 exported.map(Bytes::from).map_err(|error| error.to_string())
             }
             Question::Holdings(lineage) if lineage != store.membership().lineage => {

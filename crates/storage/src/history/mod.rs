@@ -52,9 +52,9 @@ use self::{
     upkeep::{Condemned, Upkeep},
 };
 pub use self::{
-    page::{Page, Query},
+    page::{Long, Page, Query},
     read::HistoryError,
-    transfer::Backfill,
+    transfer::{Backfill, Bookmark},
 };
 use crate::{Disk, Values, error::Result};
 

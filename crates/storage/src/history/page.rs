@@ -7,6 +7,9 @@ use tidewater_wire::{KeyRange, Revision};
 /// that a quiet range in a long history cannot hold a thread for more than a few milliseconds.
 const MAX_EFFORT: usize = 200_000;
 
+/// What a record takes in memory beyond its encoding.
+const RECORD_OVERHEAD_BYTES: usize = 80;
+
 /// Asks for the changes to `range` in the revisions `(after, through]`.
 #[derive(Clone, Debug)]
 pub struct Query {
@@ -28,6 +31,41 @@ pub struct Page {
     pub through: Revision,
 }
 
+impl Page {
+    /// What it takes if it shares no record with anything else.
+    pub fn memory_bytes(&self) -> usize {
+        self.changes.iter().map(memory_bytes).sum()
+    }
+}
+
+/// A revision is *long* for a reader if what that wants of it exceeds either of these. A page ends
+/// before such a revision, since nothing else would bound it.
+#[derive(Clone, Copy, Debug)]
+pub struct Long {
+    pub changes: usize,
+    pub memory_bytes: usize,
+}
+
+impl Long {
+    /// A thread with other work goes through no more for one reader.
+    pub const USUAL: Self = Self {
+        changes: 2048,
+        memory_bytes: 4 << 20,
+    };
+    pub(super) const NEVER: Self = Self::from_bytes(usize::MAX);
+
+    pub(super) const fn from_bytes(memory_bytes: usize) -> Self {
+        Self {
+            changes: usize::MAX,
+            memory_bytes,
+        }
+    }
+
+    pub fn is_passed_by(self, changes: usize, memory_bytes: usize) -> bool {
+        changes > self.changes || memory_bytes > self.memory_bytes
+    }
+}
+
 /// Builds a page from candidates offered in revision order.
 pub(super) struct Pager<'a> {
     pub query: &'a Query,
@@ -40,6 +78,11 @@ pub(super) struct Pager<'a> {
     bytes: usize,
     effort: usize,
     is_hurried: bool,
+    long: Long,
+    /// Where the last revision that was pushed starts in `changes`, and the memory that it takes.
+    last_revision: (usize, usize),
+    /// If it only adds up the memory that the page would take.
+    measured: Option<usize>,
 }
 
 impl<'a> Pager<'a> {
@@ -53,6 +96,9 @@ impl<'a> Pager<'a> {
             bytes: 0,
             effort: 0,
             is_hurried: false,
+            long: Long::NEVER,
+            last_revision: (0, 0),
+            measured: None,
         }
     }
 
@@ -60,8 +106,23 @@ impl<'a> Pager<'a> {
     pub fn hurried(query: &'a Query, head: Revision) -> Self {
         Self {
             is_hurried: true,
-            ..Self::new(query, head)
+            ..Self::new(query, head).stopping_before(Long::USUAL)
         }
+    }
+
+    /// Its page too may end without having advanced.
+    pub fn stopping_before(self, long: Long) -> Self {
+        Self { long, ..self }
+    }
+
+    /// It keeps no change.
+    pub fn measuring(self) -> Self {
+        let measured = Some(0);
+        Self { measured, ..self }
+    }
+
+    pub fn measured(&self) -> usize {
+        self.measured.unwrap_or(0)
     }
 
     /// Says that the revision just reached is slow to read. False if the page ends before it.
@@ -108,6 +169,21 @@ impl<'a> Pager<'a> {
 
     pub fn push(&mut self, change: Change) {
         self.bytes += wire_bytes(&change);
+        if let Some(measured) = &mut self.measured {
+            return *measured += memory_bytes(&change);
+        }
+        let (start, bytes) = &mut self.last_revision;
+        if self.changes.last().map(revision) != Some(revision(&change)) {
+            (*start, *bytes) = (self.changes.len(), 0);
+        }
+        *bytes += memory_bytes(&change);
+        if self
+            .long
+            .is_passed_by(self.changes.len() + 1 - *start, *bytes)
+        {
+            self.changes.truncate(*start);
+            return self.stop_at(revision(&change).previous());
+        }
         self.changes.push(change);
     }
 
@@ -121,6 +197,11 @@ impl<'a> Pager<'a> {
 
 pub(super) fn wire_bytes(change: &Change) -> usize {
     change.record.wire_len() + change.prev.as_ref().map_or(0, Record::wire_len)
+}
+
+pub(super) fn memory_bytes(change: &Change) -> usize {
+    let records = 1 + usize::from(change.prev.is_some());
+    size_of::<Change>() + records * RECORD_OVERHEAD_BYTES + wire_bytes(change)
 }
 
 /// The previous value, if it is not loaded yet.

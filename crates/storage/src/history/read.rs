@@ -4,7 +4,7 @@ use tidewater_state::Change;
 use tidewater_wire::{Code, Revision, Status, errors};
 
 use super::{
-    EMPTY_STORE, History, Page, Query, View, floor,
+    EMPTY_STORE, History, Long, Page, Query, View, floor,
     page::{Pager, cold_prev, revision},
     segment::{self, Segment, SegmentReader},
 };
@@ -86,7 +86,8 @@ impl History {
         Some(read(&changes, head))
     }
 
-    /// Like [`read`](Self::read), but `None` if it would need the disk or take long. It takes no lock.
+    /// Like [`read`](Self::read), but `None` if it would need the disk, take long, or begin with a
+    /// revision that is [long](Long::USUAL). It takes no lock.
     pub fn read_recent(&self, query: &Query) -> Option<Page> {
         let mut pager = Pager::hurried(query, self.head());
         if query.after < pager.through() {
@@ -105,7 +106,13 @@ impl History {
     /// Reads one page, blocking on the disk for a bounded amount of work. Compacted revisions are
     /// served for as long as they are still here.
     pub fn read(&self, query: &Query) -> Result<Page, HistoryError> {
-        let mut page = self.read_with_stubs(query)?;
+        self.read_until(query, Long::NEVER)
+    }
+
+    /// The same, but the page ends before a revision that is `long`, and so may not advance.
+    pub fn read_until(&self, query: &Query, long: Long) -> Result<Page, HistoryError> {
+        let pager = self.read_with_stubs(|head| Pager::new(query, head).stopping_before(long))?;
+        let mut page = pager.finish();
         let stubs = page.changes.iter().filter_map(cold_prev);
         self.values.fill_all(stubs).map_err(HistoryError::Io)?;
         // What comes before a damaged value need not wait for its repair.
@@ -119,7 +126,13 @@ impl History {
         Ok(page)
     }
 
-    fn explain_absence(&self, after: Revision) -> HistoryError {
+    /// The [memory](Page::memory_bytes) that [`read`](Self::read) would take. This takes none.
+    pub fn measure(&self, query: &Query) -> Result<usize, HistoryError> {
+        let pager = self.read_with_stubs(|head| Pager::new(query, head).measuring())?;
+        Ok(pager.measured())
+    }
+
+    pub(super) fn explain_absence(&self, after: Revision) -> HistoryError {
         let oldest = self.oldest();
         match after < floor(oldest) {
             true => HistoryError::Compacted { oldest },
@@ -127,9 +140,14 @@ impl History {
         }
     }
 
-    fn read_with_stubs(&self, query: &Query) -> Result<Page, HistoryError> {
+    /// Fills the pager that `begin` makes for the head.
+    fn read_with_stubs<'a>(
+        &self,
+        begin: impl Fn(Revision) -> Pager<'a>,
+    ) -> Result<Pager<'a>, HistoryError> {
         self.with_view(|view, head| {
-            let mut pager = Pager::new(query, head);
+            let mut pager = begin(head);
+            let query = pager.query;
             let mut reached = query.after.max(EMPTY_STORE);
             let in_memory = view.tail.after();
             for segment in segment::segments_after(&view.segments, reached) {
@@ -149,7 +167,7 @@ impl History {
             } else if reached < pager.through() {
                 return Err(Failure::Absent(reached));
             }
-            Ok(pager.finish())
+            Ok(pager)
         })
     }
 

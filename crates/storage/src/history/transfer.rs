@@ -4,10 +4,12 @@
 //! for gap in history.gaps() {
 //!     let mut backfill = history.backfill_of(gap);
 //!     while let Some(gap) = backfill.wanted() {
-//!         backfill.receive(&history, &peer.export(gap, max_bytes)?)?;
+//!         backfill.receive(&history, &peer.export_from(gap, backfill.taken(), &mut bookmark, max_bytes)?)?;
 //!     }
 //! }
 //! ```
+//!
+//! A long revision travels in parts, so that its sender never holds more than one of them.
 //!
 //! One backfill takes the newest part of its span: clients are likeliest to want those revisions,
 //! and compaction is least likely to take them meanwhile.
@@ -18,7 +20,13 @@ use bytes::Bytes;
 use tidewater_state::{Change, Record};
 use tidewater_wire::{KeyRange, Revision};
 
-use super::{Gap, History, HistoryError, Query, Upkeep, page::revision, segment, tail};
+use super::{
+    Gap, History, HistoryError, Long, Page, Query, Upkeep,
+    page::{cold_prev, memory_bytes, revision},
+    read::Failure,
+    segment::{self, SegmentReader},
+    tail,
+};
 use crate::{
     codec::{self, Decoder, Encode, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
@@ -29,6 +37,13 @@ const FORMAT: Format = Format {
     magic: *b"tidewater-hx",
     version: 1,
 };
+/// The same, but the last revision goes on in the next answer.
+const UNFINISHED: Format = Format {
+    magic: *b"tidewater-hu",
+    version: 1,
+};
+/// A caller that takes no parts is sent no longer revision.
+const LONGEST_WHOLE: Long = Long::from_bytes(64 << 20);
 const SOURCE: &str = "history from a peer";
 /// What a revision is taken to weigh, to make one backfill about one segment.
 const TYPICAL_REVISION_WEIGHT: u64 = 512;
@@ -40,9 +55,20 @@ pub struct Backfill {
     received: Gap,
     through: Revision,
     changes: Vec<Change>,
+    /// The first changes of the next revision.
+    unfinished: Vec<Change>,
     weight: u64,
     /// Of the last revision received, on history's clock.
     committed_by: Duration,
+}
+
+/// Where an export left off in a long revision, which spares the next one a search.
+#[derive(Clone, Copy, Default)]
+pub struct Bookmark {
+    revision: Revision,
+    taken: usize,
+    /// The serial of a segment, and an offset in it.
+    place: Option<(u64, u64)>,
 }
 
 impl Backfill {
@@ -52,15 +78,31 @@ impl Backfill {
         (after < through).then_some(Gap { after, through })
     }
 
-    /// Takes what [`History::export`] returned for [`wanted`](Self::wanted). After an error, drop
-    /// this and start another.
+    /// How many changes of the first revision that is wanted have come already.
+    pub fn taken(&self) -> usize {
+        self.unfinished.len()
+    }
+
+    /// Takes what an export returned for [`wanted`](Self::wanted). It must be of the same peer as
+    /// the parts before it. After an error, drop this and start another.
     pub fn receive(&mut self, history: &History, exported: &[u8]) -> Result<()> {
-        let block = codec::open_block(FORMAT.check(SOURCE, exported)?, 0);
+        let is_unfinished = exported.starts_with(&UNFINISHED.magic);
+        let format = if is_unfinished { UNFINISHED } else { FORMAT };
+        let block = codec::open_block(format.check(SOURCE, exported)?, is_unfinished.into());
         let (span, age, changes) = block
             .and_then(decode)
             .filter(|(span, ..)| span.after == self.received.through)
             .filter(|(span, _, changes)| span.through <= self.through && fits(*span, changes))
+            .filter(|(span, ..)| {
+                let is_part = is_unfinished || self.taken() > 0;
+                !is_part || span.through == span.after.next()
+            })
             .ok_or_else(|| StorageError::damaged(SOURCE, "it is not what was asked for"))?;
+        self.unfinished.extend(changes);
+        if is_unfinished {
+            return Ok(());
+        }
+        let changes = std::mem::take(&mut self.unfinished);
         self.weight += changes.iter().map(tail::weight).sum::<u64>();
         self.changes.extend(changes);
         self.received.through = span.through;
@@ -102,39 +144,131 @@ impl History {
             received: Gap { after, through },
             through: gap.through,
             changes: Vec::new(),
+            unfinished: Vec::new(),
             weight: 0,
             committed_by: Duration::ZERO,
         }
     }
 
-    /// Encodes about `max_bytes` of changes from the start of `gap`, for a peer's [`Backfill`].
+    /// Encodes about `max_bytes` of changes from the start of `gap`, for the [`Backfill`] of a peer
+    /// that takes only whole revisions.
     pub fn export(&self, gap: Gap, max_bytes: usize) -> Result<Vec<u8>, HistoryError> {
-        let page = self.read(&Query {
+        let page = self.whole_revisions(gap, max_bytes, LONGEST_WHOLE)?;
+        Ok(self.encode(gap.after, &page.ok_or(HistoryError::Missing)?, false))
+    }
+
+    /// The same for a peer that takes parts, and has [`taken`](Backfill::taken) so many changes.
+    pub fn export_from(
+        &self,
+        gap: Gap,
+        taken: usize,
+        bookmark: &mut Bookmark,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, HistoryError> {
+        let long = Long::from_bytes(max_bytes);
+        if taken == 0
+            && let Some(page) = self.whole_revisions(gap, max_bytes, long)?
+        {
+            return Ok(self.encode(gap.after, &page, false));
+        }
+        let revision = gap.after.next();
+        if (bookmark.revision, bookmark.taken) != (revision, taken) {
+            let place = None;
+            *bookmark = Bookmark {
+                revision,
+                taken,
+                place,
+            };
+        }
+        let (changes, next) = self.part_of_revision(*bookmark, max_bytes)?;
+        let stubs = changes.iter().filter_map(cold_prev);
+        if !self.values.fill_all(stubs).map_err(HistoryError::Io)? {
+            return Err(self.explain_absence(gap.after));
+        }
+        *bookmark = next.unwrap_or_default();
+        let through = revision;
+        Ok(self.encode(gap.after, &Page { changes, through }, next.is_some()))
+    }
+
+    /// `None` if the first is `long`.
+    fn whole_revisions(
+        &self,
+        gap: Gap,
+        max_bytes: usize,
+        long: Long,
+    ) -> Result<Option<Page>, HistoryError> {
+        let query = Query {
             range: KeyRange::From(Bytes::new()),
             after: gap.after,
             through: gap.through,
             max_bytes,
             want_prev: true,
-        })?;
-        if page.through == gap.after {
+        };
+        if gap.after >= gap.through.min(self.head()) {
             return Err(HistoryError::Missing);
         }
+        Ok(Some(self.read_until(&query, long)?).filter(|page| page.through > gap.after))
+    }
+
+    /// About `max_bytes` of changes from `start` on, and where the revision goes on if it does.
+    fn part_of_revision(
+        &self,
+        start: Bookmark,
+        max_bytes: usize,
+    ) -> Result<(Vec<Change>, Option<Bookmark>), HistoryError> {
+        let after = start.revision.previous();
+        self.with_view(|view, head| {
+            let (mut changes, mut bytes) = (Vec::new(), 0);
+            let mut take = |change: Change| {
+                bytes += memory_bytes(&change);
+                changes.push(change);
+                bytes < max_bytes
+            };
+            let (goes_on, place) = if after >= view.tail.after() && after < head {
+                let later = view.tail.changes_after(after).skip(start.taken);
+                let mut rest = later.take_while(|change| revision(change) == start.revision);
+                let is_full = !rest.all(|change| take(change.clone()));
+                (is_full && rest.next().is_some(), None)
+            } else {
+                let segment = segment::segments_after(&view.segments, after).first();
+                let segment = segment.filter(|segment| segment.after <= after);
+                let segment = segment.ok_or(Failure::Absent(after))?;
+                let place = start.place.filter(|place| place.0 == segment.serial);
+                let resumed = (start.taken, place.map(|place| place.1));
+                let next = SegmentReader::of_all(&self.shelf, segment)
+                    .read_revision(start.revision, resumed, take)
+                    .map_err(|error| (*segment, error))?;
+                (next.is_some(), next.map(|offset| (segment.serial, offset)))
+            };
+            let taken = start.taken + changes.len();
+            Ok((
+                changes,
+                goes_on.then_some(Bookmark {
+                    taken,
+                    place,
+                    ..start
+                }),
+            ))
+        })
+    }
+
+    fn encode(&self, after: Revision, page: &Page, is_unfinished: bool) -> Vec<u8> {
         let view = self.view.load();
         // Each node has its own clock, so an age travels rather than a time.
         let age = match segment::segments_after(&view.segments, page.through.previous()) {
             [segment, ..] => self.timeline.lock().age_of(segment.sealed_at),
             [] => Duration::ZERO,
         };
-        let mut out = FORMAT.preamble();
-        out.varint(gap.after.0.cast_unsigned());
+        let mut out = if is_unfinished { UNFINISHED } else { FORMAT }.preamble();
+        out.varint(after.0.cast_unsigned());
         out.varint(page.through.0.cast_unsigned());
         out.varint(age.as_secs());
         for Change { record, prev } in &page.changes {
             out.sized(record.wire());
             out.sized(prev.as_ref().map_or(&[], Record::wire));
         }
-        codec::close_block(&mut out, PREAMBLE_BYTES, 0);
-        Ok(out)
+        codec::close_block(&mut out, PREAMBLE_BYTES, is_unfinished.into());
+        out
     }
 
     /// Durably adds all the changes in `span`, for an import or a restore. There may be none: a

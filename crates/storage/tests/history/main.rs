@@ -2,6 +2,7 @@
 
 mod costs;
 mod formats;
+mod long;
 mod model;
 mod stubs;
 

@@ -16,6 +16,7 @@ use crate::{
 };
 
 const STUB_VERSION: i64 = -1;
+const CHECKSUM_BYTES: usize = 4;
 
 /// A checked item, still in the buffer that it was read into.
 pub(super) struct Item<'a> {
@@ -102,6 +103,12 @@ impl<'a> Item<'a> {
         })
     }
 
+    /// Whether the item that `bytes` start with claims to go on beyond them.
+    pub fn is_cut_short(bytes: &[u8]) -> bool {
+        let mut rest = Decoder(bytes);
+        rest.sized().is_none() || rest.0.len() < CHECKSUM_BYTES
+    }
+
     /// As [`Change::growth`](tidewater_state::Change::growth).
     pub fn growth(&self) -> i8 {
         i8::from(self.version != 0) - i8::from(self.prev.is_some())
@@ -123,6 +130,6 @@ impl<'a> Item<'a> {
     }
 }
 
-fn short_checksum(body: &[u8], seed: u64) -> [u8; 4] {
+fn short_checksum(body: &[u8], seed: u64) -> [u8; CHECKSUM_BYTES] {
     (checksum(body, seed) as u32).to_le_bytes()
 }

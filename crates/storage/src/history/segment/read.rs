@@ -21,6 +21,8 @@ use crate::{
 
 /// A scan reads one stretch between marks at first, and doubles that up to this many.
 const MAX_STRETCHES_PER_READ: usize = 16;
+/// One read takes this much, or one item if that is longer.
+const MAX_READ_BYTES: u64 = 1 << 20;
 // Efforts, in the pager's unit.
 const PROBE_EFFORT: usize = 400;
 const SCANNED_ITEM_EFFORT: usize = 4;
@@ -151,23 +153,72 @@ impl<'a> SegmentReader<'a> {
         Ok(())
     }
 
-    /// Visits whole items with one read, until `visit` returns false. Returns whether it never did.
+    /// Visits whole items, until `visit` returns false. Returns whether it never did.
     pub(super) fn visit_items(
         &self,
         offsets: Range<u64>,
         mut visit: impl FnMut(Item) -> Result<bool>,
     ) -> Result<bool> {
-        let len = offsets.end.saturating_sub(offsets.start);
-        let bytes = self.file()?.read(offsets.start, len as usize)?;
-        let mut offset = offsets.start;
+        let (mut offset, mut wanted) = (offsets.start, MAX_READ_BYTES);
         while offset < offsets.end {
-            let item = self.decode(&bytes[(offset - offsets.start) as usize..], offset)?;
-            offset += item.len;
-            if !visit(item)? {
-                return Ok(false);
+            let len = wanted.min(offsets.end - offset);
+            let (bytes, is_last) = (
+                self.file()?.read(offset, len as usize)?,
+                offset + len == offsets.end,
+            );
+            let mut rest = &bytes[..];
+            wanted = MAX_READ_BYTES;
+            while !rest.is_empty() {
+                // Only a checked item says truly how long it is, so the reads grow step by step.
+                if !is_last && Item::is_cut_short(rest) {
+                    wanted = wanted.max(2 * rest.len() as u64);
+                    break;
+                }
+                let item = self.decode(rest, offset)?;
+                (offset, rest) = (offset + item.len, &rest[item.len as usize..]);
+                if !visit(item)? {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)
+    }
+
+    /// Gives `take` the changes of `revision` until it returns false. It passes over the first
+    /// `skipped`, unless it is told the offset that follows them. Returns that of the next, if any.
+    pub fn read_revision(
+        &self,
+        revision: Revision,
+        (mut skipped, resumed): (usize, Option<u64>),
+        mut take: impl FnMut(Change) -> bool,
+    ) -> Result<Option<u64>> {
+        let (footer, after) = (self.footer()?, revision.previous());
+        let mut window = self.window(
+            &footer,
+            Gap {
+                after,
+                through: revision,
+            },
+        )?;
+        if let Some(offset) = resumed {
+            (window.start, skipped) = (offset, 0);
+        }
+        let (mut offset, mut has_room, mut next) = (window.start, true, None);
+        self.visit_items(window, |item| {
+            if item.revision == revision {
+                if !has_room {
+                    next = Some(offset);
+                } else if skipped > 0 {
+                    skipped -= 1;
+                } else {
+                    let (record, prev) = (item.record(), self.prev(item.prev)?);
+                    has_room = take(Change { record, prev });
+                }
+            }
+            offset += item.len;
+            Ok(item.revision <= revision && next.is_none())
+        })?;
+        Ok(next)
     }
 
     /// Visits the keys of `range` in these leaves, in order, until `visit` returns false.
