@@ -75,3 +75,10 @@ fn a_seed_replays_the_same_run() {
         assert_eq!(run_seed(seed), run_seed(seed));
     }
 }
+
+/// It once damaged the end of a sole voter's log, and then the mark.
+#[test]
+fn a_second_damage_hides_no_lost_tail() {
+    let report = run_seeds(4_112_664..4_112_665, 1);
+    assert!(report.failures.is_empty(), "{report}");
+}

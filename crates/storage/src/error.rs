@@ -16,7 +16,13 @@ pub enum StorageError {
     SyncFailed(String, io::Error),
     /// Bytes that were once durable are wrong or gone. Only a peer or a backup has them.
     #[error("{file} is damaged: {reason}")]
-    Damaged { file: String, reason: String },
+    Damaged {
+        file: String,
+        reason: String,
+        /// A read failed, and no wrong byte was seen. Repair may begin at once, but nothing that
+        /// cannot be undone, since a volume that comes back reports this as a bad sector does.
+        may_pass: bool,
+    },
     #[error(
         "{file} has format version {found}, and this build reads up to {supported}: \
          run the newer Tidewater that wrote it"
@@ -40,15 +46,25 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    pub(crate) fn damaged(file: &str, reason: impl Into<String>) -> Self {
+    pub fn damaged(file: &str, reason: impl Into<String>) -> Self {
         Self::Damaged {
             file: file.to_owned(),
             reason: reason.into(),
+            may_pass: false,
         }
     }
 
     pub(crate) fn unreadable(file: &str, offset: u64, error: &io::Error) -> Self {
-        Self::damaged(file, format!("a read at offset {offset} failed: {error}"))
+        Self::Damaged {
+            file: file.to_owned(),
+            reason: format!("a read at offset {offset} failed: {error}"),
+            may_pass: true,
+        }
+    }
+
+    /// Whether this is damage that the next read may not find.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Damaged { may_pass: true, .. })
     }
 
     /// For a file that must not be synced again.

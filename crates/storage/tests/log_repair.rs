@@ -489,3 +489,82 @@ fn mark_is_intact(disk: &MemDisk) -> bool {
     let (contents, sum) = bytes.split_at(504);
     xxhash_rust::xxh3::xxh3_64(contents).to_le_bytes() == sum
 }
+
+/// Real blocks, and three entries in the first segment.
+fn in_blocks(is_only_copy: bool) -> (MemDisk, Log) {
+    let disk = MemDisk::new();
+    let mut log = Log::open(disk.disk(), LogOptions::default()).unwrap();
+    log.set_only_copy(is_only_copy);
+    for entry in &all()[..3] {
+        log.append(entry.clone());
+        log.sync().unwrap();
+    }
+    (disk, log)
+}
+
+#[test]
+fn a_power_cut_that_spoils_the_block_being_written_costs_no_synced_frame() {
+    for (is_only_copy, seed) in [false, true].into_iter().cycle().zip(0..20) {
+        let (disk, mut log) = in_blocks(is_only_copy);
+        let (name, _) = find(&disk, &entry(1, 1)).unwrap();
+        log.append(entry(4, 1));
+        disk.crash_after(Some(1));
+        assert!(log.sync().is_err());
+        drop(log);
+        disk.spoil_unsynced_blocks(&name, 4096);
+        disk.power_loss(seed);
+        assert_eq!(entries(&open(&disk).unwrap()), all()[..3], "seed {seed}");
+    }
+}
+
+#[test]
+fn the_only_copy_never_takes_damage_to_its_last_frame_for_a_torn_write() {
+    for seed in 0..20 {
+        let (disk, _) = in_blocks(true);
+        disk.power_loss(seed);
+        let (name, at) = find(&disk, &entry(3, 1)).unwrap();
+        disk.damage(&name, at, 1);
+        assert_eq!(examine(&disk).gap().unwrap().through, LogIndex(3));
+        disk.damage(&name, at - at % 4096, 4096);
+        assert!(examine(&disk).tail_is_lost(), "seed {seed}");
+    }
+}
+
+#[test]
+fn damage_to_the_mark_does_not_hide_a_lost_tail() {
+    // The last frame is the first of its segment in some of these.
+    let disk = MemDisk::new();
+    let mut log = open(&disk).unwrap();
+    for entry in all() {
+        log.append(entry.clone());
+        log.sync().unwrap();
+        let disk = disk.image();
+        disk.damage("synced", 0, 1);
+        assert_eq!(open(&disk.image()).unwrap().last(), entry.position());
+        let (name, at) = find(&disk, &entry).unwrap();
+        disk.damage(&name, at, 1);
+        assert!(entry.index.0 == 1 || examine(&disk).tail_is_lost());
+    }
+}
+
+#[test]
+fn a_frame_that_cannot_be_read_is_not_taken_for_torn() {
+    let (disk, mut log) = in_blocks(false);
+    let lagging = disk.open("synced").unwrap().read(0, 512).unwrap();
+    log.append(entry(4, 1));
+    log.sync().unwrap();
+    disk.open("synced").unwrap().write(0, &lagging).unwrap();
+    let (name, at) = find(&disk, &entry(4, 1)).unwrap();
+    disk.make_unreadable(&name, at);
+    assert!(examine(&disk).tail_is_lost());
+    disk.make_readable();
+    assert_eq!(entries(&open(&disk).unwrap()), all()[..4]);
+}
+
+#[test]
+fn a_torn_frame_that_cannot_be_read_does_not_stop_the_only_copy() {
+    let (disk, _) = in_blocks(true);
+    let (name, at) = find(&disk, &entry(3, 1)).unwrap();
+    disk.make_unreadable(&name, at.next_multiple_of(4096));
+    assert_eq!(entries(&open(&disk).unwrap()), all()[..3]);
+}

@@ -19,7 +19,8 @@ fn a_step_through_small_frames_reads_them_together() {
         });
         log.sync().unwrap();
     }
-    let (step, reads) = disk.reads_during(|| log.reader().scrub(LogIndex(0), STEP_BYTES));
+    // Each frame takes a block.
+    let (step, reads) = disk.reads_during(|| log.reader().scrub(LogIndex(0), 500 * 4096));
     assert!(matches!(step, Some((LogIndex(500), Ok(())))), "{step:?}");
     assert_eq!(reads.len(), 2, "the segment's header, and the frames");
 }

@@ -161,9 +161,9 @@ func (s *site) writeUntilTrimmed() {
 	s.write(s.nodes[0], "early", puts)
 	for _, node := range s.nodes {
 		s.eventually(node, func() error {
-			size, err := node.Metric("tidewater_log_bytes")
-			if err == nil && size >= puts<<10 {
-				err = fmt.Errorf("the log still takes %v bytes", size)
+			trimmed, err := node.Metric("tidewater_log_trimmed_index")
+			if err == nil && trimmed < puts/4 {
+				err = fmt.Errorf("the log is trimmed only through entry %v", trimmed)
 			}
 			return err
 		})

@@ -121,7 +121,7 @@ impl Cadence {
         let is_loading = store.history.values().is_loading();
         let need = self.heed(work, &Marks::of(store), is_loading, now);
         store.notes().checkpoint_is_late = need == Need::Pressing;
-        need != Need::None
+        need != Need::None || has_padded_log(store)
     }
 
     /// Call when a checkpoint begins.
@@ -196,6 +196,18 @@ impl Marks {
             members: count,
         }
     }
+}
+
+/// Work counts what entries hold, and a start also reads the padding of their frames. That is most
+/// of a log whose writes are small and come one at a time.
+fn has_padded_log(store: &Store) -> bool {
+    let (checkpointed, applied) = {
+        let notes = store.notes();
+        (notes.checkpointed, notes.applied)
+    };
+    let bytes =
+        (store.log.bytes_after(checkpointed)).saturating_sub(store.log.bytes_after(applied));
+    (bytes * BYTE_WORK).saturating_sub(store.uncovered_work()) >= period(store)
 }
 
 /// Each checkpoint writes the whole index, so a large one is written less often. A large fleet's

@@ -41,6 +41,14 @@ pub fn stage(log: &mut Log, write: Write) {
     });
 }
 
+impl Store {
+    /// [`Log::sync`], with the care that a sole voter needs.
+    pub fn sync_log(&self, log: &mut Log) -> Result<(), StorageError> {
+        log.set_only_copy(self.notes().membership.voters().eq([self.id]));
+        log.sync()
+    }
+}
+
 pub(super) fn hard_state(log: &Log) -> HardState {
     let stored = log.hard_state();
     HardState {

@@ -31,6 +31,7 @@ mod compaction;
 mod description;
 mod driver;
 mod enrolment;
+mod folders;
 mod holdings;
 mod identity;
 mod image;

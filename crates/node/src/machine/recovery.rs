@@ -162,6 +162,9 @@ fn open(
         identity.save(&disks.data)?;
     }
     let (id, stamp_once_sound) = stamp_log(&mut log, &disks, &identity, &enrolled)?;
+    if is_examined {
+        disks.pair()?;
+    }
 
     let history = History::open(
         history_folder,

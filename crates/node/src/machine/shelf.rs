@@ -25,7 +25,7 @@ use super::{
 };
 use crate::Fatal;
 
-const DELTA_FOLDER: &str = "deltas";
+pub(super) const DELTA_FOLDER: &str = "deltas";
 const EVERY_INDEX: LogIndex = LogIndex(u64::MAX);
 const SCRUB_BYTES: u64 = 1 << 20;
 
@@ -257,11 +257,7 @@ fn name(file: &Checkpoint) -> String {
 }
 
 fn damaged(file: &Checkpoint, reason: impl ToString) -> Fatal {
-    StorageError::Damaged {
-        file: name(file),
-        reason: reason.to_string(),
-    }
-    .into()
+    StorageError::damaged(&name(file), reason.to_string()).into()
 }
 
 fn explain(file: &Checkpoint, error: CheckpointError) -> Fatal {

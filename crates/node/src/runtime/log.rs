@@ -40,7 +40,7 @@ pub fn write(shared: &Shared, mut log: Log, jobs: Receiver<Job>) -> Result<(), F
         }
         let started = Instant::now();
         loop {
-            match log.sync() {
+            match shared.store.sync_log(&mut log) {
                 Err(StorageError::Full(_)) if shared.pause(FULL_DISK_RETRY) => {
                     shared.store.history.evict_oldest()?;
                 }

@@ -392,3 +392,25 @@ async fn a_folder_that_is_not_the_nodes_own_is_refused_before_any_repair() {
         assert_eq!(member.disk.files(), before);
     }
 }
+
+#[tokio::test]
+async fn a_power_cut_soon_after_a_start_on_a_fresh_copy_loses_nothing() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.fill("key", KEYS).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    let original = std::mem::take(&mut member.disk);
+    copy_files(&original, "", &member.disk, "");
+    member.start();
+    put(member.node(), "late").await;
+    member.stop().await;
+    let used = member.disk.image();
+    for seed in 0..8 {
+        cluster.members[0].disk = used.image();
+        cluster.members[0].disk.power_loss(seed);
+        cluster.members[0].start();
+        cluster.assert_holds("key", KEYS).await;
+        cluster.assert_holds("late", 1).await;
+        cluster.members[0].stop().await;
+    }
+}

@@ -275,6 +275,22 @@ pub fn find(disk: &MemDisk, folder: &str, text: &str) -> Option<(String, u64)> {
     })
 }
 
+/// Copies the files under one path to another, and like `cp -a` syncs nothing.
+pub fn copy_files(from: &MemDisk, under: &str, to: &MemDisk, onto: &str) {
+    for (path, size) in from.files() {
+        let Some(rest) = path.strip_prefix(under) else {
+            continue;
+        };
+        let target = format!("{onto}{rest}");
+        let file = match target.split_once('/') {
+            Some((folder, name)) => to.folder(folder).unwrap().create(name),
+            None => to.create(&target),
+        };
+        let bytes = from.open(&path).unwrap().read(0, size as usize).unwrap();
+        file.unwrap().write(0, &bytes).unwrap();
+    }
+}
+
 pub fn proposal(ops: impl IntoIterator<Item = Op>) -> Proposal {
     Proposal::of(Caller::Anonymous, ops)
 }

@@ -96,6 +96,7 @@ impl Readings {
         self.flag("tidewater_cut_off", "Whether this node has lost its leader, and answers only serializable reads", status.health.cut_off);
         self.flag("tidewater_disk_full", "Whether writes are refused for want of disk", status.disk_full);
         self.gauge("tidewater_log_bytes", "The log's size on disk", status.log_bytes);
+        self.gauge("tidewater_log_trimmed_index", "The last entry dropped from the log", status.trimmed.0);
         self.gauge("tidewater_checkpoint_bytes", "Checkpoints' size on disk", status.checkpoint_bytes);
         self.gauge("tidewater_history_bytes", "History's size on disk", status.history_bytes);
         self.gauge("tidewater_history_oldest_revision", "Where retained history starts", status.oldest_revision.0.max(0) as u64);

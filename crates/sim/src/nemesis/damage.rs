@@ -93,9 +93,7 @@ impl World {
         let (before, after) = (machine.volumes.image(), machine.volumes.image());
         damage(&after);
         let (before, after) = (open(before)?, open(after)?);
-        // Earlier damage may have shortened it already, and this may take the sign of that.
-        let is_as_long = !before.tail_is_lost() && after.indexes().end() >= before.indexes().end();
-        (after.tail_is_lost() || is_as_long).then_some(after)
+        (after.tail_is_lost() || after.indexes().end() >= before.indexes().end()).then_some(after)
     }
 
     pub(super) fn lose_values(&mut self, index: usize) {

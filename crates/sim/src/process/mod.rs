@@ -186,7 +186,8 @@ impl World {
     fn step_log(&mut self, machine: usize) -> Result<(), Fatal> {
         let process = self.process(machine);
         if process.staged.is_some() {
-            let (synced, base) = (process.log.sync(), process.log.base().index);
+            let synced = process.store.sync_log(&mut process.log);
+            let base = process.log.base().index;
             // A frame whose sync failed may still be there at the next start, and its trim with it.
             if !matches!(synced, Err(StorageError::Full(_))) {
                 self.machines[machine].volumes.log_notes.base = base;

@@ -208,6 +208,19 @@ impl MemDisk {
         volume.free_unreachable_inodes();
     }
 
+    /// Zeroes each block of this size that has an unsynced write, as a device may that loses power
+    /// while it writes one. Call it just before [`power_loss`](Self::power_loss).
+    pub fn spoil_unsynced_blocks(&self, path: &str, block_bytes: usize) {
+        let mut volume = self.volume.lock();
+        let id = volume.find(path).expect("the file to spoil");
+        let inode = volume.inode(id);
+        for sector in std::mem::take(&mut inode.dirty_sectors) {
+            let start = sector * SECTOR_BYTES / block_bytes * block_bytes;
+            let block = inode.durable.iter_mut().skip(start).take(block_bytes);
+            block.for_each(|byte| *byte = 0);
+        }
+    }
+
     /// After this many more operations that change the disk, all of them fail, as if the process
     /// had died there. `None` or a power loss ends that.
     pub fn crash_after(&self, steps: Option<u64>) {
@@ -287,6 +300,13 @@ impl MemDisk {
         let id = volume.find(path).expect("the file to damage");
         let sector = offset as usize / SECTOR_BYTES;
         volume.inode(id).unreadable_sectors.insert(sector);
+    }
+
+    /// Ends that for every sector, as when a volume comes back.
+    pub fn make_readable(&self) {
+        for inode in self.volume.lock().inodes.values_mut() {
+            inode.unreadable_sectors.clear();
+        }
     }
 
     /// Makes reads that start at this offset block until the result is dropped.

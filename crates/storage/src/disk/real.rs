@@ -1,6 +1,7 @@
 //! [`Disk`] on the operating system's files.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
     io,
     num::NonZero,
@@ -79,7 +80,7 @@ impl Pacer {
 }
 
 impl RealDisk {
-    /// Opens a folder, creating it and its parents if they are missing.
+    /// Opens a folder, creating it and its parents if they are missing, and makes its name durable.
     pub fn open(path: impl AsRef<Path>) -> Result<Arc<dyn Disk>> {
         let path = path.as_ref();
         let path = at(path, std::path::absolute(path))?;
@@ -89,10 +90,7 @@ impl RealDisk {
             &path,
             builder.recursive(true).mode(FOLDER_MODE).create(&path),
         )?;
-        // A new folder's name is in its parent, and could vanish with all that was synced in it.
-        for parent in path.ancestors().skip(1).take(missing) {
-            at(parent, File::open(parent).and_then(|file| file.sync_all()))?;
-        }
+        sync_parents(&path, missing, |parent| File::open(parent)?.sync_all())?;
         Self::open_existing(path, OFlags::RDWR)
     }
 
@@ -301,6 +299,36 @@ impl DiskFile for RealFile {
     }
 }
 
+/// A folder's name is in its parent, and could vanish with all that was synced in it, whoever made
+/// it. Only the nearest `made` parents are ours; the others may be closed to us, or read-only.
+fn sync_parents(
+    path: &Path,
+    made: usize,
+    mut sync: impl FnMut(&Path) -> io::Result<()>,
+) -> Result<()> {
+    let (real, device) = (
+        at(path, path.canonicalize())?,
+        at(path, path.metadata())?.dev(),
+    );
+    let ours = path.ancestors().skip(1).take(made);
+    let others = [path, &real]
+        .into_iter()
+        .flat_map(|it| it.ancestors().skip(1));
+    let is_on_device = |parent: &&Path| parent.metadata().is_ok_and(|it| it.dev() == device);
+    for parent in BTreeSet::from_iter(others.filter(is_on_device)) {
+        match sync(parent) {
+            Err(error)
+                if Errno::from_io_error(&error) == Some(Errno::IO)
+                    || ours.clone().any(|it| it == parent) =>
+            {
+                return at(parent, Err(error));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 fn birthmark(file: &File) -> io::Result<Birthmark> {
     let metadata = file.metadata()?;
     let born = metadata.created().ok();
@@ -314,4 +342,29 @@ fn birthmark(file: &File) -> io::Result<Birthmark> {
 /// Names the file in an error.
 fn at<T>(path: impl AsRef<Path>, result: Result<T, impl Into<io::Error>>) -> Result<T> {
     result.map_err(|error| StorageError::from_io(&path.as_ref().to_string_lossy(), error.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_name_of_a_folder_that_was_there_already_is_synced_too() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        fs::create_dir_all(root.join("volume/data")).unwrap();
+        fs::create_dir(root.join("links")).unwrap();
+        let path = root.join("links/data");
+        std::os::unix::fs::symlink(root.join("volume/data"), &path).unwrap();
+        let mut synced = Vec::new();
+        let refuse = |parent: &Path| {
+            synced.push(parent.to_owned());
+            Err(Errno::ACCESS.into())
+        };
+        sync_parents(&path, 0, refuse).unwrap();
+        for parent in [root.join("links"), root.join("volume"), root] {
+            assert!(synced.contains(&parent), "{synced:?}");
+        }
+        assert!(sync_parents(&path, 0, |_| Err(Errno::IO.into())).is_err());
+    }
 }

@@ -23,7 +23,7 @@ use tidewater_wire::{LogIndex, Term};
 
 use super::{
     Entry, HardState, LogOptions, LogReader, Position,
-    frame::{FORMAT, Frame, SegmentId, Summary},
+    frame::{ALIGNMENT, FORMAT, Frame, SegmentId, Summary},
     recovery::{Run, SALVAGING, Survey},
 };
 use crate::{
@@ -50,6 +50,7 @@ pub struct DamagedLog {
     keeps_old_files: bool,
     /// The new log's segment, and its first frame's number.
     successor: (SegmentId, u64),
+    stride: u64,
 }
 
 /// Entries that a log lacks: `through`, and perhaps all before it that follow `after`.
@@ -121,6 +122,7 @@ impl DamagedLog {
             tail_is_lost: survey.tail_is_lost,
             keeps_old_files: false,
             successor,
+            stride: options.stride(),
             disk,
         }
     }
@@ -254,6 +256,8 @@ impl DamagedLog {
                 number,
                 summary,
                 entries,
+                // Nothing here is appended, so nothing needs padding.
+                stride: Some(ALIGNMENT as u64),
             };
             number += 1;
             file.write(&frame.encode(segment, file.len()))
@@ -281,6 +285,15 @@ impl DamagedLog {
                 frames.try_for_each(|entries| write(entries.to_vec()))?;
             }
         }
+        let mut summary = self.summary.clone();
+        summary.hard_state.commit = summary.hard_state.commit.min(summary.last.index);
+        let last = Frame {
+            number,
+            summary,
+            entries: Vec::new(),
+            stride: Some(self.stride),
+        };
+        file.write(&last.encode_as_last(segment, file.len()).0)?;
         file.install()?;
 
         for name in self.disk.list()? {

@@ -1,13 +1,16 @@
 //! The log's bytes.
 //!
 //! ```text
-//! segment = preamble | block(salt) | frame | frame | ... | zeroes, or a recycled file's leftovers
-//! frame   = block(magic, body length, frame number) | block(summary, entries) | padding to 8
+//! segment = preamble | block(salt) | frame | frame | ... | blank | zeroes, or a recycled file's leftovers
+//! frame   = block(magic, body length, frame number) | block(summary, entries, stride) | padding
 //! ```
 //!
 //! A frame's checksums are seeded with the salt, the segment's number and the frame's offset.
 //! So a leftover frame of a recycled file is invalid, and so is a value crafted to look like one.
-//! A spare has a *blank* where its first frame will go, which proves that it holds none.
+//!
+//! A frame is padded to a multiple of its *stride*, so that the next one is written to other blocks
+//! of the device. A *blank* stands where the next frame will go, and proves that none has. Older
+//! builds wrote no stride, and no blank but a spare's. They pass over both, and over the padding.
 
 use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId, Term};
@@ -16,6 +19,7 @@ use super::{Entry, HardState, Position};
 use crate::{
     codec::{self, CHECKSUM_BYTES, Decoder, Encode, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
+    files::PAGE_BYTES,
 };
 
 pub(super) const FORMAT: Format = Format {
@@ -25,6 +29,7 @@ pub(super) const FORMAT: Format = Format {
 const MAGIC: [u8; 8] = *b"\xf7frame\xf7\n";
 const BLANK: [u8; 8] = *b"\xf7blank\xf7\n";
 const HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
+pub(super) const BLANK_BYTES: usize = BLANK.len() + CHECKSUM_BYTES;
 const SUFFIX: &str = ".log";
 pub(super) const ALIGNMENT: usize = 8;
 pub(super) const FIRST_FRAME_OFFSET: usize = PREAMBLE_BYTES + 8 + CHECKSUM_BYTES;
@@ -56,10 +61,10 @@ impl SegmentId {
         out
     }
 
-    /// What follows that in a spare. It shares the first sector, so a synced frame has replaced it.
-    pub fn blank(self) -> Vec<u8> {
+    /// What stands at `offset` until a frame is written there.
+    pub fn blank(self, offset: u64) -> Vec<u8> {
         let mut out = BLANK.to_vec();
-        codec::close_block(&mut out, 0, self.seed(FIRST_FRAME_OFFSET as u64));
+        codec::close_block(&mut out, 0, self.seed(offset));
         out
     }
 
@@ -98,6 +103,8 @@ pub(super) struct Frame {
     pub summary: Summary,
     /// Consecutive, and ending at `summary.last`. They replace any with the same indexes.
     pub entries: Vec<Entry>,
+    /// The next frame, or else a blank, is at the next multiple of this.
+    pub stride: Option<u64>,
 }
 
 /// The start of a frame. It can be intact when the rest is not.
@@ -129,6 +136,21 @@ impl Header {
 }
 
 impl Frame {
+    /// Where the next one goes, if this one ends at `end`.
+    pub fn next_offset(&self, end: u64) -> u64 {
+        end.next_multiple_of(self.stride.unwrap_or(1))
+    }
+
+    /// The frame with its padding and the blank that follows, and its length without those.
+    pub fn encode_as_last(&self, segment: SegmentId, offset: u64) -> (Vec<u8>, u64) {
+        let mut out = self.encode(segment, offset);
+        let len = out.len() as u64;
+        let next = self.next_offset(offset + len);
+        out.resize((next - offset) as usize, 0);
+        out.extend(segment.blank(next));
+        (out, len)
+    }
+
     /// At least the encoded length.
     pub fn max_len(&self) -> u64 {
         const PER_FRAME: usize = 160;
@@ -159,6 +181,7 @@ impl Frame {
             out.varint(entry.term.0);
             out.sized(&entry.data);
         }
+        self.stride.into_iter().for_each(|it| out.varint(it));
         codec::close_block(&mut out, HEADER_BYTES, segment.seed(offset) ^ self.number);
 
         let body_len = (out.len() - HEADER_BYTES) as u64;
@@ -194,9 +217,11 @@ impl Frame {
                 data: bytes.slice_ref(body.sized()?),
             })
         });
+        let entries = entries.collect::<Option<_>>()?;
         let frame = Self {
             number,
-            entries: entries.collect::<Option<_>>()?,
+            entries,
+            stride: body.varint().filter(|it| (1..=PAGE_BYTES).contains(it)),
             summary: Summary {
                 hard_state,
                 base,

@@ -17,11 +17,13 @@ pub(super) struct Span {
     pub first: LogIndex,
     pub segment: SegmentId,
     pub extent: Extent,
+    /// What the frame takes on the disk, with its padding.
+    pub padded_len: u64,
     /// The size of every frame before this one. It wraps, since older frames can be added later.
     bytes_before: u64,
 }
 
-/// Takes 48 bytes for each sync since the last trim.
+/// Takes 56 bytes for each sync since the last trim.
 #[derive(Default)]
 pub(super) struct Index {
     pub base: Position,
@@ -56,11 +58,13 @@ impl Index {
         self.spans
             .truncate(self.spans.partition_point(|span| span.first < replaced));
         self.terms.retain(|start| start.index < replaced);
+        let padded_len = frame.next_offset(extent.end()) - extent.offset;
         if !frame.entries.is_empty() {
             self.spans.push_back(Span {
                 first: replaced,
                 segment,
                 extent,
+                padded_len,
                 bytes_before: self.bytes,
             });
         }
@@ -69,7 +73,7 @@ impl Index {
                 self.terms.push(entry.position());
             }
         }
-        self.bytes += extent.len;
+        self.bytes += padded_len;
 
         if self.base.index == self.last.index {
             self.spans.clear();
@@ -122,7 +126,7 @@ impl Index {
         for &span in older.spans.iter().rev() {
             let next = self.spans[0];
             if span.first < next.first && !self.is_whole() {
-                let bytes_before = next.bytes_before.wrapping_sub(span.extent.len);
+                let bytes_before = next.bytes_before.wrapping_sub(span.padded_len);
                 self.spans.push_front(Span {
                     bytes_before,
                     ..span

@@ -7,7 +7,11 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{LogOptions, LogReader, frame::SegmentId, mark::Mark};
+use super::{
+    LogOptions, LogReader,
+    frame::{FIRST_FRAME_OFFSET, SegmentId},
+    mark::Mark,
+};
 use crate::{Disk, DiskFile, Io, error::Result, files};
 
 /// Spares made from zeroes. They are also what the log lives on when the disk has filled up.
@@ -190,7 +194,10 @@ impl Segments {
             number: *next_number,
             salt: self.options.salt,
         };
-        file.write(0, &[id.encode(), id.blank()].concat())?;
+        file.write(
+            0,
+            &[id.encode(), id.blank(FIRST_FRAME_OFFSET as u64)].concat(),
+        )?;
         file.sync()?;
         let name = SegmentId::name(id.number);
         self.disk.rename(scratch, &name)?;

@@ -2,6 +2,7 @@
 //!
 //! It shows that a bad frame at the log's end was durable and not torn, and what that frame said.
 //! It is overwritten after each sync and synced in the background, so it may lag but is never ahead.
+//! An *exact* mark does not lag: no later frame counts as synced until the mark has been too.
 
 use std::sync::{
     Arc,
@@ -34,6 +35,7 @@ pub(super) struct Marked {
     pub number: u64,
     /// Absent in format 1.
     pub summary: Option<Summary>,
+    pub is_exact: bool,
 }
 
 impl Marked {
@@ -55,7 +57,11 @@ impl Marked {
         let frame = fields.sized().map(Bytes::copy_from_slice);
         let frame = frame.and_then(|frame| Frame::decode(&frame, SegmentId::NONE, 0));
         let summary = frame.map(|(frame, _)| frame.summary);
-        Some(Self { number, summary })
+        Some(Self {
+            number,
+            summary,
+            is_exact: fields.varint() == Some(1),
+        })
     }
 }
 
@@ -77,7 +83,7 @@ impl Mark {
     }
 
     /// A failure costs a witness, not data, so it does not fail the sync.
-    pub fn write(&self, number: u64, summary: &Summary) {
+    pub fn write(&self, number: u64, summary: &Summary, is_exact: bool) {
         const ROOM: usize = MARK_BYTES - CHECKSUM_BYTES;
         let frame = Frame {
             summary: summary.clone(),
@@ -86,6 +92,7 @@ impl Mark {
         let mut block = Vec::with_capacity(MARK_BYTES);
         block.extend(number.to_le_bytes());
         block.sized(&frame.encode(SegmentId::NONE, 0));
+        block.varint(is_exact.into());
         // A summary that is cut short here reads as none.
         block.resize(ROOM, 0);
         codec::close_block(&mut block, 0, 0);
@@ -99,12 +106,14 @@ impl Mark {
     pub fn sync_if_due(&self) -> Result<()> {
         match self.rounds.load(Relaxed) {
             0 => {}
-            ROUNDS_PER_SYNC.. => {
-                self.rounds.store(0, Relaxed);
-                self.file.sync()?;
-            }
+            ROUNDS_PER_SYNC.. => self.sync()?,
             _ => _ = self.rounds.fetch_add(1, Relaxed),
         }
         Ok(())
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.rounds.store(0, Relaxed);
+        self.file.sync()
     }
 }

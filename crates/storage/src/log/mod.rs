@@ -1,8 +1,8 @@
 //! The Raft log: opaque entries and the hard state, made durable a group at a time.
 //!
 //! Changes collect in memory, and [`Log::sync`] writes them as one *frame* with one write and one
-//! `fdatasync`. A frame takes effect whole or not at all. Nothing is rewritten: a conflicting
-//! suffix is replaced by a later frame that starts at a lower index.
+//! `fdatasync`. A frame takes effect whole or not at all. Nothing is rewritten, not even the block
+//! that a frame ends in: a conflicting suffix is replaced by a later frame that starts at a lower index.
 //!
 //! ```text
 //! frame 7: entries 10-12 (term 2)     the log ends 10 11 12
@@ -36,7 +36,7 @@ pub use self::{
     reader::LogReader,
 };
 use self::{
-    frame::{ALIGNMENT, FIRST_FRAME_OFFSET, Frame, SegmentId},
+    frame::{ALIGNMENT, BLANK_BYTES, FIRST_FRAME_OFFSET, Frame, SegmentId},
     keeper::{Lists, OpenSegment, Segments},
     mark::Mark,
     recovery::{Run, Survey},
@@ -44,7 +44,7 @@ use self::{
 use crate::{
     Disk,
     error::{Result, StorageError},
-    files::{self, Extent},
+    files::{self, Extent, PAGE_BYTES},
 };
 
 /// The writing end of the log. Its accessors include changes that are not yet synced.
@@ -56,6 +56,9 @@ pub struct Log {
     /// The segment being written, and where its next frame goes.
     active: Option<(OpenSegment, u64)>,
     mark: Arc<Mark>,
+    is_only_copy: bool,
+    /// Whether the disk may hold a mark that says so.
+    has_exact_mark: bool,
     reader: LogReader,
     keeper: LogKeeper,
 }
@@ -114,6 +117,15 @@ impl Default for LogOptions {
     }
 }
 
+impl LogOptions {
+    /// What each frame is padded to: a block of the device, or less in scale with small segments.
+    fn stride(self) -> u64 {
+        const FRAMES_PER_SEGMENT: u64 = 4096;
+        let stride = (self.segment_bytes / FRAMES_PER_SEGMENT).next_power_of_two();
+        stride.clamp(ALIGNMENT as u64, PAGE_BYTES)
+    }
+}
+
 impl Log {
     /// Opens or creates the log, healing a torn tail and any damage that cost it nothing. Other
     /// damage is [`StorageError::Damaged`], and leaves the segments as they are for [`DamagedLog`].
@@ -155,18 +167,28 @@ impl Log {
             disk.sync_folder()?;
         }
         let Run { index, summary, .. } = survey.runs.pop().expect("never empty");
-        let mark = Arc::new(Mark::open(&*disk)?);
         let mut active = None;
         if let Some(last) = survey.last_frame {
-            // The frame may be only in the page cache, even marked clean by a failed sync.
             let segment = open(last.segment)?;
             let (file, Extent { offset, len }) = (&segment.file, last.extent);
-            file.write(offset, &file.read(offset, len as usize)?)?;
+            // The frame may be only in the page cache, even marked clean by a failed sync.
+            if survey.marked < last.number {
+                file.write(offset, &file.read(offset, len as usize)?)?;
+            }
+            let next_offset = match last.blank {
+                Some((at, _)) => match file.write(at, &last.segment.blank(at)) {
+                    Ok(()) | Err(StorageError::Full(_)) => at,
+                    Err(error) => return Err(error),
+                },
+                None => last.extent.end().next_multiple_of(options.stride()),
+            };
             file.sync()?;
-            mark.write(last.number, &summary);
-            let next_offset = last.extent.end().next_multiple_of(ALIGNMENT as u64);
             active = Some((segment, next_offset));
         }
+        // From here on a torn frame must find a mark, or it would pass for a lost tail.
+        let mark = Arc::new(Mark::open(&*disk)?);
+        mark.write(survey.frame_count(), &summary, false);
+        mark.sync()?;
 
         let newest_used = survey.last_frame.map(|frame| frame.segment.number);
         let mut lists = Lists::default();
@@ -191,11 +213,14 @@ impl Log {
                 number: survey.frame_count() + 1,
                 summary,
                 entries: Vec::new(),
+                stride: Some(options.stride()),
             },
             is_dirty: false,
             has_failed: false,
             active,
             mark,
+            is_only_copy: false,
+            has_exact_mark: false,
             keeper: LogKeeper(Arc::new(segments), reader.clone()),
             reader,
         })
@@ -279,6 +304,12 @@ impl Log {
         self.is_dirty = true;
     }
 
+    /// Says whether no other node would notice if this log lost its end. Each sync then takes two,
+    /// so that damage to the last frame can never pass for a torn write.
+    pub fn set_only_copy(&mut self, is_only_copy: bool) {
+        self.is_only_copy = is_only_copy;
+    }
+
     /// Makes every change so far durable, atomically.
     ///
     /// After [`StorageError::Full`] the changes are still pending, and the call can be repeated.
@@ -299,21 +330,37 @@ impl Log {
         let segments = &*self.keeper.0;
         let first_offset = FIRST_FRAME_OFFSET as u64;
         let room = segments.room();
-        let fits = |offset| offset == first_offset || offset + self.pending.max_len() <= room;
+        let end = |offset| self.pending.next_offset(offset + self.pending.max_len());
+        let fits = |offset| offset == first_offset || end(offset) + BLANK_BYTES as u64 <= room;
         let (segment, offset) = match &mut self.active {
             Some(active) if fits(active.1) => active,
-            active => active.insert((segments.take_next()?, first_offset)),
+            active => {
+                // Its blank would go on saying that the log ends there.
+                if let Some((full, blank)) = active
+                    && full.file.size()? >= *blank + BLANK_BYTES as u64
+                {
+                    full.file.write(*blank, &[0; BLANK_BYTES])?;
+                    full.file.sync()?;
+                }
+                active.insert((segments.take_next()?, first_offset))
+            }
         };
-        let bytes = self.pending.encode(segment.id, *offset);
+        let (bytes, len) = self.pending.encode_as_last(segment.id, *offset);
         segment.file.write(*offset, &bytes)?;
         segment.file.sync()?;
-        self.mark.write(self.pending.number, &self.pending.summary);
+        let Frame {
+            number, summary, ..
+        } = &self.pending;
+        self.mark.write(*number, summary, self.is_only_copy);
+        if std::mem::replace(&mut self.has_exact_mark, self.is_only_copy) || self.is_only_copy {
+            self.mark.sync()?;
+        }
 
         let extent = Extent {
             offset: *offset,
-            len: bytes.len() as u64,
+            len,
         };
-        *offset = extent.end();
+        *offset = self.pending.next_offset(extent.end());
         let mut index = self.reader.index.write();
         index.apply(&self.pending, segment.id, extent);
         let oldest_needed = index.oldest_segment().unwrap_or(segment.id.number);

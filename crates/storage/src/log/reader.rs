@@ -180,7 +180,7 @@ impl LogReader {
             let mut bytes = 0;
             for (span, last) in index.spans_from(from).take(MAX_FRAMES_PER_READ) {
                 spans.push((span, last));
-                bytes += span.extent.len;
+                bytes += span.padded_len;
                 if last >= through || bytes >= max_bytes as u64 {
                     break;
                 }

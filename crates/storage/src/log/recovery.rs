@@ -2,7 +2,8 @@
 //!
 //! A frame is written only after the one before it was synced. So at most one frame is ever
 //! unsynced, and a bad frame was durable if anything shows that its sync finished. There are two
-//! witnesses: the header of any later frame, and the [mark](super::mark).
+//! witnesses: the header of any later frame, and the [mark](super::mark). A blank after the last
+//! good frame shows the opposite: no other was ever synced.
 //!
 //! | What is found | Verdict | Test in `tests/log.rs` or `tests/log_repair.rs` |
 //! |---|---|---|
@@ -12,13 +13,16 @@
 //! | Bad frames or a missing segment, then a good frame | A gap | `damage_before_a_later_frame_is_reported`, `a_missing_segment_is_reported` |
 //! | A bad last frame that the mark describes | A gap | `a_damaged_last_frame_is_a_gap_if_the_mark_describes_it` |
 //! | Any other end before a witness | A lost tail | `a_zeroed_last_block_is_a_lost_tail` |
+//! | No blank after the last good frame, and no mark | A lost tail | `damage_to_the_mark_does_not_hide_a_lost_tail` |
+//! | No blank, a failed read, and a mark that may lag | A lost tail | `a_frame_that_cannot_be_read_is_not_taken_for_torn` |
 //! | A bad header, spare or mark; a bad frame with nothing needed | Harmless | `damage_that_nothing_needs_is_harmless` |
 //! | An unreadable sector | As if it held zeroes | `an_unreadable_sector_is_damage_like_any_other` |
 //! | An interrupted repair | The old log or the new | `a_crash_during_repair_loses_nothing` |
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 //!
 //! One case has no witness: the power fails, *and* the frames since the mark was last synced are
-//! all damaged. It looks like a disk that was rolled back, and consensus catches it as one.
+//! all damaged. It looks like a disk that was rolled back, and consensus catches it as one. A log
+//! that has no peers to do that keeps its mark exact.
 
 use std::sync::Arc;
 
@@ -61,6 +65,10 @@ pub(super) struct Survey {
     pub tail_is_lost: bool,
     /// The highest number in any header, or in the mark.
     highest_frame: u64,
+    /// The number in the mark, or zero.
+    pub marked: u64,
+    /// The newest segment in which a read failed.
+    newest_unreadable: Option<u64>,
 }
 
 /// Consecutive good frames.
@@ -78,6 +86,8 @@ pub(super) struct LastFrame {
     pub number: u64,
     pub segment: SegmentId,
     pub extent: Extent,
+    /// Where it was given a blank, and whether that is still there.
+    pub blank: Option<(u64, bool)>,
 }
 
 impl Run {
@@ -133,6 +143,7 @@ impl Survey {
             let file = disk.open(&SegmentId::name(number))?;
             let (offset, len) = (0, file.size()?);
             let mut damage = files::read_what_is_left(&*file, Extent { offset, len }, &mut buffer)?;
+            let is_unreadable = damage.as_ref().is_some_and(StorageError::may_pass);
             let bytes = Bytes::from(buffer);
             let segment = match SegmentId::decode(file.path(), number, &bytes) {
                 Err(error @ StorageError::Damaged { .. }) => {
@@ -149,6 +160,9 @@ impl Survey {
             if let Some(damage) = damage {
                 survey.report(damage);
                 newest_damaged = Some(number);
+            }
+            if is_unreadable {
+                survey.newest_unreadable = Some(number);
             }
             buffer = bytes.into();
         }
@@ -237,12 +251,18 @@ impl Survey {
             at += len;
             let len = len as u64;
             let extent = Extent { offset, len };
+            let blank = frame.stride.map(|_| {
+                let next = frame.next_offset(extent.end());
+                let rest = bytes.get(next as usize..).unwrap_or_default();
+                (next, rest.starts_with(&segment.blank(next)))
+            });
             let run = self.runs.last_mut().expect("one was just made");
             run.apply(frame, segment, extent);
             self.last_frame = Some(LastFrame {
                 number,
                 segment,
                 extent,
+                blank,
             });
         }
         self.segments.push(segment);
@@ -253,7 +273,10 @@ impl Survey {
         let (found, begun) = (self.frame_count(), self.highest_frame);
         let marked = mark.as_ref().map_or(0, |mark| mark.number);
         let synced = marked.max(begun.saturating_sub(1));
-        self.highest_frame = begun.max(marked);
+        (self.highest_frame, self.marked) = (begun.max(marked), marked);
+        let blank = self.last_frame.and_then(|frame| frame.blank);
+        let may_go_on = blank.is_some_and(|(_, is_there)| !is_there);
+        let is_exact = mark.as_ref().is_some_and(|mark| mark.is_exact);
         let last_segment = self.last_frame.map_or(0, |frame| frame.segment.number);
         let reason = format!("{synced} frames were synced, and it ends after {found}");
         match mark {
@@ -268,6 +291,10 @@ impl Survey {
             _ if found < synced => self.lose_tail(reason),
             None if newest_damaged >= Some(last_segment) => {
                 self.lose_tail("its end cannot be read, and neither can its mark".into());
+            }
+            None if may_go_on => self.lose_tail("its end is damaged, and so is its mark".into()),
+            _ if may_go_on && !is_exact && self.newest_unreadable >= Some(last_segment) => {
+                self.lose_tail("its end cannot be read".into());
             }
             _ if found < begun => tracing::warn!("dropping a log frame that was never finished"),
             _ => {}

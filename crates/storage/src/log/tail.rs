@@ -58,7 +58,7 @@ impl Opening {
         let mut bytes = file.read(0, size.min(PAGE_BYTES) as usize)?;
         let segment = SegmentId::decode(file.path(), number, &bytes)?;
         let (first, offset) = (&bytes[FIRST_FRAME_OFFSET..], FIRST_FRAME_OFFSET as u64);
-        if first.starts_with(&segment.blank()) {
+        if first.starts_with(&segment.blank(offset)) {
             return Ok(Self::Blank(segment));
         }
         let Some(header) = Header::decode(first, segment, offset) else {

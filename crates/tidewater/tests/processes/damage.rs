@@ -135,7 +135,11 @@ async fn a_majority_that_cannot_be_repaired_keeps_its_files_and_says_what_to_do(
 async fn bytes_that_nothing_needs_stop_neither_a_lone_node_nor_its_backup() {
     let mut cluster = filled(1, &["--snapshot-count=60"]).await;
     let (folder, log) = (cluster.data_dir(0), cluster.data_dir(0).join("log"));
-    let covered = (0..KEYS).rfind(|&number| find(&folder.join("checkpoints"), number).is_some());
+    // A later run may belong to a checkpoint that the kill cut short.
+    let mut runs = files(&folder.join("checkpoints")).into_iter();
+    let oldest = runs.find(|(path, _)| path.extension().is_some_and(|e| e == "run"));
+    let run = String::from_utf8_lossy(&oldest.unwrap().1).into_owned();
+    let covered = (0..KEYS).rfind(|&number| run.contains(&value(number)));
     flip_value(&log, covered.unwrap());
     let mut segments = files(&log).into_keys();
     let newest = segments.rfind(|path| path.extension().is_some_and(|e| e == "log"));

@@ -1,0 +1,88 @@
+//! A node's data folder and its log's, as a pair.
+//!
+//! Both hold a count of the times that the log has moved, to `--wal-dir` or to another disk. A log
+//! that was left behind has a lower count than the data folder.
+
+use std::sync::Arc;
+
+use bytes::Buf;
+use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
+
+use super::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER, IDENTITY_FILE, shelf::DELTA_FOLDER};
+
+const MOVES_FILE: &str = "log-moves";
+/// A sync of a file that needs none still waits for the device, and those waits overlap.
+const SYNC_THREADS: usize = 32;
+
+/// The count, and the inode of the log's folder since then.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Moves {
+    count: u64,
+    inode: u64,
+}
+
+impl Moves {
+    /// `None` if the file is damaged.
+    fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, StorageError> {
+        let bytes = match read_small_file(disk, MOVES_FILE) {
+            Err(StorageError::Damaged { .. }) => return Ok(None),
+            read => read?.unwrap_or_default(),
+        };
+        let mut fields = &bytes[..];
+        let [count, inode] = [(); 2].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        Ok(Some(Self { count, inode }))
+    }
+}
+
+impl Disks {
+    /// Call before the node takes part. What a start finds need not be on the device: it may have
+    /// just been copied there, and the node is about to build on it.
+    pub fn make_durable(&self) -> Result<(), StorageError> {
+        let mut folders = vec![self.log.clone()];
+        for name in [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER] {
+            folders.push(self.data.folder(name)?);
+        }
+        let mut items = vec![
+            (&self.data, Some(IDENTITY_FILE.to_owned())),
+            (&self.data, None),
+        ];
+        for folder in &folders {
+            let files = folder.list()?.into_iter().map(Some);
+            items.extend(files.chain([None]).map(|name| (folder, name)));
+        }
+        // Whoever needs a file that cannot be opened reports that.
+        let sync = |(folder, name): &(&Arc<dyn Disk>, Option<String>)| match name {
+            Some(name) => folder.open(name).map_or(Ok(()), |file| file.sync()),
+            None => folder.sync_folder(),
+        };
+        std::thread::scope(|scope| {
+            let shares = items.chunks(items.len().div_ceil(SYNC_THREADS));
+            let syncing = shares.map(|share| scope.spawn(|| share.iter().try_for_each(sync)));
+            let mut threads = Vec::from_iter(syncing).into_iter();
+            threads.try_for_each(|thread| thread.join().expect("a sync does not panic"))
+        })
+    }
+
+    /// Notes that the node runs with this log from now on.
+    pub(super) fn pair(&self) -> Result<(), StorageError> {
+        let [in_log, in_data] = [Moves::load(&self.log)?, Moves::load(&self.data)?];
+        let inode = self.log.birthmark()?.inode;
+        if in_log == in_data && in_log.is_some_and(|moves| moves.inode == inode) {
+            return Ok(());
+        }
+        let counts = in_log.into_iter().chain(in_data).map(|moves| moves.count);
+        let bytes = [counts.max().unwrap_or(0) + 1, inode].map(u64::to_le_bytes);
+        // The log's first, so that a crash does not make it look left behind.
+        let write = |disk| write_small_file(disk, MOVES_FILE, bytes.as_flattened());
+        match [&self.log, &self.data].into_iter().try_for_each(write) {
+            Err(StorageError::Full(_)) => Ok(()),
+            written => written,
+        }
+    }
+
+    /// Whether the node has run with another log since it last ran with this one.
+    pub fn is_log_left_behind(&self) -> Result<bool, StorageError> {
+        let both = Moves::load(&self.log)?.zip(Moves::load(&self.data)?);
+        Ok(both.is_some_and(|(in_log, in_data)| in_log.count < in_data.count))
+    }
+}
