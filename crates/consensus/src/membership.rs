@@ -28,6 +28,9 @@ pub struct Membership {
     pub lineage: u64,
     /// What every node understands. Nothing newer may be logged.
     pub format: u8,
+    /// Of a cluster that was founded with learners: no node serves until so many vote. Zero from then
+    /// on, and wherever a build before format 3 has passed the membership on.
+    pub least_voters: usize,
     /// By incarnation.
     pub members: BTreeMap<NodeId, Member>,
 }
@@ -246,6 +249,16 @@ impl Membership {
     pub(crate) fn give_vote(&mut self, incarnation: NodeId) {
         let seat = self.members.get_mut(&incarnation).expect("it is a learner");
         (seat.learner, seat.awaits_vote) = (false, false);
+        if self.voters().count() >= self.least_voters {
+            self.least_voters = 0;
+        }
+    }
+
+    /// Has founders serve nobody until a majority of their voters is more than half of them all.
+    pub fn await_founders(&mut self) {
+        if self.majority() <= self.members.len() / 2 {
+            self.least_voters = self.members.len() / 2 * 2;
+        }
     }
 
     pub(crate) fn is_quorate(&self, condition: impl Fn(NodeId) -> Condition) -> bool {

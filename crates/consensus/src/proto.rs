@@ -130,6 +130,8 @@ pub struct Membership {
     /// Absent in format 1.
     #[prost(uint32, tag = "4")]
     pub format: u32,
+    #[prost(uint32, tag = "5")]
+    pub least_voters: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -501,6 +503,7 @@ impl From<&crate::Membership> for Membership {
             version: membership.version,
             lineage: membership.lineage,
             format: membership.format.into(),
+            least_voters: membership.least_voters as u32,
             members: members.collect(),
         }
     }
@@ -521,6 +524,7 @@ impl From<Membership> for crate::Membership {
             version: membership.version,
             lineage: membership.lineage,
             format: membership.format.try_into().unwrap_or(u8::MAX).max(1),
+            least_voters: membership.least_voters as usize,
             members: members.collect(),
         }
     }

@@ -44,7 +44,8 @@ pub enum Fatal {
     DamagedLog(StorageError),
     #[error(
         "{0}. This node is the only voter, so no peer can repair it: use `tidewater restore`, \
-         with a backup or with what `tidewater backup --from-data-dir` can still save"
+         with a backup or with what `tidewater backup --from-data-dir` can still save. If the \
+         cluster has had other voters, start them first, and this node again"
     )]
     NoPeerToRepair(String),
     #[error("cannot read {what}: {reason}. A newer Tidewater may have written it")]

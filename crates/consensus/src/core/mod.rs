@@ -370,10 +370,11 @@ impl Core {
         let lacks_vote = !self.config.replica && seat.is_none_or(|seat| seat.awaits_vote);
         // Whoever sees it answer may take the next member away, and the majority with it.
         let may_answer = !lacks_vote && !self.members.removed && !self.vetting.is_disputed();
-        let serving = may_answer && self.is_current();
+        let serving = may_answer && self.is_current() && members.least_voters == 0;
         // One that has a leader is behind instead, and its readers are better off on another node.
         let cut_off = may_answer
             && !serving
+            && members.least_voters == 0
             && self.reads.current_at.is_some()
             && self.leader().is_none()
             && !matches!(role, Role::Diverged | Role::Foreign);

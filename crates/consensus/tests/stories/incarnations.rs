@@ -38,6 +38,26 @@ fn a_wiped_member_is_admitted_then_its_predecessor_retired_and_only_then_promote
 }
 
 #[test]
+fn founders_serve_only_once_a_majority_of_their_voters_is_most_of_them() {
+    for (founders, restored, needed) in [(5, 1, 4), (5, 3, 4), (3, 1, 2), (3, 2, 2)] {
+        let mut cluster = Cluster::stopped(founders);
+        for (id, seat) in &mut cluster.membership.members {
+            (seat.learner, seat.awaits_vote) = (id.0 > restored, id.0 > restored);
+        }
+        cluster.membership.await_founders();
+        (1..=restored).for_each(|id| cluster.start(id));
+        for id in restored + 1..=needed {
+            cluster.run(10 * SECOND);
+            assert!(cluster.leader().is_some());
+            let answers = |id| cluster.status(id).serving || cluster.status(id).cut_off;
+            assert!(!(1..id).any(answers));
+            cluster.start(id);
+        }
+        cluster.within(10 * SECOND, |cluster| cluster.status(1).serving);
+    }
+}
+
+#[test]
 fn two_of_five_are_wiped_together() {
     let mut cluster = Cluster::new(5);
     (4..=5).for_each(|id| cluster.restart_with(id, Disk::empty()));

@@ -6,7 +6,7 @@ use tidewater_wire::NodeId;
 use super::{Identity, Store};
 use crate::Fatal;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Description {
     /// Of a founder: its founding record, or else what its flags and its data give.
     pub identity: Identity,
@@ -18,6 +18,10 @@ pub struct Description {
     pub flags: u64,
     /// Of a founder: it was restored or imported.
     pub has_data: bool,
+    /// Of a founder: a hash of the founders' incarnations, as of its last round of asking.
+    pub founders_seen: Option<u64>,
+    /// Of a node that is asking its peers: a random number, by which it knows its own answer.
+    pub run: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -45,6 +49,10 @@ struct Encoded {
     flags: u64,
     #[prost(bool, tag = "104")]
     has_data: bool,
+    #[prost(fixed64, optional, tag = "105")]
+    founders_seen: Option<u64>,
+    #[prost(fixed64, tag = "106")]
+    run: u64,
 }
 
 impl Identity {
@@ -77,6 +85,8 @@ impl Description {
             copied: self.copied,
             flags: self.flags,
             has_data: self.has_data,
+            founders_seen: self.founders_seen,
+            run: self.run,
         };
         [self.identity.encode(), encoded.encode_to_vec()].concat()
     }
@@ -91,6 +101,8 @@ impl Description {
             copied: encoded.copied,
             flags: encoded.flags,
             has_data: encoded.has_data,
+            founders_seen: encoded.founders_seen,
+            run: encoded.run,
             identity,
         })
     }
@@ -107,8 +119,7 @@ impl Store {
                 None => Stage::Leaderless,
             },
             copied: notes.stamp_once_sound.is_some(),
-            flags: 0,
-            has_data: false,
+            ..Description::default()
         }
     }
 

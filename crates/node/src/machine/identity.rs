@@ -153,7 +153,8 @@ impl Identity {
     }
 
     /// Refuses another member's folder, and a member's folder for a replica or the reverse.
-    /// A member may change its name or its peer URLs, but not both at once, unless it is alone.
+    /// A member may change its name or its peer URLs, but not both at once. One that is alone may,
+    /// unless the flags list the folder's owner beside it.
     pub fn check_owner(&self, config: &NodeConfig) -> Result<(), StartError> {
         let folder = config.data_dir.display();
         if self.replica == config.replica_of.is_empty() {
@@ -165,9 +166,14 @@ impl Identity {
                 "{folder} belongs to a {owner}: {fix} --replica-of, or use another folder"
             )));
         }
-        let addressed = self.find(config);
-        let is_own = addressed.map_or(self.name == config.name, |id| id == self.id);
-        if is_own || self.replica || self.is_alone() {
+        let is_listed = |name| (config.initial_cluster.iter()).any(|(listed, _)| listed == name);
+        let has_moved_alone =
+            self.is_alone() && !(is_listed(&self.name) && is_listed(&config.name));
+        let is_own = match self.find(config) {
+            Some(addressed) => addressed == self.id,
+            None => self.name == config.name || has_moved_alone,
+        };
+        if is_own || self.replica {
             return Ok(());
         }
         Err(StartError::Config(format!(
@@ -182,6 +188,17 @@ impl Identity {
         let urls = sorted(&config.advertise_peer_urls);
         let mut members = self.membership.members.values();
         members.find_map(|member| (sorted(&member.peer_urls) == urls).then_some(member.id))
+    }
+
+    /// Whether the configured peer URLs are its member's.
+    pub(super) fn is_at_home(&self, config: &NodeConfig) -> bool {
+        self.find(config) == Some(self.id)
+    }
+
+    pub(super) fn urls_of_others(&self) -> Vec<String> {
+        let members = self.membership.roster().into_values();
+        let others = members.filter(|member| member.id != self.id);
+        others.flat_map(|member| member.peer_urls.clone()).collect()
     }
 
     /// Whether no other node is sure to hold the data.

@@ -114,18 +114,14 @@ impl Mender {
                 incarnation: enrolled.stamp.names.incarnation,
                 stage: Stage::Leaderless,
                 copied: enrolled.tenure != Tenure::Kept,
-                flags: 0,
-                has_data: false,
+                ..Description::default()
             },
         })
     }
 
     /// The peer URLs to ask.
     pub fn contacts(&self) -> Vec<String> {
-        let identity = &self.description.identity;
-        let members = identity.membership.roster().into_values();
-        let others = members.filter(|member| member.id != identity.id);
-        others.flat_map(|member| member.peer_urls.clone()).collect()
+        self.description.identity.urls_of_others()
     }
 
     pub fn answer(&self, request: Request) -> Response {

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -30,7 +30,7 @@ const OLDER_RELEASE: &str =
     "the cluster has moved to a newer format than one end knows: upgrade it";
 const MAX_GREETING_BYTES: usize = 4096;
 /// For each address. Short, because TCP's own retries back off, and a healed link should be found at once.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, prost::Enumeration)]
@@ -63,6 +63,9 @@ struct Hello {
     url: String,
     #[prost(message, optional, tag = "7")]
     names: Option<Names>,
+    /// See [`Credentials::members`]. Absent before format 3.
+    #[prost(uint64, optional, tag = "8")]
+    members: Option<u64>,
 }
 
 /// What a node of format 1 does not say.
@@ -100,8 +103,16 @@ pub struct Refusal {
 /// Who has come to a node that has not yet joined consensus.
 pub enum Visitor {
     Caller(Connection),
-    /// It expects a member to be listening here, and gets no answer.
-    Dialler(Url),
+    Dialler(Dialler),
+}
+
+/// It expects a member to be listening here, and gets no answer.
+#[derive(Clone)]
+pub struct Dialler {
+    pub url: Url,
+    pub cluster: ClusterId,
+    /// See [`Credentials::members`].
+    pub members: Option<u64>,
 }
 
 /// Who we are to our peers. The numbers are zero until the node has found its cluster.
@@ -114,6 +125,9 @@ pub struct Credentials {
     pub boot: u64,
     /// The cluster's. Nodes that do not know it are refused.
     pub format: Arc<AtomicU8>,
+    /// The version of the membership that a member knows. A replica leaves it at zero, so that no
+    /// voter waits to hear from it.
+    pub members: Arc<AtomicU64>,
     pub url: String,
     pub tls: Option<PeerTls>,
     pub same_user_only: bool,
@@ -185,6 +199,7 @@ impl Credentials {
                 to: to.unwrap_or_default().0,
                 lane: lane.into(),
                 url: self.url.clone(),
+                members: Some(self.members.load(Relaxed)),
                 names: Some(self.names()),
             };
             stream.send(&hello).await?;
@@ -210,7 +225,7 @@ impl Credentials {
     pub async fn accept(&self, socket: TcpStream, secure: bool) -> io::Result<Connection> {
         timeout(GREETING_TIMEOUT, async {
             let (stream, hello) = self.hear(socket, secure).await?;
-            if hello.to != 0 && hello.cluster != self.cluster.0 {
+            if hello.to != 0 && (hello.cluster != self.cluster.0 || self.is_other_lineage(&hello)) {
                 *self.claimant.lock() = hello.url.parse().ok();
             }
             self.welcome(stream, hello).await
@@ -225,7 +240,11 @@ impl Credentials {
             match self.judge(&hello) {
                 Ok(Lane::Calls) => self.welcome(stream, hello).await.map(Visitor::Caller),
                 _ if hello.to == 0 => Err(io::ErrorKind::NotConnected.into()),
-                _ => hello.url.parse().map(Visitor::Dialler).map_err(refused),
+                _ => Ok(Visitor::Dialler(Dialler {
+                    url: hello.url.parse().map_err(refused)?,
+                    cluster: ClusterId(hello.cluster),
+                    members: hello.members,
+                })),
             }
         })
         .await?
@@ -306,6 +325,13 @@ impl Credentials {
         Ok(Stream::Tls(Box::new(stream.into())))
     }
 
+    fn is_other_lineage(&self, hello: &Hello) -> bool {
+        let lineage = hello.names.unwrap_or_default().lineage;
+        lineage.min(self.lineage) != 0
+            && lineage != self.lineage
+            && !Bug::IgnoredLineage.is_planted()
+    }
+
     fn judge(&self, hello: &Hello) -> Result<Lane, String> {
         if hello.version != PROTOCOL_VERSION {
             return Err(format!(
@@ -324,11 +350,7 @@ impl Credentials {
             ));
         }
         self.check_format(hello.names)?;
-        let lineage = hello.names.unwrap_or_default().lineage;
-        if lineage.min(self.lineage) != 0
-            && lineage != self.lineage
-            && !Bug::IgnoredLineage.is_planted()
-        {
+        if self.is_other_lineage(hello) {
             return Err(
                 "the two ends have the data of different clusters that were founded with \
                         the same flags"

@@ -8,14 +8,16 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_wire::Url;
 use tokio::{
     net::TcpListener,
     sync::{Semaphore, oneshot},
 };
 
 use super::{
-    Credentials, Listener, answer_calls, handshake::Visitor, mesh::SLOWEST_REDIAL, new_runtime,
+    Credentials, Listener, answer_calls,
+    handshake::{Dialler, Visitor},
+    mesh::SLOWEST_REDIAL,
+    new_runtime,
 };
 use crate::machine::{Request, Response};
 
@@ -24,20 +26,21 @@ const MAX_VISITORS: usize = 32;
 /// How long a member that has stopped dialling is remembered, in case it is only restarting.
 const MEMORY: Duration = Duration::from_secs(20);
 
-/// The lobby listens for two of a member's redials, in so many steps. A pause of this process
-/// stretches one step, and so does not count as time in which nobody dialled.
-const LISTENING_STEPS: u32 = 10;
+/// The lobby listens in steps. A pause of this process stretches one step, and so does not count as
+/// time in which nobody dialled.
+const LISTENING_STEP: Duration = Duration::from_millis(50);
 
 /// Answers calls, and notes the members that try to open a link, until it is dropped.
 pub struct Lobby {
     desk: Arc<Desk>,
+    runtime: tokio::runtime::Handle,
     open: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 struct Desk {
     credentials: Credentials,
     answer: Box<dyn Fn(Request) -> Response + Send + Sync>,
-    diallers: Mutex<Vec<(Url, Instant)>>,
+    diallers: Mutex<Vec<(Dialler, Instant)>>,
     /// When each visitor arrived that has yet to say who it is.
     unheard: Mutex<Vec<Instant>>,
     listened_until: OnceLock<Instant>,
@@ -61,14 +64,20 @@ impl Lobby {
             let _inside = runtime.enter();
             runtime.spawn(desk.clone().attend(TcpListener::from_std(socket)?, secure));
         }
-        runtime.spawn(desk.clone().keep_time());
         let (close, closed) = oneshot::channel();
+        let handle = runtime.handle().clone();
         let thread = std::thread::Builder::new().name("lobby".into());
         let thread = thread.spawn(move || _ = runtime.block_on(closed))?;
         Ok(Self {
             desk,
+            runtime: handle,
             open: Some((close, thread)),
         })
+    }
+
+    /// Gives members so long to dial.
+    pub fn listen_for(&self, time: Duration) {
+        self.runtime.spawn(self.desk.clone().keep_time(time));
     }
 
     /// Whether any member has had time to dial, and all who did have been heard or have timed out.
@@ -77,11 +86,11 @@ impl Lobby {
         until.is_some_and(|until| self.desk.unheard.lock().iter().all(|at| at >= until))
     }
 
-    /// The URLs of those that have lately expected a member to be listening here.
-    pub fn diallers(&self) -> Vec<Url> {
+    /// Those that have lately expected a member to be listening here.
+    pub fn diallers(&self) -> Vec<Dialler> {
         let mut diallers = self.desk.diallers.lock();
         diallers.retain(|(_, at)| at.elapsed() < MEMORY);
-        diallers.iter().map(|(url, _)| url.clone()).collect()
+        diallers.iter().map(|(it, _)| it.clone()).collect()
     }
 }
 
@@ -96,9 +105,9 @@ impl Drop for Lobby {
 }
 
 impl Desk {
-    async fn keep_time(self: Arc<Self>) {
-        for _ in 0..LISTENING_STEPS {
-            tokio::time::sleep(SLOWEST_REDIAL * 2 / LISTENING_STEPS).await;
+    async fn keep_time(self: Arc<Self>, time: Duration) {
+        for _ in 0..time.as_millis() / LISTENING_STEP.as_millis() {
+            tokio::time::sleep(LISTENING_STEP).await;
         }
         self.listened_until.get_or_init(Instant::now);
     }
@@ -122,11 +131,11 @@ impl Desk {
                             drop(place);
                         });
                     }
-                    Ok(Visitor::Dialler(url)) => {
+                    Ok(Visitor::Dialler(dialler)) => {
                         let mut diallers = desk.diallers.lock();
-                        diallers.retain(|(known, _)| *known != url);
+                        diallers.retain(|(known, _)| known.url != dialler.url);
                         if diallers.len() < MAX_VISITORS {
-                            diallers.push((url, Instant::now()));
+                            diallers.push((dialler, Instant::now()));
                         }
                     }
                     Err(error) => tracing::debug!(%error, "turned a visitor away"),

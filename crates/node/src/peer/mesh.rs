@@ -137,6 +137,9 @@ impl Mesh {
     pub fn set_members(&mut self, membership: &Membership) {
         let credentials = &self.tasks.credentials;
         credentials.format.store(membership.format, Relaxed);
+        if self.sources.is_empty() {
+            credentials.members.store(membership.version, Relaxed);
+        }
         let members: BTreeMap<_, (_, Vec<Url>)> = (membership.members.iter())
             .filter(|(_, member)| member.id != credentials.member)
             .map(|(peer, member)| {

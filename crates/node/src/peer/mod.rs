@@ -17,7 +17,7 @@ mod standing;
 use std::{collections::HashMap, io, net::TcpListener, sync::Arc};
 
 pub use call::{Caller, answer_calls};
-pub use handshake::{Connection, Credentials, Lane};
+pub use handshake::{CONNECT_TIMEOUT, Connection, Credentials, Lane};
 pub use lobby::Lobby;
 pub use mesh::{Arrival, Mesh, SLOWEST_REDIAL};
 use parking_lot::Mutex;

@@ -121,7 +121,9 @@ pub fn backfill(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
 pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
     let mut auditor = Auditor::default();
     while shared.pause(AUDIT_INTERVAL) {
-        (shared.store).check_sole_founding(|| shared.peers.describe_claimant())?;
+        if let Some(claimant) = shared.peers.describe_claimant() {
+            shared.store.check_claim(&claimant, &shared.config)?;
+        }
         unless_full(auditor.step(&shared.store, peers, shared.now()))?;
     }
     Ok(())

@@ -12,13 +12,16 @@ use tidewater_wire::Url;
 use crate::{
     NodeConfig, StartError,
     machine::{self, Description, Enrolled, Enrolment, Heard, Step},
-    peer::{Caller, Credentials, Listener, Lobby, SLOWEST_REDIAL},
+    peer::{CONNECT_TIMEOUT, Caller, Credentials, Listener, Lobby, SLOWEST_REDIAL},
 };
 
 /// How long a node that must join keeps asking before it gives up.
 const JOIN_PATIENCE: Duration = Duration::from_secs(20);
 const FIRST_RETRY: Duration = Duration::from_millis(25);
-/// How often a node that is waiting says what for, after the first second.
+/// How long a node listens before it founds a cluster alone. No other founder's answer shows that its
+/// network is up, which may be seconds after the machine is.
+const LONE_FOUNDER_LISTENS: Duration = Duration::from_secs(5);
+/// How often a node that is waiting says what for, once it has listened.
 const REMINDER: Duration = Duration::from_secs(10);
 
 /// Asks the peers, and answers them, until this node knows who it is.
@@ -37,22 +40,32 @@ pub fn discover(
         move |request| shown.lock().answer(request)
     })?;
     let (caller, started) = (Caller::new(credentials), Instant::now());
-    let mut next_reminder = Duration::from_secs(1);
+    let listening = listening_time(&enrolment, config)?;
+    lobby.listen_for(listening);
+    let mut next_reminder = listening + SLOWEST_REDIAL * 2;
     loop {
         // The flags may name only members that have since been replaced, or none at all. If this
         // is a wiped member, its peers are dialling it, and it must not found a second cluster.
+        let diallers = lobby.diallers().into_iter().map(|dialler| dialler.url);
+        let unnamed = diallers.filter(|url| !contacts.contains(url));
+        let asked: Vec<_> = contacts.iter().cloned().chain(unnamed).collect();
+        let mut answers = describe_all(&caller, &asked);
         let has_listened = lobby.has_listened();
-        let mut diallers = lobby.diallers();
-        diallers.retain(|url| !contacts.contains(url));
-        let mut answers = describe_all(&caller, &[&contacts[..], &diallers].concat());
-        let called_back = answers.split_off(contacts.len());
-        let mute = failure(&diallers, &called_back).map(|(url, error)| StartError::NoCluster {
+        let needed: Vec<_> = (lobby.diallers().into_iter())
+            .filter(|it| enrolment.must_hear(&it.url.to_string(), it.cluster, it.members))
+            .map(|dialler| dialler.url)
+            .collect();
+        let mute = failure(&needed, &asked, &answers).map(|(url, error)| StartError::NoCluster {
             urls: url.to_string(),
             reason: format!("{url} dials this node but does not answer: {error}"),
         });
-        let trouble = failure(&contacts, &answers).map(|(url, error)| format!("{url}: {error}"));
+        let trouble =
+            failure(&contacts, &asked, &answers).map(|(url, error)| format!("{url}: {error}"));
+        let called_back = answers.split_off(contacts.len());
         let heard = Heard {
-            complete: has_listened && mute.is_none(),
+            complete: has_listened
+                && mute.is_none()
+                && needed.iter().all(|url| asked.contains(url)),
             contacts: answers.into_iter().flatten().collect(),
             diallers: called_back.into_iter().flatten().collect(),
         };
@@ -84,11 +97,36 @@ pub fn discover(
     }
 }
 
+/// How long members get to dial this node. On a network, an attempt made before it was up has to
+/// time out first.
+fn listening_time(enrolment: &Enrolment, config: &NodeConfig) -> Result<Duration, StartError> {
+    let bound = parse_urls(&config.listen_peer_urls)?;
+    let is_local = |url: &Url| {
+        url.is_loopback()
+            && bound
+                .iter()
+                .any(|own| own.socket_addr() == url.socket_addr())
+    };
+    let redials = SLOWEST_REDIAL * 2;
+    Ok(
+        match parse_urls(&config.advertise_peer_urls)?
+            .iter()
+            .all(is_local)
+        {
+            true => redials,
+            false if enrolment.founds_alone() => LONE_FOUNDER_LISTENS,
+            false => CONNECT_TIMEOUT + redials,
+        },
+    )
+}
+
+/// The first of the `wanted` URLs that was asked in vain.
 fn failure<'a>(
-    urls: &'a [Url],
+    wanted: &[Url],
+    asked: &'a [Url],
     answers: &'a [io::Result<Description>],
 ) -> Option<(&'a Url, &'a io::Error)> {
-    let mut asked = urls.iter().zip(answers);
+    let mut asked = (asked.iter().zip(answers)).filter(|(url, _)| wanted.contains(url));
     asked.find_map(|(url, answer)| Some((url, answer.as_ref().err()?)))
 }
 
@@ -119,4 +157,32 @@ pub fn listen(config: &NodeConfig, credentials: &Credentials) -> Result<Vec<List
 pub fn parse_urls(urls: &[String]) -> Result<Vec<Url>, StartError> {
     let parsed = urls.iter().map(|url| url.parse::<Url>());
     parsed.collect::<Result<_, _>>().map_err(StartError::Config)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_storage::MemDisk;
+
+    use super::*;
+    use crate::machine::{Disks, Tuning};
+
+    #[test]
+    fn a_founder_listens_longer_behind_a_network_and_longest_alone() {
+        let millis = |advertised: &str, others: &[&str]| {
+            let members = [advertised].into_iter().chain(others.iter().copied());
+            let config = NodeConfig {
+                name: advertised.into(),
+                advertise_peer_urls: vec![advertised.into()],
+                initial_cluster: members.map(|url| (url.into(), vec![url.into()])).collect(),
+                ..NodeConfig::default()
+            };
+            let disks = Disks::new(MemDisk::new().disk()).unwrap();
+            let enrolment = Enrolment::open(disks, &config, &Tuning::default(), 1).unwrap();
+            listening_time(&enrolment, &config).unwrap().as_millis()
+        };
+        assert_eq!(millis("http://localhost:2380", &[]), 500);
+        assert_eq!(millis("http://a:2380", &["http://b:2380"]), 1500);
+        assert_eq!(millis("http://a:2380", &[]), 5000);
+        assert_eq!(millis("http://127.0.0.1:2381", &[]), 5000, "a proxy");
+    }
 }

@@ -10,20 +10,20 @@ use tidewater_wire::{LogIndex, Term};
 use crate::support::*;
 
 /// Three founders that are stepped by hand.
-struct Founders {
-    disks: [MemDisk; 3],
+pub struct Founders {
+    pub disks: [MemDisk; 3],
     entropy: u64,
 }
 
 impl Founders {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             disks: [(); 3].map(|()| MemDisk::new()),
             entropy: 0,
         }
     }
 
-    fn config(number: usize) -> NodeConfig {
+    pub fn config(number: usize) -> NodeConfig {
         let urls = |number| vec![format!("http://n{number}:2380")];
         NodeConfig {
             name: number.to_string(),
@@ -33,14 +33,14 @@ impl Founders {
         }
     }
 
-    fn open(&mut self, number: usize) -> Enrolment {
+    pub fn open(&mut self, number: usize) -> Enrolment {
         let config = Self::config(number);
         let disks = Disks::new(self.disks[number].disk()).unwrap();
         self.entropy += 1;
         Enrolment::open(disks, &config, &Tuning::default(), self.entropy).unwrap()
     }
 
-    fn describe(&mut self, numbers: &[usize]) -> Vec<Description> {
+    pub fn describe(&mut self, numbers: &[usize]) -> Vec<Description> {
         let opened = numbers.iter().map(|number| self.open(*number));
         opened.map(|founder| founder.description()).collect()
     }
@@ -64,7 +64,7 @@ impl Founders {
         }
     }
 
-    fn rounds(&mut self, running: &[usize]) -> Vec<Result<u64, String>> {
+    pub fn rounds(&mut self, running: &[usize]) -> Vec<Result<u64, String>> {
         let mut round = || running.iter().map(|n| self.step(*n, running)).collect();
         [(); 4].map(|()| round()).into_iter().next_back().unwrap()
     }
@@ -94,6 +94,72 @@ fn a_founder_wiped_at_any_step_leads_to_no_second_lineage() {
     }
 }
 
+/// Lets a founder that keeps running hear these answers.
+fn hear(founder: &mut Enrolment, contacts: &[Description], complete: bool, entropy: u64) {
+    let heard = Heard {
+        contacts: contacts.to_vec(),
+        complete,
+        ..Heard::default()
+    };
+    founder.step(&heard, entropy).unwrap();
+}
+
+fn record_of(founder: &Enrolment) -> u64 {
+    founder.description().identity.membership.lineage
+}
+
+/// Three running founders, the first of which has drawn a record, and their numbers.
+fn draw_a_record(founders: &mut Founders) -> Vec<(usize, Enrolment)> {
+    let mut running: Vec<_> = (0..3).map(|n| (n, founders.open(n))).collect();
+    running.sort_by_key(|(_, founder)| founder.description().identity.id);
+    for at in [2, 1, 0] {
+        let answers: Vec<_> = running.iter().map(|(_, it)| it.description()).collect();
+        hear(&mut running[at].1, &answers, true, 100);
+    }
+    assert_ne!(record_of(&running[0].1), 0);
+    running
+}
+
+#[test]
+fn a_founder_takes_no_record_before_it_has_listened() {
+    let mut running = draw_a_record(&mut Founders::new());
+    let answers: Vec<_> = running.iter().map(|(_, it)| it.description()).collect();
+    for has_listened in [false, true] {
+        hear(&mut running[1].1, &answers, has_listened, 101);
+        assert_eq!(record_of(&running[1].1) != 0, has_listened);
+    }
+}
+
+#[test]
+fn no_second_record_is_drawn_while_a_founder_may_be_copying_a_wiped_ones() {
+    let mut founders = Founders::new();
+    let mut running = draw_a_record(&mut founders);
+    let answers = |running: &[(usize, Enrolment)]| -> Vec<_> {
+        running.iter().map(|(_, it)| it.description()).collect()
+    };
+    let (on_their_way, wiped) = (answers(&running), running[0].0);
+    founders.disks[wiped] = MemDisk::new();
+    running[0].1 = founders.open(wiped);
+    for at in [2, 0] {
+        let heard = answers(&running);
+        hear(&mut running[at].1, &heard, true, 200);
+    }
+    hear(&mut running[1].1, &on_their_way, true, 201);
+    for at in [0, 2] {
+        let heard = answers(&running);
+        hear(&mut running[at].1, &heard, true, 202);
+    }
+    assert!(running.iter().all(|(_, it)| record_of(it) == 100));
+}
+
+#[test]
+fn a_folder_that_was_restored_alone_is_refused_with_flags_that_name_others() {
+    let disks = Disks::new(restored_folder(&lone_config()).disk()).unwrap();
+    let opened = Enrolment::open(disks, &Founders::config(0), &Tuning::default(), 1);
+    let error = opened.err().unwrap().to_string();
+    assert!(error.contains("as a cluster of one"), "{error}");
+}
+
 #[test]
 fn a_wiped_majority_founds_no_second_cluster() {
     let mut founders = Founders::new();
@@ -117,6 +183,22 @@ fn restored_founders_that_have_lost_their_checkpoints_do_not_pass_for_an_empty_s
     }
 }
 
+#[test]
+fn founders_of_which_too_few_were_restored_record_how_many_must_vote() {
+    for (restored, least_voters) in [(1, 2), (2, 0), (0, 0)] {
+        let mut founders = Founders::new();
+        (0..restored).for_each(|n| founders.disks[n] = restored_folder(&Founders::config(n)));
+        for number in [0, 1, 2].repeat(2) {
+            let answers = founders.describe(&[0, 1, 2]);
+            hear(&mut founders.open(number), &answers, true, 100);
+        }
+        for founder in founders.describe(&[0, 1, 2]) {
+            let record = founder.identity.membership;
+            assert_eq!((record.lineage, record.least_voters), (100, least_voters));
+        }
+    }
+}
+
 /// Opens the folders of the first founder, as the only one, and takes a step.
 fn enrol_alone(data: &MemDisk, log: &MemDisk) -> (Disks, Result<Step, StartError>) {
     let disks = Disks {
@@ -131,13 +213,13 @@ fn enrol_alone(data: &MemDisk, log: &MemDisk) -> (Disks, Result<Step, StartError
     (disks, opened.and_then(|mut it| it.step(&heard, 2)))
 }
 
-fn lone_config() -> NodeConfig {
+pub fn lone_config() -> NodeConfig {
     let mut config = Founders::config(0);
     config.initial_cluster.retain(|(name, _)| name == "0");
     config
 }
 
-fn restored_folder(config: &NodeConfig) -> MemDisk {
+pub fn restored_folder(config: &NodeConfig) -> MemDisk {
     let (data, restored) = (MemDisk::new(), Identity::founder(config, 1).unwrap());
     restored.save(&data.disk()).unwrap();
     data

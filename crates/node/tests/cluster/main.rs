@@ -7,6 +7,7 @@ mod loading;
 mod membership;
 mod recovery;
 mod repair;
+mod resuming;
 mod salvage;
 mod serving;
 mod space;

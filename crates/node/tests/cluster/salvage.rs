@@ -30,8 +30,7 @@ async fn a_wiped_member_that_could_have_founded_knows_that_it_is_incomplete() {
         incarnation: NodeId(1),
         stage: Stage::Led,
         copied: false,
-        flags: 0,
-        has_data: false,
+        ..Description::default()
     };
     let heard = Heard {
         contacts: vec![peer],

@@ -1,30 +1,45 @@
 //! Founding a cluster: once, and by everyone.
 //!
 //! 1. Each founder draws an incarnation and syncs it.
-//! 2. When all have answered that they belong to no cluster, the first of them draws a lineage, and
-//!    syncs a *record* of it and of their incarnations.
-//! 3. The others sync that record. A log never takes a second one.
+//! 2. When all have answered that they belong to no cluster, and have seen the same incarnations,
+//!    the first of them draws a lineage, and syncs a *record* of it and of those incarnations.
+//! 3. The others sync that record. A log never takes a second one, nor a first before its node has
+//!    listened for members that dial it.
 //! 4. A founder starts when all report its record, or when one has started with it.
 //!
 //! So a second cluster takes a new folder for every founder. Where some founders were restored or
 //! imported, the empty ones begin as learners: they would otherwise elect a log without the data.
+//! Nobody serves until enough of them vote for a write to be on most of the founders' disks.
 
 use tidewater_consensus::{Member, Membership};
 use tidewater_storage::{Log, Position, StorageError};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Enrolment, Goal, Heard, Step, Tenure};
 use crate::founding::FIRST_ENTRY;
 use crate::machine::{
-    Description, Identity, Stage, Store,
+    Description, Identity, Stage,
     stamp::{Names, Stamp},
 };
-use crate::{Fatal, StartError};
+use crate::{NodeConfig, StartError};
 
 pub(super) fn goal(identity: &Identity, has_data: bool) -> Goal {
     let flags = Identity::cluster_of(&identity.membership, 0).0;
     Goal::Found { flags, has_data }
+}
+
+/// A restore that was not told of the other members would leave each with a cluster of its own.
+pub(super) fn check_restored(restored: &Identity, config: &NodeConfig) -> Result<(), StartError> {
+    if restored.is_alone() && !config.contact_urls().is_empty() {
+        return Err(StartError::Config(format!(
+            "{} was restored or imported as a cluster of one, but --initial-cluster names other \
+             members: empty it and repeat that with the flags of `serve`, or leave them out",
+            config.data_dir.display()
+        )));
+    }
+    Ok(())
 }
 
 impl Enrolment {
@@ -106,11 +121,19 @@ impl Enrolment {
                     .into(),
             ));
         }
-        if self.stamp.record.is_none() {
+        // Until a founder has seen that another was wiped, it may be copying that one's record.
+        let seen = fingerprint(&founders);
+        self.founders_seen = Some(seen);
+        let sees_the_same = |founder: &&Description| {
+            founder.incarnation == own.incarnation
+                || founder.founders_seen.is_none_or(|theirs| theirs == seen)
+                || Bug::HastyFounding.is_planted()
+        };
+        if self.stamp.record.is_none() && heard.complete {
             let leads = first.incarnation == own.incarnation;
             if recorded.is_some() {
                 self.agree_to(first.identity.clone())?;
-            } else if leads && awaited.is_empty() && heard.complete {
+            } else if leads && awaited.is_empty() && founders.iter().all(sees_the_same) {
                 self.agree_to(self.draw_record(&founders, entropy))?;
             }
         }
@@ -148,6 +171,7 @@ impl Enrolment {
         }
         let formats = founders.iter().map(|it| it.identity.membership.format);
         record.membership.format = formats.fold(record.membership.format, std::cmp::min);
+        record.membership.await_founders();
         record.membership.lineage = entropy.max(1);
         if !restored {
             record.cluster = id_without_data(&record.membership, record.cluster);
@@ -192,46 +216,23 @@ impl Enrolment {
     }
 }
 
-impl Store {
-    /// A wiped node whose flags name only itself founds again if none of its members can reach it.
-    /// It must stop once they do, or clients would find two stores at one cluster's addresses.
-    ///
-    /// A member's id comes from its flags only if it was a founder, so a `claimant` that merely
-    /// added this address does not count. Nor do the remains of a cluster, which have no leader.
-    pub fn check_sole_founding(
-        &self,
-        claimant: impl FnOnce() -> Option<Description>,
-    ) -> Result<(), Fatal> {
-        let membership = self.membership();
-        let began_empty = self.cluster == id_without_data(&membership, ClusterId::default());
-        let is_this_node = |seat: &Member| {
-            let mut own = membership.members.values();
-            own.any(|own| (own.id, &own.peer_urls) == (seat.id, &seat.peer_urls))
-        };
-        if membership.members.len() == 1
-            && began_empty
-            && let Some(Description {
-                identity,
-                stage: Stage::Led,
-                ..
-            }) = claimant()
-            && identity.cluster != self.cluster
-            && identity.membership.members.values().any(is_this_node)
-        {
-            tracing::error!(cluster = %identity.cluster, "this node began an empty store, but is a member of a running cluster");
-            return Err(self.mark_diverged());
-        }
-        Ok(())
-    }
-}
-
 /// The id of a cluster that these founders begin empty. A restore or an import gives another.
 fn id_without_data(founders: &Membership, of_flags: ClusterId) -> ClusterId {
     match founders.members.len() {
         // The default flags would give every lone node the same id.
-        1 => ClusterId(founders.lineage.rotate_left(32)),
+        1 => id_of_one(founders),
         _ => of_flags,
     }
+}
+
+/// The id of this lineage, if one node began it empty.
+pub(super) fn id_of_one(membership: &Membership) -> ClusterId {
+    ClusterId(membership.lineage.rotate_left(32))
+}
+
+fn fingerprint(founders: &[&Description]) -> u64 {
+    let incarnations = founders.iter().map(|founder| founder.incarnation.0);
+    xxh3_64(&incarnations.flat_map(u64::to_le_bytes).collect::<Vec<_>>())
 }
 
 /// `None` for a founder that has no record.

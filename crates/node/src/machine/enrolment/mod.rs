@@ -2,16 +2,17 @@
 //!
 //! | The folders hold | The node |
 //! |---|---|
-//! | An identity, and the log that was stamped there | Starts at once |
-//! | An identity, and a copy of a log | Asks whether a majority can do without that incarnation |
+//! | An identity and a log | [Resumes](resuming): at once, unless they may be out of date |
 //! | Anything else that a cluster has used | Asks its peers, and never founds |
 //! | Nothing, or a restore or an import | Joins its cluster if that has a leader, or takes part in [`founding`] |
 //! | Parts of two clusters or two members, or the mark of a divergence | Stops, changing nothing |
 
+mod claims;
 mod founding;
+mod resuming;
 
 use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
-use tidewater_wire::NodeId;
+use tidewater_wire::{ClusterId, NodeId};
 
 use super::{
     CHECKPOINT_FOLDER, Description, Disks, HISTORY_FOLDER, Identity, Stage, Tuning,
@@ -31,6 +32,10 @@ pub struct Enrolment {
     /// The default if the log has none.
     stamp: Stamp,
     copied: bool,
+    /// See [`Description::run`].
+    run: u64,
+    /// See [`Description::founders_seen`].
+    founders_seen: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,7 +148,10 @@ impl Enrolment {
         }
         let (goal, identity) = match saved {
             Some(saved) if saved.is_founded() => (Goal::Resume, saved),
-            Some(restored) => (founding::goal(&restored, true), restored),
+            Some(restored) => {
+                founding::check_restored(&restored, config)?;
+                (founding::goal(&restored, true), restored)
+            }
             None => {
                 let used = usage != Usage::Unused || identity_damaged || holds_data(&disks)?;
                 let trace = find_trace(&disks, &stamp, logged)?;
@@ -160,6 +168,8 @@ impl Enrolment {
         };
         let mut enrolment = Self {
             copied: names != Names::default() && stamp.is_copied(&disks.log)?,
+            run: entropy.max(1),
+            founders_seen: None,
             config: config.clone(),
             log_options: tuning.log,
             disks,
@@ -175,11 +185,25 @@ impl Enrolment {
 
     /// The peer URLs to ask.
     pub fn contacts(&self) -> Vec<String> {
-        let others = (self.identity.membership.roster().into_values())
-            .filter(|member| member.id != self.identity.id);
         match self.goal {
+            Goal::Resume => self.witnesses(),
+            Goal::Found { .. } => self.identity.urls_of_others(),
             Goal::Join { .. } => self.config.contact_urls(),
-            _ => others.flat_map(|member| member.peer_urls.clone()).collect(),
+        }
+    }
+
+    /// Whether it would found a cluster with nobody to agree to it.
+    pub fn founds_alone(&self) -> bool {
+        matches!(self.goal, Goal::Found { .. }) && self.identity.is_alone()
+    }
+
+    /// Whether what is [`Heard`] is incomplete without an answer from the node at `url`, which has
+    /// dialled this one as a member of `cluster`, and knows that `version` of its membership.
+    pub fn must_hear(&self, url: &str, cluster: ClusterId, version: Option<u64>) -> bool {
+        let known = self.identity.membership.version;
+        match self.goal {
+            Goal::Resume => cluster == self.identity.cluster && version.is_none_or(|it| it > known),
+            _ => !self.contacts().iter().any(|contact| contact == url),
         }
     }
 
@@ -196,60 +220,23 @@ impl Enrolment {
             .filter(|_| stage == Stage::Founding);
         Description {
             identity: record.unwrap_or(&self.identity).clone(),
-            incarnation: self.stamp.names.incarnation,
+            incarnation: self.incarnation(),
             stage,
             copied: self.copied,
             flags,
             has_data,
+            run: self.run,
+            founders_seen: self.founders_seen,
         }
     }
 
     /// Call it first with nothing heard, which is enough for an ordinary restart.
     pub fn step(&mut self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
         match self.goal {
-            Goal::Resume => Ok(self.resume(heard, entropy)),
+            Goal::Resume => self.resume(heard, entropy),
             Goal::Found { flags, has_data } => self.found(heard, flags, has_data, entropy),
             Goal::Join { trace } => self.join(heard, trace, entropy),
         }
-    }
-
-    /// A copy may be old, and its original may be running, so it is a stranger to Raft. But if the
-    /// originals are no majority, nobody is left to admit a stranger.
-    fn resume(&self, heard: &Heard, entropy: u64) -> Step {
-        let ready = |tenure| self.ready(self.identity.clone(), tenure, entropy);
-        if !self.copied {
-            return ready(Tenure::Kept);
-        }
-        let peers: Vec<_> = (heard.contacts.iter().chain(&heard.diallers))
-            .filter(|peer| peer.is_founded() && !self.stamp.names.is_foreign_to(&peer.identity))
-            .collect();
-        let memberships = peers.iter().map(|peer| &peer.identity.membership);
-        let newest = (memberships.chain([&self.identity.membership]))
-            .max_by_key(|membership| membership.version)
-            .expect("it has its own");
-        let own = self.stamp.names.incarnation;
-        let answer_of = |voter: NodeId| peers.iter().find(|peer| peer.incarnation == voter);
-        let others = || newest.voters().filter(|voter| *voter != own);
-        let originals = others().filter_map(answer_of).filter(|peer| !peer.copied);
-        // It may be a voter without knowing, since the identity file follows the log by a moment.
-        if self.identity.replica || originals.count() >= newest.majority() {
-            return ready(Tenure::Ended);
-        }
-        // A learner may have been promoted in a change that only it and the original knew of,
-        // unless it is the placeholder of a member that has never started.
-        let awaited: Vec<_> = (newest.members.iter())
-            .filter(|(id, seat)| !seat.learner || (seat.awaits_vote && **id != seat.id))
-            .filter(|(id, _)| **id != own && answer_of(**id).is_none())
-            .flat_map(|(_, seat)| seat.peer_urls.clone())
-            .collect();
-        if awaited.is_empty() && heard.complete {
-            return ready(Tenure::KeptByCopy);
-        }
-        Step::Waiting(format!(
-            "this folder is a copy: waiting for a majority of original voters, or for every voter; \
-             awaited: {}",
-            awaited.join(",")
-        ))
     }
 
     fn join(&self, heard: &Heard, trace: Option<Names>, entropy: u64) -> Result<Step, StartError> {

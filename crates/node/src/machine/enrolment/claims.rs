@@ -1,0 +1,66 @@
+//! What a node does when another cluster has it as a member.
+//!
+//! A node that nobody could reach as it started may be serving a store of its own at that member's
+//! address. It must stop once it learns so, but not for a mistyped `member add`, nor for the remains
+//! of a cluster, which have no leader.
+
+use super::founding::id_of_one;
+use crate::machine::{Description, Identity, Stage, Store, stamp::Names};
+use crate::{Fatal, NodeConfig};
+
+impl Identity {
+    pub(super) fn is_foreign_to(&self, other: &Self) -> bool {
+        Names::of(self, self.id).is_foreign_to(other)
+    }
+
+    fn is_rivalled_by(&self, peer: &Description) -> bool {
+        peer.stage == Stage::Led && self.is_foreign_to(&peer.identity)
+    }
+
+    /// Whether these are the folders of a cluster of one, on a node that its flags and `peer` both
+    /// make a member of another.
+    pub(super) fn is_stray_beside(&self, peer: &Description, config: &NodeConfig) -> bool {
+        let named = config.contact_urls();
+        let mut urls = (peer.identity.membership.members.values()).flat_map(|seat| &seat.peer_urls);
+        self.is_alone()
+            && self.is_rivalled_by(peer)
+            && peer.identity.find(config).is_some()
+            && urls.any(|url| named.contains(url))
+    }
+
+    /// Whether this is a wiped founder of `peer`'s cluster that has founded again. A member's id
+    /// comes from its flags only if it was a founder.
+    fn is_founded_again_beside(&self, peer: &Description, config: &NodeConfig) -> bool {
+        let (ours, theirs) = (&self.membership, &peer.identity.membership);
+        let began_empty = self.cluster == id_of_one(ours)
+            || Self::founder(config, 0).is_ok_and(|new| new.cluster == self.cluster);
+        let urls = |identity: &Self| {
+            let mut seats = identity.membership.incarnations(self.id);
+            seats.next().map(|(_, seat)| seat.peer_urls.clone())
+        };
+        // The second cluster dials the first one's founders too, and must not stop them.
+        let outsiders = (theirs.members.values())
+            .filter(|seat| !seat.learner && ours.voter_of(seat.id).is_none());
+        let is_the_second = ours.members.len() == 1
+            || (theirs.version > ours.version && outsiders.count() >= theirs.majority());
+        began_empty
+            && is_the_second
+            && self.is_rivalled_by(peer)
+            && urls(self).is_some_and(|own| Some(own) == urls(&peer.identity))
+    }
+}
+
+impl Store {
+    /// `claimant` is a node of another cluster that has dialled this one as a member.
+    pub fn check_claim(&self, claimant: &Description, config: &NodeConfig) -> Result<(), Fatal> {
+        let identity = self.identity();
+        if identity.is_founded_again_beside(claimant, config) {
+            tracing::error!(cluster = %claimant.identity.cluster, "this node began an empty store, but is a member of a running cluster");
+            return Err(self.mark_diverged());
+        }
+        match identity.is_stray_beside(claimant, config) {
+            true => Err(Fatal::Foreign),
+            false => Ok(()),
+        }
+    }
+}

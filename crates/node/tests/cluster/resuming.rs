@@ -1,0 +1,307 @@
+//! Folders that may be out of date, or may not be the only ones, stepped by hand.
+
+use std::sync::Arc;
+
+use tidewater_consensus::{Member, Membership};
+use tidewater_node::{
+    Fatal, NodeConfig, StartError,
+    machine::{
+        Description, Disks, Enrolment, Heard, Identity, Stage, Step, Store, Tuning, recover,
+    },
+};
+use tidewater_storage::MemDisk;
+use tidewater_wire::{ClusterId, NodeId};
+
+use crate::identity::{Founders, lone_config};
+
+fn open(disk: &MemDisk, config: &NodeConfig) -> Result<Enrolment, StartError> {
+    let disks = Disks::new(disk.disk()).unwrap();
+    Enrolment::open(disks, config, &Tuning::default(), 77)
+}
+
+fn from(peers: &[Description]) -> Heard {
+    Heard {
+        contacts: peers.to_vec(),
+        diallers: Vec::new(),
+        complete: true,
+    }
+}
+
+/// `None` if the node waits.
+fn start(disk: &MemDisk, config: &NodeConfig, heard: &Heard) -> Option<Arc<Store>> {
+    let Step::Ready(enrolled) = open(disk, config).unwrap().step(heard, 78).unwrap() else {
+        return None;
+    };
+    let disks = Disks::new(disk.disk()).unwrap();
+    Some(recover(disks, Tuning::default(), *enrolled).unwrap().store)
+}
+
+/// A folder that founded a cluster of one, and what its node says while it leads.
+fn lone_node() -> (MemDisk, Description) {
+    let disk = MemDisk::new();
+    let store = start(&disk, &lone_config(), &from(&[])).unwrap();
+    (disk, led(store.description()))
+}
+
+fn three_nodes() -> (Founders, Vec<Description>) {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let described = founders.describe(&[0, 1, 2]);
+    (founders, described)
+}
+
+fn led(node: Description) -> Description {
+    Description {
+        stage: Stage::Led,
+        run: 0,
+        ..node
+    }
+}
+
+/// What the last of these members says once they have all been added to `node`'s cluster.
+fn grown(node: &Description, numbers: &[usize], learner: bool) -> Description {
+    let mut newcomer = led(node.clone());
+    for &number in numbers {
+        let seat = Member {
+            id: NodeId(number as u64),
+            peer_urls: Founders::config(number).advertise_peer_urls,
+            learner,
+            awaits_vote: false,
+        };
+        (newcomer.identity.id, newcomer.incarnation) = (seat.id, NodeId(500 + seat.id.0));
+        let membership = &mut newcomer.identity.membership;
+        membership.members.insert(newcomer.incarnation, seat);
+        membership.version += 1;
+    }
+    newcomer
+}
+
+fn save_membership(disk: &MemDisk, membership: &Membership) {
+    let mut identity = Identity::load(&disk.disk()).unwrap().unwrap();
+    identity.membership = membership.clone();
+    identity.save(&disk.disk()).unwrap();
+}
+
+/// With a name and a peer URL that no folder knows.
+fn elsewhere() -> NodeConfig {
+    NodeConfig {
+        initial_cluster: Vec::new(),
+        ..Founders::config(9)
+    }
+}
+
+#[test]
+fn one_voter_or_two_listen_first_and_learn_that_the_cluster_has_grown() {
+    for known in [&[][..], &[1]] {
+        let (disk, own) = lone_node();
+        save_membership(&disk, &grown(&own, known, false).identity.membership);
+        assert!(start(&disk, &lone_config(), &Heard::default()).is_none());
+        let heard = Heard {
+            diallers: vec![grown(&own, &[1, 2], false)],
+            ..Heard::default()
+        };
+        let store = start(&disk, &lone_config(), &heard).unwrap();
+        assert_eq!(store.membership().voters().count(), 3);
+        assert_eq!(store.id, own.incarnation);
+        assert!(!Identity::load(&disk.disk()).unwrap().unwrap().is_alone());
+    }
+}
+
+#[test]
+fn a_lone_voter_waits_only_for_diallers_that_may_know_better() {
+    let (disk, own) = lone_node();
+    let (node, ours) = (open(&disk, &lone_config()).unwrap(), own.identity.cluster);
+    let must_hear = |cluster, version| node.must_hear("http://n1:2380", cluster, version);
+    assert!(must_hear(ours, Some(1)) && must_hear(ours, None));
+    assert!(!must_hear(ours, Some(0)) && !must_hear(ClusterId(1), Some(1)));
+}
+
+#[test]
+fn a_new_member_does_not_start_on_a_copy_of_the_lone_voters_folder() {
+    let (disk, own) = lone_node();
+    let mut original = own.clone();
+    original.identity.membership = grown(&own, &[1], true).identity.membership;
+    let unlisted = NodeConfig {
+        initial_cluster: Vec::new(),
+        ..Founders::config(1)
+    };
+    let is_refused = |error: Option<StartError>| {
+        error.is_some_and(|error| error.to_string().contains("belongs to another member"))
+    };
+    // A copy from before the member was added, which the flags or a peer show up.
+    let copy = disk.noticed_copy();
+    assert!(is_refused(open(&copy, &Founders::config(1)).err()));
+    let heard = from(&[original.clone()]);
+    assert!(is_refused(
+        open(&copy, &unlisted).unwrap().step(&heard, 1).err()
+    ));
+    save_membership(&copy, &original.identity.membership);
+    assert!(is_refused(open(&copy, &unlisted).err()));
+}
+
+#[test]
+fn a_lone_nodes_copy_keeps_its_incarnation_unless_another_process_has_it() {
+    let (disk, original) = lone_node();
+    let copy = disk.noticed_copy();
+    let node = open(&copy, &elsewhere()).unwrap();
+    assert_eq!(node.contacts(), lone_config().advertise_peer_urls);
+    let itself = node.description();
+    let other_copy = Description {
+        run: 1,
+        ..itself.clone()
+    };
+    let keeps = |peers: &[Description]| {
+        let store = start(&copy.image(), &elsewhere(), &from(peers))?;
+        Some(store.id == original.incarnation)
+    };
+    assert_eq!(keeps(&[]), Some(true));
+    assert_eq!(keeps(&[itself]), Some(true));
+    assert_eq!(keeps(&[other_copy]), None);
+    assert_eq!(keeps(std::slice::from_ref(&original)), Some(false));
+}
+
+#[test]
+fn a_lone_folder_stops_only_for_a_live_cluster_that_lists_its_url_and_that_its_flags_name() {
+    let (disk, _) = lone_node();
+    let (_, theirs) = three_nodes();
+    let mut without_it = led(theirs[1].clone());
+    (without_it.identity.membership.members).remove(&theirs[0].incarnation);
+    let naming_them = Founders::config(0);
+    for (peer, config, stops) in [
+        (led(theirs[1].clone()), &naming_them, true),
+        (theirs[1].clone(), &naming_them, false),
+        (without_it, &naming_them, false),
+        (led(theirs[1].clone()), &lone_config(), false),
+    ] {
+        // It has the URL as a member that was added, and not as a founder.
+        let mut peer = peer;
+        (peer.identity.membership.members.values_mut()).for_each(|seat| seat.id.0 ^= 1);
+        let heard = from(std::slice::from_ref(&peer));
+        match open(&disk, config).unwrap().step(&heard, 1) {
+            Err(StartError::Fatal(Fatal::Foreign)) => assert!(stops),
+            step => assert!(!stops && matches!(step, Ok(Step::Ready(_)))),
+        }
+        let running = start(&disk, config, &from(&[])).unwrap();
+        assert_eq!(running.check_claim(&peer, config).is_err(), stops);
+    }
+}
+
+#[test]
+fn a_cluster_that_was_founded_again_stops_for_the_first_and_not_the_reverse() {
+    let (founders, second) = three_nodes();
+    let config = Founders::config(0);
+    let mut first = grown(&second[1], &[3, 4, 5, 6], false);
+    first.identity.membership.lineage ^= 1;
+    let mut without_outsiders = led(second[1].clone());
+    without_outsiders.identity.membership.lineage ^= 1;
+    without_outsiders.identity.membership.version = 9;
+    let mut younger = first.clone();
+    younger.identity.membership.version = 0;
+    let store = start(&founders.disks[0], &config, &Heard::default()).unwrap();
+    for harmless in [without_outsiders, younger] {
+        store.check_claim(&harmless, &config).unwrap();
+    }
+    assert!(matches!(
+        store.check_claim(&first, &config),
+        Err(Fatal::Diverged)
+    ));
+}
+
+#[test]
+fn a_lone_founder_that_was_founded_again_stops_even_after_it_has_added_a_learner() {
+    let (disk, own) = lone_node();
+    let mut first = grown(&own, &[1, 2], false);
+    first.identity.membership.lineage ^= 1;
+    save_membership(&disk, &grown(&own, &[7], true).identity.membership);
+    let store = start(&disk, &lone_config(), &from(&[])).unwrap();
+    assert!(matches!(
+        store.check_claim(&first, &lone_config()),
+        Err(Fatal::Diverged)
+    ));
+}
+
+#[test]
+fn a_copy_from_before_a_voter_left_keeps_its_vote_only_among_a_majority_of_copies() {
+    for (is_replaced, is_current, others_are_copies, starts) in [
+        (true, false, false, false),
+        (false, false, false, false),
+        (true, true, false, true),
+        (true, false, true, true),
+    ] {
+        let (founders, mut nodes) = three_nodes();
+        let mut membership = nodes[0].identity.membership.clone();
+        membership.version = 2;
+        let mut seat = membership.members.remove(&nodes[2].incarnation).unwrap();
+        if is_replaced {
+            (seat.learner, seat.awaits_vote, nodes[2].incarnation) = (true, true, NodeId(500));
+            membership.members.insert(NodeId(500), seat);
+        }
+        for node in &mut nodes {
+            (node.identity.membership, node.copied) = (membership.clone(), others_are_copies);
+        }
+        let copy = founders.disks[0].noticed_copy();
+        if is_current {
+            save_membership(&copy, &membership);
+        }
+        let started = start(&copy, &Founders::config(0), &from(&nodes[1..]));
+        assert_eq!(
+            started.map(|store| store.id),
+            starts.then_some(nodes[0].incarnation)
+        );
+    }
+}
+
+#[test]
+fn a_voter_away_from_its_urls_needs_a_majority_without_it_or_an_update() {
+    let (founders, nodes) = three_nodes();
+    let (disk, name) = (&founders.disks[0], Founders::config(0).name);
+    let moved = NodeConfig {
+        name,
+        ..elsewhere()
+    };
+    let starts = |peers: &[Description]| start(&disk.image(), &moved, &from(peers)).is_some();
+    assert!(!starts(&nodes[1..2]));
+    assert!(starts(&nodes[1..]));
+    assert!(!starts(&nodes), "its original runs");
+    assert!(
+        starts(&[open(disk, &moved).unwrap().description()]),
+        "its old URL leads to it"
+    );
+
+    let mut updated = nodes[1].clone();
+    let membership = &mut updated.identity.membership;
+    membership.version += 1;
+    let seat = membership.members.get_mut(&nodes[0].incarnation).unwrap();
+    seat.peer_urls = moved.advertise_peer_urls.clone();
+    assert!(starts(&[updated]));
+}
+
+#[test]
+fn a_folder_of_format_1_is_a_copy_once_the_cluster_has_left_that_format() {
+    let config = Founders::config(0);
+    let mut identity = Identity::founder(&config, 0).unwrap();
+    identity.membership.format = 1;
+    let disk = MemDisk::new();
+    identity.save(&disk.disk()).unwrap();
+    let starts = |answering: usize, format| {
+        let others = identity.membership.voters().filter(|id| *id != identity.id);
+        let peers = others.take(answering).map(|id| {
+            let mut peer = Description::default();
+            (peer.identity, peer.incarnation) = (
+                Identity {
+                    id,
+                    ..identity.clone()
+                },
+                id,
+            );
+            peer.identity.membership.format = format;
+            peer.identity.membership.version = u64::from(format) - 1;
+            peer
+        });
+        let heard = from(&peers.collect::<Vec<_>>());
+        let step = open(&disk.image(), &config).unwrap().step(&heard, 1);
+        matches!(step.unwrap(), Step::Ready(_))
+    };
+    assert!(!starts(0, 1) && starts(1, 1));
+    assert!(!starts(1, 2) && starts(2, 2));
+}
