@@ -79,19 +79,28 @@ impl AckDeadline {
 }
 
 /// Whether a write has just shown that this node is not behind, which saves asking the leader.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Currency {
-    until: Duration,
+    /// When the latest write that the node has applied was proposed.
+    proposed: Option<Duration>,
 }
 
 impl Currency {
     /// The node has applied `round`, and so everything that was committed before it was proposed.
     pub fn note_applied(&mut self, round: AckDeadline) {
-        self.until = self.until.max(round.proposed + CURRENT_FOR);
+        self.proposed = self.proposed.max(Some(round.proposed));
     }
 
     pub fn is_current(&self, now: Duration) -> bool {
-        now < self.until
+        self.proposed.is_some_and(|at| now < at + CURRENT_FOR)
+    }
+
+    /// Until when a lease is sure not to expire, if it has `left` in a state that is read after
+    /// this. That write's entry moved the lease clock to when it was proposed, or later, and the
+    /// clock runs no faster than time. A read's confirmation would not do: it leaves out the
+    /// advances that are logged and not yet committed.
+    pub fn lasts_until(&self, left: Duration) -> Duration {
+        self.proposed.map_or(Duration::ZERO, |at| at + left)
     }
 }
 

@@ -136,12 +136,43 @@ impl<B> Handle<B> {
     fn with<T>(&self, act: impl FnOnce(&mut Session<B>, u32) -> T) -> T {
         act(&mut self.0.borrow_mut(), self.1)
     }
+
+    fn way(&self) -> Way<B> {
+        Way(Self(Rc::clone(&self.0), self.1))
+    }
+}
+
+/// The way out for a response's messages that are true only for a moment. One that is written
+/// right after a successful claim does not wait behind anything.
+pub struct Way<B>(Handle<B>);
+
+impl<B> Way<B> {
+    /// Whether a message of `len` bytes can be framed at once. If not, room is kept for it. Of one
+    /// that is longer than 1 KiB, or than the stream's first window, only so much need fit.
+    pub fn claim(&self, len: usize) -> bool {
+        self.0.with(|session, id| session.claim(id, len))
+    }
+
+    /// Ready once [`Way::claim`] succeeds, as it does on a stream that has ended.
+    pub fn poll_claim(&self, len: usize, cx: &Context<'_>) -> Poll<()> {
+        self.0.with(|session, id| session.poll_claim(id, len, cx))
+    }
+
+    /// How much a claim would let through.
+    pub fn room(&self) -> usize {
+        self.0.with(|session, id| session.room_for_claim(id))
+    }
 }
 
 /// The body of a request. It is cut off when its response ends.
 pub struct RequestStream<B: Buf>(Handle<B>);
 
 impl<B: Buf> RequestStream<B> {
+    /// That of its response.
+    pub fn way(&self) -> Way<B> {
+        self.0.way()
+    }
+
     /// All that has arrived. With `wanted`, the stream's window is kept open, and wide enough for
     /// that many more bytes. Without, the client must stop when it has used what it has.
     pub fn poll_data(
@@ -163,6 +194,10 @@ impl<B: Buf> Drop for RequestStream<B> {
 pub struct ResponseStream<B: Buf>(Handle<B>);
 
 impl<B: Buf> ResponseStream<B> {
+    pub fn way(&self) -> Way<B> {
+        self.0.way()
+    }
+
     /// Begins a response that is not gRPC's.
     pub fn send_head(&self, status: StatusCode, headers: &HeaderMap) {
         (self.0).with(|session, id| session.send_head(id, (status, headers), false));

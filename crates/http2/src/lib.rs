@@ -30,7 +30,7 @@ mod response;
 mod session;
 
 pub use frame::ErrorCode;
-pub use handles::{Accepted, Connection, RequestStream, ResponseStream};
+pub use handles::{Accepted, Connection, RequestStream, ResponseStream, Way};
 pub use request::Request;
 pub use response::End;
 

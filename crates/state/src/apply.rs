@@ -110,6 +110,9 @@ impl State {
                 let plan = plan?;
                 self.admit_puts(&caller, &plan.puts(), terms)?;
                 self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
+                if caller == Caller::Server && plan.succeeded {
+                    self.note_withdrawal(&txn);
+                }
                 return Ok(Writer::new(self, want_reply, changes, sweep).txn(&plan));
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,

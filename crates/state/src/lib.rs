@@ -40,6 +40,7 @@ mod list_cache;
 mod lookahead;
 mod past;
 pub mod prefetch;
+mod queue;
 mod queues;
 mod quota;
 mod range;

@@ -14,7 +14,7 @@ use crate::{
     lease::Leases,
     range::{self, Budget, key_range},
     tenants::Usage,
-    tree::{Summary, Tree},
+    tree::Tree,
 };
 
 /// What a lease counts against the quota.
@@ -40,6 +40,7 @@ pub struct State {
     pub(crate) members: Arc<Vec<pb::Member>>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
+    pub(crate) withdrawals: crate::queue::Withdrawals,
     /// Neither hashed nor saved.
     pub(crate) effort: Effort,
 }
@@ -67,6 +68,7 @@ impl Default for State {
             members: Arc::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
+            withdrawals: Arc::default(),
             effort: Effort::default(),
         }
     }
@@ -237,28 +239,6 @@ impl State {
         self.keys.tree.span(range).len()
     }
 
-    /// The first key created under `prefix`: a lock's holder.
-    pub fn oldest(&self, prefix: &[u8]) -> Option<&Record> {
-        self.in_queue(prefix, Revision::MAX, |queue| queue.oldest)
-    }
-
-    /// The last key under `prefix` that was created before `revision`: a waiter's predecessor.
-    pub fn newest_before(&self, prefix: &[u8], revision: Revision) -> Option<&Record> {
-        self.in_queue(prefix, revision.previous(), |queue| queue.newest)
-    }
-
-    fn in_queue(
-        &self,
-        prefix: &[u8],
-        through: Revision,
-        pick: fn(Summary) -> Revision,
-    ) -> Option<&Record> {
-        let tree = &self.keys.tree;
-        let span = tree.span(&KeyRange::prefix(Bytes::copy_from_slice(prefix)));
-        let queue = tree.summarize(span.clone(), &(Revision(0)..=through));
-        tree.created_at(span, pick(queue))
-    }
-
     pub fn range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<Reply, Status> {
         self.check_range(caller, request)?;
         let budget = &mut Budget::default();
@@ -307,6 +287,12 @@ impl State {
     /// The granted TTL of a lease that exists.
     pub fn lease_ttl(&self, id: LeaseId) -> Option<i64> {
         self.leases.get(id).map(|lease| lease.ttl)
+    }
+
+    /// How far the lease clock must move to end a lease that exists.
+    pub fn lease_left(&self, id: LeaseId) -> Option<std::time::Duration> {
+        let left_ms = (self.leases.get(id)?.deadline_ms).saturating_sub(self.leases.clock_ms);
+        Some(std::time::Duration::from_millis(left_ms))
     }
 
     /// Renewing a lease, revoking it or adding a key to it takes write access to all its keys.

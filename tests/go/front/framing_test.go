@@ -36,7 +36,9 @@ type framer struct {
 	// What the server has added to the windows, less what has been sent.
 	streamCredit, connectionCredit int
 	status                         string
-	hasPong                        bool
+	// data is all that the server has sent on any stream.
+	data    []byte
+	hasPong bool
 }
 
 func (r *rig) framer(authority string) *framer {
@@ -69,6 +71,8 @@ func (f *framer) read() {
 		case f.stream:
 			f.streamCredit += int(frame.Increment)
 		}
+	case *http2.DataFrame:
+		f.data = append(f.data, frame.Data()...)
 	case *http2.PingFrame:
 		f.hasPong = frame.IsAck()
 	case *http2.RSTStreamFrame:
@@ -91,9 +95,13 @@ func (f *framer) settle() {
 }
 
 func (f *framer) encodeHead(encoder *hpack.Encoder, path string) {
+	contentType := "application/grpc"
+	if strings.HasPrefix(path, "/v3/") {
+		contentType = "application/json"
+	}
 	for _, field := range [][2]string{
 		{":method", "POST"}, {":scheme", "http"}, {":path", path},
-		{":authority", f.authority}, {"content-type", "application/grpc"},
+		{":authority", f.authority}, {"content-type", contentType},
 	} {
 		f.r.must(encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}

@@ -1,5 +1,6 @@
 //! The state of one connection. A stream is in the map exactly while the protocol counts it as open.
 
+mod claims;
 mod receive;
 mod send;
 
@@ -20,6 +21,7 @@ use crate::{
     request::{Decoder, MAX_HEADER_BYTES},
     response::Encoder,
 };
+use claims::Claim;
 use receive::PartialBlock;
 
 /// Frames that crossed one of this many last resets are dropped in silence.
@@ -63,6 +65,7 @@ pub(crate) struct Session<B> {
     encoder: Encoder,
     /// Streams with data to send and a window of their own for it.
     line: VecDeque<u32>,
+    claims: HashMap<u32, Claim>,
     send_window: i64,
     first_send_window: i64,
     max_send_payload: usize,
@@ -142,6 +145,7 @@ impl<B: Buf> Session<B> {
             enough: 0,
             encoder: Encoder::default(),
             line: VecDeque::new(),
+            claims: HashMap::default(),
             send_window: DEFAULT_WINDOW.into(),
             first_send_window: DEFAULT_WINDOW.into(),
             max_send_payload: MAX_PAYLOAD,
@@ -188,6 +192,7 @@ impl<B: Buf> Session<B> {
     pub fn end_all_streams(&mut self) {
         self.streams.clear();
         self.arrived.clear();
+        self.wake_claimants();
     }
 
     fn wake_driver(&mut self) {
@@ -210,6 +215,7 @@ impl<B: Buf> Session<B> {
     }
 
     fn remove(&mut self, id: u32) {
+        self.end_claim(id);
         if let Some(stream) = self.streams.remove(&id) {
             self.note_taken(stream.received.len());
         }

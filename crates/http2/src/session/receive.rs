@@ -46,7 +46,9 @@ impl<B: Buf> Session<B> {
         self.cut(input, now).inspect_err(|&code| {
             self.go_away(code);
             self.end_all_streams();
-        })
+        })?;
+        self.wake_claimants();
+        Ok(())
     }
 
     /// Frames that lie whole in `input` are not copied.

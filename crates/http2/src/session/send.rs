@@ -43,17 +43,25 @@ impl<B: Buf> Session<B> {
             stream.queue.push_back(chunk);
             stream.join(id, &mut self.line);
         }
+        self.end_claim(id);
         self.wake_driver();
     }
 
     pub fn write_data(&mut self, id: u32, parts: &[&[u8]]) -> bool {
+        let mut left: usize = parts.iter().map(|part| part.len()).sum();
+        let is_claimed = self.claims.contains_key(&id) && left <= self.room_for_claim(id);
+        if is_claimed {
+            self.end_claim(id);
+            self.wake_driver();
+        }
+        let unclaimed_window = self.unclaimed_window();
         let Some(stream) = self.streams.get_mut(&id) else {
             return true;
         };
-        let mut left: usize = parts.iter().map(|part| part.len()).sum();
         let is_next = stream.queue.is_empty() && self.line.is_empty();
-        let window = stream.send_window.min(self.send_window);
-        if !is_next || self.owed.len() + left >= self.enough || left as i64 > window {
+        let window = stream.send_window.min(unclaimed_window);
+        let fits = is_next && self.owed.len() + left < self.enough && left as i64 <= window;
+        if !fits && !is_claimed {
             return false;
         }
         stream.send_window -= left as i64;
@@ -110,12 +118,12 @@ impl<B: Buf> Session<B> {
     }
 
     pub fn has_queued(&self) -> bool {
-        self.send_window > 0 && !self.line.is_empty()
+        self.unclaimed_window() > 0 && !self.line.is_empty()
     }
 
     pub fn take(&mut self, now: Instant) -> Vec<u8> {
         while self.owed.len() < self.enough
-            && self.send_window > 0
+            && self.unclaimed_window() > 0
             && let Some(id) = self.line.pop_front()
         {
             self.write_queued(id);
@@ -134,17 +142,20 @@ impl<B: Buf> Session<B> {
             );
         }
         self.enough = 0;
-        std::mem::take(&mut self.owed)
+        let taken = std::mem::take(&mut self.owed);
+        self.wake_claimants();
+        taken
     }
 
     /// One frame, from as many chunks as it takes, and the stream's end if that comes next.
     fn write_queued(&mut self, id: u32) {
+        let unclaimed_window = self.unclaimed_window();
         let (out, enough) = (&mut self.owed, self.enough);
         let Some(stream) = self.streams.get_mut(&id) else {
             return;
         };
         stream.is_in_line = false;
-        let Ok(window @ 1..) = usize::try_from(stream.send_window.min(self.send_window)) else {
+        let Ok(window @ 1..) = usize::try_from(stream.send_window.min(unclaimed_window)) else {
             return;
         };
         let most = (enough - out.len()).clamp(MAX_PAYLOAD, self.max_send_payload);

@@ -22,7 +22,7 @@ pub(super) async fn campaign(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     let lease = LeaseId(request.lease);
-    let grant = queue::acquire(call, &request.name, lease, request.value, outbound).await?;
+    let grant = queue::acquire(call, &request.name, lease, Some(request.value), outbound).await?;
     let response = electionpb::CampaignResponse {
         header: call.header(grant.revision),
         leader: Some(electionpb::LeaderKey {
@@ -48,6 +48,7 @@ pub(super) async fn proclaim(
         key: leader.key.clone(),
         value: request.value,
         lease: leader.lease,
+        ignore_lease: leader.lease == 0,
         ..Default::default()
     });
     let reply = as_leader(call, leader, put).await?;
@@ -106,16 +107,19 @@ pub(super) async fn observe(
     let mut announced = Revision(0);
     loop {
         let (revision, holder) = holder(&call.node().state(), &caller, &prefix)?;
-        let range = match &holder {
-            Some(holder) => KeyRange::Key(Bytes::copy_from_slice(holder.key())),
-            None => KeyRange::prefix(prefix.clone()),
+        let (revision, kv) = match holder {
+            Some(holder) => (revision, loaded(call, holder).await?),
+            // The first key to be put leads, and may be gone by the time that the state is read.
+            None => {
+                let queue = KeyRange::prefix(prefix.clone());
+                match Puts::open(call, &caller, queue, revision)?.next().await? {
+                    Some(kv) => (Revision(kv.mod_revision), kv),
+                    None => continue,
+                }
+            }
         };
-        let mut puts = Puts::open(call, &caller, range, revision)?;
-        let Some(holder) = holder else {
-            puts.next().await?;
-            continue;
-        };
-        let mut next = Some((revision, loaded(call, holder).await?));
+        let mut puts = Puts::open(call, &caller, KeyRange::Key(kv.key.clone()), revision)?;
+        let mut next = Some((revision, kv));
         while let Some((revision, kv)) = next {
             if std::mem::replace(&mut announced, Revision(kv.mod_revision)).0 != kv.mod_revision {
                 outbound.send(announcement(call, revision, kv)).await?;

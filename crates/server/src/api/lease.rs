@@ -23,6 +23,8 @@ use crate::{
 
 /// Renewals in progress on one connection. Past this, each stream is read one renewal at a time.
 const MAX_PENDING: usize = 16_384;
+/// What a grant or an acknowledgement takes besides its header, at the most.
+const ACKNOWLEDGEMENT_BYTES: usize = 22;
 /// A renewal that comes later than this after the last answer was sent by a timer.
 const PERIODIC_AFTER: Duration = Duration::from_millis(100);
 
@@ -34,7 +36,7 @@ const BADLY_LINKED: Status = Status::constant(
 /// A lease's TTL, and the revision to acknowledge it under.
 type Renewed<'a> = (Fresh<i64>, Revision, Counted<'a>);
 
-/// Returns when the answer is fresh and `outbound` has room, so send it without waiting.
+/// Returns when the answer is fresh and `outbound` is clear, so send it without waiting.
 pub(super) async fn grant(
     call: &Call,
     request: pb::LeaseGrantRequest,
@@ -47,12 +49,12 @@ pub(super) async fn grant(
     let header = call.header(reply.revision);
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
     call.connection.usage.note_lease(LeaseId(granted.id));
-    while !outbound.has_room() || !call.shard().rounds.is_fresh(window) {
+    while !outbound.is_clear(ACKNOWLEDGEMENT_BYTES) || !call.shard().rounds.is_fresh(window) {
         // The grant was applied, so no failure from here on may say that it was not.
-        if outbound.has_room() && !window.may_repeat() {
+        if outbound.is_clear(ACKNOWLEDGEMENT_BYTES) && !window.may_repeat() {
             return Err(errors::TIMED_OUT);
         }
-        Box::pin(outbound.room()).await;
+        Box::pin(outbound.clear(ACKNOWLEDGEMENT_BYTES)).await;
         let renewed = call.shard().rounds.renew(LeaseId(granted.id)).await;
         window = renewed
             .ok()
@@ -90,8 +92,7 @@ pub(super) async fn keep_alive(
     mut inbound: Inbound,
     outbound: &Outbound,
 ) -> Result<(), Status> {
-    // Identified once, so that a session does not break when its token's few minutes are up.
-    let caller = call.caller()?;
+    call.identify()?;
     let mut unanswered = VecDeque::new();
     // One for each of those leases.
     let mut pending = FuturesOrdered::new();
@@ -102,7 +103,7 @@ pub(super) async fn keep_alive(
         let waiting = !pending.is_empty();
         let full = waiting && call.connection.renewals.get() >= MAX_PENDING;
         let next_outcome = async {
-            outbound.room().await;
+            outbound.clear(ACKNOWLEDGEMENT_BYTES).await;
             pending.next().await
         };
         // Reading comes last, so that a flood of renewals cannot keep their answers waiting.
@@ -111,22 +112,24 @@ pub(super) async fn keep_alive(
             next = next_outcome, if waiting => {
                 let mut next: Option<Result<Renewed, Status>> = next;
                 let (mut answers, mut answered) = (BytesMut::new(), None);
+                let mut room = outbound.clear_for(ACKNOWLEDGEMENT_BYTES);
                 while let Some(outcome) = next {
                     let (ttl, revision, _counted) = outcome?;
-                    if !call.shard().rounds.is_fresh(ttl.window) {
+                    if room == 0 || !call.shard().rounds.is_fresh(ttl.window) {
                         if std::mem::replace(&mut is_repeat, true) && !ttl.window.may_repeat() {
                             outbound.send_framed(answers, Bytes::new());
                             return Err(errors::TIMED_OUT);
                         }
                         // Those behind it would go stale as they waited, and each need a round more.
-                        pending = unanswered.iter().map(|&lease| renew(call, &caller, lease)).collect();
+                        pending = unanswered.iter().map(|&lease| renew(call, lease)).collect();
                         break;
                     }
                     let lease = unanswered.pop_front().expect("it was pending");
                     is_repeat = false;
                     acknowledge(call, lease, ttl.value, revision, &mut answers);
                     (answered, least_ttl) = (Some(lease), least_ttl.min(ttl.value));
-                    next = pending.next().now_or_never().flatten();
+                    room -= 1;
+                    next = (room > 0).then(|| pending.next().now_or_never()?).flatten();
                 }
                 call.connection.release_events();
                 outbound.send_framed(answers, Bytes::new());
@@ -152,7 +155,7 @@ pub(super) async fn keep_alive(
                     }
                     call.connection.usage.count(|it| it.calls += 1);
                     unanswered.push_back(LeaseId(request.id));
-                    pending.push_back(renew(call, &caller, LeaseId(request.id)));
+                    pending.push_back(renew(call, LeaseId(request.id)));
                 }
                 None => reading = false,
             },
@@ -164,14 +167,15 @@ pub(super) async fn keep_alive(
 /// Counts against the connection from now, whether or not it is ever polled.
 fn renew<'a>(
     call: &'a Call,
-    caller: &'a Caller,
     lease: LeaseId,
 ) -> impl Future<Output = Result<Renewed<'a>, Status>> + 'a {
     let counted = Counted::among(&call.connection.renewals);
     async move {
+        call.confirm_rules().await?;
+        let caller = call.caller_anew()?;
         if call.node().auth().enabled() {
             call.node()
-                .read(|state| state.may_renew(caller, lease))
+                .read(|state| state.may_renew(&caller, lease))
                 .await
                 .inspect_err(|_| {
                     let request = pb::LeaseKeepAliveRequest { id: lease.0 };

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     API_VERSION, audit,
-    auth::backup_role::may_back_up,
+    auth::{NO_READS_WHILE_CUT_OFF, backup_role::may_back_up, stale_read_age},
     call::{Answer, Call, Outbound},
     front::workers::Length,
 };
@@ -39,7 +39,7 @@ pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
         )
     });
     let lost_disks = node.lost_disks().map(|cause| format!("tidewater: {cause}"));
-    let problems = problems(&status, node.staleness())
+    let problems = problems(&status, stale_read_age(node))
         .chain(lacks_history)
         .chain(lost_disks);
     let alarms = summary.alarms.iter().map(|alarm| {
@@ -94,6 +94,7 @@ fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<I
             age.as_secs() + 1
         )),
         None if health.serving => None,
+        None if health.cut_off => Some(format!("tidewater: {NO_READS_WHILE_CUT_OFF}")),
         None => Some("tidewater: has not caught up, and answers no reads".into()),
     };
     let has_no_vote_yet = health.recovering && health.serving;
@@ -172,8 +173,12 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 
 /// Streams a backup that holds every write acknowledged before the call.
 pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
-    call.read(false, |state, caller| may_back_up(state.auth(), caller))
-        .await?;
+    let check = |serializable| {
+        call.read(serializable, |state, caller| {
+            may_back_up(state.auth(), caller)
+        })
+    };
+    check(false).await?;
     audit::note_backup_start(call);
     let _turn = BACKUPS.acquire().await;
     let (backup, workers) = (call.node().backup().await?, &call.server().workers);
@@ -188,6 +193,8 @@ pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Sta
         while !chunk.is_empty() {
             let blob = chunk.split_to(chunk.len().min(SNAPSHOT_MESSAGE_BYTES));
             remaining_bytes -= blob.len() as u64;
+            outbound.room().await;
+            check(true).await?;
             outbound
                 .send(pb::SnapshotResponse {
                     remaining_bytes,

@@ -26,6 +26,7 @@ use tokio::time::sleep_until;
 
 use crate::{
     audit,
+    auth::stale_read_age,
     call::{Answer, Call, Inbound, Outbound, Received},
     front::{
         admission,
@@ -133,14 +134,14 @@ async fn admit(call: &Call) -> Result<(), Status> {
     }
     match shard.service() {
         Service::Open => call.catch_up_with_token().await,
-        Service::NotCurrent if may_read_stale(call) && call.knows_token() => Ok(()),
+        Service::NotCurrent if may_read_stale(call) => Ok(()),
         Service::NotCurrent | Service::Stopping => Err(errors::REFUSED),
     }
 }
 
 /// Whether the node is cut off, and the call may turn out to be a serializable read.
 fn may_read_stale(call: &Call) -> bool {
-    kv::may_be_serializable(call.method) && call.node().staleness().is_some()
+    kv::may_be_serializable(call.method) && stale_read_age(call.node()).is_some()
 }
 
 async fn wait_for_admission(call: &Call) -> Result<(), Status> {

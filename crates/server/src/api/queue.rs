@@ -10,10 +10,14 @@ use std::{ops::Range, rc::Rc, time::Duration};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use tidewater_flow::credit;
+use tidewater_host::uptime;
 use tidewater_state::{Caller, Command, Op, Record, Reply, State};
 use tidewater_wire::{
-    KeyRange, LeaseId, Revision, Status, errors, lockpb,
-    pb::{self, compare::TargetUnion, request_op::Request, watch_create_request::FilterType},
+    Code, KeyRange, LeaseId, Revision, Status, errors, lockpb,
+    pb::{
+        self, compare::TargetUnion, request_op::Request, response_op::Response,
+        watch_create_request::FilterType,
+    },
 };
 use tokio::{sync::oneshot, task::spawn_local};
 
@@ -28,6 +32,13 @@ use crate::{
 const DEFAULT_TTL: i64 = 60;
 /// The pause before a withdrawal that failed is tried again.
 const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
+/// What a grant takes besides its header, name and key, at the most.
+const GRANT_BYTES: usize = 48;
+
+const TIED: Status = Status::constant(
+    Code::FailedPrecondition,
+    "tidewater: this lease's key was created together with another's under that name, so they would share a fencing token; delete the key and call again",
+);
 
 /// A place at the head of a line.
 pub(super) struct Grant {
@@ -44,7 +55,7 @@ pub(super) async fn lock(
     outbound: &Outbound,
 ) -> Result<(), Status> {
     let lease = LeaseId(request.lease);
-    let grant = acquire(call, &request.name, lease, Bytes::new(), outbound).await?;
+    let grant = acquire(call, &request.name, lease, None, outbound).await?;
     let response = lockpb::LockResponse {
         header: call.header(grant.revision),
         key: grant.key,
@@ -63,87 +74,184 @@ pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Resul
 }
 
 /// Joins the line, or keeps the place that the lease already has, and waits to reach its head.
-/// From then on the key stays, so send the grant without waiting. `outbound` has room for it.
+/// From then on the key stays, so send the grant without waiting. `outbound` is clear for it.
+///
+/// A key that is already there keeps its value unless `value` gives one.
 pub(super) async fn acquire(
     call: &Call,
     name: &[u8],
     lease: LeaseId,
-    value: Bytes,
+    value: Option<Bytes>,
     outbound: &Outbound,
 ) -> Result<Grant, Status> {
     let prefix = prefix(name);
     let queue = KeyRange::prefix(prefix.clone());
     call.read(true, |state, caller| state.auth().may_read(caller, &queue))
         .await?;
-    let lease = if lease.0 == 0 {
-        default_lease(call).await?
-    } else {
-        lease
+    let mut attendants = Attendants::default();
+    let lease = match lease.0 {
+        0 => attendants.default_lease(call).await?,
+        _ => lease,
     };
     let key: Bytes = [&prefix, lease.to_string().as_bytes()].concat().into();
-    let put = Op::Put(pb::PutRequest {
-        key: key.clone(),
-        value,
-        lease: lease.0,
-        prev_kv: true,
-        ..Default::default()
-    });
-    let caller = call.admit_write(&put).await?;
-    let audited = AuditedWrite::begin(call, &caller, &put);
-    let command = Command {
-        caller: caller.clone(),
-        op: put,
-    };
-    let (joined, place) = oneshot::channel();
-    let (granted, outcome) = oneshot::channel();
     let line = Line { prefix, key };
-    spawn_local(line.clone().attend(
-        Rc::clone(&call.connection),
-        command,
-        audited,
-        joined,
-        outcome,
-    ));
-    let (token, mut confirmed) = place
-        .await
-        .unwrap_or(Err(errors::TIMED_OUT))
-        .inspect_err(|status| call.note_refusal(status))?;
     loop {
-        let position = call.node().read(|state| line.position(state, token));
-        let (revision, predecessor) = position.await?;
-        match predecessor {
+        let place = attendants.join(call, &line, lease, value.as_ref()).await?;
+        if let Some(revision) = reach_head(call, &line, place, outbound).await? {
+            attendants.dismiss();
+            return Ok(Grant {
+                key: line.key,
+                lease,
+                token: place.token,
+                revision,
+            });
+        }
+    }
+}
+
+/// Returns a revision at which the key holds the name. `None` if another call with the same lease
+/// gave up and took the key with it.
+async fn reach_head(
+    call: &Call,
+    line: &Line,
+    place: Place,
+    outbound: &Outbound,
+) -> Result<Option<Revision>, Status> {
+    let rounds = &call.shard().rounds;
+    let grant_bytes = GRANT_BYTES + line.prefix.len() + line.key.len();
+    let mut confirmed = place.is_fresh;
+    loop {
+        let (caller, currency) = (call.caller()?, rounds.currency());
+        let position = call
+            .node()
+            .read(|state| line.position(state, &caller, place));
+        let Some(position) = position.await? else {
+            return Ok(None);
+        };
+        // The key was put, so no failure from here on may say that nothing was done.
+        match position.predecessor {
             Some(predecessor) => {
                 let keys = [Bytes::copy_from_slice(predecessor.key()), line.key.clone()];
-                any_deleted(call, &caller, keys, revision).await?;
+                any_deleted(call, &caller, keys, position.revision).await?;
                 confirmed = false;
             }
             // While the grant waited for its client, the call or the lease could end.
-            None if !outbound.has_room() => {
-                outbound.room().await;
+            None if !outbound.is_clear(grant_bytes) => {
+                outbound.clear(grant_bytes).await;
                 confirmed = false;
             }
-            // This node may be behind, and the lease may have ended in what it has not seen.
-            None if !confirmed && !call.shard().rounds.is_current() => {
-                // The key was put, so no failure from here on may say that nothing was done.
-                call.shard()
-                    .confirm()
+            // The lease may have run out since the state that shows it.
+            None if position
+                .lease_left
+                .is_some_and(|left| currency.lasts_until(left) <= uptime()) =>
+            {
+                rounds
+                    .read_lease_clock()
                     .await
                     .map_err(|_| errors::TIMED_OUT)?;
                 confirmed = true;
             }
+            // This node may be behind, and the lease may have been revoked in what it has not seen.
+            None if !confirmed && !currency.is_current(uptime()) => {
+                rounds.confirm().await.map_err(|_| errors::TIMED_OUT)?;
+                confirmed = true;
+            }
             None if call.is_overdue() => return Err(OVERDUE),
             None if outbound.closed().now_or_never().is_some() => return Err(CANCELLED),
-            None => {
-                let _ = granted.send(());
-                return Ok(Grant {
-                    key: line.key,
-                    lease,
-                    token,
-                    revision,
-                });
+            None => return Ok(Some(position.revision)),
+        }
+    }
+}
+
+/// The tasks that undo what a call has written, unless it ends with a grant.
+#[derive(Default)]
+struct Attendants(Vec<oneshot::Sender<()>>);
+
+impl Attendants {
+    fn hire(&mut self) -> oneshot::Receiver<()> {
+        let (granted, outcome) = oneshot::channel();
+        self.0.push(granted);
+        outcome
+    }
+
+    fn dismiss(self) {
+        self.0.into_iter().for_each(|granted| _ = granted.send(()));
+    }
+
+    async fn default_lease(&mut self, call: &Call) -> Result<LeaseId, Status> {
+        let request = pb::LeaseGrantRequest {
+            ttl: DEFAULT_TTL,
+            id: 0,
+        };
+        let reply = call.write(Op::LeaseGrant(request)).await?.value;
+        let pb::LeaseGrantResponse { id, .. } = call.body(reply).await?.decode()?;
+        call.connection.usage.note_lease(LeaseId(id));
+        let (connection, granted) = (Rc::clone(&call.connection), self.hire());
+        spawn_local(async move {
+            if granted.await.is_err() {
+                // Nobody renews it, so if this fails it ends by itself.
+                let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id });
+                drop(write_as_server(&connection, revoke).await);
+            }
+        });
+        Ok(LeaseId(id))
+    }
+
+    /// Puts the key. A value replaces only the one that the call has seen, so that a put which
+    /// lands after its call has ended cannot undo a later one.
+    async fn join(
+        &mut self,
+        call: &Call,
+        line: &Line,
+        lease: LeaseId,
+        value: Option<&Bytes>,
+    ) -> Result<Place, Status> {
+        loop {
+            let seen = match value {
+                Some(_) => {
+                    (call.node())
+                        .read(|state| state.get(&line.key).map(Record::mod_revision))
+                        .await
+                }
+                None => None,
+            };
+            let op = line.entry(lease, value.cloned().unwrap_or_default(), seen);
+            let caller = call.admit_write(&op).await?;
+            let audited = AuditedWrite::begin(call, &caller, &op);
+            let (weight, (joined, place)) = (call.weigh(&op), oneshot::channel());
+            spawn_local(line.clone().attend(
+                Rc::clone(&call.connection),
+                (Command { caller, op }, weight),
+                audited,
+                joined,
+                self.hire(),
+            ));
+            match place.await.unwrap_or(Err(errors::TIMED_OUT)) {
+                // The key changed or went while the put was on its way.
+                Ok(place) if value.is_some() && !place.has_value => {}
+                Err(status) if status.is(&errors::KEY_NOT_FOUND) => {}
+                place => return place.inspect_err(|status| call.note_refusal(status)),
             }
         }
     }
+}
+
+/// What one put of a candidate's key did.
+#[derive(Clone, Copy)]
+struct Place {
+    token: Revision,
+    modified: Revision,
+    has_value: bool,
+    /// The put is recent enough to show the node current.
+    is_fresh: bool,
+}
+
+/// Where a candidate stands at one revision.
+struct Position {
+    revision: Revision,
+    /// The key that comes just before the candidate's.
+    predecessor: Option<Record>,
+    lease_left: Option<Duration>,
 }
 
 /// One candidate's key, and the prefix that it waits under.
@@ -154,68 +262,112 @@ struct Line {
 }
 
 impl Line {
-    /// The state's revision, and the key that comes just before the candidate's.
+    /// `None` if the key has been withdrawn.
     fn position(
         &self,
         state: &State,
-        token: Revision,
-    ) -> Result<(Revision, Option<Record>), Status> {
-        let own = state
-            .get(&self.key)
-            .filter(|own| own.create_revision() == token);
-        own.ok_or(errors::SESSION_EXPIRED)?;
-        Ok((
-            state.revision(),
-            state.newest_before(&self.prefix, token).cloned(),
-        ))
+        caller: &Caller,
+        place: Place,
+    ) -> Result<Option<Position>, Status> {
+        let own = (state.get(&self.key)).filter(|own| own.create_revision() == place.token);
+        let Some(own) = own else {
+            return match state.was_withdrawn(place.token) {
+                true => Ok(None),
+                false => Err(errors::SESSION_EXPIRED),
+            };
+        };
+        let auth = state.auth();
+        auth.may_read(caller, &KeyRange::prefix(self.prefix.clone()))?;
+        auth.may_write(caller, &KeyRange::Key(self.key.clone()))?;
+        if place.token != place.modified && state.is_tied(&self.prefix, own) {
+            return Err(TIED);
+        }
+        Ok(Some(Position {
+            revision: state.revision(),
+            predecessor: state.newest_before(&self.prefix, place.token).cloned(),
+            lease_left: state.lease_left(own.lease()),
+        }))
+    }
+
+    /// Puts `value` if the key was last modified at `seen`, or is absent and was not seen. It writes
+    /// the key in any case, since only a new mod revision disarms an earlier call's withdrawal.
+    fn entry(&self, lease: LeaseId, value: Bytes, seen: Option<Revision>) -> Op {
+        let put = |value, ignore_value| {
+            let put = pb::PutRequest {
+                key: self.key.clone(),
+                value,
+                lease: lease.0,
+                ignore_value,
+                ..Default::default()
+            };
+            let read = pb::RangeRequest {
+                key: self.key.clone(),
+                keys_only: true,
+                ..Default::default()
+            };
+            let requests = [Request::RequestPut(put), Request::RequestRange(read)];
+            Vec::from(requests.map(|request| pb::RequestOp {
+                request: Some(request),
+            }))
+        };
+        let is_as_seen = TargetUnion::ModRevision(seen.unwrap_or_default().0);
+        Op::Txn(pb::TxnRequest {
+            compare: vec![has(self.key.clone(), is_as_seen)],
+            success: put(value, false),
+            failure: put(Bytes::new(), true),
+        })
     }
 
     /// Puts the key, and takes it away again if the call ends without a grant. Otherwise a client
     /// that gave up would block the line for as long as its session lives. This is a task of its
     /// own because the call may be cancelled while the put is on its way.
-    ///
-    /// `joined` gets the token, and whether the put is recent enough to show the node current.
     async fn attend(
         self,
         connection: Rc<Connection>,
-        put: Command,
+        (entry, weight): (Command, u64),
         audited: Option<Box<AuditedWrite>>,
-        joined: oneshot::Sender<Result<(Revision, bool), Status>>,
+        joined: oneshot::Sender<Result<Place, Status>>,
         granted: oneshot::Receiver<()>,
     ) {
         let shard = &connection.shard;
         let _delays_stop = shard.server.stopping.subscribe();
-        let weight = credit::weight(put.op.encoded_len(), 0);
         let (late, applied_late) = oneshot::channel();
-        let place = |reply: Reply| {
-            let modified = reply.revision;
+        let place = |reply: Reply, is_fresh| {
+            let (modified, has_value) = (reply.revision, reply.succeeded());
             let body = reply.into_body(&**shard.node().history())?;
-            // A stub is enough, and the shard must not wait for the disk.
-            let created = match body.cold().first() {
-                Some(stub) => Some(stub.create_revision()),
-                None => (body.decode::<pb::PutResponse>()?.prev_kv)
-                    .map(|earlier| Revision(earlier.create_revision)),
+            let last = body.decode::<pb::TxnResponse>()?.responses.pop();
+            let Some(Response::ResponseRange(mut read)) = last.and_then(|last| last.response)
+            else {
+                return Err(errors::TIMED_OUT);
             };
-            Ok::<_, Status>((created.unwrap_or(modified), modified))
+            Ok(Place {
+                token: Revision(read.kvs.pop().ok_or(errors::TIMED_OUT)?.create_revision),
+                modified,
+                has_value,
+                is_fresh,
+            })
         };
         let reply = shard
             .rounds
-            .write(&connection.writes, put, weight, Some(late))
+            .write(&connection.writes, entry, weight, Some(late))
             .await;
         AuditedWrite::end(audited, &reply);
         let abandoned = match reply {
             Ok(reply) => {
-                let (fresh, place) = (shard.rounds.is_fresh(reply.window), place(reply.value));
-                drop(joined.send(place.clone().map(|(token, _)| (token, fresh))));
+                let place = place(reply.value, shard.rounds.is_fresh(reply.window));
+                drop(joined.send(place.clone()));
                 granted.await.err().and(place.ok())
             }
             // A put that timed out may still land. Only its reply tells it from a repeat's.
             Err(status) => {
                 drop(joined.send(Err(status)));
-                applied_late.await.ok().and_then(|reply| place(reply).ok())
+                (applied_late.await.ok()).and_then(|reply| place(reply, false).ok())
             }
         };
-        if let Some((token, modified)) = abandoned {
+        if let Some(Place {
+            token, modified, ..
+        }) = abandoned
+        {
             Box::pin(self.withdraw(&connection, token, modified)).await;
         }
     }
@@ -232,13 +384,7 @@ impl Line {
             let Some(op) = withdrawal.await else {
                 return;
             };
-            // The caller's password or permissions may have changed while it waited.
-            let (caller, weight) = (Caller::Server, credit::weight(op.encoded_len(), 0));
-            if let Err(error) = shard
-                .rounds
-                .write(&connection.writes, Command { caller, op }, weight, None)
-                .await
-            {
+            if let Err(error) = write_as_server(connection, op).await {
                 tracing::debug!(%error, "a candidate's withdrawal will be tried again");
                 let pause = Duration::from_millis(rand::random_range(WITHDRAWAL_RETRY_MS));
                 tokio::time::sleep(pause).await;
@@ -294,15 +440,15 @@ async fn any_deleted(
     }
 }
 
-async fn default_lease(call: &Call) -> Result<LeaseId, Status> {
-    let request = pb::LeaseGrantRequest {
-        ttl: DEFAULT_TTL,
-        id: 0,
-    };
-    let reply = call.write(Op::LeaseGrant(request)).await?.value;
-    let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
-    call.connection.usage.note_lease(LeaseId(granted.id));
-    Ok(LeaseId(granted.id))
+/// For undoing a call, whose caller's password or permissions may have changed while it waited.
+async fn write_as_server(connection: &Connection, op: Op) -> Result<(), Status> {
+    let shard = &connection.shard;
+    let (caller, weight) = (Caller::Server, credit::weight(op.encoded_len(), 0));
+    let command = Command { caller, op };
+    let written = shard
+        .rounds
+        .write(&connection.writes, command, weight, None);
+    written.await.map(drop)
 }
 
 pub(super) fn prefix(name: &[u8]) -> Bytes {

@@ -10,6 +10,7 @@ use tidewater_watch::{Output, WatchSpec};
 use tidewater_wire::{Status, pb, pb::watch_request::RequestUnion};
 use tokio::time::{Sleep, sleep};
 
+use super::NOT_CURRENT;
 use crate::{
     call::{Call, Inbound, Outbound},
     front::{rebalancing::MOVED, subscription::Subscription},
@@ -36,7 +37,6 @@ pub(super) async fn watch(
     mut inbound: Inbound,
     outbound: &Rc<Outbound>,
 ) -> Result<(), Status> {
-    // Identified once, so that a stream does not break when its token's few minutes are up.
     let caller = call.caller();
     let mut stream = Stream {
         call,
@@ -57,19 +57,29 @@ pub(super) async fn watch(
             // Room comes first, so that no page of history is read for a client that takes nothing.
             ready = async { outbound.room().await; stream.subscription.ready().await } => ready?,
         }
+        let mut requests = Vec::new();
         outbound.room().await;
-        let mut out = outlet.close();
-        let mut handled = 0;
         while let Some(next) = message.take() {
             match next {
-                Some(request) => stream.handle(Message::decode(request)?, &mut out).await,
+                Some(request) => requests.push(pb::WatchRequest::decode(request)?),
                 // Half-closing leaves the watches running.
                 None => stream.reading = false,
             }
-            handled += 1;
-            if stream.reading && handled < REQUESTS_PER_TURN {
+            if stream.reading && requests.len() < REQUESTS_PER_TURN {
                 message = inbound.next().now_or_never().transpose()?;
             }
+        }
+        let mut out = outlet.close();
+        let creates = |it: &pb::WatchRequest| {
+            matches!(it.request_union, Some(RequestUnion::CreateRequest(_)))
+        };
+        if requests.iter().any(creates) {
+            // A watch that is refused is not asked for again, but a stream that fails is.
+            call.confirm_rules().await.map_err(|_| NOT_CURRENT)?;
+        }
+        let handled = requests.len();
+        for request in requests {
+            stream.handle(request, &mut out).await;
         }
         stream.subscription.fill(&mut out);
         if notice_due {
@@ -128,6 +138,11 @@ impl Stream<'_> {
     }
 
     async fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
+        // Running watches outlive their token, but a new one needs it to be good.
+        match self.call.caller_anew() {
+            Ok(caller) => self.subscription.identify(caller),
+            Err(status) => return self.subscription.refuse(spec, &status, out),
+        }
         let head = self.subscription.catch_up();
         if spec.start.is_some_and(|start| start.previous() > head) {
             // The client may have come from a node that is further on. If the reply named this

@@ -40,6 +40,9 @@ pub(crate) const CERTIFICATE_ON_GATEWAY: Status = Status::constant(
     "tidewater: the JSON gateway takes no user from a certificate, which may be a proxy's; log in with a password, or use gRPC",
 );
 
+pub(crate) const NO_READS_WHILE_CUT_OFF: &str =
+    "is cut off, and answers no reads while authentication is on";
+
 /// Longer than any handshake takes. Files that were read this recently may be newer than those
 /// that it was checked against.
 const HANDSHAKE_MARGIN: Duration = Duration::from_secs(15);
@@ -78,6 +81,12 @@ pub(crate) struct Shown<'a> {
     /// The `token` or `authorization` metadata.
     pub token: Option<&'a Bytes>,
     pub on_gateway: bool,
+}
+
+/// How stale a cut-off node's serializable reads are. With authentication on it answers none, since
+/// it cannot know which rights have been withdrawn.
+pub(crate) fn stale_read_age(node: &Node) -> Option<Duration> {
+    node.staleness().filter(|_| !node.auth().enabled())
 }
 
 /// Takes the state's lock.
@@ -130,8 +139,8 @@ impl Credentials {
         time: impl FnOnce() -> ClusterTime,
     ) -> Result<Caller, Status> {
         self.require_certificate()?;
+        self.require_protection(auth)?;
         match (shown.token, &self.certificate_user) {
-            _ if self.exposed && !auth.enabled() => Err(EXPOSED),
             (Some(token), _) if auth.enabled() => self.check(token, auth, Instant::now(), time),
             (_, Some(_)) if shown.on_gateway && auth.enabled() => Err(CERTIFICATE_ON_GATEWAY),
             (_, Some(user)) if !shown.on_gateway => {
@@ -150,9 +159,15 @@ impl Credentials {
 
     /// Whether a `caller` who was identified some time ago may read `range` now.
     pub fn may_read(&self, caller: &Caller, range: &KeyRange, auth: &Auth) -> Result<(), Status> {
+        self.require_protection(auth)?;
+        auth.may_read(caller, range)
+    }
+
+    /// Fails if only the access rules stand between this client and the data, and they are off.
+    pub fn require_protection(&self, auth: &Auth) -> Result<(), Status> {
         match self.exposed && !auth.enabled() {
             true => Err(EXPOSED),
-            false => auth.may_read(caller, range),
+            false => Ok(()),
         }
     }
 

@@ -113,14 +113,30 @@ impl Call {
 
     /// Who is calling. What they may do is for the state to say. It may take the state's lock.
     pub fn caller(&self) -> Result<Caller, Status> {
-        if let Some(known) = self.caller.get() {
-            return Ok(known.clone());
-        }
+        let Some(known) = self.caller.get() else {
+            return self.caller_anew();
+        };
+        (self.connection.credentials).require_protection(&self.node().auth())?;
+        Ok(known.clone())
+    }
+
+    /// As [`Call::caller`], but the token must still be good, and this counts as a use of it. For
+    /// each request of a stream that asks for something new.
+    pub fn caller_anew(&self) -> Result<Caller, Status> {
         let auth = self.node().auth();
         let found = self.identify_by(&auth)?;
         self.connection.usage.note_caller(&found);
         backup_role::confine(&auth, &found, self.method)?;
-        Ok(self.caller.get_or_init(|| found).clone())
+        self.caller.get_or_init(|| found.clone());
+        Ok(found)
+    }
+
+    /// Returns once this node knows every right that was granted or withdrawn before now.
+    pub async fn confirm_rules(&self) -> Result<(), Status> {
+        if self.node().auth().enabled() {
+            Box::pin(self.shard().confirm()).await?;
+        }
+        Ok(())
     }
 
     /// As [`Call::caller`], even if they may make no such call.
@@ -155,7 +171,7 @@ impl Call {
     }
 
     /// Whether the call has no token, or one that this node can accept as it stands.
-    pub fn knows_token(&self) -> bool {
+    fn knows_token(&self) -> bool {
         let (credentials, node) = (&self.connection.credentials, self.node());
         (self.token.as_ref())
             .is_none_or(|token| credentials.recognises(token, &node.auth(), || cluster_time(node)))
@@ -174,15 +190,16 @@ impl Call {
         self.header(self.node().revision())
     }
 
-    /// Runs `read` on this node's state. Unless `serializable`, the state first catches up with
-    /// everything that was committed before the call.
+    /// Runs `read` on this node's state. Unless it is `serializable` and authentication is off, the
+    /// state first catches up with everything that was committed before the call.
     pub async fn read<T>(
         &self,
         serializable: bool,
         read: impl FnOnce(&State, &Caller) -> Result<T, Status>,
     ) -> Result<T, Status> {
-        if !serializable {
-            self.shard().confirm().await?;
+        match serializable {
+            true => self.confirm_rules().await?,
+            false => self.shard().confirm().await?,
         }
         let caller = self.caller()?;
         self.node().read(|state| read(state, &caller)).await
@@ -248,13 +265,16 @@ impl Call {
     pub async fn admit_write(&self, op: &Op) -> Result<Caller, Status> {
         self.connection.usage.count(|it| it.writes += 1);
         tidewater_state::validate(op, &self.server().config.limits.requests)?;
-        let caller = self.caller()?;
         // Apply checks again. This keeps what it would deny out of the log and off the network.
-        if self.authorize(&caller, op).is_err() {
+        let caller = match self.authorize(op) {
+            Ok(caller) => caller,
+            Err(status) if !self.node().auth().enabled() => return Err(status),
             // This node may not yet know of a right that has been granted.
-            Box::pin(self.shard().confirm()).await?;
-            self.authorize(&caller, op)?;
-        }
+            Err(_) => {
+                self.confirm_rules().await?;
+                self.authorize(op)?
+            }
+        };
         if let Some(turn) = self.pace(&caller, op)? {
             turn.await;
         }
@@ -279,9 +299,10 @@ impl Call {
         reply.inspect_err(|status| self.note_refusal(status))
     }
 
-    fn authorize(&self, caller: &Caller, op: &Op) -> Result<(), Status> {
-        let node = self.node();
-        (node.auth()).authorize(caller, op, &|lease| node.state().may_renew(caller, lease))
+    fn authorize(&self, op: &Op) -> Result<Caller, Status> {
+        let (node, caller) = (self.node(), self.caller()?);
+        (node.auth()).authorize(&caller, op, &|lease| node.state().may_renew(&caller, lease))?;
+        Ok(caller)
     }
 
     /// Does what work a reply has left, on a worker if that may take long.

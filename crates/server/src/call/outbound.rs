@@ -5,13 +5,14 @@ use std::{
     future::poll_fn,
     num::NonZeroU32,
     rc::Rc,
+    task::Poll,
     time::Duration,
 };
 
 use bytes::{BufMut, Bytes, BytesMut};
 use prost::{Message, encoding};
 use smallvec::{SmallVec, smallvec};
-use tidewater_http2::ResponseStream;
+use tidewater_http2::{ResponseStream, Way};
 use tidewater_state::Body;
 use tidewater_watch::Output;
 use tidewater_wire::{Code, Status, frame, pb};
@@ -30,6 +31,8 @@ const SHORT_CHUNK_BYTES: usize = 16 << 10;
 const HEADER: u32 = 1;
 /// With its tag and length, at the most.
 const HEADER_BYTES: usize = 46;
+/// How many times longer a short message is in JSON, at the most.
+const JSON_GROWTH: usize = 4;
 
 /// Not `ResourceExhausted`: clients and proxies repeat that, and the gateway's 429 asks them to.
 pub(super) const TOO_LONG: Status = Status::constant(
@@ -106,7 +109,10 @@ enum Sink {
     /// The channel has no bound of its own: its chunks count against the stream's backlog. Not
     /// against the connection's, or replies that wait for their turn to be translated could keep
     /// the one whose turn it is from ever being whole.
-    Pipe(mpsc::UnboundedSender<Result<Piped, Status>>),
+    Pipe(
+        mpsc::UnboundedSender<Result<Piped, Status>>,
+        Option<Way<Chunk>>,
+    ),
 }
 
 impl Outbound {
@@ -115,10 +121,13 @@ impl Outbound {
     }
 
     /// The receiver gets gRPC-framed bytes, then an error or, after success, the channel's end.
-    /// Dropping it cancels the call.
-    pub fn pipe(call: &Call) -> (Self, mpsc::UnboundedReceiver<Result<Piped, Status>>) {
+    /// Dropping it cancels the call. `way` is that of the HTTP/2 stream that it leads to, if any.
+    pub fn pipe(
+        call: &Call,
+        way: Option<Way<Chunk>>,
+    ) -> (Self, mpsc::UnboundedReceiver<Result<Piped, Status>>) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        (Self::new(call, Sink::Pipe(sender)), receiver)
+        (Self::new(call, Sink::Pipe(sender, way)), receiver)
     }
 
     fn new(call: &Call, sink: Sink) -> Self {
@@ -158,11 +167,44 @@ impl Outbound {
         }
     }
 
+    /// Whether a message with `len` bytes besides its header would leave without waiting for the
+    /// client. Ask before a lease or a lock is found fit to grant, and then send without waiting.
+    pub fn is_clear(&self, len: usize) -> bool {
+        self.has_room()
+            && (self.with_way(|way, growth| way.claim(framed(len) * growth))).unwrap_or(true)
+    }
+
+    /// Waits until [`Outbound::is_clear`].
+    pub async fn clear(&self, len: usize) {
+        while !self.is_clear(len) {
+            self.room().await;
+            poll_fn(|cx| {
+                let claimed = self.with_way(|way, growth| way.poll_claim(framed(len) * growth, cx));
+                claimed.unwrap_or(Poll::Ready(()))
+            })
+            .await;
+        }
+    }
+
+    /// How many such messages would.
+    pub fn clear_for(&self, len: usize) -> usize {
+        let most = self.with_way(|way, growth| way.room() / (framed(len) * growth));
+        most.unwrap_or(usize::MAX).max(1) * usize::from(self.is_clear(len))
+    }
+
+    /// `ask` is also told how much messages grow before they get there.
+    fn with_way<T>(&self, ask: impl FnOnce(&Way<Chunk>, usize) -> T) -> Option<T> {
+        match &self.sink {
+            Sink::Grpc(stream) => Some(ask(&stream.way(), 1)),
+            Sink::Pipe(_, way) => way.as_ref().map(|way| ask(way, JSON_GROWTH)),
+        }
+    }
+
     /// Returns when the client cancels the call or its connection ends.
     pub async fn closed(&self) {
         match &self.sink {
             Sink::Grpc(stream) => poll_fn(|cx| stream.poll_reset(cx)).await,
-            Sink::Pipe(sender) => Box::pin(sender.closed()).await,
+            Sink::Pipe(sender, _) => Box::pin(sender.closed()).await,
         }
     }
 
@@ -248,7 +290,7 @@ impl Outbound {
 
     /// A pipe takes events that are still to be encoded as they are. All else is handed back.
     pub fn pass_unencoded(&self, output: Output) -> Option<Output> {
-        let (Sink::Pipe(sender), Some(_)) = (&self.sink, output.unencoded_address()) else {
+        let (Sink::Pipe(sender, _), Some(_)) = (&self.sink, output.unencoded_address()) else {
             return Some(output);
         };
         let events = Unencoded::new(output, self.of_stream());
@@ -264,7 +306,7 @@ impl Outbound {
         let chunk = |of_connection| Chunk::new(own, shared, of_stream, of_connection);
         match &self.sink {
             Sink::Grpc(stream) => stream.send(chunk(Some(of_connection))),
-            Sink::Pipe(sender) => drop(sender.send(Ok(Piped::Chunk(chunk(None))))),
+            Sink::Pipe(sender, _) => drop(sender.send(Ok(Piped::Chunk(chunk(None))))),
         }
     }
 
@@ -272,7 +314,7 @@ impl Outbound {
     pub fn mark_stale(&self, age: Duration) {
         let success = Status::stale(age);
         self.stale_ms.set(success.stale_ms);
-        if let Sink::Pipe(sender) = &self.sink {
+        if let Sink::Pipe(sender, _) = &self.sink {
             drop(sender.send(Ok(Piped::Hints(success))));
         }
     }
@@ -290,10 +332,14 @@ impl Outbound {
                     },
                 ),
             },
-            Sink::Pipe(_) if status.code == Code::Ok => {}
-            Sink::Pipe(sender) => drop(sender.send(Err(status.clone()))),
+            Sink::Pipe(..) if status.code == Code::Ok => {}
+            Sink::Pipe(sender, _) => drop(sender.send(Err(status.clone()))),
         }
     }
+}
+
+fn framed(len: usize) -> usize {
+    frame::PREFIX_LEN + HEADER_BYTES + len
 }
 
 /// Always ends with trailers. Go's client would repeat a write whose stream was merely reset.

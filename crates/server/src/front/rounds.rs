@@ -112,9 +112,15 @@ impl Rounds {
         self.renewals.hurry();
     }
 
-    /// Whether a write has just shown that this node is not behind.
-    pub fn is_current(&self) -> bool {
-        self.currency.borrow().is_current(uptime())
+    /// What this shard's writes have shown so far.
+    pub fn currency(&self) -> Currency {
+        *self.currency.borrow()
+    }
+
+    /// Commits an entry that changes nothing, so that [`Rounds::currency`] is of this moment.
+    pub async fn read_lease_clock(&self) -> Result<(), Status> {
+        self.hurry_renewals();
+        self.renew(LeaseId(0)).await.map(drop)
     }
 
     fn begin_round(&self) -> AckDeadline {
@@ -186,6 +192,7 @@ impl Rounds {
         };
         let ttls = self.node.write(proposal).await?.ttls;
         note_delay(uptime() - window.proposed);
+        self.currency.borrow_mut().note_applied(window);
         self.end_round(window);
         Ok(leases.into_iter().map(move |lease| {
             let value = ttls[distinct.partition_point(|&other| other < lease)];

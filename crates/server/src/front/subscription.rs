@@ -78,6 +78,22 @@ impl Subscription {
         }
     }
 
+    /// Replaces a failure to identify the caller.
+    pub fn identify(&mut self, caller: Caller) {
+        self.caller = Ok(caller);
+    }
+
+    /// Answers a request for a watch with a refusal, and leaves the others running.
+    pub fn refuse(&mut self, spec: &WatchSpec, status: &Status, out: &mut Output) {
+        note_denied_watch(
+            &self.connection,
+            self.caller.as_ref().ok(),
+            &spec.range,
+            status,
+        );
+        self.shard().hub.borrow().refuse(&reason(status), out);
+    }
+
     pub fn output(&self) -> Output {
         self.shard().new_output()
     }
@@ -107,13 +123,7 @@ impl Subscription {
     /// mean a little earlier.
     pub fn create(&mut self, spec: &WatchSpec, out: &mut Output) {
         if let Err(status) = self.start(spec, true, out) {
-            note_denied_watch(
-                &self.connection,
-                self.caller.as_ref().ok(),
-                &spec.range,
-                &status,
-            );
-            self.shard().hub.borrow().refuse(&reason(&status), out);
+            self.refuse(spec, &status, out);
         }
     }
 

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream::LocalBoxStream};
 use tidewater_flow::memory::{Held, Use};
-use tidewater_http2::RequestStream;
+use tidewater_http2::{RequestStream, Way};
 use tidewater_wire::{Code, Status, errors};
 use tokio::{
     sync::oneshot,
@@ -69,6 +69,14 @@ impl RequestBody {
             uploads: Rc::clone(uploads),
             received: 0,
             unfinished: None,
+        }
+    }
+
+    /// That of its response, if that has a window to wait for.
+    pub fn way(&self) -> Option<Way<Chunk>> {
+        match &self.transport {
+            Transport::Http2(stream) => Some(stream.way()),
+            Transport::Http1(_) => None,
         }
     }
 

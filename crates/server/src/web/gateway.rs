@@ -56,6 +56,7 @@ pub(super) async fn respond(
         .headers
         .get(CONTENT_LENGTH)
         .and_then(|len| len.to_str().ok()?.parse().ok());
+    let (outbound, chunks) = Outbound::pipe(&call, body.way());
     let requests = Requests {
         method,
         body,
@@ -67,7 +68,6 @@ pub(super) async fn respond(
     let requests = stream::try_unfold(requests, async |mut requests| {
         Ok(requests.next().await?.map(|request| (request, requests)))
     });
-    let (outbound, chunks) = Outbound::pipe(&call);
     let inbound = Inbound::messages(requests.boxed_local());
     tokio::task::spawn_local(api::run(call, inbound, outbound));
 

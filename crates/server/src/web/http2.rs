@@ -98,7 +98,9 @@ async fn send_body(mut body: Body, stream: ResponseStream<Chunk>, shared: &Rc<Ba
         };
         while text.has_remaining() {
             let piece = text.copy_to_bytes(text.chunk().len().min(PIECE_BYTES));
-            stream.send(chunk(piece));
+            if !stream.write(&[&piece]) {
+                stream.send(chunk(piece));
+            }
             own.room().await;
         }
     }

@@ -8,7 +8,9 @@ use tidewater_node::Role;
 use tidewater_wire::pb::AlarmType;
 
 use super::{JSON, TEXT, page};
-use crate::{API_VERSION, front::workers::Length, metrics, server::Server};
+use crate::{
+    API_VERSION, auth::NO_READS_WHILE_CUT_OFF, front::workers::Length, metrics, server::Server,
+};
 
 /// Kubernetes gives a probe one second by default, and would rather have an answer.
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(900);
@@ -189,6 +191,9 @@ fn serializable_read(server: &Server) -> Result<Option<String>, String> {
     let health = *server.node.health().borrow();
     match server.node.staleness() {
         _ if *server.stopping.borrow() => Err("this node is stopping".into()),
+        Some(_) if server.node.auth().enabled() => {
+            Ok(Some(format!("this node {NO_READS_WHILE_CUT_OFF}")))
+        }
         Some(age) => Ok(Some(format!(
             "this node is cut off, and up to {} s stale",
             age.as_secs() + 1

@@ -113,7 +113,7 @@ async fn a_pause_counts_towards_the_age_until_the_node_has_caught_up() {
 }
 
 #[tokio::test]
-async fn it_keeps_to_the_access_rules_that_it_knows() {
+async fn it_answers_nobody_by_rules_that_may_have_changed() {
     let mut cluster = TestCluster::start(2).await;
     let anyone = Caller::at(&cluster, 0).await;
     anyone.secure(&["ann"]).await;
@@ -122,9 +122,12 @@ async fn it_keeps_to_the_access_rules_that_it_knows() {
     wait_until_cut_off(&cluster, 0).await;
 
     let read = |key| json!({ "key": base64(key), "serializable": true });
-    ann.ok(Method::Range, read("/ann/key")).await;
-    let denial = ann.call(Method::Range, read("/bob/key")).await;
-    assert_eq!(denial, Err(errors::PERMISSION_DENIED));
-    let denial = anyone.call(Method::Range, read("/ann/key")).await;
-    assert_eq!(denial, Err(errors::USER_EMPTY));
+    for (caller, key) in [
+        (&ann, "/ann/key"),
+        (&ann, "/bob/key"),
+        (&anyone, "/ann/key"),
+    ] {
+        let refusal = caller.call(Method::Range, read(key)).await.unwrap_err();
+        assert!(refusal.is(&errors::REFUSED), "{refusal}");
+    }
 }

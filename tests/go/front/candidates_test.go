@@ -1,0 +1,181 @@
+package front
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tidewater/tests/internal/cluster"
+)
+
+func keyOf(lease int64) string { return fmt.Sprintf("line/%x", lease) }
+
+// entry returns the zero value for a key that is absent.
+func (r *rig) entry(client *clientv3.Client, key string) *mvccpb.KeyValue {
+	reply, err := client.Get(r.ctx, key)
+	r.must(err)
+	return append(reply.Kvs, &mvccpb.KeyValue{})[0]
+}
+
+func (r *rig) campaign(node *cluster.Node, lease int64, value string) *v3electionpb.LeaderKey {
+	request := &v3electionpb.CampaignRequest{Name: []byte("line"), Lease: lease, Value: []byte(value)}
+	reply, err := v3electionpb.NewElectionClient(r.connect(node)).Campaign(r.ctx, request)
+	r.must(err)
+	return reply.Leader
+}
+
+func (r *rig) proclaim(node *cluster.Node, leader *v3electionpb.LeaderKey, value string) {
+	request := &v3electionpb.ProclaimRequest{Leader: leader, Value: []byte(value)}
+	_, err := v3electionpb.NewElectionClient(r.connect(node)).Proclaim(r.ctx, request)
+	r.must(err)
+}
+
+func TestCandidatesWhoseKeysShareARevisionAreRefused(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	one, other := r.grant(client), r.grant(client)
+	put := func(lease int64) clientv3.Op {
+		return clientv3.OpPut(keyOf(lease), "", clientv3.WithLease(clientv3.LeaseID(lease)))
+	}
+	_, err := client.Txn(r.ctx).Then(put(one), put(other)).Commit()
+	r.must(err)
+	for _, lease := range []int64{one, other} {
+		require.Equal(t, codes.FailedPrecondition, status.Code(<-r.lockAs(r.ctx, r.first, lease)))
+	}
+}
+
+// waitTwice has two calls wait with one lease. It returns the earlier one's outcome, and what
+// cancels the later.
+func (r *rig) waitTwice(client *clientv3.Client, lease int64) (<-chan error, context.CancelFunc) {
+	earlier := r.lockAs(r.ctx, r.first, lease)
+	r.awaitLine(client, 2)
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.lockAs(ctx, r.first, lease)
+	r.await("the second put", func() bool { return r.entry(client, keyOf(lease)).Version == 2 })
+	return earlier, cancel
+}
+
+func TestWaiterOutlastsARepeatThatGivesUp(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	holder, lease := r.grant(client), r.grant(client)
+	r.must(<-r.lockAs(r.ctx, r.first, holder))
+	earlier, cancel := r.waitTwice(client, lease)
+	cancel()
+	r.await("a new key", func() bool { return r.entry(client, keyOf(lease)).Version == 1 })
+	_, err := client.Delete(r.ctx, keyOf(holder))
+	r.must(err)
+	r.must(<-earlier)
+}
+
+func TestWaiterDoesNotBringBackAKeyThatAClientDeleted(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	holder, lease := r.grant(client), r.grant(client)
+	r.must(<-r.lockAs(r.ctx, r.first, holder))
+	earlier, cancel := r.waitTwice(client, lease)
+	defer cancel()
+	_, err := client.Delete(r.ctx, keyOf(lease))
+	r.must(err)
+	require.Error(t, <-earlier)
+	require.Zero(t, r.entry(client, keyOf(lease)).Version)
+}
+
+func TestCampaignThatLandsLateUndoesNoProclaim(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client, slow := r.client(leader), followers[0]
+	lease := r.grant(client)
+	r.put(r.client(slow), "warm", "")
+	r.SetLinks(followers[:1], cluster.Except(r.Nodes(), slow), cluster.Link{Cut: true})
+	ctx, cancel := context.WithTimeout(r.ctx, 300*time.Millisecond)
+	defer cancel()
+	request := &v3electionpb.CampaignRequest{Name: []byte("line"), Lease: lease, Value: []byte("starting")}
+	_, err := v3electionpb.NewElectionClient(r.connect(slow)).Campaign(ctx, request)
+	require.Error(t, err)
+	r.proclaim(leader, r.campaign(leader, lease, "starting"), "serving")
+	r.Heal()
+	through := r.client(slow)
+	r.await("a later write of that node", func() bool {
+		_, err := through.Put(r.ctx, "later", "")
+		return err == nil
+	})
+	require.Equal(t, "serving", string(r.entry(client, keyOf(lease)).Value))
+}
+
+func TestLeadersKeyKeepsWhatACallDoesNotName(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	lease := r.grant(client)
+	r.campaign(r.first, lease, "first")
+	leader := r.campaign(r.first, lease, "second")
+	r.must(<-r.lockAs(r.ctx, r.first, lease))
+	require.Equal(t, "second", string(r.entry(client, keyOf(lease)).Value))
+	leader.Lease = 0
+	r.proclaim(r.first, leader, "third")
+	require.Equal(t, lease, r.entry(client, keyOf(lease)).Lease)
+}
+
+func TestCallThatNamedNoLeaseAndFailsLeavesNone(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	r.must(r.lock(r.ctx, r.first)())
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.lockAs(ctx, r.first, 0)
+	r.awaitLine(client, 2)
+	cancel()
+	r.await("only the holder's lease", func() bool {
+		reply, err := client.Leases(r.ctx)
+		return err == nil && len(reply.Leases) == 1
+	})
+}
+
+// The observer's node is paused for the whole term, and then applies it in one go.
+func TestObserverOfAnEmptyElectionSeesAllOfTheNextTerm(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client := r.client(leader)
+	observe := func() (seen []string) {
+		ctx, cancel := context.WithCancel(r.ctx)
+		defer cancel()
+		watches := func(count float64) func() bool {
+			return func() bool {
+				watching, err := followers[0].Metric("tidewater_watches")
+				return err == nil && watching == count
+			}
+		}
+		r.await("no observer", watches(0))
+		elections, lease := v3electionpb.NewElectionClient(r.connect(followers[0])), r.grant(client)
+		stream, err := elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("line")})
+		r.must(err)
+		r.await("the observer", watches(1))
+		followers[0].Pause()
+		r.proclaim(leader, r.campaign(leader, lease, "first"), "second")
+		_, err = client.Revoke(r.ctx, clientv3.LeaseID(lease))
+		r.must(err)
+		followers[0].Resume()
+		for len(seen) < 2 {
+			reply, err := stream.Recv()
+			if status.Code(err) == codes.Unavailable {
+				return nil // The pause was long enough for the node to send its clients away.
+			}
+			r.must(err)
+			seen = append(seen, string(reply.Kv.Value))
+		}
+		return seen
+	}
+	seen := observe()
+	for seen == nil {
+		r.must(followers[0].WaitReady(r.ctx))
+		seen = observe()
+	}
+	require.Equal(t, []string{"first", "second"}, seen)
+}
