@@ -18,7 +18,7 @@ use super::{TlsError, read_pem, reloading::Reloading};
 use crate::config::{Identity, Url};
 
 #[derive(Debug)]
-pub struct OwnCertificate(Reloading<CertifiedKey>);
+pub struct OwnCertificate(Arc<Reloading<CertifiedKey>>);
 
 impl OwnCertificate {
     /// A self-signed certificate is made out to the hosts of `urls`.

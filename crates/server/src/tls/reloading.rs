@@ -5,6 +5,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -12,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::TlsError;
 
-/// A storm of handshakes looks at the files no more often than this.
+/// How often the files are looked at.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 type Build<T> = Box<dyn Fn() -> Result<Arc<T>, TlsError> + Send + Sync>;
@@ -20,7 +21,8 @@ type Build<T> = Box<dyn Fn() -> Result<Arc<T>, TlsError> + Send + Sync>;
 /// Rebuilds its value when one of its files changes.
 ///
 /// A certificate and its key are replaced one after the other, so for a moment they do not match.
-/// The last good value stays in use until the files make sense again.
+/// The last good value stays in use until the files make sense again. The files are followed
+/// whether or not the value is used, or the last good one could be from before a revocation.
 pub struct Reloading<T: ?Sized> {
     files: Vec<PathBuf>,
     build: Build<T>,
@@ -37,11 +39,11 @@ struct Current<T: ?Sized> {
 /// Inode, length and change time: one of them differs however a file is replaced.
 type Version = (u64, u64, i64, i64);
 
-impl<T: ?Sized> Reloading<T> {
+impl<T: ?Sized + Send + Sync + 'static> Reloading<T> {
     pub fn new(
         files: Vec<PathBuf>,
         build: impl Fn() -> Result<Arc<T>, TlsError> + Send + Sync + 'static,
-    ) -> Result<Self, TlsError> {
+    ) -> Result<Arc<Self>, TlsError> {
         let versions = versions(&files);
         let current = Mutex::new(Current {
             value: build()?,
@@ -49,11 +51,20 @@ impl<T: ?Sized> Reloading<T> {
             checked: Instant::now(),
             read_at: Instant::now(),
         });
-        Ok(Self {
+        let reloading = Arc::new(Self {
             files,
             build: Box::new(build),
             current,
-        })
+        });
+        if !reloading.files.is_empty() {
+            let followed = Arc::downgrade(&reloading);
+            thread::spawn(move || {
+                while followed.upgrade().map(|it| it.read_at()).is_some() {
+                    thread::sleep(CHECK_INTERVAL);
+                }
+            });
+        }
+        Ok(reloading)
     }
 
     pub fn get(&self) -> Arc<T> {
@@ -98,4 +109,37 @@ fn versions(files: &[PathBuf]) -> Vec<Option<Version>> {
         .iter()
         .map(|path| fs::metadata(path).ok().map(version))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn the_last_good_value_is_kept_though_nobody_asked_for_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, staged) = (folder.path().join("list"), folder.path().join("staged"));
+        let replace = |text: &str| {
+            fs::write(&staged, text).unwrap();
+            fs::rename(&staged, &path).unwrap();
+        };
+        replace("old");
+        let ((seen, reads), file) = (mpsc::channel(), path.clone());
+        let list = Reloading::new(vec![path.clone()], move || {
+            let text = fs::read_to_string(&file).unwrap_or_default();
+            drop(seen.send(text.clone()));
+            match text.is_empty() {
+                true => Err(TlsError::file(&file, "is empty")),
+                false => Ok(Arc::new(text)),
+            }
+        })
+        .unwrap();
+        for text in ["newer", ""] {
+            replace(text);
+            while reads.recv_timeout(Duration::from_secs(60)).unwrap() != text {}
+        }
+        assert_eq!(*list.get(), "newer");
+    }
 }

@@ -3,7 +3,14 @@
 //! webpki checks the path. It takes an anchor for a bare name and key, so what the anchor's own
 //! certificate says is checked here: its dates, and whether and how deeply it may sign.
 
-use std::{collections::HashSet, fs, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs,
+    ops::RangeInclusive,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use rustls::{
     CertificateError, OtherError,
@@ -11,7 +18,9 @@ use rustls::{
 };
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath, anchor_from_trusted_cert};
 use x509_parser::{
-    certificate::X509Certificate, parse_x509_certificate, parse_x509_crl, x509::X509Version,
+    certificate::X509Certificate,
+    parse_x509_certificate, parse_x509_crl,
+    x509::{X509Name, X509Version},
 };
 
 use super::{TlsError, read_pem, remembered};
@@ -28,9 +37,12 @@ struct Authority {
     depth: Option<u32>,
 }
 
-/// Issuers' names and serial numbers, from every list in a file.
+/// By serial number: the issuers that have revoked it, from every list in a file.
 #[derive(Default)]
-pub struct Revocations(HashSet<(Vec<u8>, Vec<u8>)>);
+pub struct Revocations(HashMap<Vec<u8>, Vec<Arc<Name>>>);
+
+/// A name's attributes, without their order, string types, case and spacing.
+type Name = BTreeSet<(Vec<u8>, String)>;
 
 /// Which end of a connection shows the certificate.
 #[derive(Clone, Copy, Debug)]
@@ -165,7 +177,7 @@ impl Authority {
 impl Revocations {
     /// The operator vouches for the file, so a list counts whatever its scope, dates or signature.
     pub fn read(path: &Path) -> Result<Arc<Self>, TlsError> {
-        let mut revoked = HashSet::new();
+        let mut revoked = HashMap::<_, Vec<_>>::new();
         let bytes = fs::read(path).map_err(|error| TlsError::file(path, error))?;
         // etcd takes one list in DER.
         let lists = match parse_x509_crl(&bytes) {
@@ -174,9 +186,11 @@ impl Revocations {
         };
         for der in lists {
             let (_, list) = parse_x509_crl(&der).map_err(|error| TlsError::file(path, error))?;
-            let issuer = list.issuer().as_raw();
-            let entries = list.iter_revoked_certificates();
-            revoked.extend(entries.map(|entry| (issuer.to_vec(), entry.serial().to_bytes_be())));
+            let issuer = Arc::new(name(list.issuer()));
+            for entry in list.iter_revoked_certificates() {
+                let issuers = revoked.entry(entry.serial().to_bytes_be()).or_default();
+                issuers.push(Arc::clone(&issuer));
+            }
         }
         Ok(Arc::new(Self(revoked)))
     }
@@ -184,16 +198,34 @@ impl Revocations {
     fn include(&self, certificate: &CertificateDer<'_>) -> bool {
         !self.0.is_empty()
             && parse(certificate).is_none_or(|parsed| {
-                let issuer = parsed.issuer().as_raw().to_vec();
-                self.0.contains(&(issuer, parsed.serial.to_bytes_be()))
+                let mut issuers = self
+                    .0
+                    .get(&parsed.serial.to_bytes_be())
+                    .into_iter()
+                    .flatten();
+                // Go writes a list's issuer without the attributes that it has no field for.
+                issuers.any(|issuer| issuer.is_subset(&name(parsed.issuer())))
             })
     }
 }
 
+fn name(name: &X509Name<'_>) -> Name {
+    let attributes = name.iter_attributes().map(|attribute| {
+        let value = attribute.attr_value();
+        let text = match value.clone().bmpstring() {
+            Ok(wide) => wide.string(),
+            Err(_) => String::from_utf8_lossy(value.data).into_owned(),
+        };
+        let words = Vec::from_iter(text.split_whitespace().map(str::to_lowercase));
+        (attribute.attr_type().as_bytes().to_vec(), words.join(" "))
+    });
+    attributes.collect()
+}
+
 fn signing_depth(certificate: &X509Certificate<'_>) -> Option<u32> {
-    // Older versions have no extensions to say so with.
+    // Older versions have no extensions to say so with. Only a root's is taken for an authority.
     if certificate.version() != X509Version::V3 {
-        return Some(u32::MAX);
+        return (name(certificate.subject()) == name(certificate.issuer())).then_some(u32::MAX);
     }
     let constraints = certificate.basic_constraints().ok()??.value;
     let usage = certificate.key_usage().ok()?;
@@ -226,5 +258,30 @@ fn explain(error: webpki::Error) -> CertificateError {
             CertificateError::NotValidYetContext { time, not_before }
         }
         other => CertificateError::Other(OtherError(Arc::new(other))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, CertifiedIssuer, DnType, KeyPair};
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_of_version_1_signs_only_if_it_is_a_root() {
+        let named = |name: &str| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params
+        };
+        let key = || KeyPair::generate().unwrap();
+        let root = CertifiedIssuer::self_signed(named("root"), key()).unwrap();
+        let client = named("billing").signed_by(&key(), &root).unwrap();
+        let depths = [root.der(), client.der()].map(|der| {
+            let mut parsed = parse(der).unwrap();
+            parsed.tbs_certificate.version = X509Version::V1;
+            signing_depth(&parsed)
+        });
+        assert_eq!(depths, [Some(u32::MAX), None]);
     }
 }

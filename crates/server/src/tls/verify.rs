@@ -37,11 +37,11 @@ use crate::config::{Identity, TlsConfig};
 #[derive(Debug)]
 pub struct Verifier {
     /// `None` asks for no certificate, and trusts any server, as `--peer-auto-tls` must.
-    authorities: Option<Reloading<Authorities>>,
+    authorities: Option<Arc<Reloading<Authorities>>>,
     /// Read apart from the authorities, so that a mistake in those does not hold up a revocation.
-    revocations: Reloading<Revocations>,
+    revocations: Arc<Reloading<Revocations>>,
     /// The latest moment that this node's own certificate shows to have passed.
-    known_past: Reloading<SystemTime>,
+    known_past: Arc<Reloading<SystemTime>>,
     allowed_common_names: Vec<String>,
     allowed_hostnames: Vec<String>,
     algorithms: WebPkiSupportedAlgorithms,
@@ -74,7 +74,7 @@ impl Verifier {
     /// When the authorities or revocations in use were read.
     pub fn changed_at(&self) -> Instant {
         let revocations = self.revocations.read_at();
-        let authorities = self.authorities.as_ref().map(Reloading::read_at);
+        let authorities = self.authorities.as_deref().map(Reloading::read_at);
         authorities.map_or(revocations, |read_at| read_at.max(revocations))
     }
 

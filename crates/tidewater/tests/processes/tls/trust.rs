@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use rcgen::{IsCa, date_time_ymd};
+use rcgen::{DnType, DnValue, IsCa, date_time_ymd};
 use serde_json::json;
 use tidewater_client::{
     transport::{Connection, Options},
@@ -219,4 +219,30 @@ async fn a_peer_port_without_certificates_is_closed_to_other_users() {
     let _running = Background::start(replica);
     eventually(async || has_logged(&cluster, 0, &["it belongs to user 65534"])).await;
     assert!(!has_logged(&cluster, 0, &["connected to a peer"]));
+}
+
+/// The list spells its issuer as Go does: a PrintableString, and without the e-mail address.
+#[tokio::test]
+async fn a_revocation_counts_however_its_issuers_name_is_written() {
+    let (cluster, _) = mutual_tls().await;
+    let mut params = Authority::params("Second  CA");
+    let address = DnType::CustomDnType(vec![1, 2, 840, 113549, 1, 9, 1]);
+    params.distinguished_name.push(address, "ca@store.example");
+    let authority = Authority::of(cluster.dir(), "second", params);
+    authority.issue("newcomer", &[]);
+    authority.issue("owner", &[]);
+    also_trust(&cluster, "second");
+    eventually(async || gets_in(&cluster, "newcomer").await).await;
+
+    let mut params = Authority::params("");
+    let printable = DnValue::PrintableString("second ca".try_into().unwrap());
+    params
+        .distinguished_name
+        .push(DnType::CommonName, printable);
+    let respelt = Authority::of(cluster.dir(), "respelt", params);
+    let stranger = Authority::new(cluster.dir(), "stranger");
+    let lists = respelt.list_of(&["newcomer"]) + &stranger.list_of(&["owner"]);
+    fs::write(cluster.dir().join("revoked.pem"), lists).unwrap();
+    eventually(async || !gets_in(&cluster, "newcomer").await).await;
+    assert!(gets_in(&cluster, "owner").await);
 }
