@@ -40,16 +40,22 @@ pub struct Keys {
     padding: String,
 }
 
+/// What starts the audited keys, and the others.
+pub fn folders(prefix: &str) -> [String; 2] {
+    let audited = match prefix {
+        "" => "/".into(),
+        _ => format!("{prefix}fleet/"),
+    };
+    [audited, format!("{prefix}bulk/")]
+}
+
 impl Keys {
     /// With no `prefix` the keys are `/services/…`, `/data/…` and so on.
     pub fn new(prefix: &str, style: KeyStyle, padding_bytes: u32) -> Self {
+        let [audited, unaudited] = folders(prefix);
         Self {
-            audited: if prefix.is_empty() {
-                "/".into()
-            } else {
-                format!("{prefix}fleet/")
-            },
-            unaudited: format!("{prefix}bulk/"),
+            audited,
+            unaudited,
             style,
             padding: "x".repeat(padding_bytes as usize),
         }

@@ -50,22 +50,30 @@ async fn set_label(run: &Run<'_>, label: Bytes) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn count(pool: &Pool, range: KeyRange) -> anyhow::Result<i64> {
-    Ok(pool
-        .call::<pb::RangeResponse>(Method::Range, &requests::count(range))
-        .await?
-        .count)
+/// All that a drill writes under `prefix`, with the label last.
+fn own_ranges(prefix: &str) -> impl Iterator<Item = KeyRange> {
+    let folders = keys::folders(prefix).map(|folder| KeyRange::prefix(folder.into()));
+    folders
+        .into_iter()
+        .chain([KeyRange::Key(label_key(prefix))])
 }
 
-/// The drill overwrites and finally deletes everything under its prefix, so it must be its own.
+/// The drill overwrites and finally deletes its folders, so the prefix must hold nobody else's keys.
 pub async fn claim_prefix(run: &Run<'_>) -> anyhow::Result<()> {
     let prefix = &run.site.prefix;
-    if label(run).await?.is_none() {
-        let keys = count(&run.pool, KeyRange::prefix(prefix.clone().into())).await?;
-        ensure!(
-            keys == 0,
-            "there are already {keys} keys under {prefix:?}, and they are not the drill's"
-        );
+    let is_labelled = label(run).await?.is_some();
+    // In one transaction, since the keys of an earlier fleet may be expiring.
+    let ranges = [KeyRange::prefix(prefix.clone().into())].into_iter();
+    let ranges = ranges.chain(own_ranges(prefix).filter(|_| is_labelled));
+    let census = requests::batch(ranges.map(|range| Request::RequestRange(requests::count(range))));
+    let reply: pb::TxnResponse = run.pool.call(Method::Txn, &census).await?;
+    let counts = requests::reads_of(reply).map(|read| read.count);
+    let keys = counts.reduce(|all, own| all - own).unwrap_or(0);
+    ensure!(
+        keys == 0,
+        "there are already {keys} keys under {prefix:?}, and they are not the drill's"
+    );
+    if !is_labelled {
         set_label(run, Bytes::new()).await?;
     }
     run.site.claimed.set(true);
@@ -182,8 +190,11 @@ pub async fn wait_for_empty_fleet(run: &Run<'_>) -> anyhow::Result<i64> {
     Ok(revision)
 }
 
-pub async fn delete_prefix(pool: &Pool, prefix: &str) -> anyhow::Result<()> {
-    delete(pool, KeyRange::prefix(prefix.to_owned().into())).await
+pub async fn delete_own(pool: &Pool, prefix: &str) -> anyhow::Result<()> {
+    for range in own_ranges(prefix) {
+        delete(pool, range).await?;
+    }
+    Ok(())
 }
 
 async fn delete(pool: &Pool, range: KeyRange) -> anyhow::Result<()> {

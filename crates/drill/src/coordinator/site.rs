@@ -412,7 +412,7 @@ impl Site {
         // Writes that were on their way when the run was cut short should land first.
         sleep(LIFE_CHECK_INTERVAL).await;
         let (pool, _monitors) = self.connect(clock).await?;
-        dataset::delete_prefix(&pool, &self.prefix).await
+        dataset::delete_own(&pool, &self.prefix).await
     }
 }
 

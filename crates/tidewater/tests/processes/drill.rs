@@ -191,3 +191,16 @@ async fn a_store_that_loses_keys_fails_the_drill() {
         "{report}"
     );
 }
+
+#[tokio::test]
+async fn others_keys_survive_under_a_prefix_that_a_drill_has_used() {
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.client();
+    client.put("/d/~tidewater-drill", "").await.unwrap();
+    client.put("/d/bulk/left-over", "").await.unwrap();
+    client.put("/d/app/mine", "").await.unwrap();
+    let options = format!("steady --prefix /d --endpoints {}", cluster.client_url(0));
+    let complaint = fail(&mut drill(&options), 1);
+    assert!(complaint.contains("already 1 keys"), "{complaint}");
+    assert!(client.get("/d/app/mine").await.unwrap().is_some());
+}
