@@ -19,7 +19,7 @@ pub(crate) fn agreed(
     given: Option<u64>,
     config: &NodeConfig,
     now: SystemTime,
-) -> Result<Option<Duration>, Error> {
+) -> Result<Duration, Error> {
     let now = since_1970(now);
     let fresh = now.saturating_sub(EPOCH_LIFE)..=now + CLOCK_SKEW;
     match given.map(Duration::from_secs) {
@@ -29,8 +29,13 @@ pub(crate) fn agreed(
             epoch.as_secs(),
             now.as_secs()
         ))),
-        None if config.initial_cluster.len() <= 1 => Ok(Some(now)),
-        given => Ok(given),
+        Some(epoch) => Ok(epoch),
+        None if config.initial_cluster.len() <= 1 => Ok(now),
+        None => Err(Error::Unsafe(format!(
+            "the members must agree on when the work began: \
+             stop the old cluster, then add `--epoch {}` on every one of them",
+            now.as_secs() + 1
+        ))),
     }
 }
 

@@ -52,8 +52,7 @@ struct Lease {
 
 /// Makes `config.data_dir` from an etcd snapshot. Every lease starts again with its full TTL.
 ///
-/// `epoch` is as for a restore. Members that share no time all skip by the same step, which a
-/// second import would take again.
+/// `epoch` is as for a restore.
 pub fn import(
     path: &Path,
     config: &NodeConfig,
@@ -67,7 +66,7 @@ pub fn import(
             "this is a Tidewater backup: use `tidewater restore`",
         ));
     }
-    let by_clock = revision_at(epoch::agreed(epoch, config, now)?.unwrap_or_default());
+    let by_clock = revision_at(epoch::agreed(epoch, config, now)?);
     let recipe = [&source.checksum[..], &by_clock.0.to_le_bytes()];
     let founding = Founding::begin(config, derive_number("import", recipe))?;
     let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;

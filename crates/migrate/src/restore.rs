@@ -76,13 +76,7 @@ pub fn restore(
     progress: Progress,
 ) -> Result<Founded, Error> {
     let source = open(path)?;
-    let epoch = epoch::agreed(options.epoch, config, now)?.ok_or_else(|| {
-        Error::Unsafe(format!(
-            "the members must agree on when the restore began: \
-             stop the old cluster, then add `--epoch {}` on every one of them",
-            since_1970(now).as_secs() + 1
-        ))
-    })?;
+    let epoch = epoch::agreed(options.epoch, config, now)?;
     let jump = revision_at(epoch);
     let recipe = format!(
         "{jump} {:?} {}",

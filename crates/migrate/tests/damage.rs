@@ -241,13 +241,13 @@ fn importing_one_snapshot_again_skips_further() {
             at(now),
             &|_, _, _| true,
         );
-        founded.unwrap().contents.revision.0
+        (founded.map(|founded| founded.contents.revision.0)).map_err(|error| error.to_string())
     };
-    assert_eq!(run(1, None, NOW + 10) - run(1, None, NOW), 10_000_000);
-    assert_eq!(run(3, None, NOW), 1_000_000_000_074);
-    assert_eq!(run(3, None, NOW + 10), 1_000_000_000_074);
-    assert_eq!(run(3, Some(NOW), NOW + 10), run(1, None, NOW));
-    assert_eq!(run(1, None, 0), 1_000_000_000_074, "a clock that was reset");
+    let alone = |now| run(1, None, now).unwrap();
+    assert_eq!(alone(NOW + 10) - alone(NOW), 10_000_000);
+    assert!(run(3, None, NOW).unwrap_err().contains("--epoch"));
+    assert_eq!(run(3, Some(NOW), NOW + 10), Ok(alone(NOW)));
+    assert_eq!(alone(0), 1_000_000_000_074, "a clock that was reset");
 }
 
 #[test]

@@ -204,26 +204,37 @@ impl State {
         }
     }
 
-    /// A lock's key is put if it is absent and read otherwise, so a session that a restore has
-    /// ended would find its old key and take it for its own, beside a holder from after the backup.
-    /// Only the reply changes, which keeps this safe beside nodes that do not check it.
+    /// A lock's key is put if it is absent and read otherwise. So after a restore a client could
+    /// find its old key, which is now under another lease, and take it for its own: beside a holder
+    /// from after the backup, or until that lease ends. Only the reply changes, which keeps this
+    /// safe beside nodes that do not check it.
     fn check_no_lock_is_inherited(
         &self,
         txn: &pb::TxnRequest,
         succeeded: bool,
     ) -> Result<(), Status> {
-        if succeeded || self.check_hold().is_ok() {
+        let only_reads = || requests(&txn.failure).all(|it| matches!(it, Request::RequestRange(_)));
+        if succeeded || self.grants_from_ms == 0 || !only_reads() {
             return Ok(());
         }
-        let only_reads = requests(&txn.failure).all(|it| matches!(it, Request::RequestRange(_)));
-        let has_ended = |request: &Request| {
-            matches!(request, Request::RequestPut(put)
-                if put.lease != 0 && self.lease_ttl(LeaseId(put.lease)).is_none())
-        };
-        require(
-            !(only_reads && requests(&txn.success).any(has_ended)),
-            errors::LEASE_NOT_FOUND,
-        )
+        for request in requests(&txn.success) {
+            let put = match request {
+                Request::RequestPut(put) if put.lease != 0 => put,
+                _ => continue,
+            };
+            let lease = LeaseId(put.lease);
+            let is_inherited = put.key.ends_with(format!("/{lease}").as_bytes())
+                && (self.get(&put.key)).is_some_and(|old| ![0, lease.0].contains(&old.lease().0));
+            if self.lease_ttl(lease).is_some() {
+                require(!is_inherited, errors::refused(MAX_HOLD_HINT))?;
+            } else {
+                require(
+                    !is_inherited && self.check_hold().is_ok(),
+                    errors::LEASE_NOT_FOUND,
+                )?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn alarmed(&self, kind: AlarmType) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_state::{Builder, Caller, Chunk, MIN_TTL, Op, Record, State};
-use tidewater_wire::{LeaseId, Revision, errors};
+use tidewater_wire::{LeaseId, Revision, errors, pb};
 
 use crate::{
     access::secured,
@@ -165,4 +165,42 @@ fn the_hash_of_an_old_revision_is_the_hash_that_it_had() {
     for (revision, hash) in hashes {
         assert_eq!(store.state.hash_keys(revision, &store), Ok(hash));
     }
+}
+
+#[test]
+fn a_restored_lock_key_is_not_taken_for_its_old_owners_after_the_hold() {
+    let mut builder = Builder::default();
+    let at = Revision(5);
+    builder.replay(Record::new(b"lock/12", b"", at, at, 1, LeaseId(99)));
+    builder.set_leases([(LeaseId(99), 10)]);
+    builder.hold_grants(Duration::from_secs(60));
+    let mut store = Store {
+        state: reload(&builder.finish()),
+        ..Store::default()
+    };
+    let lock = |store: &mut Store| {
+        let is_absent = pb::Compare {
+            key: "lock/12".into(),
+            target: pb::compare::CompareTarget::Create.into(),
+            ..Default::default()
+        };
+        let success = vec![pb::RequestOp {
+            request: Some(pb::request_op::Request::RequestPut(put(
+                "lock/12", "", 0x12,
+            ))),
+        }];
+        let txn = pb::TxnRequest {
+            compare: vec![is_absent],
+            success,
+            failure: Vec::new(),
+        };
+        store.apply(Op::Txn(txn)).map(|reply| reply.succeeded())
+    };
+    store.pass(61_000);
+    assert_eq!(lock(&mut store), Err(errors::LEASE_NOT_FOUND));
+    store.grant(0x12, 60).unwrap();
+    assert!(lock(&mut store).unwrap_err().is(&errors::REFUSED));
+    assert_eq!(store.pass(10_000), 1);
+    assert_eq!(lock(&mut store), Ok(true));
+    assert_eq!(lock(&mut store), Ok(false), "its own key is read");
 }

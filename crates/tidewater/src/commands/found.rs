@@ -34,8 +34,7 @@ pub struct FoundArgs {
     /// The same file on every member
     file: PathBuf,
     /// When the work began, as `date +%s` prints it. The same on every member; revisions continue
-    /// from it. A restore needs it, and so does an import that is not the first. A cluster of one
-    /// never does
+    /// from it. A cluster of one does not need it
     #[arg(long, value_name = "SECONDS")]
     epoch: Option<u64>,
     #[command(flatten)]

@@ -56,6 +56,10 @@ fn epoch_now() -> u64 {
     UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
 
+fn epoch_flag() -> String {
+    format!("--epoch={}", epoch_now())
+}
+
 /// Backs the cluster up, and returns the file.
 fn back_up(cluster: &TestCluster) -> String {
     let file = cluster.dir().join("backup").display().to_string();
@@ -66,7 +70,10 @@ fn back_up(cluster: &TestCluster) -> String {
 async fn answers_as_etcd_did(version: &str, voters: usize) {
     let mut cluster = TestCluster::stopped(spec(voters));
     let snapshot = fixture(format!("{version}.db"));
-    let report = found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    let report = found(
+        &cluster,
+        &["import", snapshot.to_str().unwrap(), &epoch_flag()],
+    );
     assert_eq!(report["leases"], 2);
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
@@ -152,7 +159,10 @@ async fn an_import_answers_as_etcd_did() {
 async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
     let mut cluster = TestCluster::stopped(spec(3));
     let snapshot = fixture("3.7.db".into());
-    found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    found(
+        &cluster,
+        &["import", snapshot.to_str().unwrap(), &epoch_flag()],
+    );
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
     let (saved, seen) = (Revision(74), Revision(104));
@@ -176,7 +186,10 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
 async fn an_etcd_that_was_restored_with_a_revision_bump_imports() {
     let mut cluster = TestCluster::stopped(spec(1));
     let snapshot = fixture("bumped.db".into());
-    found(&cluster, &["import", snapshot.to_str().unwrap()]);
+    found(
+        &cluster,
+        &["import", snapshot.to_str().unwrap(), &epoch_flag()],
+    );
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
     let mut scan = root.scan(prefix(""), Some(Revision(1_000_000_075)));
@@ -192,7 +205,11 @@ async fn a_wiped_member_of_an_imported_cluster_gets_the_data_and_its_history() {
     let mut cluster = TestCluster::stopped(spec(3));
     found(
         &cluster,
-        &["import", fixture("3.7.db".into()).to_str().unwrap()],
+        &[
+            "import",
+            fixture("3.7.db".into()).to_str().unwrap(),
+            &epoch_flag(),
+        ],
     );
     cluster.start_all().await;
     cluster.wipe(0).unwrap();
@@ -396,7 +413,7 @@ async fn a_backup_needs_root_and_carries_users_and_leases() {
 async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
     let snapshot = fixture("3.7.db".into()).display().to_string();
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
-    let epoch = format!("--epoch={}", epoch_now());
+    let epoch = epoch_flag();
     let share_nothing = async |args: &[&str]| {
         let mut cluster = TestCluster::stopped(spec(3));
         let (mut leases, mut earlier) = (Vec::new(), None);
@@ -418,7 +435,7 @@ async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
         assert_ne!(leases[0], leases[1]);
     };
     let (import, restore) = (
-        ["import", &snapshot],
+        ["import", &snapshot, &epoch],
         ["restore", backup, &epoch, "--hold-grants=0s"],
     );
     tokio::join!(share_nothing(&import), share_nothing(&restore));
@@ -428,7 +445,7 @@ async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
 async fn clusters_made_from_one_file_with_the_same_flags_share_no_revision() {
     let snapshot = fixture("3.7.db".into()).display().to_string();
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
-    let epoch = format!("--epoch={}", epoch_now());
+    let epoch = epoch_flag();
     let twice = async |args: &[&str]| {
         let mut cluster = TestCluster::stopped(spec(3));
         let mut earlier: Option<Revision> = None;
@@ -458,7 +475,7 @@ async fn clusters_made_from_one_file_with_the_same_flags_share_no_revision() {
             cluster.nodes().for_each(|node| cluster.wipe(node).unwrap());
         }
     };
-    let (import, restore) = (["import", &snapshot], ["restore", backup, &epoch]);
+    let (import, restore) = (["import", &snapshot, &epoch], ["restore", backup, &epoch]);
     tokio::join!(twice(&import), twice(&restore));
 }
 
