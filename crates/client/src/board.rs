@@ -18,6 +18,7 @@ use crate::{
     Client, Error, KeyRange, Result, Revision,
     clock::Moment,
     mirror::{Entries, Mirror, Update, apply, index},
+    retry::Rejections,
     task::Task,
     view_file::{Saved, SavedView},
 };
@@ -38,6 +39,7 @@ struct Shown {
     cluster: u64,
     currency: Currency,
     stage: Stage,
+    /// Of the latest attempt to follow the views.
     failure: Option<Error>,
 }
 
@@ -110,9 +112,7 @@ impl Board {
         let (client, followed) = (client.patient(), ranges.clone());
         let task = Task::spawn(async move {
             if !followed.is_empty() {
-                let Err(error) = follow(&client, &followed, &show).await;
-                tracing::error!(%error, "cannot follow the views");
-                show.send_modify(|shown| shown.failure = Some(error));
+                match follow(&client, &followed, &show).await {}
             }
         });
         Self {
@@ -127,7 +127,9 @@ impl Board {
         let _ = shown
             .wait_for(|shown| shown.stage >= stage || shown.failure.is_some())
             .await;
-        shown.borrow().failure.clone().map_or(Ok(()), Err)
+        let shown = shown.borrow();
+        let failure = shown.failure.clone().filter(|_| shown.stage < stage);
+        failure.map_or(Ok(()), Err)
     }
 
     /// A copy of one view, and the reader that brings it forward.
@@ -171,17 +173,35 @@ impl Board {
     }
 }
 
-async fn follow(
-    client: &Client,
-    ranges: &[KeyRange],
-    show: &watch::Sender<Shown>,
-) -> Result<Infallible> {
+/// No error ends it. The views turn stale meanwhile.
+async fn follow(client: &Client, ranges: &[KeyRange], show: &watch::Sender<Shown>) -> Infallible {
+    let mut rejections = Rejections::default();
+    let fail = |error| {
+        tracing::error!(%error, "cannot follow the views");
+        show.send_modify(|shown| shown.failure = Some(error));
+    };
     let on_listed = || show.send_modify(|shown| shown.stage = Stage::Listed);
-    let (mut mirror, copies) = Mirror::start(client, ranges, on_listed).await?;
-    let mut update = Update::Replace(copies);
+    let (mut mirror, copies) = loop {
+        match Mirror::start(client, ranges, on_listed).await {
+            Ok(started) => break started,
+            Err(error) => fail(error),
+        }
+        rejections.pause().await;
+    };
+    let mut step = Ok(Update::Replace(copies));
     loop {
-        show.send_modify(|shown| shown.take(update, &mirror));
-        update = mirror.step().await?;
+        match step {
+            Ok(update) => show.send_modify(|shown| shown.take(update, &mirror)),
+            Err(error) => {
+                fail(error);
+                rejections.pause().await;
+            }
+        }
+        let confirmed = mirror.confirmed();
+        step = mirror.step().await;
+        if mirror.confirmed() != confirmed {
+            rejections = Rejections::default();
+        }
     }
 }
 
@@ -217,6 +237,7 @@ impl Shown {
             age_in_file: None,
         };
         (self.cluster, self.stage) = (mirror.cluster(), Stage::Watching);
+        self.failure = None;
     }
 
     fn mark(&self, place: usize) -> Mark {
@@ -270,10 +291,12 @@ impl Reader {
 
     /// Waits for the board to move, and catches up.
     pub async fn step(&mut self, entries: &mut Entries) -> Result<bool> {
-        if self.board.shown.changed().await.is_err() {
-            let failure = self.board.shown.borrow().failure.clone();
-            return Err(failure.unwrap_or(Error::Unavailable(crate::client::NO_ANSWER)));
+        let moved = self.board.shown.changed().await;
+        moved.map_err(|_| Error::Unavailable(crate::client::NO_ANSWER))?;
+        let has_changed = self.catch_up(entries);
+        match &self.board.shown.borrow().failure {
+            Some(error) if !has_changed && !error.is_passing() => Err(error.clone()),
+            _ => Ok(has_changed),
         }
-        Ok(self.catch_up(entries))
     }
 }

@@ -12,6 +12,7 @@ use tokio::{
 use crate::{
     Credentials, Error, Result, Revision,
     clock::Moment,
+    lease::RENEWALS_PER_TTL,
     link::LinkId,
     retry::{Backoff, Failure},
     route::{Route, Router},
@@ -37,6 +38,7 @@ pub struct Client {
     pub(crate) router: Arc<Router>,
     timeout: Duration,
     pub(crate) stale_after: Duration,
+    pub(crate) renewals_per_ttl: u32,
     /// Set if its watches share a stream, which only the library's own tasks may do.
     pub(crate) trunks: Option<Arc<Trunks>>,
 }
@@ -127,6 +129,7 @@ impl Client {
             router: Arc::new(router),
             timeout: config.timeout.min(FOREVER),
             stale_after: DEFAULT_STALE_AFTER,
+            renewals_per_ttl: RENEWALS_PER_TTL,
             trunks: None,
         })
     }
@@ -144,6 +147,15 @@ impl Client {
     pub fn with_stale_after(&self, limit: Duration) -> Self {
         Self {
             stale_after: limit.clamp(LEAST_STALE_AFTER, FOREVER),
+            ..self.clone()
+        }
+    }
+
+    /// The same client and connection, whose new sessions are renewed this often in each TTL, from
+    /// 3 to 10 times. The more often, the longer an outage they last without doubt.
+    pub fn with_renewals_per_ttl(&self, renewals: u32) -> Self {
+        Self {
+            renewals_per_ttl: renewals.clamp(RENEWALS_PER_TTL, 10),
             ..self.clone()
         }
     }
@@ -283,9 +295,10 @@ impl Client {
                 return Err(self.unavailable());
             };
             (attempts.last_sent, attempts.last_link) = (Moment::now(), route.id());
-            let connection = route.connection();
-            let reply =
-                route.probing(connection.unary_raw(method, framed.clone(), &route.metadata));
+            // With no deadline, an attempt that a proxy sent to a silent node would never end.
+            let is_endless = repeat == Repeat::Freely && self.is_patient();
+            let patience = is_endless.then(|| backoff.limits(&route).patience);
+            let reply = route.attempt(method, framed.clone(), patience);
             let outcome = match repeat {
                 Repeat::Freely => timeout_at(deadline, route.unless_left(reply)).await,
                 Repeat::OnlyIfRefused => timeout_at(deadline, reply).await,

@@ -3,10 +3,14 @@
 //! Each client shuffles the endpoints for itself, which spreads a fleet evenly. A node that has
 //! asked the client to stay away is passed over until then, and the others are not. Nodes that
 //! were learned from the cluster come after those that were given.
+//!
+//! A client with a session to renew does dial a node that has asked it to stay away, as a last
+//! resort. Nodes let renewals pass, and staying away would cost the session.
 
 use std::{
     collections::VecDeque,
-    sync::{Mutex, MutexGuard},
+    io,
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -34,10 +38,16 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(3);
 const PATIENCE_RESETS_AFTER: Duration = Duration::from_secs(30);
 
 const CROWDS_LAST: Duration = Duration::from_secs(60);
+/// For this long after a failed dial, a node is no reason to leave another.
+const FAILURES_LAST: Duration = Duration::from_secs(10);
+/// A client with a session stays away from all nodes for no longer than this.
+const LONGEST_WAIT_WITH_SESSION: Duration = Duration::from_secs(1);
 
 pub(crate) struct Dialler {
     pub options: Options,
     state: Mutex<State>,
+    /// Each session that is being renewed holds a clone.
+    sessions: Arc<()>,
 }
 
 struct State {
@@ -55,6 +65,8 @@ struct State {
 struct Node {
     endpoint: Endpoint,
     not_before: Instant,
+    /// When a dial last failed.
+    failed: Option<Instant>,
     /// The cluster that named it, unless it was given.
     learned_from: Option<u64>,
 }
@@ -66,6 +78,7 @@ impl Dialler {
         let nodes = endpoints.into_iter().map(|endpoint| Node {
             endpoint,
             not_before,
+            failed: None,
             learned_from: None,
         });
         let state = State {
@@ -78,6 +91,7 @@ impl Dialler {
         Self {
             options,
             state: Mutex::new(state),
+            sessions: Arc::default(),
         }
     }
 
@@ -105,6 +119,7 @@ impl Dialler {
             Node {
                 endpoint: endpoint.clone(),
                 not_before: known.map_or_else(Instant::now, |node| node.not_before),
+                failed: None,
                 learned_from: Some(cluster),
             }
         }));
@@ -181,15 +196,33 @@ impl Dialler {
         }
     }
 
-    /// The endpoints that have not asked the client to stay away.
-    pub fn welcoming(&self) -> VecDeque<Endpoint> {
+    /// Counts a session until the result is dropped.
+    pub fn count_session(&self) -> Arc<()> {
+        self.sessions.clone()
+    }
+
+    /// Whether some node has neither asked the client to stay away, nor lately been found dead.
+    pub fn has_alternative(&self) -> bool {
+        let is_promising = |node: &Node| {
+            node.not_before <= Instant::now()
+                && node.failed.is_none_or(|at| at.elapsed() >= FAILURES_LAST)
+        };
+        self.state().nodes.iter().any(is_promising)
+    }
+
+    /// Waits until there are endpoints that may be dialled, and returns them in order.
+    async fn candidates(&self) -> VecDeque<Endpoint> {
+        let has_session = Arc::strong_count(&self.sessions) > 1;
+        let first_due = self.state().nodes.iter().map(|node| node.not_before).min();
+        if let Some(due) = first_due.filter(|&due| due > Instant::now()) {
+            let latest = has_session.then(|| Instant::now() + LONGEST_WAIT_WITH_SESSION);
+            sleep_until(latest.map_or(due, |latest| due.min(latest))).await;
+        }
         let (state, now) = (self.state(), Instant::now());
-        let mut due: Vec<_> = state
-            .nodes
-            .iter()
-            .filter(|node| node.not_before <= now)
-            .collect();
-        due.sort_by_key(|node| Some(&node.endpoint) == state.in_use.as_ref());
+        let may_dial = |node: &&Node| has_session || node.not_before <= now;
+        let mut due: Vec<_> = state.nodes.iter().filter(may_dial).collect();
+        let is_in_use = |node: &Node| Some(&node.endpoint) == state.in_use.as_ref();
+        due.sort_by_key(|node| (node.not_before > now, is_in_use(node)));
         due.into_iter().map(|node| node.endpoint.clone()).collect()
     }
 
@@ -198,12 +231,8 @@ impl Dialler {
         if let Some(spare) = self.state().spare.take().filter(|spare| !spare.is_closed()) {
             return Ok(spare);
         }
-        let first_due = self.state().nodes.iter().map(|node| node.not_before).min();
-        if let Some(due) = first_due.filter(|&due| due > Instant::now()) {
-            sleep_until(due).await;
-        }
+        let (mut untried, mut failed) = (self.candidates().await, VecDeque::new());
         let began = Instant::now();
-        let (mut untried, mut failed) = (self.welcoming(), VecDeque::new());
         let mut attempts = JoinSet::new();
         let mut failure = NO_ANSWER;
         loop {
@@ -225,6 +254,7 @@ impl Dialler {
                 }
                 Ok(Some(Ok((Err(status), endpoint)))) => {
                     tracing::debug!(cause = %status.message, "cannot connect");
+                    self.state().note_dial(&endpoint, Some(Instant::now()));
                     failure = status;
                     failed.push_back(endpoint);
                 }
@@ -244,8 +274,16 @@ impl State {
         }
     }
 
+    fn note_dial(&mut self, endpoint: &Endpoint, failed: Option<Instant>) {
+        let nodes = self.nodes.iter_mut();
+        nodes
+            .filter(|node| node.endpoint == *endpoint)
+            .for_each(|node| node.failed = failed);
+    }
+
     /// The next dial starts with the given endpoint that follows this one.
     fn settle_on(&mut self, endpoint: Endpoint) {
+        self.note_dial(&endpoint, None);
         let given = self
             .nodes
             .partition_point(|node| node.learned_from.is_none());
@@ -258,22 +296,27 @@ impl State {
 
 /// The kernel accepts connections for a paused process too, and a write sent there would have an
 /// unknown outcome. So a connection counts only once the node has answered on it.
+/// The same goes for each address of a name, which may be a node of its own.
 async fn connect(endpoint: &Endpoint, options: &Options) -> Result<Connection, Status> {
-    let attempt = async {
-        let (host, port) = (endpoint.host(), endpoint.port());
-        let socket = tidewater_dial::connect(host, port, options.bind, DIAL_TIMEOUT).await?;
-        let greeting = async {
-            let connection = Connection::over(socket, endpoint, options).await?;
-            probe(&connection, false)
-                .await
-                .map_err(|status| status.message)?;
-            Ok::<_, Box<dyn std::error::Error + Send + Sync>>(connection)
+    let settings = (endpoint.clone(), options.clone());
+    let greet = move |socket| {
+        let (endpoint, options) = settings.clone();
+        let greeting = async move {
+            let connection = Connection::over(socket, &endpoint, &options).await?;
+            let answer = probe(&connection, false).await;
+            answer.map_err(|status| io::Error::other(status.message))?;
+            Ok(connection)
         };
-        timeout(DIAL_TIMEOUT, greeting)
-            .await
-            .unwrap_or_else(|_| Err("no answer".into()))
+        async {
+            let outcome = timeout(DIAL_TIMEOUT, greeting).await;
+            outcome.unwrap_or_else(|_| Err(io::Error::other("no answer")))
+        }
     };
-    attempt
-        .await
-        .map_err(|cause| Status::new(Code::Unavailable, format!("{endpoint}: {cause}")))
+    let race = tidewater_dial::Race {
+        bind: options.bind,
+        limit: DIAL_TIMEOUT,
+        stagger: DIAL_STAGGER,
+    };
+    let connected = race.connect(endpoint.host(), endpoint.port(), greet).await;
+    connected.map_err(|cause| Status::new(Code::Unavailable, format!("{endpoint}: {cause}")))
 }

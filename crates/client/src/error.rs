@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use tidewater_wire::{Revision, Status, errors};
 
+use crate::transport::NO_MORE_STREAMS;
+
 /// The result of a client call.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -81,6 +83,14 @@ impl Error {
             }
             error => error,
         }
+    }
+
+    /// Whether it is a refusal for a limit or for space, which ends when others let go.
+    pub(crate) fn is_passing(&self) -> bool {
+        matches!(self, Self::Rejected(status) | Self::OutcomeUnknown(status)
+            if status.is_over_a_limit()
+                || status.is(&errors::NO_SPACE)
+                || status.is(&NO_MORE_STREAMS))
     }
 
     /// For work that goes on in the background when the wait for it runs out.

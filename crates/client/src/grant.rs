@@ -13,6 +13,7 @@ use crate::{
     client::revision_of,
     lease::Renewal,
     queue::{Claim, Place},
+    roll::Ownership,
     tenure::Tenure,
     txn::first_reply,
 };
@@ -49,7 +50,7 @@ enum Turn {
     Won(Tenure),
     /// It is first, but the answer was so long on its way that the lease may have ended since.
     InDoubt,
-    Behind(Bytes, Revision),
+    Behind(Ownership, Revision),
     Gone,
 }
 
@@ -83,18 +84,25 @@ impl Session {
         value: impl AsRef<[u8]>,
     ) -> Result<Option<Grant>> {
         let client = &self.lease().client;
-        let claim = Claim::join(client, self, name.as_ref(), value.as_ref()).await?;
-        let mut candidate = Candidate::new(claim);
-        candidate.look(client).await?;
-        match candidate.turn {
-            Turn::Won(tenure) => Ok(Some(Grant::new(tenure, candidate.claim))),
-            Turn::Unknown | Turn::InDoubt => Err(client.unavailable()),
-            Turn::Behind(..) => {
-                // The answer is known, and a withdrawal that fails goes on in the background.
-                let _ = candidate.claim.withdraw().await;
-                Ok(None)
-            }
-            Turn::Gone => Err(Error::SessionLost),
+        loop {
+            let claim = Claim::join(client, self, name.as_ref(), value.as_ref()).await?;
+            let mut candidate = Candidate::new(claim);
+            candidate.look(client).await?;
+            return match candidate.turn {
+                Turn::Won(tenure) => Ok(Some(Grant::new(tenure, candidate.claim))),
+                Turn::Unknown | Turn::InDoubt => Err(client.unavailable()),
+                Turn::Behind(..) => {
+                    // The answer is known, and a withdrawal that fails goes on in the background.
+                    let _ = candidate.claim.withdraw().await;
+                    Ok(None)
+                }
+                // If the key has gone with the lease, joining again says so.
+                Turn::Gone if self.state() != SessionState::Lost => {
+                    candidate.claim.withdraw().await?;
+                    continue;
+                }
+                Turn::Gone => Err(Error::SessionLost),
+            };
         }
     }
 
@@ -157,7 +165,9 @@ impl Candidate {
                 }
                 Turn::Won(_) | Turn::Unknown => {}
                 Turn::InDoubt => _ = self.session().changed_from(SessionState::InDoubt).await,
-                Turn::Behind(key, seen) => client.perhaps_deleted(key.clone(), *seen).await?,
+                Turn::Behind(next, seen) => {
+                    self.session().lease().perhaps_ended(next, *seen).await?
+                }
                 Turn::Gone => return Ok(None),
             }
             self.look(client).await?;
@@ -183,7 +193,7 @@ impl Candidate {
                     SessionState::Lost => Turn::Gone,
                 }
             }
-            Place::Behind(key, seen) => Turn::Behind(key, seen),
+            Place::Behind(next, seen) => Turn::Behind(next, seen),
             Place::Gone => Turn::Gone,
         };
     }

@@ -22,6 +22,7 @@ use crate::{
     Service, Session, View,
     board::{Board, Stage},
     presence::Presence,
+    retry::Rejections,
     service::prefix_of,
     session::Sessions,
     task::Task,
@@ -45,7 +46,7 @@ pub struct Joined {
     view_file: Option<ViewFile>,
     sessions: Arc<Sessions>,
     phase: watch::Sender<Phase>,
-    /// `None` until the instance has first registered, or been rejected.
+    /// The outcome of the latest attempt to register for the first time.
     presence: watch::Receiver<Option<Result<Arc<Presence>>>>,
     registrar: Task<()>,
     _upkeep: Vec<Task<()>>,
@@ -119,14 +120,23 @@ impl Joined {
             let (board, mut phase) = (board.clone(), phase.subscribe());
             async move {
                 let _ = phase.wait_for(|&phase| phase == Phase::Active).await;
-                // Nobody is sent to an instance that cannot read its config.
-                let listed = board.reached(Stage::Listed);
-                let outcome = Presence::establish(&client, &sessions, &plan, listed).await;
-                if let Err(error) = &outcome {
-                    tracing::error!(%error, "cannot register");
-                    sessions.close();
+                let mut rejections = Rejections::default();
+                loop {
+                    // Nobody is sent to an instance that cannot read its config.
+                    let listed = board.reached(Stage::Listed);
+                    let outcome = Presence::establish(&client, &sessions, &plan, listed).await;
+                    let outcome = outcome.map(Arc::new);
+                    registered.send_replace(Some(outcome.clone()));
+                    match outcome {
+                        Ok(_) | Err(Error::SessionLost) => return,
+                        Err(error) => tracing::error!(%error, "cannot register"),
+                    }
+                    // It may hold some of the keys.
+                    if let Some(session) = sessions.latest() {
+                        session.lease().close();
+                    }
+                    rejections.pause().await;
                 }
-                registered.send_replace(Some(outcome.map(Arc::new)));
             }
         };
         let saving = view_file
@@ -150,10 +160,11 @@ impl Joined {
 
     async fn started(&self) -> Result<()> {
         self.board.reached(Stage::Watching).await?;
-        match self.plan.is_standby {
-            true => Ok(()),
-            false => self.register().await,
+        if self.plan.is_standby {
+            return Ok(());
         }
+        let presence = self.presence_unless(|_| true).await?;
+        presence.obstacle.clone().map_or(Ok(()), Err)
     }
 
     /// A view of a range that the plan follows. Each call makes one that starts from the present.
@@ -174,6 +185,9 @@ impl Joined {
 
     /// Ends a [standby](Plan::standby), and waits through any outage until the instance has put its
     /// keys and entered its elections. Cancelling the wait does not stop that.
+    ///
+    /// It fails while the cluster rejects the instance, unless that is for a limit or for space.
+    /// The instance keeps trying either way, until it leaves.
     pub async fn register(&self) -> Result<()> {
         self.enter(Phase::Active);
         self.unless_leaving(self.presence()).await.map(drop)
@@ -193,7 +207,7 @@ impl Joined {
     }
 
     /// Waits until the state is no longer `known`, and returns it.
-    /// It fails if the cluster has rejected the instance, which is final.
+    /// It fails as [`Self::register`] does.
     pub async fn changed_from(&self, known: RegistrationState) -> Result<RegistrationState> {
         if self.state() == known {
             let change = async { self.presence().await?.changed_from(known).await };
@@ -219,7 +233,16 @@ impl Joined {
                 "the plan has no election \"{name}\""
             )));
         }
-        let won = async { self.presence().await?.campaign(&self.client, name).await };
+        let won = async {
+            let (presence, mut rejections) = (self.presence().await?, Rejections::default());
+            loop {
+                match presence.campaign(&self.client, name).await {
+                    Err(error) if error.is_passing() => tracing::error!(%error, "cannot stand"),
+                    outcome => return outcome,
+                }
+                rejections.pause().await;
+            }
+        };
         let outcome = self.unless_leaving(won).await;
         self.withdraw_if_leaving();
         outcome
@@ -299,8 +322,18 @@ impl Joined {
     }
 
     async fn presence(&self) -> Result<Arc<Presence>> {
+        self.presence_unless(|error| !error.is_passing()).await
+    }
+
+    /// Waits until the instance has registered, or its latest attempt has an error that `counts`.
+    async fn presence_unless(&self, counts: impl Fn(&Error) -> bool) -> Result<Arc<Presence>> {
         let mut presence = self.presence.clone();
-        let settled = presence.wait_for(Option::is_some).await;
+        let is_settled = |latest: &Option<Result<_>>| {
+            latest
+                .as_ref()
+                .is_some_and(|outcome| outcome.as_ref().err().is_none_or(&counts))
+        };
+        let settled = presence.wait_for(is_settled).await;
         settled
             .ok()
             .and_then(|outcome| outcome.clone())

@@ -4,17 +4,17 @@
 //! revision by the time a client returns. A watch that resumed there would splice two histories.
 //! So a watch remembers a little of what it has seen, and reads it back before it resumes.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{
-    Method, Status, errors,
+    Method, Status, errors, frame,
     pb::{self, request_op::Request, response_op::Response},
 };
 
 use crate::{
     Event, EventType, KeyRange, KeyValue, Operation, Revision, Txn, route::Route,
-    txn::range_request,
+    transport::decode, txn::range_request,
 };
 
 /// How many landmarks are read back for watches that resume together.
@@ -82,15 +82,14 @@ impl Landmark {
     pub async fn look_for(
         mut marks: Vec<(&Self, &KeyRange)>,
         route: &Route,
+        patience: Duration,
     ) -> Result<Sighting, Status> {
         marks.sort_by_key(|(mark, _)| Reverse(mark.changed_at()));
         marks.truncate(MOST_CHECKED);
         let reads = marks.iter().flat_map(|(mark, range)| mark.reads(range));
         let txn = reads.fold(Txn::new(), Txn::then);
-        let call = route
-            .connection()
-            .unary(Method::Txn, &txn.0, &route.metadata);
-        let reply: pb::TxnResponse = match route.unless_left(route.probing(call)).await {
+        let call = route.attempt(Method::Txn, frame::encode(&txn.0), Some(patience));
+        let reply: pb::TxnResponse = match route.unless_left(call).await.and_then(decode) {
             Err(status) if status.is(&errors::FUTURE_REVISION) => return Ok(Sighting::Different),
             Err(status) if status.is(&errors::COMPACTED) => return Ok(Sighting::Compacted),
             // The cluster allows few operations, and a fresh listing is always right.

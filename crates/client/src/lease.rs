@@ -13,11 +13,12 @@
 //! trying, and is lost only when the cluster says so. For the same reason a session that is closed
 //! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
 
-use std::{collections::HashSet, convert::Infallible, future::pending, time::Duration};
+use std::{collections::HashSet, convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{Code, Method, Status, errors, pb};
 use tokio::{
+    runtime::Handle,
     sync::watch,
     time::{Instant, sleep, timeout},
 };
@@ -28,11 +29,12 @@ use crate::{
     clock::Moment,
     link::LinkId,
     retry::Backoff,
+    roll::{Ownership, Roll},
     route::Route,
     txn::delete_request,
 };
 
-const RENEWALS_PER_TTL: u32 = 3;
+pub(crate) const RENEWALS_PER_TTL: u32 = 3;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
 /// The pause between searches for stray keys doubles from the first of these to the second.
@@ -54,6 +56,9 @@ pub(crate) struct Lease {
     pub ttl: Duration,
     /// The cluster's revision when it was granted.
     pub granted_at: Revision,
+    pub roll: Arc<Roll>,
+    /// Where it is renewed, for clean-ups that begin on other threads.
+    pub runtime: Handle,
     standing: watch::Sender<Standing>,
     /// Keys that nobody wants, but that a request which went unanswered may yet create. It gains
     /// one for each claim that was in flight when a connection broke.
@@ -65,7 +70,7 @@ pub(crate) struct Lease {
 /// An acknowledged renewal.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Renewal {
-    sent: Moment,
+    pub sent: Moment,
     link: LinkId,
     /// Renewals share this number if they came over one connection, with no doubt in between.
     pub run: u64,
@@ -94,6 +99,8 @@ impl Lease {
                 link: attempts.last_link,
                 run: 0,
             })),
+            roll: Arc::default(),
+            runtime: Handle::current(),
             strays: watch::Sender::default(),
             grants: watch::Sender::default(),
         };
@@ -163,6 +170,22 @@ impl Lease {
         let _ = self.changes().wait_for(is_over).await;
     }
 
+    /// Waits until somebody else's key, which was there at revision `seen`, is deleted or changes
+    /// its lease, or until history no longer shows whether it did.
+    pub async fn perhaps_ended(&self, theirs: &Ownership, seen: Revision) -> Result<()> {
+        let (client, enrolled) = (
+            self.client.patient(),
+            self.roll.enrol(theirs.clone(), Moment::now()),
+        );
+        tokio::select! {
+            () = enrolled.missed() => Ok(()),
+            outcome = theirs.seen_to_end(&client, seen) => match outcome {
+                Err(error) if error.needs_listing() => Ok(()),
+                outcome => outcome,
+            },
+        }
+    }
+
     /// Stops renewing, and has the lease revoked.
     pub fn close(&self) {
         self.advance(|_| Standing::Revoking);
@@ -216,6 +239,7 @@ impl Lease {
             }
             never = self.log_doubts() => match never {},
             never = self.sweep_strays() => match never {},
+            never = self.roll.keep_calling(&self.client, self.ttl) => match never {},
         };
         if matches!(*self.standing.borrow(), Standing::Resigning) {
             self.grants.closed().await;
@@ -238,6 +262,7 @@ impl Lease {
     }
 
     async fn renew_until_gone(&self) {
+        let _counted = self.client.router.dialler.count_session();
         let mut backoff = Backoff::default();
         loop {
             backoff.pause().await;
@@ -252,6 +277,10 @@ impl Lease {
             // Even a final error, such as a changed password, does not show that the lease is
             // gone. The session falls into doubt, and recovers if the cause is put right.
             let _ = backoff.failed(&self.client, route.as_ref(), &failure);
+            let age = self.renewal().map(|last| last.sent.elapsed());
+            if let Some(time_left) = age.and_then(|age| self.time_to_doubt().checked_sub(age)) {
+                backoff.hurry(time_left);
+            }
         }
     }
 
@@ -263,8 +292,8 @@ impl Lease {
     ) -> std::result::Result<(), Status> {
         let connection = route.connection();
         let (mut requests, mut replies) =
-            connection.stream(Method::LeaseKeepAlive, &route.metadata)?;
-        let interval = self.ttl / RENEWALS_PER_TTL;
+            connection.lasting_stream(Method::LeaseKeepAlive, &route.metadata)?;
+        let interval = self.ttl / self.client.renewals_per_ttl;
         while let Some(last) = self.renewal() {
             tokio::select! {
                 () = last.sent.sleep_for(interval) => {}
@@ -275,7 +304,7 @@ impl Lease {
             requests.send(&pb::LeaseKeepAliveRequest { id: self.id.0 });
             // A node can be alive and still unable to renew. Leave it while there is time.
             let reply: Option<pb::LeaseKeepAliveResponse> =
-                timeout(interval, route.probing(replies.next()))
+                timeout(self.ttl / RENEWALS_PER_TTL, route.probing(replies.next()))
                     .await
                     .unwrap_or(Err(errors::TIMED_OUT))?;
             if reply.ok_or(ENDED)?.ttl <= 0 {

@@ -59,6 +59,7 @@ mod presence;
 mod queue;
 mod registration;
 mod retry;
+mod roll;
 mod route;
 mod serializable;
 mod service;
@@ -70,6 +71,7 @@ mod trunk;
 mod txn;
 mod view;
 mod view_file;
+mod vigil;
 mod watch;
 
 pub use client::{Client, Config};

@@ -15,6 +15,8 @@ pub(crate) struct Presence {
     sessions: Arc<Sessions>,
     registrations: Vec<Registration>,
     candidacies: BTreeMap<Bytes, Candidacy>,
+    /// Why one of the elections could not be entered. Its `campaign` tries again.
+    pub obstacle: Option<Error>,
 }
 
 struct Candidacy {
@@ -76,20 +78,28 @@ impl Presence {
             Registration::keep(announcer, session.clone(), entry)
         });
         let registrations = registrations.collect();
-        let mut candidacies = BTreeMap::new();
+        let (mut candidacies, mut obstacle) = (BTreeMap::new(), None);
         for (((name, value), mut claim), (revision, reply)) in
             plan.elections.iter().zip(claims).zip(replies)
         {
             claim.may_reappear = batches.attempts.any_unanswered;
             let seen = claim.entered(revision, entries_in(reply));
             let mut candidate = Candidate::new(claim);
-            match seen {
-                Some(ahead) => candidate.note(before, ahead?),
-                None => candidate.look(&client.patient()).await?,
-            }
+            let placed = match seen {
+                Some(ahead) => ahead.map(|place| candidate.note(before, place)),
+                None => candidate.look(&client.patient()).await,
+            };
+            let candidate = match placed {
+                Ok(()) => Some(candidate),
+                Err(error @ Error::PlainKey { .. }) => {
+                    obstacle = Some(error);
+                    None
+                }
+                Err(error) => return Err(error),
+            };
             let candidacy = Candidacy {
                 value: value.clone(),
-                candidate: Mutex::new(Some(candidate)),
+                candidate: Mutex::new(candidate),
             };
             candidacies.insert(name.clone(), candidacy);
         }
@@ -97,6 +107,7 @@ impl Presence {
             sessions: sessions.clone(),
             registrations,
             candidacies,
+            obstacle,
         })
     }
 

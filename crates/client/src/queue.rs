@@ -28,6 +28,7 @@ use crate::{
     Session, Txn,
     client::{Attempts, Repeat, revision_of},
     lease::delete_claim,
+    roll::Ownership,
     txn::{entries_read, range_request},
 };
 
@@ -46,7 +47,8 @@ pub(crate) struct Claim {
 /// Where a claim stood at a revision.
 pub(crate) enum Place {
     First(Revision),
-    Behind(Bytes, Revision),
+    Behind(Ownership, Revision),
+    /// Its key is gone, or is of no use because another contender has the same token.
     Gone,
 }
 
@@ -158,16 +160,17 @@ impl Claim {
         self.place_behind(entries_read(reply), revision)
     }
 
-    /// Before the key exists, everyone is ahead.
+    /// Before the key exists, everyone is ahead. After that it reads the key too, and with it any
+    /// that was created in the same revision.
     fn look_ahead(&self) -> Operation {
         let all_ahead = pb::RangeRequest {
-            max_create_revision: self.fence.token.previous().0.max(0),
+            max_create_revision: self.fence.token.0,
             sort_target: SortTarget::Create.into(),
             sort_order: SortOrder::Descend.into(),
             ..range_request(self.queue.clone())
         };
         let mut look = Operation(Request::RequestRange(pb::RangeRequest {
-            limit: 1,
+            limit: 2,
             ..all_ahead.clone()
         }));
         // Nothing can come in ahead later, so the whole queue is examined only once.
@@ -179,14 +182,16 @@ impl Claim {
         look
     }
 
-    fn place_behind(&mut self, ahead: Vec<KeyValue>, revision: Revision) -> Result<Place> {
+    fn place_behind(&mut self, mut ahead: Vec<KeyValue>, revision: Revision) -> Result<Place> {
         self.has_seen_queue = true;
+        ahead.retain(|entry| entry.key != self.fence.key);
         if let Some(plain) = ahead.iter().find(|entry| entry.lease == 0) {
             let key = plain.key.clone();
             return Err(Error::PlainKey { key });
         }
-        Ok(match ahead.into_iter().next() {
-            Some(next) => Place::Behind(next.key, revision),
+        Ok(match ahead.first() {
+            Some(tied) if tied.create_revision == self.fence.token.0 => Place::Gone,
+            Some(next) => Place::Behind(Ownership::of(next), revision),
             None => Place::First(revision),
         })
     }
@@ -213,9 +218,8 @@ impl Drop for Claim {
         if self.may_reappear {
             lease.disown(key.clone());
         }
-        // Without a runtime nothing renews the lease, and the key expires with it.
-        if let (true, Ok(runtime)) = (self.exists, tokio::runtime::Handle::try_current()) {
-            runtime.spawn(async move {
+        if self.exists {
+            self.session.lease().runtime.spawn(async move {
                 let client = lease.client.patient();
                 tokio::select! {
                     () = lease.over() => {}

@@ -7,9 +7,10 @@ use tidewater_wire::{Method, pb};
 use tokio::sync::watch;
 
 use crate::{
-    Client, Condition, Error, Fence, KeyRange, KeyValue, Operation, Result, Revision, Session,
-    SessionState, Txn, client::revision_of, lease::Renewal, service::prefix_of, session::Sessions,
-    task::Task, tenure::Tenure, txn::entries_read,
+    Client, Condition, Error, Fence, KeyRange, KeyValue, LeaseId, Operation, Result, Revision,
+    Session, SessionState, Txn, client::revision_of, lease::Renewal, retry::Rejections,
+    roll::Ownership, service::prefix_of, session::Sessions, task::Task, tenure::Tenure,
+    txn::entries_read,
 };
 
 /// Keeps an instance listed: it registers again if its session is lost or its key is removed.
@@ -18,7 +19,8 @@ use crate::{
 #[must_use = "dropping a registration ends it"]
 pub struct Registration {
     key: Bytes,
-    /// The latest session, or why there will be no other.
+    sessions: Arc<Sessions>,
+    /// The latest session that it was registered under, or why the cluster rejects it.
     session: watch::Receiver<Result<Session>>,
     entry: watch::Receiver<Result<Entry>>,
     task: Task<()>,
@@ -31,7 +33,7 @@ pub enum RegistrationState {
     Listed,
     /// The cluster is out of reach, so the instance may soon be dropped, or have been.
     InDoubt,
-    /// Its key or its session is gone. It is registering again, unless the cluster has rejected it.
+    /// Its key or its session is gone. It is registering again.
     Unlisted,
     /// Another process has registered the same id. This one returns when that one leaves.
     Replaced,
@@ -42,7 +44,7 @@ pub enum RegistrationState {
 pub(crate) enum Entry {
     Ours(Tenure),
     /// As of this revision.
-    Theirs(Revision),
+    Theirs(Ownership, Revision),
 }
 
 pub(crate) struct Announcer {
@@ -113,7 +115,11 @@ impl Announcer {
         found: Vec<KeyValue>,
     ) -> Entry {
         let Some(ours) = found.iter().find(|entry| entry.lease == session.id().0) else {
-            return Entry::Theirs(seen);
+            let theirs = KeyValue {
+                key: self.key.clone(),
+                ..found.into_iter().next().unwrap_or_default()
+            };
+            return Entry::Theirs(Ownership::of(&theirs), seen);
         };
         let fence = Fence {
             key: self.key.clone(),
@@ -142,45 +148,65 @@ impl Announcer {
         self.announce(client, session, if_free).await
     }
 
-    /// Gives up only if the cluster rejects the instance.
+    /// Returns only when there are no more sessions, because the instance has left.
     async fn keep(
         &self,
         mut session: Session,
         mut entry: Entry,
         sessions: &watch::Sender<Result<Session>>,
         entries: &watch::Sender<Result<Entry>>,
-    ) -> Result<std::convert::Infallible> {
-        let client = self.client.patient();
+    ) {
+        let mut refused_watches = Rejections::default();
         loop {
             match &entry {
                 Entry::Ours(tenure) => tenure.gone().await,
-                Entry::Theirs(seen) => {
+                Entry::Theirs(theirs, seen) => {
                     tracing::warn!(key = ?self.key, "another process has registered this id");
                     tokio::select! {
-                        deleted = client.perhaps_deleted(self.key.clone(), *seen) => deleted?,
+                        ended = session.lease().perhaps_ended(theirs, *seen) => {
+                            if let Err(error) = ended {
+                                tracing::warn!(key = ?self.key, %error, "cannot follow the key");
+                                refused_watches.pause().await;
+                            }
+                        }
                         () = session.lost() => {}
                     }
                 }
             }
-            let former = session.id();
+            let (former, mut rejections) = (session.id(), Rejections::default());
             entry = loop {
-                match self
-                    .announce_again(&client, &session, session.id() != former)
-                    .await
-                {
-                    Err(Error::SessionLost) => {
-                        session = self.sessions.after(&session).await?;
-                    }
-                    outcome => break outcome?,
+                let error = match self.announce_in_any(&mut session, former).await {
+                    Ok(entry) => break entry,
+                    Err(Error::SessionLost) => return,
+                    Err(error) => error,
+                };
+                tracing::error!(key = ?self.key, %error, "cannot register again");
+                if !error.is_passing() {
+                    show_failure(error, sessions, entries);
                 }
+                rejections.pause().await;
             };
             if let Entry::Ours(_) = entry {
                 tracing::info!(key = ?self.key, "registered again");
             }
-            if session.id() != former {
+            if session.id() != former || sessions.borrow().is_err() {
                 sessions.send_modify(|shown| *shown = Ok(session.clone()));
             }
             entries.send_modify(|shown| *shown = Ok(entry.clone()));
+        }
+    }
+
+    /// Announces again under `session`, or under its successor if it is lost.
+    async fn announce_in_any(&self, session: &mut Session, former: LeaseId) -> Result<Entry> {
+        let client = self.client.patient();
+        loop {
+            match self
+                .announce_again(&client, session, session.id() != former)
+                .await
+            {
+                Err(Error::SessionLost) => *session = self.sessions.after(session).await?,
+                outcome => return outcome,
+            }
         }
     }
 
@@ -189,11 +215,20 @@ impl Announcer {
     }
 }
 
+fn show_failure(
+    error: Error,
+    sessions: &watch::Sender<Result<Session>>,
+    entries: &watch::Sender<Result<Entry>>,
+) {
+    sessions.send_modify(|session| *session = Err(error.clone()));
+    entries.send_modify(|entry| *entry = Err(error));
+}
+
 impl Entry {
     fn state(&self) -> RegistrationState {
         match self {
             Self::Ours(tenure) => tenure.state().into(),
-            Self::Theirs(_) => RegistrationState::Replaced,
+            Self::Theirs(..) => RegistrationState::Replaced,
         }
     }
 }
@@ -214,16 +249,12 @@ impl Registration {
         let (entries, entry) = watch::channel(Ok(listed.clone()));
         Self {
             key: announcer.key.clone(),
+            sessions: announcer.sessions.clone(),
             session,
             entry,
             task: Task::spawn(async move {
-                let Err(error) = announcer.keep(first, listed, &sessions, &entries).await;
-                // Sessions run out only when their instance has left.
-                if error != Error::SessionLost {
-                    tracing::error!(key = ?announcer.key, %error, "cannot register again");
-                }
-                sessions.send_modify(|session| *session = Err(error.clone()));
-                entries.send_modify(|entry| *entry = Err(error));
+                announcer.keep(first, listed, &sessions, &entries).await;
+                show_failure(Error::SessionLost, &sessions, &entries);
             }),
         }
     }
@@ -253,7 +284,8 @@ impl Registration {
     }
 
     /// Waits until the state is no longer `known`, and returns it.
-    /// It fails if the cluster has rejected the instance, which is final.
+    /// It fails while the cluster rejects the instance, unless that is for a limit or for space.
+    /// The instance keeps trying either way.
     pub async fn changed_from(&self, known: RegistrationState) -> Result<RegistrationState> {
         let mut entries = self.entry.clone();
         loop {
@@ -266,8 +298,8 @@ impl Registration {
                         _ = entries.changed() => {}
                     },
                 },
-                Entry::Theirs(_) if known != entry.state() => return Ok(entry.state()),
-                Entry::Theirs(_) => _ = entries.changed().await,
+                Entry::Theirs(..) if known != entry.state() => return Ok(entry.state()),
+                Entry::Theirs(..) => _ = entries.changed().await,
             }
         }
     }
@@ -287,6 +319,18 @@ impl Registration {
     /// Removes the instance, and waits until that is done.
     pub async fn deregister(self) -> Result<()> {
         self.stop().await;
-        self.session()?.close().await
+        match self.sessions.latest() {
+            Some(session) => session.close().await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Drop for Registration {
+    /// The program may have kept the session, which then outlives this.
+    fn drop(&mut self) {
+        if let Some(session) = self.sessions.latest() {
+            session.lease().disown(self.key.clone());
+        }
     }
 }

@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::{Code, Status, errors};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::{Client, Error, Result, route::Route};
+use crate::{Client, Error, Result, route::Route, transport::SILENT_STREAM, vigil::Limits};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE_AFTER_REJECTION: Duration = Duration::from_secs(8);
 /// A server's hint is obeyed up to this long.
 const LONGEST_HINT: Duration = Duration::from_secs(60);
 /// A node that has no leader is left only after this long, which outlasts an election.
@@ -79,6 +80,8 @@ pub(crate) fn hint_of(status: &Status) -> Option<Duration> {
 #[derive(Default)]
 pub(crate) struct Backoff {
     failures: u32,
+    /// How many of them were streams that brought nothing.
+    silences: u32,
     turned_away_since: Option<Instant>,
     next_attempt: Option<Instant>,
     /// A node's hint, which binds only while the client stays with that node.
@@ -97,6 +100,10 @@ impl Backoff {
         router.note_failure(status);
         self.next_attempt = Some(now + self.next_pause());
         self.hint = route.cloned().zip(hint_of(status).map(|hint| now + hint));
+        // A tenant's limit concerns only this call, and the node welcomes all others.
+        if status.is_limited {
+            return Ok(());
+        }
         if let Some((route, until)) = &self.hint {
             router.dialler.defer(route.connection().endpoint(), *until);
         }
@@ -113,8 +120,7 @@ impl Backoff {
                 let refusing_for = now - *self.turned_away_since.get_or_insert(now);
                 let should_move = match hint_of(status) {
                     Some(hint) => {
-                        refusing_for + hint >= OVERLOAD_PATIENCE
-                            && !router.dialler.welcoming().is_empty()
+                        refusing_for + hint >= OVERLOAD_PATIENCE && router.dialler.has_alternative()
                     }
                     // A refusal without a hint comes from a node that is going away.
                     None => status.is(&errors::REFUSED) || refusing_for >= PATIENCE,
@@ -124,6 +130,7 @@ impl Backoff {
                     route.leave(status);
                 }
             }
+            (Failure::Broken, _) if status.is(&SILENT_STREAM) => self.silences += 1,
             (Failure::Broken, Some(route)) if !status.is(&errors::LEADER_CHANGED) => {
                 route.leave(status);
             }
@@ -132,13 +139,20 @@ impl Backoff {
         Ok(())
     }
 
+    /// How long the next attempt's stream may be silent.
+    pub fn limits(&self, route: &Route) -> Limits {
+        Limits::of(route.connection(), self.silences)
+    }
+
+    /// Has the next attempt come well within `time_left`, unless the node has asked for more.
+    pub fn hurry(&mut self, time_left: Duration) {
+        let pause = FIRST_PAUSE.max(time_left.mul_f64(rand::random_range(0.25..0.5)));
+        let latest = Instant::now() + pause;
+        self.next_attempt = self.next_attempt.map(|due| due.min(latest));
+    }
+
     fn next_pause(&mut self) -> Duration {
-        let ceiling = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures));
-        self.failures = self.failures.saturating_add(1);
-        // Clients that failed together must not come back together.
-        ceiling
-            .min(LONGEST_PAUSE)
-            .mul_f64(rand::random_range(0.5..1.0))
+        doubling(FIRST_PAUSE, LONGEST_PAUSE, &mut self.failures)
     }
 
     /// Waits until the next attempt is due. Cancelling the wait does not shorten it.
@@ -153,9 +167,44 @@ impl Backoff {
     }
 }
 
+/// Paces a background loop that the cluster rejects. It never gives up, since a limit, a full disk
+/// or a missing right may pass.
+#[derive(Default)]
+pub(crate) struct Rejections(u32);
+
+impl Rejections {
+    pub async fn pause(&mut self) {
+        sleep(doubling(
+            LONGEST_PAUSE,
+            LONGEST_PAUSE_AFTER_REJECTION,
+            &mut self.0,
+        ))
+        .await;
+    }
+}
+
+fn doubling(first: Duration, longest: Duration, failures: &mut u32) -> Duration {
+    let ceiling = first.saturating_mul(2u32.saturating_pow(*failures));
+    *failures = failures.saturating_add(1);
+    // Clients that failed together must not come back together.
+    ceiling.min(longest).mul_f64(rand::random_range(0.5..1.0))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_ends_within_the_time_that_is_left() {
+        let (began, time_left) = (Instant::now(), Duration::from_millis(160));
+        let mut backoff = Backoff {
+            next_attempt: Some(began + LONGEST_PAUSE),
+            ..Backoff::default()
+        };
+        backoff.hurry(time_left);
+        backoff.pause().await;
+        assert!(began.elapsed() < time_left);
+    }
 
     #[test]
     fn pauses_grow_to_a_ceiling() {

@@ -12,8 +12,9 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use http::HeaderValue;
-use tidewater_wire::{Code, Status, errors};
+use tidewater_wire::{Code, Method, Status, errors};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout},
@@ -297,6 +298,20 @@ impl Router {
 }
 
 impl Route {
+    /// Sends one request. With a `patience`, it fails if not a byte comes back for that long.
+    pub async fn attempt(
+        &self,
+        method: Method,
+        framed: Bytes,
+        patience: Option<Duration>,
+    ) -> Result<Bytes, Status> {
+        let mut replies = self.connection().request(method, framed, &self.metadata)?;
+        match patience {
+            Some(patience) => self.probing(replies.only_within(patience)).await,
+            None => self.probing(replies.only()).await,
+        }
+    }
+
     pub fn expire_login(&self) {
         self.login_expired.store(true, Relaxed);
     }

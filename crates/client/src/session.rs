@@ -15,7 +15,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Client, Error, LeaseId, Result, Revision, lease::Lease};
+use crate::{Client, Error, LeaseId, Result, Revision, lease::Lease, task::Task};
 
 /// A claim that has been sent is seen through even if its wait is cancelled, so a loop that
 /// cancels without pause needs a bound.
@@ -71,7 +71,14 @@ impl Sessions {
     }
 
     /// A session that is not known to be lost, through any outage. It fails once they are closed.
-    pub async fn live(&self) -> Result<Session> {
+    pub async fn live(self: &Arc<Self>) -> Result<Session> {
+        // A caller that is not being polled must not keep the others from their turn.
+        let sessions = self.clone();
+        let mut opening = Task::spawn(async move { sessions.open_unless_live().await });
+        opening.output().await
+    }
+
+    async fn open_unless_live(&self) -> Result<Session> {
         let _turn = self.opening.lock().await;
         match self.state.lock().unwrap().clone() {
             (_, false) => return Err(Error::SessionLost),
@@ -86,7 +93,7 @@ impl Sessions {
     }
 
     /// The successor of a session that a call has shown to be lost.
-    pub async fn after(&self, lost: &Session) -> Result<Session> {
+    pub async fn after(self: &Arc<Self>, lost: &Session) -> Result<Session> {
         if lost.state() != SessionState::Lost {
             tracing::warn!(lease = %lost.id(), "the session is lost");
             lost.lease().close();

@@ -3,6 +3,9 @@
 //! Renewals show that the lease lives, and a watch shows that the key has not been taken from it.
 //! The watch proves nothing across a gap, in which an operator or a restore may have removed the
 //! key. So a renewal that follows a gap counts only once the key has been read again.
+//!
+//! A watch can also fall silent with no gap to show for it. So any renewal counts only if the
+//! [roll call](crate::roll) has lately found the key.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,14 +15,19 @@ use tokio::{
 };
 
 use crate::{
-    Event, EventType, Fence, KeyRange, KeyValue, Result, Revision, SessionState,
+    Fence, Revision, SessionState,
+    clock::Moment,
     lease::{Lease, Renewal},
+    roll::{Enrolled, Ownership, prove},
     task::Task,
 };
 
 /// Most locks are released sooner, and so cost no watch. It starts from the past and misses nothing.
 const WATCH_AFTER: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_REJECTION: Duration = Duration::from_secs(1);
+/// The roll is called in each TTL. Under load reads queue while renewals go first, so a read gets
+/// as long again.
+const PROOF_LASTS_TTLS: u32 = 2;
 
 /// Clones share one follower, which ends with the last of them.
 #[derive(Clone, Debug)]
@@ -39,14 +47,16 @@ struct Follower {
 impl Tenure {
     /// For a key that was there at revision `seen`, in a call made after the renewal `before`.
     pub fn begin(lease: &Lease, fence: Fence, before: Renewal, seen: Revision) -> Self {
-        let latest = lease.renewal().filter(|latest| latest.run == before.run);
+        let latest = lease
+            .renewal()
+            .filter(|latest| latest.run == before.run && is_recent(before.sent, lease));
         let follower = Follower {
             lease: lease.clone(),
             fence,
             renewal: watch::Sender::new(Some(latest.unwrap_or(before))),
         };
         Self {
-            task: Arc::new(Task::spawn(follower.clone().run(before.run, seen))),
+            task: Arc::new(Task::spawn(follower.clone().run(before, seen))),
             follower,
         }
     }
@@ -90,65 +100,69 @@ impl Tenure {
 }
 
 impl Follower {
-    async fn run(self, run: u64, seen: Revision) {
-        tokio::select! {
-            () = self.lease.over() => {}
-            () = self.until_key_is_gone(run, seen) => {
-                tracing::warn!(key = ?self.fence.key, "the key was taken from its session");
-            }
+    async fn run(self, before: Renewal, seen: Revision) {
+        let ours = Ownership {
+            key: self.fence.key.clone(),
+            created: self.fence.token,
+            lease: self.lease.id,
+        };
+        let enrolled = self.lease.roll.enrol(ours, before.sent);
+        let is_taken = tokio::select! {
+            biased;
+            () = self.lease.over() => false,
+            () = enrolled.missed() => true,
+            () = self.until_key_is_gone(&enrolled, before.run, seen) => true,
+        };
+        if is_taken {
+            tracing::warn!(key = ?self.fence.key, "the key was taken from its session");
         }
         self.renewal.send_replace(None);
     }
 
-    async fn until_key_is_gone(&self, mut run: u64, mut seen: Revision) {
+    async fn until_key_is_gone(&self, enrolled: &Enrolled, mut run: u64, mut seen: Revision) {
+        let (client, ours) = (self.lease.client.patient(), enrolled.ownership());
         loop {
+            let watching = async {
+                sleep(WATCH_AFTER).await;
+                ours.seen_to_end(&client, seen).await
+            };
             tokio::select! {
-                () = self.count_renewals(run) => {}
-                taken = self.taken_after(seen) => match taken {
+                () = self.count_renewals(enrolled, run) => {}
+                taken = watching => match taken {
                     Ok(()) => return,
                     Err(error) if error.needs_listing() => {}
                     Err(error) => self.rejected(&error).await,
                 },
             }
-            let listing = loop {
+            let proof = loop {
                 run = self.lease.renewal().map_or(run, |latest| latest.run);
-                match self.lease.client.patient().list(self.range()).await {
-                    Ok(listing) => break listing,
+                match prove(&client, &[ours]).await {
+                    Ok(Some(proof)) => break proof,
+                    Ok(None) => return,
                     Err(error) => self.rejected(&error).await,
                 }
             };
-            if !listing.entries.iter().any(|entry| self.is_ours(entry)) {
-                return;
-            }
-            seen = listing.revision;
+            enrolled.note(&proof);
+            seen = proof.revision;
         }
     }
 
     /// Returns at the first renewal that follows a gap.
-    async fn count_renewals(&self, run: u64) {
-        let mut changes = self.lease.changes();
+    async fn count_renewals(&self, enrolled: &Enrolled, run: u64) {
+        let (mut changes, mut proofs) = (self.lease.changes(), enrolled.proofs());
         while let Some(latest) = self.lease.renewal().filter(|latest| latest.run == run) {
-            self.renewal
-                .send_modify(|counted| *counted = counted.and(Some(latest)));
-            let _ = changes.changed().await;
+            if proofs
+                .borrow_and_update()
+                .is_some_and(|sent| is_recent(sent, &self.lease))
+            {
+                self.renewal
+                    .send_modify(|counted| *counted = counted.and(Some(latest)));
+            }
+            tokio::select! {
+                _ = changes.changed() => {}
+                _ = proofs.changed() => {}
+            }
         }
-    }
-
-    async fn taken_after(&self, seen: Revision) -> Result<()> {
-        sleep(WATCH_AFTER).await;
-        let takes = |event: &Event| {
-            event.r#type() == EventType::Delete || !event.kv.iter().any(|kv| self.is_ours(kv))
-        };
-        let client = self.lease.client.patient();
-        client.wait_for_event(self.range(), seen, takes).await
-    }
-
-    fn range(&self) -> KeyRange {
-        KeyRange::Key(self.fence.key.clone())
-    }
-
-    fn is_ours(&self, entry: &KeyValue) -> bool {
-        (entry.create_revision, entry.lease) == (self.fence.token.0, self.lease.id.0)
     }
 
     /// No renewal counts meanwhile, so a key that cannot be followed falls into doubt.
@@ -156,4 +170,9 @@ impl Follower {
         tracing::warn!(key = ?self.fence.key, %error, "cannot follow the key");
         sleep(PAUSE_AFTER_REJECTION).await;
     }
+}
+
+/// Whether a read that was `sent` then still lets renewals count for its key.
+fn is_recent(sent: Moment, lease: &Lease) -> bool {
+    sent.elapsed() < lease.ttl * PROOF_LASTS_TTLS
 }

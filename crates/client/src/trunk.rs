@@ -6,7 +6,8 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, Weak},
+    future::poll_fn,
+    sync::{Arc, Mutex, MutexGuard, Weak},
 };
 
 use bytes::BytesMut;
@@ -19,7 +20,8 @@ use tokio::sync::mpsc;
 use crate::{
     route::Route,
     task::Task,
-    transport::{Receiver, Sender},
+    transport::{Receiver, SILENT_STREAM, Sender, decode},
+    vigil::{Limits, Verdict, Vigil},
 };
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the watch");
@@ -30,7 +32,12 @@ const NO_WATCH: i64 = -1;
 pub(crate) type Reply = (Option<usize>, pb::WatchResponse);
 
 /// Where the replies of some watches arrive.
-pub(crate) enum Line {
+pub(crate) struct Line {
+    source: Source,
+    vigil: Vigil,
+}
+
+enum Source {
     /// One watch on its own stream. While it is not read, flow control holds the node back.
     Own(Sender, Receiver),
     Shared(Tap),
@@ -57,10 +64,12 @@ struct Exchange {
     /// The tap that has asked for progress, which only an instance's views do.
     asker: Option<mpsc::UnboundedSender<Reply>>,
     failure: Option<Status>,
+    /// As [`Receiver::heard`].
+    heard: u64,
 }
 
 /// Some watches on a shared stream. Dropping it cancels them.
-pub(crate) struct Tap {
+struct Tap {
     trunk: Arc<Trunk>,
     ids: std::ops::Range<i64>,
     replies: mpsc::UnboundedReceiver<Reply>,
@@ -70,41 +79,90 @@ impl Line {
     /// Sends the creations in one write. Without `trunks` there must be only one.
     pub fn open(
         route: &Arc<Route>,
+        limits: Limits,
         trunks: Option<&Trunks>,
         asks_for_progress: bool,
         creations: Vec<pb::WatchCreateRequest>,
     ) -> Result<Self, Status> {
-        if let Some(trunks) = trunks {
-            let trunk = trunks.on(route, asks_for_progress)?;
-            return trunk.tap(asks_for_progress, creations).map(Self::Shared);
-        }
-        assert_eq!(creations.len(), 1);
-        let (mut requests, replies) = route.connection().stream(Method::Watch, &route.metadata)?;
-        send(
-            &mut requests,
-            creations.into_iter().map(RequestUnion::CreateRequest),
-        );
-        Ok(Self::Own(requests, replies))
+        let source = match trunks {
+            Some(trunks) => {
+                let trunk = trunks.on(route, asks_for_progress)?;
+                Source::Shared(trunk.tap(asks_for_progress, creations)?)
+            }
+            None => {
+                assert_eq!(creations.len(), 1);
+                let (mut requests, replies) = open_stream(route)?;
+                let creations = creations.into_iter().map(RequestUnion::CreateRequest);
+                send(&mut requests, creations);
+                Source::Own(requests, replies)
+            }
+        };
+        // A shared stream has only one asker, and its other watches are backed by the roll call.
+        let vigil = Vigil::new(limits, trunks.is_none());
+        Ok(Self { source, vigil })
     }
 
+    /// Fails if the stream proves to be silent. Cancelling the wait loses nothing.
     pub async fn next(&mut self) -> Result<Reply, Status> {
-        match self {
-            Self::Own(_, replies) => Ok((Some(0), replies.next().await?.ok_or(ENDED)?)),
-            Self::Shared(tap) => {
-                let reply = tap.replies.recv().await;
-                let failure = || tap.trunk.exchange.lock().unwrap().failure.clone();
-                reply.ok_or_else(|| failure().unwrap_or(ENDED))
+        loop {
+            tokio::select! {
+                biased;
+                reply = self.source.next() => {
+                    self.vigil.answered();
+                    return reply;
+                }
+                () = self.vigil.due() => {}
+            }
+            match self.vigil.judge(self.source.heard()) {
+                Verdict::Wait => {}
+                Verdict::Ask => self.ask_for_progress(),
+                Verdict::GiveUp => {
+                    if let Source::Shared(tap) = &self.source {
+                        tap.exchange().fail(SILENT_STREAM);
+                    }
+                    return Err(SILENT_STREAM);
+                }
             }
         }
     }
 
+    pub fn expect_answer(&mut self) {
+        self.vigil.expect_answer(self.source.heard());
+    }
+
     pub fn ask_for_progress(&mut self) {
+        self.expect_answer();
         let request = [RequestUnion::ProgressRequest(Default::default())];
-        match self {
-            Self::Own(requests, _) => send(requests, request),
-            Self::Shared(tap) => send(&mut tap.trunk.exchange.lock().unwrap().requests, request),
+        match &mut self.source {
+            Source::Own(requests, _) => send(requests, request),
+            Source::Shared(tap) => send(&mut tap.exchange().requests, request),
         }
     }
+}
+
+impl Source {
+    async fn next(&mut self) -> Result<Reply, Status> {
+        match self {
+            Self::Own(_, replies) => Ok((Some(0), replies.next().await?.ok_or(ENDED)?)),
+            Self::Shared(tap) => {
+                let reply = tap.replies.recv().await;
+                reply.ok_or_else(|| tap.exchange().failure.clone().unwrap_or(ENDED))
+            }
+        }
+    }
+
+    fn heard(&self) -> u64 {
+        match self {
+            Self::Own(_, replies) => replies.heard(),
+            Self::Shared(tap) => tap.exchange().heard,
+        }
+    }
+}
+
+fn open_stream(route: &Route) -> Result<(Sender, Receiver), Status> {
+    route
+        .connection()
+        .lasting_stream(Method::Watch, &route.metadata)
 }
 
 impl Trunks {
@@ -121,7 +179,7 @@ impl Trunks {
         if let Some(trunk) = current.upgrade().filter(fits) {
             return Ok(trunk);
         }
-        let (requests, replies) = route.connection().stream(Method::Watch, &route.metadata)?;
+        let (requests, replies) = open_stream(route)?;
         let exchange = Arc::new(Mutex::new(Exchange {
             requests,
             // 0 would leave the choice to the node.
@@ -130,6 +188,7 @@ impl Trunks {
             creating: VecDeque::new(),
             asker: None,
             failure: None,
+            heard: 0,
         }));
         let trunk = Arc::new(Trunk {
             route: route.clone(),
@@ -177,17 +236,25 @@ impl Trunk {
 
 async fn sort_replies(mut replies: Receiver, exchange: Arc<Mutex<Exchange>>) {
     let failure = loop {
-        match replies.next().await {
-            Ok(Some(reply)) => exchange.lock().unwrap().deliver(reply),
-            end => break end.err().unwrap_or(ENDED),
+        let next = poll_fn(|cx| {
+            let reply = replies.poll_raw(cx);
+            exchange.lock().unwrap().heard = replies.heard();
+            reply
+        });
+        match next.await.and_then(|reply| decode(reply.ok_or(ENDED)?)) {
+            Ok(reply) => exchange.lock().unwrap().deliver(reply),
+            Err(failure) => break failure,
         }
     };
-    let mut exchange = exchange.lock().unwrap();
-    (exchange.failure, exchange.asker) = (Some(failure), None);
-    exchange.watches.clear();
+    exchange.lock().unwrap().fail(failure);
 }
 
 impl Exchange {
+    fn fail(&mut self, failure: Status) {
+        (self.failure, self.asker) = (Some(failure), None);
+        self.watches.clear();
+    }
+
     /// A tap that has gone needs no more replies.
     fn deliver(&mut self, reply: pb::WatchResponse) {
         let id = match reply.created {
@@ -202,9 +269,15 @@ impl Exchange {
     }
 }
 
+impl Tap {
+    fn exchange(&self) -> MutexGuard<'_, Exchange> {
+        self.trunk.exchange.lock().unwrap()
+    }
+}
+
 impl Drop for Tap {
     fn drop(&mut self) {
-        let mut exchange = self.trunk.exchange.lock().unwrap();
+        let mut exchange = self.exchange();
         if exchange.failure.is_some() {
             return;
         }

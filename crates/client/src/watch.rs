@@ -9,11 +9,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bytes::Bytes;
 use tidewater_wire::{Code, Status, errors, pb};
 
 use crate::{
-    Client, Error, Event, EventType, KeyRange, KeyValue, Listing, Result, Revision,
+    Client, Error, Event, KeyRange, KeyValue, Listing, Result, Revision,
     client::revision_of,
     landmark::{Landmark, Sighting},
     link::LinkId,
@@ -21,6 +20,7 @@ use crate::{
     route::Route,
     task::Task,
     trunk::{Line, Reply},
+    vigil::Limits,
 };
 
 const TOO_LARGE: Status = Status::constant(
@@ -80,7 +80,7 @@ pub struct Changes {
 
 struct Stream {
     route: Arc<Route>,
-    line: Line,
+    line: Box<Line>,
     /// What came for some watches before the last was confirmed.
     early: VecDeque<Reply>,
 }
@@ -150,15 +150,6 @@ impl Client {
         let mut watch = self.watch(range, options).await?;
         while !watch.next().await?.events.iter().any(&wanted) {}
         Ok(())
-    }
-
-    /// Waits until a key is deleted, or until history no longer shows whether it was.
-    pub(crate) async fn perhaps_deleted(&self, key: Bytes, seen: Revision) -> Result<()> {
-        let deletes = |event: &Event| event.r#type() == EventType::Delete;
-        match self.wait_for_event(KeyRange::Key(key), seen, deletes).await {
-            Err(error) if error.needs_listing() => Ok(()),
-            outcome => outcome,
-        }
     }
 }
 
@@ -332,8 +323,10 @@ impl Group {
         backoff: &mut Backoff,
         is_familiar: impl Fn(LinkId) -> bool,
     ) -> Result<Stream> {
+        let mut checked = None;
         loop {
             let route = client.route_after(backoff).await?;
+            let limits = backoff.limits(&route);
             let attempt = async {
                 let marks = self
                     .positions
@@ -342,12 +335,15 @@ impl Group {
                     .collect();
                 // After a compaction, the node's answer to the watch names the oldest revision.
                 if !is_familiar(route.id())
-                    && Landmark::look_for(marks, &route).await? == Sighting::Different
+                    && checked != Some(route.id())
+                    && Landmark::look_for(marks, &route, limits.patience).await?
+                        == Sighting::Different
                 {
                     return Ok(None);
                 }
+                checked = Some(route.id());
                 route
-                    .unless_left(route.probing(self.create(client, &route)))
+                    .unless_left(route.probing(self.create(client, &route, limits)))
                     .await
                     .map(Some)
             };
@@ -362,6 +358,7 @@ impl Group {
         &mut self,
         client: &Client,
         route: &Arc<Route>,
+        limits: Limits,
     ) -> std::result::Result<Stream, Status> {
         let trunks = client.trunks.as_deref();
         let creations = self
@@ -369,10 +366,11 @@ impl Group {
             .iter()
             .map(|at| at.creation(trunks.is_some()))
             .collect();
-        let mut line = Line::open(route, trunks, self.asks_for_progress, creations)?;
+        let mut line = Line::open(route, limits, trunks, self.asks_for_progress, creations)?;
         let mut early = VecDeque::new();
         for position in &mut self.positions {
             loop {
+                line.expect_answer();
                 match next_reply(&mut line).await? {
                     (_, reply) if reply.created => {
                         break position.created(reply.header.unwrap_or_default());
@@ -383,7 +381,7 @@ impl Group {
         }
         Ok(Stream {
             route: route.clone(),
-            line,
+            line: Box::new(line),
             early,
         })
     }
@@ -413,5 +411,11 @@ async fn next_reply(line: &mut Line) -> std::result::Result<Reply, Status> {
     ]
     .into_iter()
     .find(|known| reply.cancel_reason.ends_with(&*known.message));
-    Err(known.unwrap_or_else(|| Status::new(Code::FailedPrecondition, reply.cancel_reason)))
+    let exhausted = reply
+        .cancel_reason
+        .split_once("code = ResourceExhausted desc = ");
+    let limit = exhausted.map(|(_, cause)| Status::new(Code::ResourceExhausted, cause.to_owned()));
+    Err(known
+        .or(limit)
+        .unwrap_or_else(|| Status::new(Code::FailedPrecondition, reply.cancel_reason)))
 }

@@ -12,7 +12,7 @@ use tidewater_client::{
     Client, Config, Error, KeyRange, KeyValue, SessionState,
     wire::{Code, Method, Status, errors, frame, pb},
 };
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 enum Answer {
     Page(pb::RangeResponse),
@@ -70,6 +70,8 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
         {
             script.lock().unwrap().probes.push(probe);
             None
+        } else if Method::from_path(request.uri().path()) == Some(Method::LeaseKeepAlive) {
+            Some(Answer::Silence)
         } else {
             let mut script = script.lock().unwrap();
             script.calls.push((node, Instant::now()));
@@ -390,4 +392,48 @@ async fn a_client_that_has_been_refused_waits_without_offering_to_go_elsewhere()
         outcome = client.put("k", "v") => panic!("{outcome:?}"),
         () = has_probed_in_line => {}
     }
+}
+
+#[tokio::test]
+async fn a_tenants_limit_is_waited_out_on_the_same_node() {
+    let hint = Duration::from_millis(1200);
+    let refusal = Status {
+        is_limited: true,
+        ..errors::refused(hint)
+    };
+    let (config, script) = nodes(3, [Answer::Fail(refusal)]).await;
+    let client = Client::new(config)
+        .unwrap()
+        .with_timeout(Duration::from_secs(60));
+    client.put("k", "v").await.unwrap();
+    let calls = calls(&script);
+    assert_eq!(calls[0].0, calls[1].0);
+    assert!(calls[1].1 - calls[0].1 >= hint);
+}
+
+#[tokio::test]
+async fn a_client_with_a_session_returns_to_a_node_that_asked_it_to_stay_away() {
+    let lease = Answer::Lease(pb::LeaseGrantResponse {
+        id: 1,
+        ttl: 600,
+        ..Default::default()
+    });
+    let refusal = Answer::Fail(errors::refused(Duration::from_secs(60)));
+    let (mut config, script) = nodes(1, [lease, refusal]).await;
+    // Bound and not listening, so it refuses connections.
+    let dead = TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let dead_endpoint = dead.local_addr().unwrap().to_string().parse().unwrap();
+    config.endpoints.push(dead_endpoint);
+    let client = Client::new(config)
+        .unwrap()
+        .with_timeout(Duration::from_secs(40));
+    let _session = client.session(Duration::from_secs(600)).await.unwrap();
+    while calls(&script).len() < 2 {
+        let _ = client
+            .with_timeout(Duration::from_secs(1))
+            .put("k", "v")
+            .await;
+    }
+    assert_eq!(client.get("k").await, Ok(None));
 }

@@ -7,6 +7,7 @@
 mod resolver;
 
 use std::{
+    future::ready,
     io,
     net::{IpAddr, SocketAddr},
     time::Duration,
@@ -30,13 +31,79 @@ pub async fn connect(
     bind: Option<IpAddr>,
     limit: Duration,
 ) -> io::Result<TcpStream> {
-    let addresses = alternate_families(resolve(host).await?, port);
-    let stream = match addresses[..] {
-        [only] => attempt(only, bind, limit).await?,
-        _ => race(addresses, bind, limit).await?,
+    let race = Race {
+        bind,
+        limit,
+        stagger: STAGGER,
     };
-    stream.set_nodelay(true)?;
-    Ok(stream)
+    race.connect(host, port, |stream| ready(Ok(stream))).await
+}
+
+/// How to race a host's addresses.
+#[derive(Clone, Copy)]
+pub struct Race {
+    /// The local address to connect from.
+    pub bind: Option<IpAddr>,
+    /// For each TCP handshake.
+    pub limit: Duration,
+    /// Each address's head start.
+    pub stagger: Duration,
+}
+
+impl Race {
+    /// As [`connect`], but an address wins only once `greet` has succeeded on it. The kernel
+    /// completes the handshake for a paused process too.
+    pub async fn connect<T: Send + 'static, Greeting>(
+        self,
+        host: &str,
+        port: u16,
+        greet: impl FnOnce(TcpStream) -> Greeting + Clone + Send + 'static,
+    ) -> io::Result<T>
+    where
+        Greeting: Future<Output = io::Result<T>> + Send,
+    {
+        let addresses = alternate_families(resolve(host).await?, port);
+        match addresses[..] {
+            [only] => greet(attempt(only, self.bind, self.limit).await?).await,
+            _ => self.run(addresses, greet).await,
+        }
+    }
+
+    async fn run<T: Send + 'static, Greeting>(
+        self,
+        addresses: Vec<SocketAddr>,
+        greet: impl FnOnce(TcpStream) -> Greeting + Clone + Send + 'static,
+    ) -> io::Result<T>
+    where
+        Greeting: Future<Output = io::Result<T>> + Send,
+    {
+        let mut untried = addresses.into_iter();
+        let mut attempts = JoinSet::new();
+        let (mut kind, mut failures) = (io::ErrorKind::NotFound, Vec::new());
+        loop {
+            match untried.next() {
+                Some(address) => {
+                    let greet = greet.clone();
+                    let greeted =
+                        async move { greet(attempt(address, self.bind, self.limit).await?).await };
+                    attempts.spawn(async move { (address, greeted.await) });
+                }
+                None if attempts.is_empty() => {
+                    return Err(io::Error::new(kind, failures.join("; ")));
+                }
+                None => {}
+            }
+            if let Ok(Some(ended)) = timeout(self.stagger, attempts.join_next()).await {
+                match ended? {
+                    (_, Ok(greeted)) => return Ok(greeted),
+                    (address, Err(error)) => {
+                        kind = error.kind();
+                        failures.push(format!("{address}: {error}"));
+                    }
+                }
+            }
+        }
+    }
 }
 
 /// Keeps the resolver's order within each family. One broken family then costs one head start.
@@ -54,34 +121,6 @@ fn alternate_families(addresses: Vec<SocketAddr>, port: u16) -> Vec<SocketAddr> 
     turns.into_iter().map(|(_, address)| address).collect()
 }
 
-async fn race(
-    addresses: Vec<SocketAddr>,
-    bind: Option<IpAddr>,
-    limit: Duration,
-) -> io::Result<TcpStream> {
-    let mut untried = addresses.into_iter();
-    let mut attempts = JoinSet::new();
-    let (mut kind, mut failures) = (io::ErrorKind::NotFound, Vec::new());
-    loop {
-        match untried.next() {
-            Some(address) => {
-                attempts.spawn(async move { (address, attempt(address, bind, limit).await) });
-            }
-            None if attempts.is_empty() => return Err(io::Error::new(kind, failures.join("; "))),
-            None => {}
-        }
-        if let Ok(Some(ended)) = timeout(STAGGER, attempts.join_next()).await {
-            match ended? {
-                (_, Ok(stream)) => return Ok(stream),
-                (address, Err(error)) => {
-                    kind = error.kind();
-                    failures.push(format!("{address}: {error}"));
-                }
-            }
-        }
-    }
-}
-
 async fn attempt(to: SocketAddr, bind: Option<IpAddr>, limit: Duration) -> io::Result<TcpStream> {
     let socket = match to {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
@@ -91,7 +130,9 @@ async fn attempt(to: SocketAddr, bind: Option<IpAddr>, limit: Duration) -> io::R
         socket.bind(SocketAddr::new(local, 0))?;
     }
     let silent = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
-    timeout(limit, socket.connect(to)).await.map_err(silent)?
+    let stream = timeout(limit, socket.connect(to)).await.map_err(silent)??;
+    stream.set_nodelay(true)?;
+    Ok(stream)
 }
 
 #[cfg(test)]
@@ -99,6 +140,20 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    fn race_within(limit: Duration) -> Race {
+        Race {
+            bind: None,
+            limit,
+            stagger: STAGGER,
+        }
+    }
+
+    async fn race(addresses: Vec<SocketAddr>, limit: Duration) -> io::Result<TcpStream> {
+        race_within(limit)
+            .run(addresses, |stream| ready(Ok(stream)))
+            .await
+    }
 
     /// An address that drops every SYN, because its queue of connections is full.
     async fn silent() -> (SocketAddr, impl Sized) {
@@ -115,14 +170,32 @@ mod tests {
         let (dead, _held) = silent().await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let live = listener.local_addr().unwrap();
-        let stream = race(vec![dead, live], None, Duration::MAX).await.unwrap();
+        let stream = race(vec![dead, live], Duration::MAX).await.unwrap();
         assert_eq!(stream.peer_addr().unwrap(), live);
+    }
+
+    #[tokio::test]
+    async fn an_address_that_accepts_and_says_nothing_does_not_win() {
+        let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&paused, &live].map(|listener| listener.local_addr().unwrap());
+        let greet = |stream: TcpStream| async move {
+            stream.readable().await?;
+            stream.peer_addr()
+        };
+        let (winner, ()) = tokio::join!(
+            race_within(Duration::MAX).run(addresses.to_vec(), greet),
+            async {
+                drop(live.accept().await.unwrap());
+            }
+        );
+        assert_eq!(winner.unwrap(), addresses[1]);
     }
 
     #[tokio::test]
     async fn a_failure_names_every_address() {
         let ((first, _held), (second, _held_too)) = (silent().await, silent().await);
-        let failed = race(vec![first, second], None, Duration::from_millis(20)).await;
+        let failed = race(vec![first, second], Duration::from_millis(20)).await;
         assert_eq!(
             failed.unwrap_err().to_string(),
             format!("{first}: no answer in 20ms; {second}: no answer in 20ms")

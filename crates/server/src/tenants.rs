@@ -76,7 +76,11 @@ impl Tenants {
             let wait = meters.each[at].writes.lock().wait(limits[at].max, now);
             if wait > patience {
                 let hint = wait.mul_f64(rand::random_range(1.0..1.5));
-                return Err(meters.hit(at, errors::refused(hint)));
+                let refusal = Status {
+                    is_limited: true,
+                    ..errors::refused(hint)
+                };
+                return Err(meters.hit(at, refusal));
             }
         }
         let waits = charges.iter().map(|&(at, writes)| {

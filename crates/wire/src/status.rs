@@ -12,6 +12,7 @@ const MESSAGE: HeaderName = HeaderName::from_static("grpc-message");
 const RETRY_AFTER: HeaderName = HeaderName::from_static("grpc-retry-pushback-ms");
 const OLDEST_REVISION: HeaderName = HeaderName::from_static("tidewater-oldest-revision");
 const STALE_MS: HeaderName = HeaderName::from_static("tidewater-stale-ms");
+const LIMITED: HeaderName = HeaderName::from_static("tidewater-limited");
 
 /// Escaped in `grpc-message`, along with everything outside ASCII.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
@@ -77,6 +78,8 @@ pub struct Status {
     pub oldest_revision: Option<Revision>,
     /// With a reply from a node that is cut off: it may lack the writes of this many milliseconds.
     pub stale_ms: Option<NonZeroU32>,
+    /// With `retry_after`: the request was over a tenant's rate, and the node is not busy.
+    pub is_limited: bool,
 }
 
 impl Status {
@@ -89,6 +92,7 @@ impl Status {
             retry_after: None,
             oldest_revision: None,
             stale_ms: None,
+            is_limited: false,
         }
     }
 
@@ -99,6 +103,7 @@ impl Status {
             retry_after: None,
             oldest_revision: None,
             stale_ms: None,
+            is_limited: false,
         }
     }
 
@@ -145,6 +150,9 @@ impl Status {
         if let Some(millis) = self.stale_ms {
             fields.insert(STALE_MS, millis.get().into());
         }
+        if self.is_limited {
+            fields.insert(LIMITED, HeaderValue::from_static("1"));
+        }
     }
 
     /// Reads trailers, or the headers of a response that has no body. `None` means that they
@@ -165,6 +173,7 @@ impl Status {
                 .map(Duration::from_millis),
             oldest_revision: trailers.get(OLDEST_REVISION).and_then(parse).map(Revision),
             stale_ms: trailers.get(STALE_MS).and_then(parse),
+            is_limited: trailers.contains_key(LIMITED),
         })
     }
 }

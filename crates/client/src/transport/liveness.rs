@@ -10,6 +10,7 @@ use std::{
 };
 
 use h2::{Ping, PingPong};
+use http::{HeaderMap, header};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::Notify,
@@ -39,6 +40,9 @@ impl Default for Keepalive {
 #[derive(Debug, Default)]
 pub(super) struct Liveness {
     open_calls: AtomicUsize,
+    /// Those of them that have no end in sight.
+    lasting_calls: AtomicUsize,
+    is_proxied: AtomicBool,
     heard: AtomicBool,
     bytes_read: AtomicUsize,
     greeting: Notify,
@@ -49,7 +53,10 @@ pub(super) struct Liveness {
 
 /// Counts as an open call until dropped.
 #[derive(Debug)]
-pub(super) struct OpenCall(Arc<Liveness>);
+pub(super) struct OpenCall {
+    liveness: Arc<Liveness>,
+    is_lasting: bool,
+}
 
 impl Liveness {
     pub fn listen_to<Io>(
@@ -120,7 +127,24 @@ impl Liveness {
 
     pub fn begin_call(self: &Arc<Self>) -> OpenCall {
         self.open_calls.fetch_add(1, Relaxed);
-        OpenCall(self.clone())
+        OpenCall {
+            liveness: self.clone(),
+            is_lasting: false,
+        }
+    }
+
+    /// `None` if there are `most` such calls already.
+    pub fn begin_lasting_call(self: &Arc<Self>, most: usize) -> Option<OpenCall> {
+        let one_more = |open| (open < most).then(|| open + 1);
+        let lasting = &self.lasting_calls;
+        lasting.fetch_update(Relaxed, Relaxed, one_more).ok()?;
+        let mut call = self.begin_call();
+        call.is_lasting = true;
+        Some(call)
+    }
+
+    pub fn is_proxied(&self) -> bool {
+        self.is_proxied.load(Relaxed)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -147,12 +171,22 @@ impl Liveness {
 
 impl OpenCall {
     pub fn heard_from_peer(&self) {
-        self.0.heard.store(true, Relaxed);
+        self.liveness.heard.store(true, Relaxed);
+    }
+
+    /// No node signs its replies with these, and most proxies do.
+    pub fn note_head(&self, head: &HeaderMap) {
+        if head.contains_key(header::SERVER) || head.contains_key(header::VIA) {
+            self.liveness.is_proxied.store(true, Relaxed);
+        }
     }
 }
 
 impl Drop for OpenCall {
     fn drop(&mut self) {
-        self.0.open_calls.fetch_sub(1, Relaxed);
+        self.liveness.open_calls.fetch_sub(1, Relaxed);
+        if self.is_lasting {
+            self.liveness.lasting_calls.fetch_sub(1, Relaxed);
+        }
     }
 }

@@ -27,7 +27,7 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Uri, header, uri::PathAndQuery};
 use prost::Message;
-use tidewater_wire::{Method, Status, errors, frame};
+use tidewater_wire::{Code, Method, Status, errors, frame};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -36,14 +36,19 @@ use tokio_rustls::TlsConnector;
 
 pub use endpoint::{Endpoint, InvalidEndpoint};
 pub use liveness::Keepalive;
-use liveness::Liveness;
-pub(crate) use stream::decode;
+use liveness::{Liveness, OpenCall};
 pub use stream::{Receiver, Sender};
+pub(crate) use stream::{SILENT_STREAM, decode};
 pub use tls::{TlsError, TlsFiles};
 
 /// The largest window that HTTP/2 allows. Each stream has its own limit, and a shared one would
 /// let a few unread watches hold up the renewals behind them.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+
+pub(crate) const NO_MORE_STREAMS: Status = Status::constant(
+    Code::ResourceExhausted,
+    "the connection has no stream to spare: open fewer watches, or raise the proxy's limit",
+);
 
 const TOKEN: HeaderName = HeaderName::from_static("token");
 const HAS_LEADER: HeaderName = HeaderName::from_static("hasleader");
@@ -158,6 +163,11 @@ impl Connection {
         self.liveness.greeted().await
     }
 
+    /// Whether the replies have shown an HTTP proxy, which sends each call to a node of its own.
+    pub(crate) fn is_proxied(&self) -> bool {
+        self.liveness.is_proxied()
+    }
+
     pub(crate) fn bytes_read(&self) -> usize {
         self.liveness.bytes_read()
     }
@@ -208,6 +218,32 @@ impl Connection {
         method: Method,
         metadata: &Metadata,
     ) -> Result<(Sender, Receiver), Status> {
+        self.start(method, metadata, self.liveness.begin_call())
+    }
+
+    /// As [`Self::stream`], for a watch or renewals. Calls beyond the peer's limit wait for a stream
+    /// to end, which these never do. So they may not take the last ones, and watches stop first.
+    pub(crate) fn lasting_stream(
+        &self,
+        method: Method,
+        metadata: &Metadata,
+    ) -> Result<(Sender, Receiver), Status> {
+        let limit = self.requests.current_max_send_streams();
+        let spared = if method == Method::Watch {
+            (limit / 4).min(16)
+        } else {
+            (limit / 8).min(8)
+        };
+        let call = self.liveness.begin_lasting_call(limit - spared);
+        self.start(method, metadata, call.ok_or(NO_MORE_STREAMS)?)
+    }
+
+    fn start(
+        &self,
+        method: Method,
+        metadata: &Metadata,
+        call: OpenCall,
+    ) -> Result<(Sender, Receiver), Status> {
         let started = self
             .requests
             .clone()
@@ -216,10 +252,7 @@ impl Connection {
             self.liveness.mark_closed();
             return Err(errors::REFUSED);
         };
-        Ok((
-            Sender::new(body),
-            Receiver::new(response, self.liveness.begin_call()),
-        ))
+        Ok((Sender::new(body), Receiver::new(response, call)))
     }
 
     fn head(&self, method: Method, metadata: &Metadata) -> Request<()> {

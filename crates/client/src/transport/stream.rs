@@ -15,11 +15,16 @@ use tidewater_wire::{
     Code, Status, errors,
     frame::{self, Deframer},
 };
+use tokio::time::timeout;
 
 use super::liveness::OpenCall;
 
 /// gRPC's own ceiling. A list of a large prefix is one message.
 const MAX_REPLY_BYTES: usize = i32::MAX as usize;
+
+/// It says nothing of the connection's other calls, which a proxy may have sent to other nodes.
+pub(crate) const SILENT_STREAM: Status =
+    Status::constant(Code::Unavailable, "nothing came back for the call");
 
 /// Sends a call's requests.
 ///
@@ -55,6 +60,7 @@ pub struct Receiver {
     stage: Stage,
     deframer: Deframer,
     call: OpenCall,
+    heard: u64,
 }
 
 #[derive(Debug)]
@@ -72,6 +78,7 @@ impl Receiver {
             stage: Stage::Head(response),
             deframer: Deframer::new(MAX_REPLY_BYTES),
             call,
+            heard: 0,
         }
     }
 
@@ -87,13 +94,32 @@ impl Receiver {
 
     /// The only reply of a unary call, without its prefix.
     pub(crate) async fn only(&mut self) -> Result<Bytes, Status> {
-        match (self.next_raw().await?, self.next_raw().await?) {
-            (Some(reply), None) => Ok(reply),
-            _ => Err(Status::constant(
-                Code::Internal,
-                "the server did not send exactly one reply",
-            )),
+        sole(self.next_raw().await?, self.next_raw().await?)
+    }
+
+    /// As [`Self::only`], but fails if not a byte comes for as long as `patience`.
+    pub(crate) async fn only_within(&mut self, patience: Duration) -> Result<Bytes, Status> {
+        let (first, second) = (
+            self.next_within(patience).await?,
+            self.next_within(patience).await?,
+        );
+        sole(first, second)
+    }
+
+    async fn next_within(&mut self, patience: Duration) -> Result<Option<Bytes>, Status> {
+        loop {
+            let heard = self.heard;
+            match timeout(patience, self.next_raw()).await {
+                Ok(reply) => return reply,
+                Err(_) if heard == self.heard => return Err(SILENT_STREAM),
+                Err(_) => {}
+            }
         }
+    }
+
+    /// Rises with each piece of a reply that is taken in.
+    pub(crate) fn heard(&self) -> u64 {
+        self.heard
     }
 
     /// Once the call has ended well on a node that is cut off: how old its replies may be.
@@ -118,6 +144,7 @@ impl Receiver {
                     Ok(response) => match early_status(&response) {
                         Some(status) => status,
                         None => {
+                            self.call.note_head(response.headers());
                             self.stage = Stage::Body(response.into_body());
                             continue;
                         }
@@ -135,6 +162,7 @@ impl Receiver {
                 Stage::Body(body) => match ready!(body.poll_data(cx)) {
                     Some(Ok(chunk)) => {
                         let _ = body.flow_control().release_capacity(chunk.len());
+                        self.heard += 1;
                         self.deframer.push(chunk);
                         continue;
                     }
@@ -153,6 +181,16 @@ impl Receiver {
                 _ => Stage::Ended(Box::new(status)),
             };
         }
+    }
+}
+
+fn sole(first: Option<Bytes>, second: Option<Bytes>) -> Result<Bytes, Status> {
+    match (first, second) {
+        (Some(reply), None) => Ok(reply),
+        _ => Err(Status::constant(
+            Code::Internal,
+            "the server did not send exactly one reply",
+        )),
     }
 }
 

@@ -89,9 +89,10 @@ async fn serve<O: Borrow<Outbound>>(
     audit::end_call(&call, outcome.as_ref().err());
     let status = match outcome {
         Ok(()) => Status::OK,
-        Err(status) if status.is(&errors::REFUSED) => {
-            Box::pin(admission::refuse(&call.connection, status.retry_after)).await
-        }
+        Err(status) if status.is(&errors::REFUSED) => Status {
+            is_limited: status.is_limited,
+            ..Box::pin(admission::refuse(&call.connection, status.retry_after)).await
+        },
         Err(status) => status,
     };
     if !matches!(status.code, Code::Ok | Code::Cancelled) {

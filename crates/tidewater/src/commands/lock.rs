@@ -30,6 +30,9 @@ use crate::{
 const POLL: Duration = Duration::from_millis(50);
 /// When `--wait` has run out, the cluster gets this long to say who holds the lock.
 const LAST_LOOK: Duration = Duration::from_secs(2);
+/// A job must outlast an outage of 0.45 TTL, and doubt begins at 0.8. If the outage begins as a renewal
+/// is due, this leaves 0.15 TTL for finding a node, renewing and reading the key.
+const RENEWALS_PER_TTL: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct LockArgs {
@@ -114,7 +117,10 @@ impl LockArgs {
         session: &mut Option<Session>,
         value: &OsString,
     ) -> anyhow::Result<End> {
-        let client = self.connect.client()?;
+        let client = self
+            .connect
+            .client()?
+            .with_renewals_per_ttl(RENEWALS_PER_TTL);
         let mut interrupts = Interrupts::catch()?;
         let grant = tokio::select! {
             grant = self.acquire(&client, session, value) => grant?,
@@ -156,13 +162,16 @@ impl LockArgs {
         }
         let started = Instant::now();
         let time_is_up = self.wait.and_then(|wait| started.checked_add(wait));
-        let give_up = time_is_up.map(|up| (up + LAST_LOOK).max(started + self.connect.timeout()));
+        let give_up = time_is_up.and_then(|up| {
+            let least = started.checked_add(self.connect.timeout())?;
+            Some(up.checked_add(LAST_LOOK)?.max(least))
+        });
         loop {
             let opened = when_available(give_up, async || client.session(ttl).await);
             let session = session.insert(opened.await?);
             let outcome = tokio::select! {
                 grant = session.campaign(&self.name, bytes(value)) => grant.map(Some),
-                seen = self.held_by_another(client, session, time_is_up.zip(give_up)) => {
+                seen = self.held_by_another(client, session, time_is_up, give_up) => {
                     seen.map(|()| None)
                 }
             };
@@ -173,19 +182,21 @@ impl LockArgs {
         }
     }
 
-    /// From the first of the two times, looks for another holder. Fails at the second.
+    /// From `time_is_up`, looks for another holder. Fails at `give_up`.
     async fn held_by_another(
         &self,
         client: &Client,
         ours: &Session,
-        times: Option<(Instant, Instant)>,
+        time_is_up: Option<Instant>,
+        give_up: Option<Instant>,
     ) -> Result<(), Error> {
-        let Some((time_is_up, give_up)) = times else {
+        let Some(time_is_up) = time_is_up else {
             return pending().await;
         };
         sleep_until(time_is_up).await;
         loop {
-            let client = client.with_timeout(give_up.saturating_duration_since(Instant::now()));
+            let left = give_up.map(|at| at.saturating_duration_since(Instant::now()));
+            let client = client.with_timeout(left.unwrap_or(Duration::MAX));
             let contenders = client.contenders(&self.name).await?;
             if contenders
                 .first()

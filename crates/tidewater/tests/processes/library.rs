@@ -4,7 +4,9 @@ mod cancelling;
 mod gate;
 mod joining;
 mod outcomes;
+mod persistence;
 mod relay;
+mod silence;
 mod states;
 mod surprises;
 

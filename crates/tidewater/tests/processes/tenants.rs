@@ -153,6 +153,7 @@ async fn a_flood_is_slowed_to_its_rate_and_what_is_refused_is_not_applied() {
         "{passed}"
     );
     assert!((refusals.iter()).all(|it| it.is(&errors::REFUSED) && it.retry_after.is_some()));
+    assert!(refusals.iter().any(|it| it.is_limited));
     let kept = batch.ok(Method::Range, under("batch")).await;
     assert_eq!(kept["count"], passed.to_string());
     assert!(listed(&cluster)[0]["hits"].as_u64().unwrap() >= refusals.len() as u64);

@@ -20,6 +20,8 @@ use tokio::{net::TcpListener, sync::watch};
 
 use crate::support::{TestCluster, client_at, eventually};
 
+pub const NGINX_STREAMS: u32 = 128;
+
 /// Health checks and renewals pass freely, and are not shown.
 pub struct Gate {
     pub endpoint: String,
@@ -28,6 +30,7 @@ pub struct Gate {
 
 #[derive(Default)]
 struct Shared {
+    is_like_nginx: bool,
     /// The requests since the gate last opened, one for each message.
     requests: Mutex<Vec<Method>>,
     /// Every call so far.
@@ -43,18 +46,35 @@ struct Shared {
 pub enum Fault {
     /// They reach the node, and no reply comes back.
     Mute,
+    /// Only the first reply comes back.
+    FallSilent,
     /// They reach the node, and fail with this.
     Fail(Status),
-    /// They fail with this, and reach the node only at [`Gate::land_late_calls`].
+    /// They fail with this, and reach the node only if [`Gate::land_late_calls`] is called.
     Late(Status),
 }
 
 impl Gate {
     pub async fn to(cluster: &TestCluster) -> Self {
+        Self::start(cluster, Shared::default()).await
+    }
+
+    /// A gate that holds nothing back, names itself in its replies, and allows few streams.
+    pub async fn like_nginx(cluster: &TestCluster) -> Self {
+        let shared = Shared {
+            is_like_nginx: true,
+            ..Shared::default()
+        };
+        let gate = Self::start(cluster, shared).await;
+        gate.open_for_good();
+        gate
+    }
+
+    async fn start(cluster: &TestCluster, shared: Shared) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let gate = Self {
             endpoint: listener.local_addr().unwrap().to_string(),
-            shared: Arc::default(),
+            shared: Arc::new(shared),
         };
         let (node, shared) = (cluster.connection(0).await, gate.shared.clone());
         tokio::spawn(async move {
@@ -62,7 +82,11 @@ impl Gate {
                 let (node, shared) = (node.clone(), shared.clone());
                 tokio::spawn(async move {
                     socket.set_nodelay(true).ok()?;
-                    let mut client = h2::server::handshake(socket).await.ok()?;
+                    let mut server = h2::server::Builder::new();
+                    if shared.is_like_nginx {
+                        server.max_concurrent_streams(NGINX_STREAMS);
+                    }
+                    let mut client = server.handshake(socket).await.ok()?;
                     while let Ok((request, respond)) = client.accept().await? {
                         tokio::spawn(forward(request, respond, node.clone(), shared.clone()));
                     }
@@ -191,10 +215,17 @@ async fn forward(
             Some(Fault::Fail(status)) => reply = Err(status.clone()),
             _ => {}
         }
-        let mut out = respond.send_response(http::Response::new(()), false).ok()?;
+        let mut head = http::Response::builder();
+        if shared.is_like_nginx {
+            head = head.header(http::header::SERVER, "nginx");
+        }
+        let mut out = respond.send_response(head.body(()).ok()?, false).ok()?;
         while let Ok(Some(message)) = reply {
             let framed = [&frame::prefix(message.len())[..], &message].concat();
             out.send_data(framed.into(), false).ok()?;
+            if let Some(Fault::FallSilent) = fault {
+                pending::<()>().await;
+            }
             reply = replies.next_raw().await;
         }
         out.send_trailers(reply.err().unwrap_or(Status::OK).to_trailers())

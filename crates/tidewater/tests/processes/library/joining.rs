@@ -51,7 +51,7 @@ async fn leases(client: &Client) -> usize {
     reply.leases.len()
 }
 
-async fn shows(view: &mut View, keys: &[&str]) {
+pub(super) async fn shows(view: &mut View, keys: &[&str]) {
     while view.is_stale() || !view.entries().keys().eq(keys) {
         soon(view.updated()).await.unwrap();
     }

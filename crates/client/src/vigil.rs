@@ -1,0 +1,108 @@
+//! Noticing that one stream has gone silent on a connection that answers.
+//!
+//! An HTTP proxy sends each stream to a node of its own, and answers pings itself. So health checks
+//! pass while a watch sits on a node that has lost power. Only a question on that very stream shows it.
+//!
+//! On a direct connection the node is probed as a whole, and a slow answer usually means load, which
+//! asking again would add to. So there the limits are long, and serve only for a proxy that does not
+//! show itself.
+
+use std::{future::pending, time::Duration};
+
+use tokio::time::{Instant, sleep_until};
+
+use crate::transport::Connection;
+
+const PROXIED: Limits = Limits {
+    quiet: Duration::from_secs(5),
+    patience: Duration::from_secs(1),
+};
+const DIRECT: Limits = Limits {
+    quiet: Duration::from_secs(30),
+    patience: Duration::from_secs(30),
+};
+/// Patience grows by this with each silence in a row, so that a node which is only slow gets through.
+const GROWTH: f64 = 1.5;
+const MOST_GROWTHS: u32 = 10;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    /// A watch that has been quiet for this long is asked for progress.
+    quiet: Duration,
+    /// A stream is given up if it owes an answer, and brings not a byte for this long.
+    pub patience: Duration,
+}
+
+/// When to ask one watch stream for a sign of life, and when to give it up.
+pub(crate) struct Vigil {
+    limits: Limits,
+    asks: bool,
+    since: Instant,
+    /// While an answer is owed: how much the stream had brought at `since`.
+    owed: Option<u64>,
+}
+
+pub(crate) enum Verdict {
+    Wait,
+    Ask,
+    GiveUp,
+}
+
+impl Limits {
+    pub fn of(connection: &Connection, silences: u32) -> Self {
+        let first = if connection.is_proxied() {
+            PROXIED
+        } else {
+            DIRECT
+        };
+        let growth = GROWTH.powf(silences.min(MOST_GROWTHS).into());
+        Self {
+            // A fleet's watches were opened together, and must not ask together.
+            quiet: first.quiet.mul_f64(rand::random_range(0.75..1.0)),
+            patience: first.patience.mul_f64(growth),
+        }
+    }
+}
+
+impl Vigil {
+    /// Unless it `asks`, it looks only after the questions of others.
+    pub fn new(limits: Limits, asks: bool) -> Self {
+        Self {
+            limits,
+            asks,
+            since: Instant::now(),
+            owed: None,
+        }
+    }
+
+    pub fn expect_answer(&mut self, heard: u64) {
+        if self.owed.is_none() {
+            (self.since, self.owed) = (Instant::now(), Some(heard));
+        }
+    }
+
+    pub fn answered(&mut self) {
+        (self.since, self.owed) = (Instant::now(), None);
+    }
+
+    /// Waits until it is time to [`Self::judge`].
+    pub async fn due(&self) {
+        match self.owed {
+            Some(_) => sleep_until(self.since + self.limits.patience).await,
+            None if self.asks => sleep_until(self.since + self.limits.quiet).await,
+            None => pending().await,
+        }
+    }
+
+    pub fn judge(&mut self, heard: u64) -> Verdict {
+        match self.owed {
+            None => Verdict::Ask,
+            Some(known) if known == heard => Verdict::GiveUp,
+            // A long message is on its way.
+            Some(_) => {
+                (self.since, self.owed) = (Instant::now(), Some(heard));
+                Verdict::Wait
+            }
+        }
+    }
+}
