@@ -236,6 +236,7 @@ impl Node {
             history_bytes: store.history.disk_bytes(),
             oldest_revision: store.history.oldest(),
             backfilling: !store.history.gaps().is_empty(),
+            values_damaged: store.has_damaged_values(),
             disk_full: store.is_short_of_space(),
             apply_lag: self.apply_lag(),
         }

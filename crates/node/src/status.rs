@@ -42,6 +42,8 @@ pub struct NodeStatus {
     pub oldest_revision: Revision,
     /// Part of the retained history is still being fetched from peers.
     pub backfilling: bool,
+    /// Some values cannot be read here until they have been repaired.
+    pub values_damaged: bool,
     /// Writes are refused until there is room on the disk.
     pub disk_full: bool,
     /// How long the latest group of committed entries waited to be applied.

@@ -124,6 +124,24 @@ impl Checkpoints {
         self.disk.sync_folder()
     }
 
+    /// Undoes that for the newest checkpoint and the runs, unless there is a checkpoint again.
+    /// Returns whether it did.
+    pub fn take_back(&self) -> Result<bool> {
+        let (Some(newest), []) = (self.newest_set_aside()?, &self.indexes()?[..]) else {
+            return Ok(false);
+        };
+        let names = self.disk.list()?;
+        let former = (names.iter()).filter_map(|name| name.strip_suffix(files::SET_ASIDE_SUFFIX));
+        for run in former.filter(|name| name.ends_with(run::SUFFIX)) {
+            if !names.iter().any(|name| name == run) {
+                files::take_back(&*self.disk, run)?;
+            }
+        }
+        self.disk.sync_folder()?;
+        files::take_back(&*self.disk, &name(newest))?;
+        self.disk.sync_folder().map(|()| true)
+    }
+
     /// The highest index of a checkpoint that was set aside.
     pub fn newest_set_aside(&self) -> Result<Option<LogIndex>> {
         let names = self.disk.list()?;

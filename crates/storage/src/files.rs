@@ -280,6 +280,10 @@ pub(crate) fn set_aside(disk: &dyn Disk, name: &str) -> Result<()> {
     disk.rename(name, &format!("{name}{SET_ASIDE_SUFFIX}"))
 }
 
+pub(crate) fn take_back(disk: &dyn Disk, name: &str) -> Result<()> {
+    disk.rename(&format!("{name}{SET_ASIDE_SUFFIX}"), name)
+}
+
 pub(crate) fn remove_set_aside(disk: &dyn Disk) -> Result<()> {
     let names = disk.list()?;
     let mut set_aside = names.iter().filter(|name| name.ends_with(SET_ASIDE_SUFFIX));

@@ -12,6 +12,7 @@ mod error;
 mod files;
 mod history;
 mod log;
+mod patience;
 mod values;
 
 pub use checkpoint::{Checkpoint, CheckpointWriter, Checkpoints};
@@ -26,6 +27,7 @@ pub use history::{
 pub use log::{
     DamagedLog, Entry, HardState, Log, LogGap, LogKeeper, LogOptions, LogReader, Position,
 };
+pub use patience::Patience;
 pub use values::{
     Fill, Loading, Values,
     run::{Run, RunName, RunWriter},

@@ -12,7 +12,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use tidewater_state::Chunk;
-use tidewater_storage::{Io, Pace, StorageError};
+use tidewater_storage::{Io, Pace, Patience, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
 use super::{
@@ -22,9 +22,11 @@ use super::{
     manifest::{NamedRun, Runs},
     merger::Merger,
     scrub::Scrubber,
-    shelf::Contents,
+    shelf::{Contents, Loaded},
+    store::Notes,
     writing::{Draft, Walk, Written},
 };
+use crate::Fatal;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A checkpoint that did not fit waits this long, unless there is more room or less data sooner.
@@ -61,6 +63,8 @@ pub struct Checkpointer {
     /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
     cramped: Option<Cramped>,
     scrubber: Scrubber,
+    /// With a checkpoint that could not be read.
+    patience: Patience,
 }
 
 /// How things stood when a checkpoint did not fit.
@@ -135,6 +139,7 @@ impl Checkpointer {
             has_ballast: false,
             cramped: None,
             scrubber: Scrubber::default(),
+            patience: Patience::default(),
         }
     }
 
@@ -168,6 +173,40 @@ impl Checkpointer {
             self.turn += 1;
             self.want_snapshot(*peer, applied.next());
         }
+    }
+
+    /// Tries a checkpoint again that could not be read at the start, for as long as the node has no
+    /// other. Its peers may all be in the same plight.
+    fn take_back(&mut self, now: Duration) -> Result<Option<Point>, StorageError> {
+        let (store, base) = (&self.store, self.store.log.base().index);
+        let is_wanted = store.notes().checkpoint_is_unreadable && store.applied() < base;
+        if !is_wanted
+            || self.job.is_some()
+            || !self.patience.is_due(now)
+            || !store.shelf.take_back()?
+        {
+            return Ok(None);
+        }
+        let fits = |point: &Point| {
+            let is_foreign = store.membership().is_foreign(point.membership.lineage);
+            point.position.index >= base && point.cluster == store.cluster && !is_foreign
+        };
+        match store.shelf.load(store.tuning.load_threads) {
+            Ok(Some(Loaded {
+                image, contents, ..
+            })) if fits(&image.point) => {
+                tracing::info!("the checkpoint that was set aside can be read again");
+                store.notes().adopt(&image.point, contents);
+                self.wanted = None;
+                return Ok(Some(image.point));
+            }
+            Err(Fatal::Storage(damage)) if damage.may_pass() => {
+                self.patience
+                    .endures(now, store.tuning.history.read_patience());
+            }
+            _ => store.notes().checkpoint_is_unreadable = false,
+        }
+        store.shelf.set_aside().map(|()| None)
     }
 
     /// Whether runs are being merged, or the result waits for an index to name it.
@@ -204,6 +243,9 @@ impl Checkpointer {
 
     fn try_step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, Failure> {
         let _io = Io::Checkpoint.enter();
+        if let Some(point) = self.take_back(now)? {
+            return Ok(Progress::Fetched(point));
+        }
         self.unblock_apply(now);
         if let Some((from, at_least)) = self.wanted.take() {
             self.job = None;
@@ -512,8 +554,7 @@ impl Checkpointer {
             is_format_1: false,
         };
         let mut notes = store.notes();
-        (notes.checkpointed, notes.checkpoint_bytes) = (index, contents.bytes());
-        (notes.contents, notes.covered_work) = (contents, job.point.work);
+        notes.adopt(&job.point, contents);
         notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
         self.cadence.cover(job.stamp);
@@ -537,6 +578,15 @@ impl Checkpointer {
             self.merger = Merger::begin(store, walk.state, parts, is_pressing)?;
         }
         Ok(Progress::Written(took))
+    }
+}
+
+impl Notes {
+    /// Notes the newest checkpoint.
+    fn adopt(&mut self, point: &Point, contents: Contents) {
+        (self.checkpointed, self.checkpoint_bytes) = (point.position.index, contents.bytes());
+        (self.contents, self.covered_work) = (contents, point.work);
+        self.checkpoint_is_unreadable = false;
     }
 }
 

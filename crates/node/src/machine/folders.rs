@@ -81,7 +81,7 @@ impl Disks {
     }
 
     /// Whether the node has run with another log since it last ran with this one.
-    pub fn is_log_left_behind(&self) -> Result<bool, StorageError> {
+    pub(super) fn is_log_left_behind(&self) -> Result<bool, StorageError> {
         let both = Moves::load(&self.log)?.zip(Moves::load(&self.data)?);
         Ok(both.is_some_and(|(in_log, in_data)| in_log.count < in_data.count))
     }

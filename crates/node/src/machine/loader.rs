@@ -5,20 +5,22 @@
 //! | Any peer has it, live or in history | Fetches it, checks its digest, and writes its runs anew |
 //! | Peers have compacted it away, and it is not live here | Forgets it: that history is compacted here too |
 //! | The same, and an entry needs it | Fetches a snapshot, and applies on from there |
-//! | No peer has it | Asks again, and keeps its files. Only reads of that value fail |
-//! | The node is the only voter | Stops |
+//! | Peers are too old to be asked for it | Reads through a snapshot of theirs. What that lacks counts as compacted |
+//! | No peer has it | Asks again, reads it again if the read had failed, and keeps its files. Only reads of that value fail |
+//! | The node is the only voter, and it is live after replay | Stops |
+//! | The same, but it is not live | Forgets it, and compacts any history that needs it |
 
 use std::{io, time::Duration};
 
 use bytes::Bytes;
 use prost::Message;
-use tidewater_state::{Past, Record};
-use tidewater_storage::{Fill, Io, Loading, StorageError};
-use tidewater_wire::{KeyRange, Revision};
+use tidewater_state::{Chunk, Past, Record};
+use tidewater_storage::{Fill, Io, Loading, Pace, Patience, StorageError};
+use tidewater_wire::{KeyRange, LogIndex, Revision};
 
 use super::{
-    Call, Peers, Store,
-    calls::{OTHER_LINEAGE, Question, ask},
+    Call, Peers, Point, Store,
+    calls::{OTHER_LINEAGE, Question, UNKNOWN_QUESTION, ask},
 };
 use crate::Fatal;
 
@@ -38,6 +40,9 @@ pub struct Loader {
     /// To the peer that last repaired something.
     call: Option<Box<dyn Call>>,
     has_reported: bool,
+    /// Where the log ended when damage was first found.
+    replay_ends: LogIndex,
+    patience: Patience,
     /// Whether the last step only read ahead of need.
     can_wait: bool,
 }
@@ -83,7 +88,7 @@ impl Loader {
                 repaid => Ok(repaid?),
             };
         };
-        self.report_damage(store, &loading)?;
+        self.report_damage(store, &loading);
         if let Some(began) = self.failed_at.take() {
             self.retry_at = now
                 + now
@@ -93,7 +98,10 @@ impl Loader {
         if now >= self.retry_at
             && let Some(stubs) = loading.next_damaged()
         {
-            if self.repair(store, &loading, stubs, peers) {
+            let listed = stubs.len();
+            let mut left = self.repair(store, &loading, stubs, peers);
+            self.try_own_disk(store, &loading, &mut left, now)?;
+            if left.len() < listed {
                 return Ok(true);
             }
             self.failed_at = Some(now);
@@ -105,8 +113,11 @@ impl Loader {
             return Ok(true);
         }
         if loading.next_damaged().is_none() {
-            self.report_damage(store, &loading)?;
+            self.report_damage(store, &loading);
             values.end(&loading);
+            if loading.damage().is_some() && !values.is_loading() {
+                drop_history_without_values(store)?;
+            }
             tracing::info!("loaded every value");
         }
         Ok(false)
@@ -117,67 +128,136 @@ impl Loader {
         self.can_wait
     }
 
-    fn report_damage(&mut self, store: &Store, loading: &Loading) -> Result<(), Fatal> {
+    fn report_damage(&mut self, store: &Store, loading: &Loading) {
         let Some(damage) = loading.damage() else {
-            return Ok(());
+            return;
         };
-        if store.identity().is_alone() {
-            return Err(Fatal::NoPeerToRepair(damage));
-        }
         store.notes().checkpoint_is_damaged = true;
         if !std::mem::replace(&mut self.has_reported, true) {
+            self.replay_ends = store.log.last().index;
             tracing::error!(
                 damage,
-                "the disk has lost data: asking peers for those values"
+                "the disk has lost data: asking any peers for those values"
             );
         }
-        Ok(())
     }
 
-    /// Asks one peer after another for a damaged block's values. Returns whether any is settled.
+    /// For what no peer has supplied. A node that has none must then do without it, or stop.
+    fn try_own_disk(
+        &mut self,
+        store: &Store,
+        loading: &Loading,
+        stubs: &mut Vec<Record>,
+        now: Duration,
+    ) -> Result<(), Fatal> {
+        let may_pass = loading.has_failed_to_read()
+            && store.history.values().read_again(stubs)?
+            && (self.patience).endures(now, store.tuning.history.read_patience());
+        let is_lost = !may_pass && store.identity().is_alone();
+        // Looked at first, since replay may yet delete a key.
+        let has_replayed = store.applied() >= self.replay_ends;
+        store.finish_with(loading, stubs, |_| is_lost);
+        let awaited = store.notes().apply_awaits.clone();
+        let is_needed = |stub: &Record| has_replayed || awaited.as_ref() == Some(stub);
+        match is_lost && stubs.iter().any(is_needed) {
+            true => Err(Fatal::NoPeerToRepair(loading.damage().unwrap_or_default())),
+            false => Ok(()),
+        }
+    }
+
+    /// Asks one peer after another for a damaged block's values. Returns the stubs that are left.
     fn repair(
         &mut self,
         store: &Store,
         loading: &Loading,
         mut stubs: Vec<Record>,
         peers: &dyn Peers,
-    ) -> bool {
+    ) -> Vec<Record> {
+        store.finish_with(loading, &mut stubs, |_| false);
+        if stubs.is_empty() {
+            return stubs;
+        }
         let others = store
             .other_voters()
             .into_iter()
             .map(|peer| peers.open(peer));
-        let (count, mut compacted) = (stubs.len(), Vec::new());
+        let (mut compacted, mut old_peer) = (Vec::new(), None);
         let is_among = |keys: &[Bytes], stub: &Record| keys.iter().any(|key| key == stub.key());
         for call in self.call.take().map(Ok).into_iter().chain(others) {
-            let answered = call.and_then(|mut call| {
-                fetch(store, loading.revision, &stubs, &mut *call).map(|offer| (offer, call))
-            });
-            let (offer, call) = match answered {
-                Ok(answered) => answered,
-                Err(error) => {
+            let asked =
+                call.map(|mut call| (fetch(store, loading.revision, &stubs, &mut *call), call));
+            let (offer, call) = match asked {
+                Ok((Ok(offer), call)) => (offer, call),
+                Ok((Err(error), call)) if error.to_string() == UNKNOWN_QUESTION => {
+                    old_peer.get_or_insert(call);
+                    continue;
+                }
+                Ok((Err(error), _)) | Err(error) => {
                     tracing::debug!(%error, "a peer did not repair values");
                     continue;
                 }
             };
             Record::fill_all(&stubs, offer.records.iter().map(Vec::as_slice));
             compacted.extend(offer.compacted);
-            let is_over = |stub: &mut Record| {
-                !stub.is_cold() || (is_among(&compacted, stub) && !store.state().is_live(stub))
-            };
-            let done: Vec<_> = stubs.extract_if(.., is_over).collect();
-            store.settle(&done);
-            done.iter().for_each(|stub| loading.forget(stub));
+            store.finish_with(loading, &mut stubs, |stub| is_among(&compacted, stub));
             if stubs.is_empty() {
                 self.call = Some(call);
                 break;
+            }
+        }
+        if let Some(mut call) = old_peer.filter(|_| !stubs.is_empty()) {
+            // One snapshot serves every damaged block.
+            let mut all = loading.all_damaged();
+            match fill_from_snapshot(store, &all, &mut *call) {
+                Ok(()) => {
+                    store.finish_with(loading, &mut all, |_| true);
+                    stubs.retain(|stub| all.contains(stub));
+                    compacted.extend(stubs.iter().map(|stub| Bytes::copy_from_slice(stub.key())));
+                }
+                Err(error) => tracing::warn!(%error, "an older peer did not repair values"),
             }
         }
         let awaited = store.notes().apply_awaits.clone();
         if awaited.is_some_and(|stub| stubs.contains(&stub) && is_among(&compacted, &stub)) {
             store.notes().needs_snapshot = true;
         }
-        stubs.len() < count
+        stubs
     }
+}
+
+/// A stub that this leaves cold has been replaced, by an entry that this node may have yet to apply.
+fn fill_from_snapshot(store: &Store, stubs: &[Record], call: &mut dyn Call) -> io::Result<()> {
+    let point = ask(call, Question::Snapshot(store.applied().0))?;
+    let point = Point::decode(&point).map_err(io::Error::other)?;
+    if store.membership().is_foreign(point.membership.lineage) {
+        return Err(io::Error::other(OTHER_LINEAGE));
+    }
+    while let bytes = ask(call, Question::NextChunk(()))?
+        && !bytes.is_empty()
+    {
+        let chunk = Chunk::decode(&bytes).map_err(io::Error::other)?;
+        Record::fill_all(stubs, chunk.records().map(Record::wire));
+    }
+    Ok(())
+}
+
+/// Watches would wait for ever at a change whose previous value was forgotten.
+fn drop_history_without_values(store: &Store) -> Result<(), StorageError> {
+    let history = &store.history;
+    let Some(last) = history.newest_without_previous() else {
+        return Ok(());
+    };
+    if store.identity().is_alone() {
+        tracing::error!(%last, "a value that this revision replaced is lost, so it counts as compacted, with all before it");
+        history.give_up(last);
+        return Ok(());
+    }
+    // As a gap, it is fetched from peers or found to be compacted.
+    match history.seal_at(Pace::Steady, history.head()) {
+        Ok(()) | Err(StorageError::Full(_)) => history.forget_recent(),
+        Err(error) => return Err(error),
+    }
+    Ok(())
 }
 
 fn fetch(
@@ -207,6 +287,26 @@ impl Store {
             self.history.values().end(&loading);
         }
         Ok(())
+    }
+
+    /// Takes out the stubs that are filled, and those that are not live and that `is_gone`.
+    fn finish_with(
+        &self,
+        loading: &Loading,
+        stubs: &mut Vec<Record>,
+        is_gone: impl Fn(&Record) -> bool,
+    ) {
+        let is_over =
+            |stub: &mut Record| !stub.is_cold() || (is_gone(stub) && !self.state().is_live(stub));
+        let done: Vec<_> = stubs.extract_if(.., is_over).collect();
+        self.settle(&done);
+        done.iter().for_each(|stub| loading.forget(stub));
+    }
+
+    /// Whether some values cannot be read until they have been repaired.
+    pub fn has_damaged_values(&self) -> bool {
+        let loading = self.history.values().loading();
+        loading.is_some_and(|loading| loading.awaits_repair())
     }
 
     fn settle(&self, stubs: &[Record]) {

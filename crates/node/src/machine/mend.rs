@@ -9,12 +9,16 @@
 //! | Peers hold the lost entries, even damaged peers | Fetches them | `gaps_on_every_node_cost_no_incarnation` |
 //! | A peer has applied past them | Starts its log there, and fetches a snapshot | `a_gap_that_peers_have_trimmed_is_closed_by_a_snapshot` |
 //! | Its tail is lost and a peer has a leader, or it is a replica | Becomes a new incarnation | `a_lost_tail_costs_the_incarnation` |
+//! | Reads had failed, and succeed now | Uses its log as it is | `a_log_that_could_not_be_read_is_used_once_it_can_be` |
 //! | None of these | Waits, changes nothing, and answers its peers | `a_lost_tail_costs_the_incarnation` |
 //!
 //! Only a new incarnation gives up a promise. The others keep their term and their vote, and every
 //! entry that they acknowledged, unless it is committed or conflicts with one that is.
 
-use std::io;
+use std::{
+    io,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -24,7 +28,7 @@ use tidewater_wire::{LogIndex, Term};
 
 use super::{
     Call, Description, Disks, Enrolled, Identity, Point, Request, Response, Stage, Store, Tuning,
-    calls::{OTHER_LINEAGE, Question, ask, describe},
+    calls::{OTHER_LINEAGE, Question, UNKNOWN_QUESTION, ask, describe},
     enrolment::Tenure,
     shelf::Shelf,
     stamp::Names,
@@ -32,6 +36,8 @@ use super::{
 use crate::Fatal;
 
 const BYTES_PER_OFFER: usize = 4 << 20;
+/// A log that could not be read is read again after this many rounds of asking.
+const WAITS_PER_READ: u32 = 8;
 
 /// A node whose [`recover`](super::recover) has failed with [`Fatal::DamagedLog`]. Until it is
 /// done it must [`answer`](Self::answer) its peers, which may need it to repair themselves.
@@ -40,6 +46,7 @@ pub struct Mender {
     log: RwLock<DamagedLog>,
     damage: String,
     checkpoint: Position,
+    waits: AtomicU32,
     description: Description,
 }
 
@@ -109,6 +116,7 @@ impl Mender {
             log: RwLock::new(log),
             damage,
             checkpoint,
+            waits: 0.into(),
             description: Description {
                 identity,
                 incarnation: enrolled.stamp.names.incarnation,
@@ -155,6 +163,10 @@ impl Mender {
         let Some(needed) = needed else {
             return self.log.read().rewrite().map(|()| Mending::Done);
         };
+        let is_time_to_read = self.waits.fetch_add(1, Relaxed) % WAITS_PER_READ == 1;
+        if is_time_to_read && self.log.read().has_healed()? {
+            return Ok(Mending::Done);
+        }
         Ok(Mending::Waiting(format!(
             "{}. Waiting for {needed}, with every file kept. If all members are running and this \
              goes on, stop them, run `tidewater backup --from-data-dir` on each, and restore the \
@@ -169,6 +181,15 @@ impl Mender {
         answers.any(|peer| peer.stage == Stage::Led && !own.is_foreign_to(&peer.identity))
     }
 
+    /// A peer of format 1 offers no entries, but a snapshot of its says how far it has applied.
+    fn ask_old(&self, peer: &mut dyn Call) -> io::Result<Offer> {
+        let point = Point::decode(&ask(peer, Question::Snapshot(0))?).map_err(io::Error::other)?;
+        Ok(Offer {
+            entries: Vec::new(),
+            applied: is_ours(&self.description.identity, &point).then(|| position(&point).into()),
+        })
+    }
+
     /// Returns whether the gap has shrunk.
     fn close(&self, gap: LogGap, peers: &mut [Box<dyn Call>]) -> bool {
         let identity = &self.description.identity;
@@ -181,8 +202,10 @@ impl Mender {
         };
         let mut applied = Vec::new();
         for peer in peers {
-            let answer = ask(&mut **peer, Question::Entries(wanted.clone()));
-            let offer = answer.and_then(|answer| Offer::decode(answer).map_err(io::Error::other));
+            let offer = match ask(&mut **peer, Question::Entries(wanted.clone())) {
+                Err(error) if error.to_string() == UNKNOWN_QUESTION => self.ask_old(&mut **peer),
+                answer => answer.and_then(|it| Offer::decode(it).map_err(io::Error::other)),
+            };
             let Ok(offer) = offer else { continue };
             let mut log = self.log.write();
             if log.fill(offer.entries.into_iter().map(Entry::from).collect()) {

@@ -8,7 +8,7 @@
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
 //! | A log that has lost entries | Needs a [`Mender`](super::Mender) first | The same | `a_damaged_log_is_repaired` |
-//! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot | Replays if the log allows, or stops | `a_damaged_checkpoint_is_repaired` |
+//! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot. Until then each start tries it again | Replays if the log allows, or stops | `a_damaged_checkpoint_is_repaired` |
 //! | Damaged or missing history | Fetches it in the background | Compacts past it | `lost_history_is_fetched_from_peers` |
 //! | Another process's lock | Stops | Stops | `a_second_node_on_the_folder_is_refused` |
 //!
@@ -106,6 +106,11 @@ fn open(
     log_first: bool,
 ) -> Result<(Recovery, Option<Unloaded>), StartError> {
     let shelf = Shelf::open(&disks.data)?;
+    let is_examined = enrolled.tenure != Tenure::Unexamined;
+    if is_examined {
+        shelf.take_back()?;
+    }
+    let mut checkpoint_is_unreadable = false;
     let history_folder = disks.data.folder(HISTORY_FOLDER)?;
     let mut identity = enrolled.identity.clone();
     // Whatever is wrong with the checkpoint is dealt with when it is loaded.
@@ -130,14 +135,19 @@ fn open(
             reconcile(&mut point, &mut identity)?;
             without_state(point)
         }
-        None => load_state(&shelf, &log, &mut identity, &tuning)?,
+        None => load_state(
+            &shelf,
+            &log,
+            &mut identity,
+            &tuning,
+            &mut checkpoint_is_unreadable,
+        )?,
     };
     let applied = point.position;
     if footer.is_some_and(|footer| footer.position != applied) {
         log = open_log(&disks, &tuning, None)?;
     }
     // A log is named before its cluster is founded, so a blank one is not the member's first.
-    let is_examined = enrolled.tenure != Tenure::Unexamined;
     let is_blank = *log.hard_state() == HardState::default();
     if is_examined && enrolled.is_saved && is_blank {
         tolerate(&identity, "the log is missing")?;
@@ -190,6 +200,7 @@ fn open(
         checkpoint_bytes: contents.bytes(),
         contents,
         stamp_once_sound,
+        checkpoint_is_unreadable,
         ..Notes::default()
     };
     let store = Arc::new(Store {
@@ -302,6 +313,7 @@ fn load_state(
     log: &Log,
     identity: &mut Identity,
     tuning: &Tuning,
+    is_unreadable: &mut bool,
 ) -> Result<Loaded, StartError> {
     let whole = replays_if_damaged(log, identity);
     match shelf.load_for_replay(
@@ -315,6 +327,7 @@ fn load_state(
         }
         Ok(None) => {}
         Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) => {
+            *is_unreadable = damage.may_pass();
             tolerate(identity, damage)?;
             shelf.set_aside()?;
         }

@@ -3,17 +3,23 @@
 //! It changes nothing in them, so they may be read-only. Damage that costs nothing is passed over,
 //! and any other is never passed over in silence.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use tidewater_consensus::{Committed, Membership, Origin};
+use tidewater_state::{Caller, Command, Op, State, Terms};
 use tidewater_storage::{DamagedLog, Overlay, StorageError};
+use tidewater_wire::pb;
 
 use super::{
-    Applier, Disks, Enrolled, Identity, Image, Recovery, Tuning, log, mend::position, recover,
-    shelf::Shelf, stamp::Names,
+    Applier, Disks, Enrolled, Identity, Image, Point, Recovery, Store, Tuning, log, mend::position,
+    recover, shelf::Shelf, stamp::Names,
 };
 use crate::{Fatal, StartError};
 
 const READ_BYTES: usize = 8 << 20;
 const NOT_CAUGHT_UP: &str = "it had yet to catch up after a loss";
+const LEFT_BEHIND: &str = "the node has since run with another log, so check --wal-dir";
 
 pub struct Salvaged {
     pub image: Image,
@@ -29,7 +35,7 @@ pub fn salvage(disks: Disks) -> Result<Image, StartError> {
     match loss {
         None => Ok(image),
         Some(loss) => Err(unusable(&format!(
-            "has lost writes, and is whole only up to revision {}: {loss}. Back up another \
+            "has lost writes, and reaches only revision {}: {loss}. Back up another \
              member's folder, or add --accept-loss to save that much",
             image.state.revision()
         ))),
@@ -46,9 +52,7 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let tuning = Tuning::default();
     // Recovery counts on peers for what is damaged. Here there are none, so look first.
     let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
-    let loaded =
-        Shelf::open(&disks.data)?.load_for_replay(log.indexes(), tuning.load_threads, true)?;
-    let point = loaded.map(|loaded| loaded.image.point);
+    let (point, unused) = find_checkpoint(&Shelf::open(&disks.data)?, &log, &tuning)?;
     let covered = point.as_ref().map(position).unwrap_or_default();
     let identity = match Identity::load(&disks.data) {
         // The state needs only the cluster's id, and the lineage that lease ids are drawn from.
@@ -70,7 +74,10 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let loss = match log.damage() {
         Some(damage) if !log.is_whole() => Some(damage.to_string()),
         _ if log.hard_state().lost_entries => Some(NOT_CAUGHT_UP.into()),
-        _ => None,
+        _ if disks.is_log_left_behind()? || has_later_log(&disks, &log, &tuning)? => {
+            Some(LEFT_BEHIND.into())
+        }
+        _ => unused,
     };
     if log.damage().is_some() {
         if !log.is_whole() {
@@ -85,24 +92,101 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let loss = loss.or(is_empty.then(|| "its log is missing".into()));
 
     let Recovery { store, log, .. } = recover(disks, tuning, Enrolled::as_found(identity))?;
-    store.load_all()?;
-    let applier = Applier::new(store.clone(), Origin::default());
-    let last = log.last().index;
+    match store.load_all() {
+        // It matters only if replay or a live key turns out to need those values.
+        Ok(()) | Err(StorageError::Damaged { .. }) => {}
+        Err(error) => return Err(error.into()),
+    }
+    // A peer's snapshot is in place before the log is reset. Entries that do not follow from it are
+    // a deposed leader's, and would undo writes that it holds.
+    let stopped = match log.term(covered.index) == Some(covered.term) {
+        true => replay(&store)?,
+        false => None,
+    };
+    // Its vote shows that it had caught up, even if the identity file has yet to say so.
+    let is_behind = store.identity().incomplete && !store.membership().is_voter(store.id);
+    let loss = loss.or(is_behind.then(|| NOT_CAUGHT_UP.into()));
+    let mut image = store.capture();
+    let losses = [loss, stopped, leave_out_damaged(&mut image.state)];
+    let loss = (losses.into_iter().flatten()).reduce(|all, next| format!("{all}; {next}"));
+    Ok(Salvaged { image, loss })
+}
+
+/// Where the checkpoint to start from stands, if there is one, and why a later one is of no use.
+fn find_checkpoint(
+    shelf: &Shelf,
+    log: &DamagedLog,
+    tuning: &Tuning,
+) -> Result<(Option<Point>, Option<String>), Fatal> {
+    let was_set_aside = shelf.take_back()?;
+    let load = |whole| shelf.load_for_replay(log.indexes(), tuning.load_threads, whole);
+    match load(true).or_else(|_| load(false)) {
+        Err(Fatal::Storage(damage @ StorageError::Damaged { .. })) if was_set_aside => {
+            shelf.set_aside()?;
+            Ok((None, Some(damage.to_string())))
+        }
+        loaded => Ok((loaded?.map(|loaded| loaded.image.point), None)),
+    }
+}
+
+/// Whether the data folder has a log of its own that went further than the one that was named.
+fn has_later_log(disks: &Disks, named: &DamagedLog, tuning: &Tuning) -> Result<bool, StorageError> {
+    let inner = Disks::new(disks.data.clone())?.log;
+    if inner.birthmark()? == disks.log.birthmark()? {
+        return Ok(false);
+    }
+    let inner = DamagedLog::open(inner, tuning.log)?;
+    let cluster =
+        |log: &DamagedLog| Names::in_state(log.hard_state()).map(|it| (it.cluster, it.lineage));
+    let reach = |log: &DamagedLog| (log.hard_state().term, log.hard_state().commit);
+    Ok(cluster(&inner) == cluster(named) && reach(&inner) > reach(named))
+}
+
+/// Applies the rest of the log. Returns why it could not.
+fn replay(store: &Arc<Store>) -> Result<Option<String>, Fatal> {
+    let (applier, last) = (
+        Applier::new(store.clone(), Origin::default()),
+        store.log.last().index,
+    );
     while store.applied() < last {
         for entry in log::read(&store.log, store.applied().next(), last, READ_BYTES)? {
-            let entry = Committed::decode(&entry)
-                .map_err(|error| Fatal::unreadable(format!("log entry {}", entry.index), error))?;
+            let name = format!("log entry {}", entry.index);
+            let entry =
+                Committed::decode(&entry).map_err(|error| Fatal::unreadable(&name, error))?;
+            if !applier.prefetch([&entry])? {
+                return Ok(Some(format!(
+                    "{name} needs a damaged value, so the rest of the log is left out"
+                )));
+            }
             // Only the state is wanted, and nothing seals history here.
             let forget = || store.history.forget_recent();
             applier.apply(entry, &mut Vec::new(), Default::default, forget)?;
             forget();
         }
     }
-    // Its vote shows that it had caught up, even if the identity file has yet to say so.
-    let is_behind = store.identity().incomplete && !store.membership().is_voter(store.id);
-    let loss = loss.or(is_behind.then(|| NOT_CAUGHT_UP.into()));
-    let image = store.capture();
-    Ok(Salvaged { image, loss })
+    Ok(None)
+}
+
+/// Deletes the keys whose values could not be loaded, and names them.
+fn leave_out_damaged(state: &mut State) -> Option<String> {
+    let cold = state.records_from(0).filter(|record| record.is_cold());
+    let keys = Vec::from_iter(cold.map(|record| Bytes::copy_from_slice(record.key())));
+    for key in keys.iter().cloned() {
+        let command = Command {
+            caller: Caller::Server,
+            op: Op::DeleteRange(pb::DeleteRangeRequest {
+                key,
+                ..Default::default()
+            }),
+        };
+        let deleted = state.apply(command, Terms::default(), false, &mut Vec::new());
+        deleted.expect("the server may delete any key");
+    }
+    let names = Vec::from_iter(keys.iter().map(|key| format!("\"{}\"", key.escape_ascii())));
+    let names = Some(names.join(", ")).filter(|_| !keys.is_empty())?;
+    Some(format!(
+        "these keys are left out, since their values are damaged: {names}"
+    ))
 }
 
 fn unusable(reason: &str) -> StartError {

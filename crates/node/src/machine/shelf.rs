@@ -85,6 +85,16 @@ impl Shelf {
         self.checkpoints.set_aside()
     }
 
+    /// Gives what was set aside another chance, if the shelf is still empty: it may only have been
+    /// unreadable for a while. Returns whether there was anything.
+    pub fn take_back(&self) -> Result<bool, StorageError> {
+        let has_base = self.checkpoints.take_back()?;
+        if has_base {
+            self.deltas.take_back()?;
+        }
+        Ok(has_base)
+    }
+
     /// Checks one part of the index. Returns whether it has more, or `None` if there is no index.
     pub fn scrub_index(&self, part: usize) -> Result<Option<bool>, StorageError> {
         let scrub = |file: Checkpoint| file.scrub(part).map(|()| part < file.chunk_count());

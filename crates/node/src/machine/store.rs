@@ -70,6 +70,8 @@ pub(crate) struct Notes {
     pub(super) contents: Contents,
     /// Until every value has been written anew.
     pub checkpoint_is_damaged: bool,
+    /// It was set aside at the start, only because a read failed.
+    pub checkpoint_is_unreadable: bool,
     /// A damaged value that apply cannot go on without.
     pub apply_awaits: Option<Record>,
     /// Peers have compacted that value away, so only a snapshot gets apply past it.

@@ -77,6 +77,15 @@ impl Call for Direct {
     }
 }
 
+/// A peer of format 1, which cannot be asked for values.
+struct OldPeer(Arc<Store>);
+
+impl Peers for OldPeer {
+    fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
+        Ok(Box::new(OldCall(Session::new(self.0.clone()))))
+    }
+}
+
 impl Manual {
     /// A member of a cluster of `size`, with every key in its checkpoint.
     async fn filled(size: usize) -> Self {
@@ -88,6 +97,9 @@ impl Manual {
             cluster.members[0].tuning.clone(),
         );
         node.store.load_all().unwrap();
+        while node.store.applied() < node.store.log.last().index {
+            node.apply([]);
+        }
         node.apply((0..KEYS).map(|number| put_value(number, 0)));
         node.checkpoint().unwrap();
         node
@@ -112,6 +124,18 @@ impl Manual {
         let disk = self.disk.image();
         disk.power_loss(seed);
         Self::open(disk, self.store.tuning.clone())
+    }
+
+    /// The same, but it waits for hours before it gives up on a read.
+    fn restarted_patiently(&self) -> Self {
+        let mut tuning = self.store.tuning.clone();
+        tuning.history.scrub_interval = Duration::from_secs(1200);
+        Self::open(self.restarted(0).disk, tuning)
+    }
+
+    fn make_unreadable(&self, number: usize) {
+        let (path, at) = find(&self.disk, "checkpoints/", &value(number, 0)).unwrap();
+        self.disk.make_unreadable(&path, at);
     }
 
     fn entry(&self, ops: impl IntoIterator<Item = Op>) -> Committed {
@@ -164,7 +188,7 @@ impl Manual {
     }
 
     /// Returns whether every value is then in.
-    fn load(&mut self, peer: &Peer) -> Result<bool, Fatal> {
+    fn load(&mut self, peer: &dyn Peers) -> Result<bool, Fatal> {
         for _ in 0..100 {
             self.now += Duration::from_secs(1);
             self.loader.step(&self.store, peer, self.now)?;
@@ -570,4 +594,137 @@ async fn replay_is_reckoned_by_what_commands_keep_and_compare_even_if_they_fail(
         })
     };
     assert!(work_of(failing("kez")) >= work_of(failing("")) + 25 * KEYS as u64);
+}
+
+#[tokio::test]
+async fn a_lone_node_forgets_a_damaged_value_that_is_not_live() {
+    let start = Manual::filled(1).await;
+    for is_compacted in [true, false] {
+        let mut node = start.restarted(0);
+        node.damage(10);
+        node.overwrite(10..11);
+        let replaced_at = node.store.state().revision();
+        node.overwrite(11..12);
+        if is_compacted {
+            node.compact();
+        }
+        node.assert_holds(|number| usize::from(matches!(number, 10 | 11)));
+        let given_up = node.store.history.given_up();
+        assert_eq!(given_up, Some(replaced_at).filter(|_| !is_compacted));
+        node.checkpoint().unwrap();
+        let mut node = node.restarted(0);
+        node.assert_holds(|number| usize::from(matches!(number, 10 | 11)));
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_cannot_be_read_is_tried_again() {
+    for size in [1, 3] {
+        let mut node = Manual::filled(size).await.restarted_patiently();
+        node.make_unreadable(10);
+        node.overwrite(10..11);
+        assert!(!node.load(&Peer(None)).unwrap() && node.store.has_damaged_values());
+        node.disk.make_readable();
+        node.assert_holds(|number| usize::from(number == 10));
+        assert_eq!(node.store.history.given_up(), None);
+        assert!(!node.store.has_damaged_values());
+    }
+}
+
+#[tokio::test]
+async fn a_lone_node_stops_at_a_value_that_it_can_never_read() {
+    let mut node = Manual::filled(1).await.restarted(0);
+    node.make_unreadable(10);
+    let loaded = node.load(&Peer(None));
+    assert!(matches!(loaded, Err(Fatal::NoPeerToRepair(_))));
+}
+
+#[tokio::test]
+async fn a_borrowed_value_that_cannot_be_read_is_given_up_only_in_the_end() {
+    let mut start = Manual::filled(1).await.restarted(0);
+    let before = start.store.state().revision();
+    start.overwrite(0..100);
+    start.checkpoint().unwrap();
+    for passes in [true, false] {
+        let mut node = start.restarted_patiently();
+        node.store.load_all().unwrap();
+        node.make_unreadable(50);
+        node.store.history.maintain(Duration::ZERO).unwrap();
+        node.load(&Peer(None)).unwrap();
+        assert!(node.store.history.borrows() && node.store.history.gaps().is_empty());
+        if passes {
+            node.disk.make_readable();
+        }
+        // The bad page may lend to two segments, which are made whole in turn.
+        for turn in 1..=2 {
+            let later = node.store.tuning.history.read_patience() * turn;
+            node.store.history.maintain(later).unwrap();
+            node.load(&Peer(None)).unwrap();
+        }
+        assert!(!node.store.history.borrows());
+        match passes {
+            true => assert_eq!(node.replaced_after(before), originals(0..100)),
+            false => assert!(!node.store.history.gaps().is_empty()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn values_are_repaired_from_peers_that_can_only_send_a_snapshot() {
+    let mut peer = Manual::filled(3).await;
+    let mut node = peer.restarted(0);
+    let before = node.store.state().revision();
+    for number in [10, 300] {
+        node.damage(number);
+    }
+    peer.overwrite(300..301);
+    node.overwrite(300..301);
+    assert!(node.load(&OldPeer(peer.store.clone())).unwrap());
+    node.assert_holds(|number| usize::from(number == 300));
+    // The value that the snapshot lacked comes with its history.
+    let mut backfiller = Backfiller::default();
+    for second in 0..20 {
+        let now = Duration::from_secs(second);
+        backfiller.step(&node.store, &peer.peer(), now).unwrap();
+    }
+    assert_eq!(node.replaced_after(before), originals(300..301));
+}
+
+#[tokio::test]
+async fn a_backup_from_the_folder_names_the_keys_whose_values_are_damaged() {
+    let node = Manual::filled(1).await.restarted(0);
+    node.damage(10);
+    let disks = || Disks::new(node.disk.disk()).unwrap();
+    assert!(machine::salvage(disks()).is_err());
+    let saved = machine::salvage_what_is_intact(disks()).unwrap();
+    assert!(saved.loss.unwrap().ends_with(&format!(": \"{}\"", key(10))));
+    let records = saved.image.state.records(&KeyRange::prefix("key".into()));
+    let values = Vec::from_iter(records.map(|record| record.value().to_vec()));
+    assert_eq!(values, [originals(0..10), originals(11..KEYS)].concat());
+}
+
+#[tokio::test]
+async fn a_backup_from_the_folder_applies_no_entry_that_a_snapshot_has_superseded() {
+    let mut cluster = Cluster::start_members(1, |member| {
+        member.tuning.checkpoint_work = u64::MAX / 4;
+    })
+    .await;
+    for _ in 0..5 {
+        put(cluster.node(0), &key(0)).await;
+    }
+    cluster.members[0].stop().await;
+    let tuning = Member::new("").tuning;
+    let mut node = Manual::open(cluster.members[0].disk.clone(), tuning);
+    let mut entry = node.entry((0..KEYS).map(|number| put_value(number, 0)));
+    entry.position.term.0 = node.store.log.last().term.0 + 1;
+    let position = entry.position;
+    (node
+        .applier
+        .apply(entry, &mut Vec::new(), Duration::default, || ()))
+    .unwrap();
+    assert!(node.checkpoint().unwrap() > 0);
+
+    let image = machine::salvage(Disks::new(node.disk.disk()).unwrap()).unwrap();
+    assert_eq!(image.point.position, position);
+    assert_eq!(image.state.hash(), node.store.state().hash());
 }

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use tidewater_node::machine::{self, Disks};
+use tidewater_node::{
+    Node,
+    machine::{self, Call, Disks, Enrolled, Identity, Mender, Mending, Session},
+};
+use tidewater_state::Op;
 use tidewater_storage::{Disk, MemDisk, read_small_file};
-use tidewater_wire::KeyRange;
+use tidewater_wire::{KeyRange, pb};
 
 use crate::support::*;
 
@@ -244,4 +248,147 @@ async fn rot_under_a_running_node_is_found_and_repaired() {
     member.stop().await;
     member.start();
     cluster.assert_holds("key", KEYS).await;
+}
+
+#[tokio::test]
+async fn checkpoints_that_no_member_could_read_at_its_start_are_used_once_they_can_be() {
+    let mut cluster = Cluster::start_members(3, never_scrub).await;
+    cluster.fill("key", KEYS).await;
+    stop_all(&mut cluster).await;
+    for restarts in [false, true] {
+        for member in &cluster.members {
+            let files = member.disk.files().into_iter();
+            for (path, _) in files.filter(|(path, _)| path.ends_with(".checkpoint")) {
+                member.disk.make_unreadable(&path, 0);
+            }
+        }
+        cluster.start_all();
+        if restarts {
+            stop_all(&mut cluster).await;
+        }
+        (cluster.members.iter()).for_each(|member| member.disk.make_readable());
+        if restarts {
+            assert!(keys_salvaged(&cluster.members[0].disk).is_some());
+            cluster.start_all();
+        }
+        cluster.assert_holds("key", KEYS).await;
+        stop_all(&mut cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_value_that_the_log_deletes_stops_neither_a_lone_node_nor_its_backup() {
+    const VALUE: &str = "a value that is about to be deleted";
+    let mut cluster = Cluster::start_members(1, never_scrub).await;
+    let doomed = pb::PutRequest {
+        key: "doomed".into(),
+        value: VALUE.into(),
+        ..Default::default()
+    };
+    run(cluster.node(0), Op::Put(doomed)).await.unwrap();
+    cluster.fill("key", KEYS).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    keep_whole_log(member);
+    member.start();
+    let delete = pb::DeleteRangeRequest {
+        key: "doomed".into(),
+        ..Default::default()
+    };
+    put(member.node(), "other").await;
+    run(member.node(), Op::DeleteRange(delete)).await.unwrap();
+    member.stop().await;
+    assert!(find(&member.disk, "checkpoints/", VALUE).is_some());
+    while let Some((path, at)) = find(&member.disk, "checkpoints/", VALUE) {
+        member.disk.damage(&path, at, 1);
+    }
+
+    assert_eq!(keys_salvaged(&member.disk), Some(KEYS));
+    member.start();
+    let is_loaded = || !member.node().history().values().is_loading();
+    eventually("it has done without the value", is_loaded).await;
+    put(member.node(), "after").await;
+}
+
+#[tokio::test]
+async fn a_backup_refuses_a_log_that_the_node_has_left_behind() {
+    let mut cluster = filled(1, keep_whole_log).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    let (moved, stale) = (MemDisk::new(), MemDisk::new());
+    copy_files(&member.disk, "log/", &moved, "");
+    copy_files(&member.disk, "log/", &stale, "");
+    let with_log = |data: &MemDisk, log: &MemDisk| Disks {
+        data: data.disk(),
+        log: log.disk(),
+    };
+    let refusal = |disks| machine::salvage(disks).err().unwrap().to_string();
+
+    let elsewhere = member.disk.image();
+    let disks = with_log(&elsewhere, &moved);
+    let node = Node::start_on(member.config.clone(), disks, member.tuning.clone()).unwrap();
+    put(&node, &key(KEYS)).await;
+    drop(node);
+    let [data, log] = [&elsewhere, &moved].map(MemDisk::image);
+    assert!(refusal(Disks::new(data.disk()).unwrap()).contains("--wal-dir"));
+    let whole = machine::salvage(with_log(&data, &log)).unwrap().state;
+    assert!(whole.get(key(KEYS).as_bytes()).is_some());
+
+    // The other way round, the node has gone on with the log in its data folder.
+    member.start();
+    put(member.node(), &key(KEYS)).await;
+    member.stop().await;
+    assert!(refusal(with_log(&member.disk, &stale)).contains("--wal-dir"));
+}
+
+fn as_found(disk: &MemDisk) -> (Disks, Enrolled) {
+    let identity = Identity::load(&disk.disk()).unwrap().unwrap();
+    let disks = Disks::new(disk.disk()).unwrap();
+    (disks, Enrolled::as_found(identity))
+}
+
+fn is_mended(mender: &Mender, peers: &mut [Box<dyn Call>]) -> bool {
+    (0..20).any(|_| matches!(mender.step(peers).unwrap(), Mending::Done))
+}
+
+#[tokio::test]
+async fn a_log_that_could_not_be_read_is_used_once_it_can_be() {
+    let mut cluster = filled(3, keep_whole_log).await;
+    stop_all(&mut cluster).await;
+    let Member { disk, tuning, .. } = &cluster.members[0];
+    let (path, at) = find(disk, "log/", &key(10)).unwrap();
+    disk.make_unreadable(&path, at);
+    let (disks, enrolled) = as_found(disk);
+    let mender = Mender::open(&disks, tuning, &enrolled).unwrap();
+    assert!(!is_mended(&mender, &mut []));
+    disk.make_readable();
+    assert!(is_mended(&mender, &mut []));
+    assert_eq!(keys_salvaged(disk), Some(KEYS));
+}
+
+#[tokio::test]
+async fn a_gap_is_closed_by_the_snapshot_of_a_peer_that_offers_no_entries() {
+    let mut cluster = filled(3, |member| {
+        if member.config.name != "n0" {
+            keep_whole_log(member);
+        }
+    })
+    .await;
+    // This leaves the first node's checkpoint past the damage, whichever frame that is in.
+    let applied = cluster.node(0).status().applied;
+    while cluster.node(0).status().checkpointed < applied {
+        put(cluster.node(0), "filler").await;
+    }
+    stop_all(&mut cluster).await;
+    let (disks, enrolled) = as_found(&cluster.members[0].disk);
+    let peer = machine::recover(disks, cluster.members[0].tuning.clone(), enrolled).unwrap();
+    peer.store.load_all().unwrap();
+
+    let member = &cluster.members[1];
+    damage_write(member, 10);
+    let (disks, enrolled) = as_found(&member.disk);
+    let mender = Mender::open(&disks, &member.tuning, &enrolled).unwrap();
+    assert!(!is_mended(&mender, &mut []));
+    let call = Box::new(OldCall(Session::new(peer.store)));
+    assert!(is_mended(&mender, &mut [call]));
 }

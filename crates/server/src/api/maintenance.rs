@@ -102,6 +102,8 @@ fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<I
         (health.leader.is_none()).then(|| errors::NO_LEADER.message.into_owned()),
         (status.disk_full).then(|| errors::NO_SPACE.message.into_owned()),
         reads,
+        (status.values_damaged)
+            .then(|| "tidewater: has damaged values, which wait for repair".into()),
         has_no_vote_yet.then(|| "tidewater: does not count towards a majority yet".into()),
     ];
     problems.into_iter().flatten()

@@ -39,6 +39,12 @@ const UNREADABLE: [Errno; 6] = [
     Errno::BADE,
 ];
 
+/// Reads that fail so are repeated for this long, before anybody hears of them.
+const PERSISTENCE: Duration = Duration::from_secs(3);
+/// That happens once in this long for a whole disk, so a bad sector holds nothing up for more.
+const PERSISTENCE_INTERVAL: Duration = Duration::from_secs(60);
+const PERSISTENCE_PAUSE: Duration = Duration::from_millis(100);
+
 /// A folder of the real file system.
 pub struct RealDisk {
     /// Only for messages.
@@ -54,9 +60,35 @@ pub struct RealDisk {
 struct Pacer {
     origin: Instant,
     budget: Mutex<Budget>,
+    /// When reads last began to be repeated.
+    persisted_from: Mutex<Option<Instant>>,
 }
 
 impl Pacer {
+    fn new() -> Self {
+        Self {
+            origin: Instant::now(),
+            budget: Mutex::default(),
+            persisted_from: Mutex::default(),
+        }
+    }
+
+    fn persist(&self, mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        loop {
+            let error = match read() {
+                Err(error) if is_unreadable(&error) => error,
+                ended => return ended,
+            };
+            let mut from = self.persisted_from.lock();
+            from.take_if(|from| from.elapsed() >= PERSISTENCE_INTERVAL);
+            if from.get_or_insert_with(Instant::now).elapsed() >= PERSISTENCE {
+                return Err(error);
+            }
+            drop(from);
+            std::thread::sleep(PERSISTENCE_PAUSE);
+        }
+    }
+
     fn perform<T>(&self, work: Work, operation: impl FnOnce() -> T) -> T {
         let (io, asked) = (Io::current(), self.origin.elapsed());
         let mut began = asked;
@@ -102,12 +134,8 @@ impl RealDisk {
 
     fn open_existing(path: PathBuf, access: OFlags) -> Result<Arc<dyn Disk>> {
         let folder = at(&path, File::open(&path))?;
-        let pacer = Arc::new(Pacer {
-            origin: Instant::now(),
-            budget: Mutex::default(),
-        });
         Ok(Arc::new(Self {
-            pacer,
+            pacer: Arc::new(Pacer::new()),
             path,
             folder,
             access,
@@ -251,9 +279,10 @@ impl DiskFile for RealFile {
             let advise = || _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
             self.stop_read_ahead.call_once(advise);
         }
-        let read = || self.file.read_exact_at(bytes, offset);
-        match self.pacer.perform(Work::Read(len as u64), read) {
-            Err(error) if Errno::from_io_error(&error).is_some_and(|e| UNREADABLE.contains(&e)) => {
+        let work = Work::Read(len as u64);
+        let read = || (self.pacer).perform(work, || self.file.read_exact_at(bytes, offset));
+        match self.pacer.persist(read) {
+            Err(error) if is_unreadable(&error) => {
                 Err(StorageError::unreadable(&self.path, offset, &error))
             }
             read => at(&self.path, read),
@@ -297,6 +326,10 @@ impl DiskFile for RealFile {
             let _ = rustix::fs::fadvise(&self.file, start, NonZero::new(end - start), advice);
         }
     }
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| UNREADABLE.contains(&errno))
 }
 
 /// A folder's name is in its parent, and could vanish with all that was synced in it, whoever made
@@ -347,6 +380,15 @@ fn at<T>(path: impl AsRef<Path>, result: Result<T, impl Into<io::Error>>) -> Res
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_failed_read_is_repeated_but_a_bad_sector_is_waited_for_only_once() {
+        let (pacer, mut results) = (Pacer::new(), vec![Ok(()), Err(Errno::IO.into())]);
+        pacer.persist(|| results.pop().unwrap()).unwrap();
+        assert!(pacer.persist(|| Err(Errno::IO.into())).is_err());
+        let mut results = vec![Ok(()), Err(Errno::IO.into())];
+        assert!(pacer.persist(|| results.pop().unwrap()).is_err());
+    }
 
     #[test]
     fn the_name_of_a_folder_that_was_there_already_is_synced_too() {

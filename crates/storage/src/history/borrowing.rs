@@ -10,17 +10,19 @@
 //! | A reader that wants such a value reads its block | [`Values::fill`](crate::Values::fill) |
 //! | Once the load ends, the segment is written again, whole | [`History::repay`] |
 //! | A value that no run has intact costs its own revision, which peers then supply | The same |
+//! | One that cannot be read is first tried again for minutes | The same |
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tidewater_state::{Change, Record};
+use tidewater_wire::Revision;
 
 use super::{
     History, HistoryError,
-    page::cold_prev,
+    page::{cold_prev, revision},
     segment::{Segment, without_stubs},
 };
-use crate::{Io, error::Result, files::Pace};
+use crate::{Io, Patience, error::Result, files::Pace};
 
 /// Borrowed values that are kept in memory as the loader brings them, so as not to be read twice.
 const KEPT_BYTES: usize = 256 << 20;
@@ -42,6 +44,9 @@ pub(super) struct Repayment {
     /// In key order, and how many have been looked for.
     stubs: Vec<Record>,
     tried: usize,
+    /// When a read last failed, since the first of them was looked for.
+    failed_at: Option<Duration>,
+    patience: Patience,
 }
 
 impl Kept {
@@ -72,6 +77,17 @@ impl History {
             || self.oldest_borrower().is_some()
     }
 
+    /// The newest retained revision in memory whose previous value is not loaded. Once a load has
+    /// ended, it never will be.
+    pub fn newest_without_previous(&self) -> Option<Revision> {
+        let tail = &self.view.load().tail;
+        let retained = tail.changes_after(tail.after().max(self.retained().after));
+        (retained
+            .filter(|change| cold_prev(change).is_some())
+            .map(revision))
+        .last()
+    }
+
     fn oldest_borrower(&self) -> Option<Segment> {
         let view = self.view.load();
         view.segments.iter().find(|it| it.borrows).copied()
@@ -87,8 +103,10 @@ impl History {
             return Ok(false);
         };
         let _io = Io::Loading.enter();
+        let now = self.timeline.lock().age_of(Duration::ZERO);
         match repayment.as_mut().filter(|it| it.segment == segment) {
             None => *repayment = self.begin_repayment(segment)?,
+            Some(it) if it.tried == 0 && !it.patience.is_due(now) => return Ok(false),
             Some(it) if it.tried < it.stubs.len() => {
                 for _ in 0..BLOCKS_PER_STEP {
                     let rest = &it.stubs[it.tried..];
@@ -96,11 +114,19 @@ impl History {
                         it.tried = it.stubs.len();
                         break;
                     };
-                    self.values.fill_first_from_runs(&rest[next..])?;
+                    if self.values.fill_first_from_runs(&rest[next..])? {
+                        it.failed_at = Some(now);
+                    }
                     it.tried += next + 1;
                 }
             }
             Some(it) => {
+                if let Some(failed_at) = it.failed_at.take()
+                    && it.patience.endures(failed_at, self.options.read_patience())
+                {
+                    it.tried = 0;
+                    return Ok(false);
+                }
                 self.rewrite(segment, &it.changes)?;
                 *repayment = None;
             }
@@ -129,6 +155,8 @@ impl History {
             changes,
             stubs,
             tried: 0,
+            failed_at: None,
+            patience: Patience::default(),
         }))
     }
 
@@ -144,6 +172,6 @@ impl History {
         }
         tracing::warn!("some previous values are lost, so their revisions become gaps in history");
         self.condemn(&[segment], None);
-        self.keep_intact(upkeep, segment, without_stubs(span, changes))
+        self.keep_intact(upkeep, segment, without_stubs(span, changes), true)
     }
 }

@@ -10,6 +10,7 @@
 //! | Segments later than the checkpoint | Kept; replay does not seal them again | the same |
 //! | Revisions that no segment has | A gap, fetched from peers | `a_jump_leaves_a_gap_that_a_peer_fills` |
 //! | A bad checksum, when read or scrubbed | What is intact is written again, and the rest is a gap | `damage_to_any_byte_is_never_served` |
+//! | A read that fails | The same, but the rest is tried again for minutes before it counts as lost | `a_failed_read_costs_history_only_once_it_has_lasted` |
 //! | A replaced file with revisions that no segment has | The same | `a_crash_during_salvage_loses_nothing_intact` |
 //! | A newer format | Refused | `a_newer_format_is_refused` |
 
@@ -24,12 +25,12 @@ use tidewater_state::Change;
 use tidewater_wire::{KeyRange, Revision};
 
 use super::{
-    Gap, History, Query, View, floor,
+    Gap, History, HistoryOptions, Query, View, floor,
     page::{Pager, cold_prev, revision},
     segment::{self, Intact, Segment, SegmentReader, Segments, Shelf},
 };
 use crate::{
-    Io,
+    Io, Patience,
     error::{Result, StorageError},
     files::{self, Pace},
 };
@@ -63,15 +64,23 @@ pub(super) struct Condemned {
     pub segment: Segment,
     /// Whether all that is intact in it has been copied, or was never needed.
     pub is_salvaged: bool,
+    patience: Patience,
 }
 
 impl From<Segment> for Condemned {
     fn from(segment: Segment) -> Self {
-        let is_salvaged = false;
         Self {
             segment,
-            is_salvaged,
+            is_salvaged: false,
+            patience: Patience::default(),
         }
+    }
+}
+
+impl HistoryOptions {
+    /// How long reads must fail before what they ask for is given up: five minutes by default.
+    pub fn read_patience(&self) -> Duration {
+        self.scrub_interval.saturating_mul(5)
     }
 }
 
@@ -216,7 +225,7 @@ impl History {
         } else {
             self.scrub(upkeep, now);
         }
-        self.salvage(upkeep)?;
+        self.salvage(upkeep, now)?;
         // A merge takes a second of a core and of the disk, which a node that has just started needs.
         if self.unsealed_weight() < self.options.segment_bytes && !self.values.is_loading() {
             self.merge_small_segments(upkeep)?;
@@ -376,33 +385,40 @@ impl History {
     }
 
     /// Copies what is intact in one damaged file, so that it is served again, to peers too.
-    fn salvage(&self, upkeep: &mut Upkeep) -> Result<()> {
-        let is_due = |file: &&Condemned| !file.is_salvaged && self.is_needed(&file.segment);
+    fn salvage(&self, upkeep: &mut Upkeep, now: Duration) -> Result<()> {
+        let is_due = |file: &&Condemned| {
+            !file.is_salvaged && file.patience.is_due(now) && self.is_needed(&file.segment)
+        };
         let Some(segment) = self.condemned.lock().iter().find(is_due).map(|f| f.segment) else {
             return Ok(());
         };
-        let intact = match SegmentReader::of_all(&self.shelf, &segment).salvage() {
-            Ok(intact) => intact,
+        let (intact, may_pass) = match SegmentReader::of_all(&self.shelf, &segment).salvage() {
+            Ok(found) => found,
             Err(error) => {
                 tracing::debug!(%error, "cannot salvage a history segment yet");
                 return Ok(());
             }
         };
-        self.keep_intact(upkeep, segment, intact)
+        let limit = self.options.read_patience();
+        let endures =
+            |file: &mut Condemned| file.segment == segment && file.patience.endures(now, limit);
+        let is_final = !(may_pass && self.condemned.lock().iter_mut().any(endures));
+        self.keep_intact(upkeep, segment, intact, is_final)
     }
 
-    /// Writes what is left of a condemned segment.
+    /// Writes what is left of a condemned segment. If that `is_final`, the rest is lost here.
     pub(super) fn keep_intact(
         &self,
         upkeep: &mut Upkeep,
         segment: Segment,
         intact: Vec<Intact>,
+        is_final: bool,
     ) -> Result<()> {
         for run in intact {
             self.fill(upkeep, run.span, Some(segment.sealed_at), &run.changes)?;
         }
         for file in &mut *self.condemned.lock() {
-            file.is_salvaged |= file.segment == segment;
+            file.is_salvaged |= is_final && file.segment == segment;
         }
         Ok(())
     }

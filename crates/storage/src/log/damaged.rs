@@ -51,6 +51,7 @@ pub struct DamagedLog {
     /// The new log's segment, and its first frame's number.
     successor: (SegmentId, u64),
     stride: u64,
+    has_failed_to_read: bool,
 }
 
 /// Entries that a log lacks: `through`, and perhaps all before it that follow `after`.
@@ -123,12 +124,18 @@ impl DamagedLog {
             keeps_old_files: false,
             successor,
             stride: options.stride(),
+            has_failed_to_read: survey.newest_unreadable.is_some(),
             disk,
         }
     }
 
     pub fn damage(&self) -> Option<&StorageError> {
         self.damage.as_ref()
+    }
+
+    /// Whether the damage was only reads that failed, and that now succeed.
+    pub fn has_healed(&self) -> Result<bool> {
+        Ok(self.has_failed_to_read && Survey::take(&self.disk)?.damage.is_none())
     }
 
     /// The newest that could be read.

@@ -68,7 +68,7 @@ pub(super) struct Survey {
     /// The number in the mark, or zero.
     pub marked: u64,
     /// The newest segment in which a read failed.
-    newest_unreadable: Option<u64>,
+    pub newest_unreadable: Option<u64>,
 }
 
 /// Consecutive good frames.

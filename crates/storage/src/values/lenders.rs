@@ -19,24 +19,31 @@ pub(super) struct Lenders {
 
 impl Lenders {
     /// Fills the first of `stubs`, which are in key order, and any others that are in its block.
-    /// It stays cold if no run has it intact.
-    pub fn fill_first(&self, stubs: &[Record]) -> Result<()> {
+    /// It stays cold if no run has it intact. Returns whether that may be because a read failed.
+    pub fn fill_first(&self, stubs: &[Record]) -> Result<bool> {
         let (Some(folder), Some(first)) = (self.folder.get(), stubs.first()) else {
-            return Ok(());
+            return Ok(false);
         };
+        let mut has_failed = false;
         // A merge leaves out what has been replaced, so a later run of these revisions may lack it.
         let names = folder.list()?;
         let names = names.iter().filter_map(|file| RunName::of_file(file));
         for name in names.filter(|name| name.holds(first)) {
-            let Some(run) = self.open(&**folder, name)?.filter(|_| first.is_cold()) else {
-                continue;
+            let run = match self.open(&**folder, name) {
+                Ok(Some(run)) if first.is_cold() => run,
+                Ok(_) => continue,
+                Err(damage @ StorageError::Damaged { .. }) => {
+                    has_failed |= damage.may_pass();
+                    continue;
+                }
+                Err(error) => return Err(error),
             };
             let block = block_of(&run.first_keys, first.key());
             let end = run.first_keys.get(block + 1);
             let count = stubs.partition_point(|stub| end.is_none_or(|end| stub.key() < &end[..]));
-            run.fill(block, &[stubs[..count].to_vec()])?;
+            has_failed |= run.fill(block, &[stubs[..count].to_vec()])?;
         }
-        Ok(())
+        Ok(has_failed && first.is_cold())
     }
 
     pub fn close(&self) {
@@ -47,11 +54,10 @@ impl Lenders {
         if let Some((_, run)) = self.open.lock().iter().find(|(open, _)| *open == name) {
             return Ok(Some(run.clone()));
         }
-        let run = match Run::open(folder, name) {
-            Ok(run) if !run.first_keys.is_empty() => Arc::new(run),
-            Ok(_) | Err(StorageError::Damaged { .. }) => return Ok(None),
-            Err(error) => return Err(error),
-        };
+        let run = Arc::new(Run::open(folder, name)?);
+        if run.first_keys.is_empty() {
+            return Ok(None);
+        }
         self.open.lock().push((name, run.clone()));
         Ok(Some(run))
     }

@@ -5,7 +5,8 @@
 //! record in its place. Whoever needs a value sooner reads that one block, on their own thread.
 //! The state, its snapshots, leases and history all share a stub, so one read serves them all.
 //!
-//! A block that leaves a stub cold is *damaged*. Its stubs wait for a peer's copy.
+//! A block that leaves a stub cold is *damaged*. Its stubs wait for a peer's copy, or for a failed
+//! read to succeed.
 
 mod lenders;
 pub(crate) mod run;
@@ -52,6 +53,7 @@ pub struct Loading {
     damaged: Mutex<Vec<Place>>,
     /// The first that was found.
     damage: Mutex<Option<String>>,
+    has_failed_to_read: AtomicBool,
 }
 
 struct Source {
@@ -90,8 +92,19 @@ impl Values {
     }
 
     /// See [`Lenders::fill_first`].
-    pub(crate) fn fill_first_from_runs(&self, stubs: &[Record]) -> Result<()> {
+    pub(crate) fn fill_first_from_runs(&self, stubs: &[Record]) -> Result<bool> {
         self.lenders.fill_first(stubs)
+    }
+
+    /// Tries the disk again for a damaged block's stubs. Returns whether a read still fails.
+    pub fn read_again(&self, stubs: &[Record]) -> Result<bool> {
+        let mut has_failed = false;
+        let mut cold = (0..stubs.len()).filter(|&at| stubs[at].is_cold());
+        // Each try of a bad sector can take seconds.
+        while !has_failed && let Some(at) = cold.next() {
+            has_failed = self.lenders.fill_first(&stubs[at..])?;
+        }
+        Ok(has_failed)
     }
 
     /// An open descriptor would keep a removed run's blocks allocated.
@@ -160,11 +173,13 @@ impl Loading {
             itinerary: Mutex::default(),
             damaged: Mutex::default(),
             damage: Mutex::default(),
+            has_failed_to_read: false.into(),
         };
         for (name, stubs) in runs.into_iter().filter(|(_, stubs)| !stubs.is_empty()) {
             let mut file = match folder.open_run(name) {
                 Ok(file) => Some(file).filter(|file| !file.first_keys.is_empty()),
                 Err(damage @ StorageError::Damaged { .. }) => {
+                    *loading.has_failed_to_read.get_mut() |= damage.may_pass();
                     loading.note_damage(damage);
                     None
                 }
@@ -194,6 +209,23 @@ impl Loading {
     /// What was first found damaged, if anything.
     pub fn damage(&self) -> Option<String> {
         self.damage.lock().clone()
+    }
+
+    /// Whether any damage may be only a read that failed.
+    pub fn has_failed_to_read(&self) -> bool {
+        self.has_failed_to_read.load(Relaxed)
+    }
+
+    pub fn awaits_repair(&self) -> bool {
+        !self.damaged.lock().is_empty()
+    }
+
+    /// Every stub that a damaged block still lists, in key order.
+    pub fn all_damaged(&self) -> Vec<Record> {
+        let places = self.damaged.lock().clone().into_iter();
+        let mut stubs = Vec::from_iter(places.flat_map(|it| self.block(it).stubs.lock().clone()));
+        stubs.sort_unstable_by(|a, b| a.key().cmp(b.key()));
+        stubs
     }
 
     /// Loads the next few blocks, and hands over their stubs for the state to settle. `None` once
@@ -293,7 +325,7 @@ impl Loading {
         if let Some(file) = &source.file
             && stubs.iter().flatten().any(Record::is_cold)
         {
-            file.fill(first, &stubs)?;
+            (self.has_failed_to_read).fetch_or(file.fill(first, &stubs)?, Relaxed);
         }
         for ((block, stubs), number) in blocks.iter().zip(&stubs).zip(first..) {
             if stubs.iter().any(Record::is_cold) && !block.is_damaged.swap(true, Relaxed) {

@@ -108,19 +108,19 @@ impl Run {
     }
 
     /// Fills the stubs of adjacent blocks from `first` on, with one read. Each slice is one block's,
-    /// in key order. A stub that is left cold is in a damaged block.
-    pub(super) fn fill(&self, first: usize, stubs: &[Vec<Record>]) -> Result<()> {
+    /// in key order. A stub that is left cold is in a damaged block. Returns whether a read failed.
+    pub(super) fn fill(&self, first: usize, stubs: &[Vec<Record>]) -> Result<bool> {
         let blocks = &self.blocks[first..first + stubs.len()];
         let (offset, end) = (blocks[0].offset, blocks[blocks.len() - 1].end());
         let (len, mut bytes) = (end - offset, Vec::new());
-        files::read_what_is_left(&*self.file, Extent { offset, len }, &mut bytes)?;
+        let damage = files::read_what_is_left(&*self.file, Extent { offset, len }, &mut bytes)?;
         for (block, stubs) in blocks.iter().zip(stubs) {
             let bytes = &bytes[(block.offset - offset) as usize..][..block.len as usize];
             // Each stub checks its own digest, so a bad block costs only its bad records.
             let mut rest = Decoder(&bytes[..bytes.len().saturating_sub(codec::CHECKSUM_BYTES)]);
             Record::fill_all(stubs, std::iter::from_fn(|| rest.sized()));
         }
-        Ok(())
+        Ok(damage.is_some_and(|damage| damage.may_pass()))
     }
 
     pub(super) fn path(&self) -> &str {

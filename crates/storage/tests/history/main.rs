@@ -555,3 +555,31 @@ fn a_newer_format_is_refused() {
         Err(StorageError::NewerFormat { found: 3, .. })
     ));
 }
+
+#[test]
+fn a_failed_read_costs_history_only_once_it_has_lasted() {
+    let mut model = Model::new(1, 300);
+    let (intact, _) = sealed(&mut model, 250);
+    let (name, size) = intact.files().remove(1);
+    for passes in [true, false] {
+        let disk = intact.image();
+        let history = open(&disk, OPTIONS, model.head);
+        disk.make_unreadable(&name, size / 4);
+        assert!(read_all(&history, query(all_keys(), START)).is_err());
+        for second in 0..290 {
+            history.maintain(seconds(second)).unwrap();
+        }
+        assert!(lost_revisions(&history) > 0 && history.lacking().is_empty());
+        assert_rest_is_served(&history, &model);
+        if passes {
+            disk.make_readable();
+        }
+        for second in 290..320 {
+            history.maintain(seconds(second)).unwrap();
+        }
+        match passes {
+            true => assert_complete(&history, &model),
+            false => assert_eq!(history.lacking(), history.gaps()),
+        }
+    }
+}

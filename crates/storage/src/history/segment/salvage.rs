@@ -11,7 +11,7 @@
 //! So does the revision of a change whose previous value was in it. Damage to the index costs
 //! nothing. Without the footer, the end of the items looks like a bad one.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet};
 
 use tidewater_state::{Change, Record};
 use tidewater_wire::Revision;
@@ -19,7 +19,7 @@ use tidewater_wire::Revision;
 use super::SegmentReader;
 use crate::{
     codec::{Decoder, PREAMBLE_BYTES},
-    error::Result,
+    error::{Result, StorageError},
     files::Extent,
     history::{
         Gap,
@@ -82,31 +82,36 @@ pub(in crate::history) fn without_stubs(span: Gap, changes: &[Change]) -> Vec<In
 }
 
 impl SegmentReader<'_> {
-    /// Oldest first. It fails only for a cause that may pass.
-    pub fn salvage(&self) -> Result<Vec<Intact>> {
+    /// Oldest first, and whether another try may find more, since a read failed.
+    pub fn salvage(&self) -> Result<(Vec<Intact>, bool)> {
+        let losses = Losses::default();
+        Ok((self.walk(&losses)?, losses.may_pass.get()))
+    }
+
+    fn walk(&self, losses: &Losses) -> Result<Vec<Intact>> {
         let span = self.segment.span();
-        let Some(size) = unless_lost(self.file().and_then(|file| file.size()))? else {
+        let Some(size) = losses.spared(self.file().and_then(|file| file.size()))? else {
             return Ok(Vec::new());
         };
-        let footer = unless_lost(self.footer())?;
+        let footer = losses.spared(self.footer())?;
         let items = (footer.as_ref()).map_or(PREAMBLE_BYTES as u64..size, |f| f.changes.clone());
         let mut starts = BTreeSet::new();
         if let Some(footer) = &footer {
-            let marks = unless_lost(self.marks(footer))?.unwrap_or_default();
+            let marks = losses.spared(self.marks(footer))?.unwrap_or_default();
             starts.extend(marks.iter().map(|mark| mark.1));
             for number in 0..footer.leaf_count() {
                 let mut note = |_: &[u8], items: super::read::Items| {
                     starts.extend(items.map(|(item, _)| item.offset));
                     Ok(true)
                 };
-                unless_lost(self.visit_leaf(footer, number, &mut note))?;
+                losses.spared(self.visit_leaf(footer, number, &mut note))?;
             }
         }
 
         let mut runs = Runs::after(span.after);
         let (mut offset, mut reached, mut passed_bad_item) = (items.start, span.after, false);
         while offset < items.end {
-            let Some((record, prev, len)) = unless_lost(self.item_at(offset, items.end))? else {
+            let Some((record, prev, len)) = losses.spared(self.item_at(offset, items.end))? else {
                 passed_bad_item = true;
                 offset = *starts.range(offset + 1..).next().unwrap_or(&items.end);
                 continue;
@@ -121,7 +126,7 @@ impl SegmentReader<'_> {
                 runs.lose(reached, at);
             }
             reached = at;
-            match unless_lost(self.prev(prev))? {
+            match losses.spared(self.prev(prev))? {
                 Some(prev) if at > runs.after => runs.changes.push(Change { record, prev }),
                 _ => runs.lose(at, at),
             }
@@ -147,9 +152,21 @@ impl SegmentReader<'_> {
     }
 }
 
-fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(error) if is_loss(&error) => Ok(None),
-        read => read.map(Some),
+#[derive(Default)]
+struct Losses {
+    may_pass: Cell<bool>,
+}
+
+impl Losses {
+    fn spared<T>(&self, read: Result<T>) -> Result<Option<T>> {
+        match read {
+            Err(error) if is_loss(&error) => {
+                if error.may_pass() || matches!(error, StorageError::Io(..)) {
+                    self.may_pass.set(true);
+                }
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
     }
 }
