@@ -54,10 +54,10 @@ struct Claim {
 impl Founding {
     /// Members with the same flags and `origin` found one cluster, and refuse all others.
     pub fn begin(config: &NodeConfig, origin: u64) -> Result<Self, StartError> {
-        if config.must_join() {
+        // Members are served with a state of `existing`, and restored with the same flags.
+        if !config.replica_of.is_empty() {
             return Err(StartError::Config(
-                "a node that joins a running cluster gets its data from there: \
-                 just start it with `tidewater serve`"
+                "a replica gets its data from its cluster: just start it with `tidewater serve`"
                     .into(),
             ));
         }

@@ -183,6 +183,15 @@ impl Identity {
         )))
     }
 
+    /// Whether the folder has this node's name, though its member list gives the configured peer URLs
+    /// to another. They may have changed hands since.
+    pub(super) fn may_have_taken_over_urls(&self, config: &NodeConfig) -> bool {
+        !self.replica
+            && config.replica_of.is_empty()
+            && self.name == config.name
+            && self.find(config).is_some_and(|id| id != self.id)
+    }
+
     /// The member that has the configured peer URLs.
     pub(super) fn find(&self, config: &NodeConfig) -> Option<NodeId> {
         let urls = sorted(&config.advertise_peer_urls);

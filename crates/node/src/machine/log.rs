@@ -42,8 +42,17 @@ pub fn stage(log: &mut Log, write: Write) {
 }
 
 impl Store {
-    /// [`Log::sync`], with the care that a sole voter needs.
+    /// [`Log::sync`], with the care that a sole voter needs. Any change of members reaches the
+    /// identity file first, so that a node that loses its log knows who else has what was in it.
     pub fn sync_log(&self, log: &mut Log) -> Result<(), StorageError> {
+        let version = self.notes().membership.version;
+        if self.saved_identity.lock().membership.version < version {
+            match self.save_identity(|_| ()) {
+                // The log may have room on a disk of its own, and the auditor tries again.
+                Err(StorageError::Full(_)) => {}
+                saved => saved?,
+            }
+        }
         log.set_only_copy(self.notes().membership.voters().eq([self.id]));
         log.sync()
     }

@@ -129,9 +129,18 @@ pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
     Ok(())
 }
 
-/// While the node is cut off, asks the other voters whether their disks are empty.
+/// While the node is cut off, asks the other voters whether their disks are empty. A replica asks
+/// its sources whose they are, until one is of its cluster.
 pub fn diagnose(shared: &Shared) -> Result<(), Fatal> {
+    let mut is_vouched_for = shared.config.replica_of.is_empty();
     while shared.pause(DIAGNOSIS_INTERVAL) {
+        if !is_vouched_for {
+            let sources: Vec<_> = (shared.config.replica_of.iter())
+                .take_while(|_| !shared.is_stopping())
+                .filter_map(|url| shared.peers.describe_as_stranger(&url.parse().ok()?))
+                .collect();
+            is_vouched_for = (shared.store.identity()).check_sources(&sources, &shared.config)?;
+        }
         let is_cut_off = || shared.health.borrow().cut_off;
         let diagnosis = is_cut_off().then(|| {
             let cluster = shared.store.description().identity;

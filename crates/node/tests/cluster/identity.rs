@@ -1,7 +1,7 @@
 //! Founding, and folders that are not what they were.
 
 use tidewater_node::{
-    Fatal, NodeConfig, StartError,
+    Fatal, Founding, NodeConfig, StartError,
     machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, recover},
 };
 use tidewater_storage::{Entry, Log, MemDisk};
@@ -150,6 +150,19 @@ fn no_second_record_is_drawn_while_a_founder_may_be_copying_a_wiped_ones() {
         hear(&mut running[at].1, &heard, true, 202);
     }
     assert!(running.iter().all(|(_, it)| record_of(it) == 100));
+}
+
+#[test]
+fn a_member_is_restored_with_the_flags_that_it_is_served_with() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = NodeConfig {
+        data_dir: dir.path().into(),
+        cluster_state_existing: true,
+        ..Founders::config(0)
+    };
+    Founding::begin(&config, 1).unwrap();
+    config.replica_of = Founders::config(1).advertise_peer_urls;
+    assert!(Founding::begin(&config, 1).is_err());
 }
 
 #[test]

@@ -6,7 +6,8 @@ use tidewater_consensus::{Member, Membership};
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
     machine::{
-        Description, Disks, Enrolment, Heard, Identity, Stage, Step, Store, Tuning, recover,
+        Description, Disks, Enrolment, Heard, Identity, Recovery, Stage, Step, Store, Tuning,
+        recover,
     },
 };
 use tidewater_storage::MemDisk;
@@ -29,11 +30,15 @@ fn from(peers: &[Description]) -> Heard {
 
 /// `None` if the node waits.
 fn start(disk: &MemDisk, config: &NodeConfig, heard: &Heard) -> Option<Arc<Store>> {
+    recovery(disk, config, heard).map(|recovery| recovery.store)
+}
+
+fn recovery(disk: &MemDisk, config: &NodeConfig, heard: &Heard) -> Option<Recovery> {
     let Step::Ready(enrolled) = open(disk, config).unwrap().step(heard, 78).unwrap() else {
         return None;
     };
     let disks = Disks::new(disk.disk()).unwrap();
-    Some(recover(disks, Tuning::default(), *enrolled).unwrap().store)
+    Some(recover(disks, Tuning::default(), *enrolled).unwrap())
 }
 
 /// A folder that founded a cluster of one, and what its node says while it leads.
@@ -304,4 +309,68 @@ fn a_folder_of_format_1_is_a_copy_once_the_cluster_has_left_that_format() {
     };
     assert!(!starts(0, 1) && starts(1, 1));
     assert!(!starts(1, 2) && starts(2, 2));
+}
+
+#[test]
+fn a_member_at_anothers_old_url_starts_only_if_a_peer_says_that_it_was_moved_there() {
+    let (founders, nodes) = three_nodes();
+    let config = NodeConfig {
+        name: Founders::config(0).name,
+        ..Founders::config(2)
+    };
+    let step = |heard: &Heard| open(&founders.disks[0], &config).unwrap().step(heard, 1);
+    assert!(matches!(step(&Heard::default()), Ok(Step::Waiting(_))));
+    assert!(matches!(step(&from(&[])), Err(StartError::Config(_))));
+    assert!(matches!(
+        step(&from(&nodes[1..2])),
+        Err(StartError::Config(_))
+    ));
+
+    let mut informed = nodes[1].clone();
+    let Membership {
+        members, version, ..
+    } = &mut informed.identity.membership;
+    let removed = members.remove(&nodes[2].incarnation).unwrap();
+    members.get_mut(&nodes[0].incarnation).unwrap().peer_urls = removed.peer_urls;
+    *version += 2;
+    assert!(matches!(step(&from(&[informed])), Ok(Step::Ready(_))));
+}
+
+#[test]
+fn a_replica_stops_if_most_of_its_sources_are_another_cluster_and_none_its_own() {
+    let own = led(three_nodes().1.remove(0));
+    let mut other = own.clone();
+    other.identity.membership.lineage ^= 1;
+    let config = NodeConfig {
+        replica_of: (0..3)
+            .flat_map(|n| Founders::config(n).advertise_peer_urls)
+            .collect(),
+        ..elsewhere()
+    };
+    let disk = MemDisk::new();
+    start(&disk, &config, &from(std::slice::from_ref(&own))).unwrap();
+    assert_eq!(open(&disk, &config).unwrap().contacts(), config.replica_of);
+    assert!(start(&disk, &config, &Heard::default()).is_none());
+    let sources = [other.clone(), other, own];
+    for (answering, stops) in [(0, false), (1, false), (2, true), (3, false)] {
+        match open(&disk, &config)
+            .unwrap()
+            .step(&from(&sources[..answering]), 1)
+        {
+            Err(StartError::Fatal(Fatal::Foreign)) => assert!(stops),
+            step => assert!(!stops && matches!(step, Ok(Step::Ready(_)))),
+        }
+    }
+}
+
+#[test]
+fn a_change_of_members_is_in_the_identity_file_before_the_next_write_is_in_the_log() {
+    let (disk, own) = lone_node();
+    let Recovery { store, mut log, .. } = recovery(&disk, &lone_config(), &from(&[])).unwrap();
+    let membership = grown(&own, &[1, 2], false).identity.membership;
+    store.learn(&membership);
+    store.sync_log(&mut log).unwrap();
+    disk.power_loss(1);
+    let saved = Identity::load(&disk.disk()).unwrap().unwrap();
+    assert_eq!(saved.membership, membership);
 }

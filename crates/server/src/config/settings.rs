@@ -14,6 +14,15 @@ use super::{
 };
 use crate::web::spelling::in_digits;
 
+/// On the command line, an empty value for one of these is a shell's unset variable. In a file or the
+/// environment it is how etcd's samples say "the default".
+const PLACES: [&str; 4] = [
+    "config-file",
+    "data-dir",
+    "initial-cluster",
+    "initial-cluster-state",
+];
+
 /// A value as the operator wrote it.
 pub struct Setting {
     pub flag: Flag,
@@ -46,6 +55,12 @@ impl Settings {
                 origin: format!("--{}", flag.name),
             })
             .collect();
+        let is_unset = |it: &&Setting| it.text.trim().is_empty() && PLACES.contains(&it.flag.name);
+        if let Some(Setting { origin, .. }) = given.iter().find(is_unset) {
+            return Err(ConfigError::Conflict(format!(
+                "{origin} is empty, which could start a second store: give it a value, or leave it out"
+            )));
+        }
         for (origin, text) in environment {
             if !origin.starts_with("ETCD_") {
                 continue;

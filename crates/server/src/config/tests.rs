@@ -39,6 +39,13 @@ fn a_mistake_is_refused_by_name() {
             "--heartbeat-interval fast",
             "--heartbeat-interval cannot be \"fast\"",
         ),
+        ("--config-file=", "--config-file is empty"),
+        ("--data-dir=", "--data-dir is empty"),
+        ("--initial-cluster=", "--initial-cluster is empty"),
+        (
+            "--initial-cluster-state=",
+            "--initial-cluster-state is empty",
+        ),
         ("--election-timeout 200", "at least 5 times"),
         ("--listen-client-urls localhost:2379", "http://host:port"),
         ("--listen-client-urls http://example.com:2379", "IP address"),

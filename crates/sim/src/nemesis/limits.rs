@@ -53,9 +53,7 @@ impl World {
             (true, Loss::Known) => true,
             (true, Loss::Stale) => fits(Loss::Stale),
             (true, Loss::Hidden) => false,
-            (false, _) => {
-                fits(Loss::Known) && !saved_identity(machine).is_some_and(|saved| saved.is_alone())
-            }
+            (false, _) => fits(Loss::Known),
         };
         within_limits && !machine.retired && machine.aside.is_none() && machine.twin.is_none()
     }
@@ -89,8 +87,7 @@ impl World {
     }
 }
 
-/// A node saves a change of membership a moment after it commits. If it is stopped before, it
-/// starts by asking the former members, or nobody.
+/// A node saves a change of membership with its next write after it hears of the commit.
 pub(super) fn saved_identity(machine: &Machine) -> Option<Identity> {
     Identity::load(&machine.volumes.disks().ok()?.data).ok()?
 }

@@ -1,4 +1,4 @@
-//! What a node does when another cluster has it as a member.
+//! What a node does when another cluster has it as a member, or is what its flags point to.
 //!
 //! A node that nobody could reach as it started may be serving a store of its own at that member's
 //! address. It must stop once it learns so, but not for a mistyped `member add`, nor for the remains
@@ -26,6 +26,24 @@ impl Identity {
             && self.is_rivalled_by(peer)
             && peer.identity.find(config).is_some()
             && urls.any(|url| named.contains(url))
+    }
+
+    /// Whether one of a replica's `sources` is of its cluster. If none is and most are of another,
+    /// it must stop, or it would follow the members that its folder names.
+    pub fn check_sources(
+        &self,
+        sources: &[Description],
+        config: &NodeConfig,
+    ) -> Result<bool, Fatal> {
+        let is_own = |peer: &Description| {
+            peer.is_founded() && peer.identity.id != self.id && !self.is_foreign_to(&peer.identity)
+        };
+        let is_vouched_for = sources.iter().any(is_own);
+        let rivals = sources.iter().filter(|peer| self.is_rivalled_by(peer));
+        match !is_vouched_for && 2 * rivals.count() > config.replica_of.len() {
+            true => Err(Fatal::Foreign),
+            false => Ok(is_vouched_for),
+        }
     }
 
     /// Whether this is a wiped founder of `peer`'s cluster that has founded again. A member's id

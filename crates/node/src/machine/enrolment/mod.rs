@@ -133,7 +133,9 @@ impl Enrolment {
         let (stamp, usage, logged) = read_stamp(&disks, tuning)?;
         let names = stamp.names;
         if let Some(saved) = &saved {
-            saved.check_owner(config)?;
+            if !(saved.is_founded() && saved.may_have_taken_over_urls(config)) {
+                saved.check_owner(config)?;
+            }
             if saved.diverged {
                 return Err(Fatal::Diverged.into());
             }
@@ -202,6 +204,7 @@ impl Enrolment {
     pub fn must_hear(&self, url: &str, cluster: ClusterId, version: Option<u64>) -> bool {
         let known = self.identity.membership.version;
         match self.goal {
+            Goal::Resume if self.identity.replica => false,
             Goal::Resume => cluster == self.identity.cluster && version.is_none_or(|it| it > known),
             _ => !self.contacts().iter().any(|contact| contact == url),
         }

@@ -9,6 +9,7 @@
 //! | Is not at its member's peer URLs | Asks there and asks the voters, since it may be a clone |
 //! | Has a log that only format 1 has written | Asks a majority whether the cluster has left that format. The log is then a copy |
 //! | Has a copy of a log | Asks whether a majority can do without that incarnation |
+//! | Is a replica | Asks its sources whether they are of its cluster |
 
 use tidewater_consensus::Membership;
 use tidewater_wire::NodeId;
@@ -64,12 +65,15 @@ impl Enrolment {
     /// The peer URLs that may tell this node that its folders are out of date.
     pub(super) fn witnesses(&self) -> Vec<String> {
         let (identity, config) = (&self.identity, &self.config);
+        if identity.replica {
+            return config.contact_urls();
+        }
         let mut urls = identity.urls_of_others();
         if !identity.is_at_home(config) {
             let seats = identity.membership.incarnations(identity.id);
             urls.extend(seats.flat_map(|(_, seat)| seat.peer_urls.clone()));
         }
-        if has_few_voters(identity) {
+        if has_few_voters(identity) || identity.may_have_taken_over_urls(config) {
             urls.extend(config.contact_urls());
         }
         urls.sort();
@@ -79,12 +83,7 @@ impl Enrolment {
 
     pub(super) fn resume(&mut self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
         if self.identity.replica {
-            let tenure = if self.copied {
-                Tenure::Ended
-            } else {
-                Tenure::Kept
-            };
-            return Ok(self.ready(self.identity.clone(), tenure, entropy));
+            return self.resume_replica(heard, entropy);
         }
         let mut everyone = heard.contacts.iter().chain(&heard.diallers);
         if everyone.any(|peer| self.identity.is_stray_beside(peer, &self.config)) {
@@ -93,7 +92,11 @@ impl Enrolment {
         let answers = self.sort_out(heard);
         // No cluster leaves format 1 before every member has stamped its log.
         self.copied |= self.is_of_format_1() && answers.membership().is_past_format_1();
-        if self.copied && self.identity.is_alone() {
+        let is_disputed = self.identity.may_have_taken_over_urls(&self.config);
+        if is_disputed && !heard.complete && !answers.identity.is_at_home(&self.config) {
+            return Ok(Step::Waiting("asking whose peer URLs these are now".into()));
+        }
+        if is_disputed || (self.copied && self.identity.is_alone()) {
             answers.identity.check_owner(&self.config)?;
         }
         let verdict = match self.copied {
@@ -109,6 +112,18 @@ impl Enrolment {
             answers.identity.save(&self.disks.data)?;
             self.identity = answers.identity;
         }
+        Ok(self.ready(self.identity.clone(), tenure, entropy))
+    }
+
+    fn resume_replica(&self, heard: &Heard, entropy: u64) -> Result<Step, StartError> {
+        if !self.identity.check_sources(&heard.contacts, &self.config)? && !heard.complete {
+            return Ok(Step::Waiting("asking the sources whose they are".into()));
+        }
+        let tenure = if self.copied {
+            Tenure::Ended
+        } else {
+            Tenure::Kept
+        };
         Ok(self.ready(self.identity.clone(), tenure, entropy))
     }
 
