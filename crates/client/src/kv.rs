@@ -40,6 +40,7 @@ pub struct Scan {
     request: Option<pb::RangeRequest>,
     /// Set if the scan is serializable.
     source: Option<Source>,
+    cluster: u64,
 }
 
 impl Client {
@@ -83,6 +84,7 @@ impl Client {
             client: self.clone(),
             request: Some(first_page(range, at)),
             source: None,
+            cluster: 0,
         }
     }
 
@@ -97,6 +99,7 @@ impl Client {
             client: self.clone(),
             source: Some(Source::choose(self, &request).await?),
             request: Some(request),
+            cluster: 0,
         })
     }
 
@@ -157,6 +160,11 @@ impl Scan {
         self.source.as_ref()?.staleness
     }
 
+    /// The id of the cluster that the first page came from, or 0 before that.
+    pub fn cluster(&self) -> u64 {
+        self.cluster
+    }
+
     /// Adds the pages that are left to `entries`.
     async fn finish(mut self, entries: Vec<KeyValue>) -> Result<Listing> {
         let mut listing = Listing {
@@ -191,6 +199,9 @@ impl Scan {
             request.revision = revision_of(reply.header).0;
         }
         let revision = Revision(request.revision);
+        if self.cluster == 0 {
+            self.cluster = reply.header.unwrap_or_default().cluster_id;
+        }
         self.pass(&reply);
         Ok(Some(Listing {
             entries: reply.kvs,

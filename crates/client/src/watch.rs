@@ -159,6 +159,11 @@ impl Watch {
         self.0.through(0)
     }
 
+    /// The id of the cluster whose revisions these are. Save it with a position.
+    pub fn cluster(&self) -> u64 {
+        self.0.cluster()
+    }
+
     /// Has the node say how far the watch has come, once it has caught up. The request is lost if
     /// the stream breaks.
     pub fn ask_for_progress(&mut self) {

@@ -131,7 +131,7 @@ pub async fn get(args: GetArgs) -> anyhow::Result<ExitCode> {
     printer.flush()?;
     if let Some((path, revision)) = args.position_file.as_deref().zip(read_at) {
         let keys = &args.keys;
-        PositionFile { path, keys }.save(revision)?;
+        PositionFile { path, keys }.save(revision, scan.cluster())?;
     }
     Ok(code)
 }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_client::Revision;
+use tidewater_client::{Error, Revision};
 
 use super::{Keys, bytes};
 use crate::output::escape;
@@ -24,45 +24,72 @@ struct Position {
     key: String,
     prefix: bool,
     through: i64,
+    /// In hex. Older versions saved none.
+    cluster: Option<String>,
+}
+
+pub struct Saved {
+    pub through: Revision,
+    cluster: Option<String>,
+}
+
+impl Saved {
+    /// Another cluster's revisions mean something else.
+    pub fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
+        match &self.cluster {
+            Some(saved) if *saved != hex(cluster) => Err(Error::Replaced),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn hex(cluster: u64) -> String {
+    format!("{cluster:x}")
 }
 
 impl PositionFile<'_> {
     /// `None` if there is no file yet.
-    pub fn load(&self) -> anyhow::Result<Option<Revision>> {
+    pub fn load(&self) -> anyhow::Result<Option<Saved>> {
         let text = match fs::read_to_string(self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
         let saved: Position = serde_json::from_str(text.trim_start_matches('\u{feff}'))
             .context("it is not a position file")?;
-        let ours = self.position(Revision(saved.through));
+        let ours = self.position(Revision(saved.through), 0);
         ensure!(
             (saved.key, saved.prefix) == (ours.key, ours.prefix),
             "it belongs to a watch on other keys"
         );
-        Ok(Some(Revision(saved.through)))
+        Ok(Some(Saved {
+            through: Revision(saved.through),
+            cluster: saved.cluster,
+        }))
     }
 
-    pub fn save(&self, through: Revision) -> anyhow::Result<()> {
-        let line = serde_json::to_string(&self.position(through))? + "\n";
+    pub fn save(&self, through: Revision, cluster: u64) -> anyhow::Result<()> {
+        let line = serde_json::to_string(&self.position(through, cluster))? + "\n";
         replace(self.path, line.as_bytes())
             .with_context(|| format!("cannot save the position in {}", self.path.display()))
     }
 
-    fn position(&self, through: Revision) -> Position {
+    fn position(&self, through: Revision, cluster: u64) -> Position {
         Position {
             key: escape(&bytes(&self.keys.key)),
             prefix: self.keys.prefix,
             through: through.0,
+            cluster: Some(hex(cluster)),
         }
     }
 }
 
 /// A crash leaves the old contents or the new, never half of either.
 fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    let folder = Path::new(".").join(path.parent().unwrap_or(path));
+    let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     file.write_all(contents)?;
     file.as_file().sync_data()?;
     file.persist(path)?;
-    Ok(())
+    // Or a power cut could bring an older position back. A folder need not be readable.
+    fs::File::open(folder).map_or(Ok(()), |folder| folder.sync_all())
 }

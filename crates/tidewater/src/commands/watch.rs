@@ -1,24 +1,23 @@
 //! `watch`.
 
-use std::{
-    ffi::OsString,
-    io::Seek,
-    os::unix::process::ExitStatusExt,
-    path::PathBuf,
-    process::{Command, ExitCode},
-};
+use std::{ffi::OsString, io::Seek, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, ensure};
-use nix::{sys::signal::kill, unistd::Pid};
 use serde_json::{Value, json};
 use tidewater_client::{Client, Event, EventType, KeyRange, Revision, WatchOptions};
-use tidewater_cluster::die_with_parent;
 
-use super::{Keys, Wait, moment::Moment, parse_revision, position::PositionFile, when_available};
+use super::{
+    Keys, Wait,
+    moment::Moment,
+    parse_revision,
+    position::{PositionFile, Saved},
+    when_available,
+};
 use crate::{
     connect::ConnectArgs,
     exit,
     interrupt::Interrupts,
+    job::{Job, Outcome},
     output::{Format, entry_json, entry_text, escape, with_bytes},
 };
 
@@ -51,18 +50,21 @@ pub struct WatchArgs {
 
 pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
     let client = args.connect.client()?;
+    let saved = args.resume_point(&client).await?;
     let options = WatchOptions {
-        from: args.first_revision(&client).await?,
+        from: args.first_revision(&client, saved.as_ref()).await?,
         previous_values: args.prev,
     };
     let open = async || client.watch(args.keys.range(), options).await;
     let mut watch = when_available(args.wait.give_up(&args.connect), open).await?;
+    let cluster = watch.cluster();
+    saved.map_or(Ok(()), |saved| saved.check_cluster(cluster))?;
     // With a position to keep, stop only between batches, so that none is printed twice.
     let stops_gently = args.position_file.is_some() || !args.command.is_empty();
     let mut interrupts = stops_gently.then(Interrupts::catch).transpose()?;
     let mut printer = args.format.printer();
     loop {
-        args.save_position(watch.through())?;
+        args.save_position(watch.through(), cluster)?;
         let changes = tokio::select! {
             biased;
             Some(_) = async { Some(interrupts.as_mut()?.next().await) } => {
@@ -84,7 +86,7 @@ pub async fn run(args: WatchArgs) -> anyhow::Result<ExitCode> {
             if let Some(code) = args.handle(events, interrupts).await? {
                 return Ok(code);
             }
-            args.save_position(revision_of(&events[0]))?;
+            args.save_position(revision_of(&events[0]), cluster)?;
         }
     }
 }
@@ -106,43 +108,44 @@ impl WatchArgs {
         drop(printer);
         input.rewind()?;
 
-        let mut command = Command::new(&self.command[0]);
-        command
-            .args(&self.command[1..])
-            .envs(self.connect.variables()?)
-            .env("TIDEWATER_REVISION", revision_of(&events[0]).to_string())
-            .stdin(input);
-        die_with_parent(&mut command);
-        let mut child = match tokio::process::Command::from(command).spawn() {
-            Ok(child) => child,
-            Err(error) => return Ok(Some(exit::cannot_run(&self.command[0], &error.into()))),
-        };
+        let revision = revision_of(&events[0]);
+        let mut variables = self.connect.variables()?;
+        variables.push(("TIDEWATER_REVISION", revision.to_string().into()));
+        let job = Job::start_step(&self.command, variables, input).await;
+        let mut job = job.context("cannot start the command's supervisor")?;
         let mut is_interrupted = false;
-        let status = loop {
+        let outcome = loop {
             tokio::select! {
                 biased;
                 interrupt = interrupts.next() => {
                     is_interrupted = true;
-                    if let Some(id) = child.id().filter(|_| !interrupt.from_terminal) {
-                        kill(Pid::from_raw(id.cast_signed()), interrupt.signal())?;
-                    }
+                    job.forward(interrupt).await;
                 }
-                status = child.wait() => break status?,
+                outcome = job.outcome() => break outcome,
             }
         };
-        // A command that was asked to stop may exit with 0 and not have done its work.
-        if is_interrupted {
-            return Ok(Some(ExitCode::SUCCESS));
-        }
-        if status.success() {
+        if !is_interrupted && matches!(outcome, Some(Outcome::Exited(0))) {
+            job.detach()?;
             return Ok(None);
         }
-        let revision = revision_of(&events[0]);
-        eprintln!("error: the command failed at revision {revision}: {status}");
-        Ok(Some(match status.signal() {
-            Some(number) => exit::signalled(number),
-            None => ExitCode::from(status.code().unwrap_or(1) as u8),
-        }))
+        // The revision will be run again, and nothing of this run may take effect after that.
+        job.finish().await;
+        let (code, cause) = match outcome {
+            // A command that was asked to stop may exit with 0 and not have done its work.
+            _ if is_interrupted => return Ok(Some(ExitCode::SUCCESS)),
+            Some(Outcome::Exited(code)) => (code.into(), format!("exit status: {code}")),
+            Some(Outcome::Signalled(number)) => {
+                (exit::signalled(number), format!("signal: {number}"))
+            }
+            Some(Outcome::CannotRun(why)) => {
+                return Ok(Some(exit::cannot_run(&self.command[0], &why)));
+            }
+            Some(Outcome::Stopped) | None => {
+                (ExitCode::FAILURE, "its supervisor was killed".into())
+            }
+        };
+        eprintln!("error: the command failed at revision {revision}: {cause}");
+        Ok(Some(code))
     }
 
     fn position_file(&self) -> Option<PositionFile<'_>> {
@@ -150,8 +153,12 @@ impl WatchArgs {
         Some(PositionFile { path, keys })
     }
 
-    async fn first_revision(&self, client: &Client) -> anyhow::Result<Option<Revision>> {
-        let revision = self.resume_point(client).await?.or(self.rev);
+    async fn first_revision(
+        &self,
+        client: &Client,
+        saved: Option<&Saved>,
+    ) -> anyhow::Result<Option<Revision>> {
+        let revision = saved.map(|saved| saved.through.next()).or(self.rev);
         let Some(since) = self.since.filter(|_| revision.is_none()) else {
             return Ok(revision);
         };
@@ -160,34 +167,37 @@ impl WatchArgs {
         found.first_change().map(Some)
     }
 
-    async fn resume_point(&self, client: &Client) -> anyhow::Result<Option<Revision>> {
+    async fn resume_point(&self, client: &Client) -> anyhow::Result<Option<Saved>> {
         let Some(file) = self.position_file() else {
             return Ok(None);
         };
         let unusable = || format!("cannot resume from {}", file.path.display());
-        let Some(through) = file.load().with_context(unusable)? else {
+        let Some(saved) = file.load().with_context(unusable)? else {
             return Ok(None);
         };
-        // A watch from the future would wait in silence, skipping everything until then.
-        let first_key = async || {
-            client
-                .list(KeyRange::Key(self.keys.range().into_wire().0))
-                .await
+        let look = async || {
+            let mut scan = client.scan(KeyRange::Key(self.keys.range().into_wire().0), None);
+            let page = scan
+                .next_page()
+                .await?
+                .expect("there is always a first page");
+            Ok((page.revision, scan.cluster()))
         };
-        let now = when_available(self.wait.give_up(&self.connect), first_key)
-            .await?
-            .revision;
+        let (now, cluster) = when_available(self.wait.give_up(&self.connect), look).await?;
+        saved.check_cluster(cluster).with_context(unusable)?;
+        // A watch from the future would wait in silence, skipping everything until then.
+        let through = saved.through;
         ensure!(
             through <= now || self.rev == Some(through.next()),
             "{}: it is at revision {through}, but this cluster is only at {now}",
             unusable()
         );
-        Ok(Some(through.next()))
+        Ok(Some(saved))
     }
 
-    fn save_position(&self, through: Revision) -> anyhow::Result<()> {
+    fn save_position(&self, through: Revision, cluster: u64) -> anyhow::Result<()> {
         self.position_file()
-            .map_or(Ok(()), |file| file.save(through))
+            .map_or(Ok(()), |file| file.save(through, cluster))
     }
 }
 

@@ -67,7 +67,7 @@ pub fn ids() -> Vec<Pid> {
 }
 
 /// Parents come before their children, so a shell is signalled before it can start its next step.
-fn list(spared: &[Pid]) -> Vec<Descendant> {
+pub fn list(spared: &[Pid]) -> Vec<Descendant> {
     let mut children = HashMap::<Pid, Vec<Descendant>>::new();
     for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
         let id = entry.file_name().to_str().and_then(|id| id.parse().ok());

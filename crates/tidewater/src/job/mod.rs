@@ -1,4 +1,4 @@
-//! The command that runs while a lock is held, together with everything that it starts.
+//! The command that runs under `lock` or `watch`, together with everything that it starts.
 //!
 //! ```text
 //! tidewater lock ──orders──▶ supervisor ──▶ the command ──▶ its children, and theirs
@@ -7,25 +7,28 @@
 //!
 //! The job has ended only when its last process has. The supervisor is a process of its own so that
 //! the job is stopped in time even if the holder is killed or paused. If the supervisor is killed,
-//! the holder adopts the job and kills it.
+//! the holder adopts the job and kills it. If both are, the kernel kills what is [tethered](tether).
 //!
-//! The command stays in the caller's process group, so the terminal treats it as it would without
-//! a lock: it can read input, and Ctrl-C and Ctrl-Z reach it and the calling script alike.
+//! Under a terminal the command stays in the caller's process group, and is treated as it would be
+//! without a lock: it can read input, and Ctrl-C and Ctrl-Z reach it and the calling script alike.
+//! Otherwise it shares the supervisor's group, so that one tether holds all that it starts.
 //!
 //! Out of reach are processes that we may not signal, such as those under `sudo`, and work that the
 //! job asks a daemon to do.
 
 mod descendants;
 pub mod supervisor;
+mod tether;
 
 use std::{
     ffi::OsString,
+    fs::File,
     io,
     os::{
         fd::AsRawFd,
         unix::{net, process::CommandExt},
     },
-    process::Command,
+    process::{Child, Command},
     time::Duration,
 };
 
@@ -50,6 +53,7 @@ const LONGEST_GRACE: Duration = Duration::from_secs(1);
 const KILL_MARGIN: Duration = Duration::from_millis(100);
 
 pub struct Job {
+    supervisor: Child,
     channel: Channel,
     deadline: Deadline,
     /// Children that are not the job's, such as the `tee` of a shell that became us by `exec`.
@@ -84,19 +88,45 @@ impl Job {
         variables: Vec<(&str, OsString)>,
         deadline: Deadline,
     ) -> io::Result<Self> {
-        let strangers = descendants::ids();
+        let mut supervisor = this_program();
+        supervisor.arg("supervise").envs(variables);
+        Self::start_under(supervisor, command, deadline).await
+    }
+
+    /// Starts one of a series of commands, which has no deadline. If it succeeds, it may leave
+    /// processes behind, such as a daemon that it has restarted. Otherwise they are stopped.
+    pub async fn start_step(
+        command: &[OsString],
+        variables: Vec<(&str, OsString)>,
+        input: File,
+    ) -> io::Result<Self> {
+        let mut supervisor = this_program();
+        supervisor
+            .args(["supervise", "--step"])
+            .envs(variables)
+            .stdin(input);
+        Self::start_under(supervisor, command, Deadline::NEVER).await
+    }
+
+    async fn start_under(
+        mut supervisor: Command,
+        command: &[OsString],
+        deadline: Deadline,
+    ) -> io::Result<Self> {
+        let strangers = match descendants::reap(|_, _| {}) {
+            true => descendants::ids(),
+            false => Vec::new(),
+        };
         descendants::adopt_orphans()?;
         let (ours, theirs) = net::UnixStream::pair()?;
         fcntl_setfd(&theirs, FdFlags::empty())?;
-        // It is reaped with the rest, in `finish`.
-        let _supervisor = this_program()
-            .args(["supervise", &theirs.as_raw_fd().to_string(), "--"])
+        let supervisor = supervisor
+            .args([&theirs.as_raw_fd().to_string(), "--"])
             .args(command)
-            .envs(variables)
             .spawn()?;
-        let channel = Channel::new(ours)?;
         let mut job = Self {
-            channel,
+            supervisor,
+            channel: Channel::new(ours)?,
             deadline,
             strangers,
         };
@@ -125,6 +155,11 @@ impl Job {
         let _ = timeout(grace, self.outcome()).await;
     }
 
+    /// After a step's outcome: lets whatever is left run on.
+    pub fn detach(mut self) -> io::Result<()> {
+        self.supervisor.wait().map(drop)
+    }
+
     /// Kills whatever is left, and waits until it has gone.
     pub async fn finish(self) {
         descendants::kill_all(&self.strangers).await;
@@ -132,6 +167,16 @@ impl Job {
 }
 
 impl Deadline {
+    const NEVER: Self = Self::at(Duration::MAX);
+    const PAST: Self = Self::at(Duration::ZERO);
+
+    const fn at(time: Duration) -> Self {
+        Self {
+            terminate: time,
+            kill: time,
+        }
+    }
+
     /// For a lease that cannot expire before `valid_until`, and is in doubt from `warning` earlier.
     pub fn new(valid_until: Instant, warning: Duration) -> Self {
         // The clocks are read in this order, so that a pause between them errs on the early side.

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsString,
+    fs::File,
     io,
     os::{
         fd::{FromRawFd, RawFd},
@@ -24,14 +25,20 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Channel, Deadline, Order, Outcome, descendants};
+use super::{Channel, Deadline, Order, Outcome, descendants, tether::Tethers};
 use crate::interrupt::Interrupts;
 
 /// Timers stop in a suspend, so the deadline is looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(250);
+/// The pause between looks for new processes to tether doubles from the first to the second.
+const FIRST_LOOK: Duration = Duration::from_millis(50);
+const RAREST_LOOK: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct SuperviseArgs {
+    /// End with the command's first process, and spare the others if that succeeds
+    #[arg(long)]
+    step: bool,
     /// The descriptor of the socket to the holder
     #[arg(value_parser = clap::value_parser!(RawFd).range(3..))]
     socket: RawFd,
@@ -48,15 +55,15 @@ pub async fn run(args: SuperviseArgs) -> anyhow::Result<ExitCode> {
     fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
     let mut channel = Channel::new(socket)?;
     let Some(Order::Deadline(deadline)) = channel.receive().await else {
-        anyhow::bail!("only `lock` and `elect` can start this");
+        anyhow::bail!("only `lock`, `elect` and `watch` can start this");
     };
-    let outcome = supervise(&args.command, deadline, &mut channel).await?;
+    let outcome = supervise(&args, deadline, &mut channel).await?;
     channel.send(&outcome).await;
     Ok(ExitCode::SUCCESS)
 }
 
 async fn supervise(
-    command: &[OsString],
+    args: &SuperviseArgs,
     mut deadline: Deadline,
     channel: &mut Channel,
 ) -> anyhow::Result<Outcome> {
@@ -65,39 +72,73 @@ async fn supervise(
     if uptime() >= deadline.terminate {
         return Ok(Outcome::Stopped);
     }
-    let first = match spawn(command) {
+    // In a session of our own, Ctrl-Z and a kill of the caller's group pass us by. A mere group would
+    // make the caller's an orphan again when the job ends, and the kernel hangs up on those.
+    let leave_session = || setsid().context("cannot leave the caller's session");
+    let (callers_group, has_terminal) = (getpgrp(), File::open("/dev/tty").is_ok());
+    let mut tethers = match has_terminal {
+        true => Tethers::default(),
+        false => Tethers::around(leave_session()?),
+    };
+    let first = match spawn(&args.command) {
         Ok(first) => first,
         Err(error) => return Ok(Outcome::CannotRun(error.into())),
     };
-    // Ctrl-Z, and a kill of the caller's group, now pass us by. A mere group of our own would make
-    // the caller's an orphan again when the job ends, and the kernel hangs up on those.
-    let callers_group = getpgrp();
-    setsid().context("cannot leave the caller's session")?;
+    if has_terminal {
+        leave_session()?;
+    }
 
-    let mut outcome = Outcome::Exited(1);
-    let mut note = |id, status| match status {
-        WaitStatus::Exited(_, code) if id == first => outcome = Outcome::Exited(code as u8),
-        WaitStatus::Signaled(_, by, _) if id == first => outcome = Outcome::Signalled(by as i32),
-        _ => {}
-    };
+    let (mut outcome, mut is_interrupted) = (None, false);
+    let (mut look_pause, mut next_look) = (FIRST_LOOK, uptime() + FIRST_LOOK);
     while uptime() < deadline.terminate {
-        if !descendants::reap(&mut note) {
-            return Ok(outcome);
+        let any_is_left = descendants::reap(|id, status| match status {
+            WaitStatus::Exited(_, code) if id == first => {
+                outcome = Some(Outcome::Exited(code as u8))
+            }
+            WaitStatus::Signaled(_, by, _) if id == first => {
+                outcome = Some(Outcome::Signalled(by as i32))
+            }
+            _ => {}
+        });
+        match outcome {
+            _ if !any_is_left => return Ok(outcome.unwrap_or(Outcome::Exited(1))),
+            Some(Outcome::Exited(0)) if args.step && !is_interrupted => {
+                return Ok(Outcome::Exited(0));
+            }
+            Some(failure) if args.step && !is_interrupted => {
+                stop_all(deadline.brought_forward(), &mut child_changed).await;
+                return Ok(failure);
+            }
+            _ => {}
+        }
+        if uptime() >= next_look {
+            tethers.refresh();
+            look_pause = RAREST_LOOK.min(look_pause * 2);
+            next_look = uptime() + look_pause;
         }
         tokio::select! {
             _ = child_changed.recv() => {}
-            () = sleep_towards(deadline.terminate) => {}
+            () = sleep_towards(deadline.terminate.min(next_look)) => {}
             order = channel.receive() => match order {
                 Some(Order::Deadline(next)) => deadline = next,
-                Some(Order::Forward(interrupt)) => descendants::signal(interrupt.signal(), |one| {
-                    !(interrupt.from_terminal && one.group == callers_group)
-                }),
+                Some(Order::Forward(interrupt)) => {
+                    is_interrupted = true;
+                    descendants::signal(interrupt.signal(), |one| {
+                        !(interrupt.from_terminal && one.group == callers_group)
+                    });
+                }
+                // No lease stands between a step and its next run.
+                None if args.step => deadline = Deadline::PAST,
                 // The holder has died, and nothing renews the lease.
                 None => deadline = deadline.brought_forward(),
             }
         }
     }
+    stop_all(deadline, &mut child_changed).await;
+    Ok(Outcome::Stopped)
+}
 
+async fn stop_all(deadline: Deadline, child_changed: &mut unix::Signal) {
     descendants::signal(Signal::SIGTERM, |_| true);
     while descendants::reap(|_, _| {}) && uptime() < deadline.kill {
         tokio::select! {
@@ -106,7 +147,6 @@ async fn supervise(
         }
     }
     descendants::kill_all(&[]).await;
-    Ok(Outcome::Stopped)
 }
 
 fn spawn(words: &[OsString]) -> io::Result<Pid> {

@@ -10,7 +10,10 @@ use std::{
 
 use nix::{
     pty::openpty,
-    sys::signal::{Signal, kill},
+    sys::{
+        signal::{Signal, kill},
+        wait::{WaitPidFlag, waitpid},
+    },
     unistd::Pid,
 };
 use tokio::time::sleep;
@@ -273,4 +276,74 @@ async fn watch_moves_its_position_only_past_what_its_command_has_handled() {
 
     let whole = watch("echo $TIDEWATER_REVISION $(wc -l)");
     assert_eq!([(); 3].map(|()| whole.line()), ["3 1", "4 1", "5 3"]);
+}
+
+/// A zombie has ended too: an orphan's new parent may never collect it.
+async fn ends(id: &str) {
+    let state = || fs::read_to_string(format!("/proc/{id}/stat"));
+    eventually(async || state().ok().is_none_or(|state| state.contains(") Z "))).await;
+}
+
+#[tokio::test]
+async fn a_job_ends_even_if_holder_and_supervisor_are_both_killed() {
+    let cluster = TestCluster::start(1).await;
+    let job = r#"echo $PPID; sh -c "$STUBBORN"; echo done"#;
+    let mut command = wrapped(
+        &cluster,
+        &["setsid", BINARY, "lock", "l", "--", "sh", "-c", job],
+    );
+    command.env("STUBBORN", STUBBORN);
+    let holder = Background::start(command);
+    let supervisor = Pid::from_raw(holder.line().parse().unwrap());
+    let child = holder.line();
+    // Once it has stopped, the holder cannot act between the two kills.
+    holder.signal(Signal::SIGSTOP);
+    waitpid(holder.id(), Some(WaitPidFlag::WUNTRACED)).unwrap();
+    kill(supervisor, Signal::SIGKILL).unwrap();
+    holder.signal(Signal::SIGKILL);
+    ends(&child).await;
+}
+
+#[tokio::test]
+async fn watch_leaves_nothing_running_of_a_revision_that_it_will_run_again() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run(&["put", "w", "v"]);
+    let watch = |script: &str| {
+        let mut watch = cluster.tidewater(&["watch", "w", "--rev=1", "--", "sh", "-c", script]);
+        watch.current_dir(cluster.dir());
+        Background::start(watch)
+    };
+    let nested = "sh -c 'echo $$; exec sleep 600'; echo done";
+    for (signal, code) in [(Signal::SIGTERM, Some(0)), (Signal::SIGKILL, None)] {
+        let stopped = watch(nested);
+        stopped.line();
+        stopped.signal(signal);
+        assert_eq!(stopped.finish(), code);
+    }
+    assert_eq!(watch("sleep 600 & exit 7").finish(), Some(7));
+
+    // What a command that succeeds leaves behind neither holds the watch up, nor ends with it.
+    let starter = watch("test -e started && exit 7; touch started; sleep 600 >&- & echo $!");
+    let daemon = Pid::from_raw(starter.line().parse().unwrap());
+    cluster.run(&["put", "w", "again"]);
+    assert_eq!(starter.finish(), Some(7));
+    let state = fs::read_to_string(format!("/proc/{daemon}/stat")).unwrap();
+    assert!(!state.contains(") Z "), "{state}");
+    kill(daemon, Signal::SIGKILL).unwrap();
+}
+
+#[tokio::test]
+async fn watch_refuses_the_position_of_another_cluster() {
+    let (first, second) = (TestCluster::start(1).await, TestCluster::start(1).await);
+    let position = first.dir().join("position");
+    let keys = [
+        "w/",
+        "--prefix",
+        "--position-file",
+        position.to_str().unwrap(),
+    ];
+    first.run(&[&["get"], &keys[..]].concat());
+    second.run(&["put", "w/1", "v"]);
+    let args = [&["watch"], &keys[..], &["--", "false"]].concat();
+    assert!(fail(&mut second.tidewater(&args), 5).contains("replaced"));
 }

@@ -1,0 +1,27 @@
+# Processes that outlived their lock or their revision
+
+**Found by** testers' scripts (rust-17, and rust-14, which is K16).
+
+## `watch` with a command
+
+**How it showed.** After SIGTERM and a restart, a child of the first run finished last, so an old value replaced a newer one.
+
+**Cause.** `watch` signalled and awaited only its direct child.
+
+**Fix.** The command runs under the supervisor that `lock` uses. Unless it succeeds, all of it ends before `watch` does. What a successful command leaves behind is spared, as before, since that may be a daemon which it has restarted.
+
+**Cost.** One more process for each revision.
+
+## `lock` with both its processes killed
+
+**How it showed.** A job's child ran on beside the next holder's job.
+
+**Cause.** The parent-death signal reaches only the first process.
+
+**Fix.** `job/tether.rs`: the supervisor holds sockets that make the kernel send SIGKILL to a process or group when it dies. Without a terminal the job shares the supervisor's group, which is tethered before it starts. Other processes are tethered as they are found, within 2 s. A cgroup would need somebody left to kill it, and a PID namespace needs privileges and hides other processes from the job.
+
+**Cost.** Without a terminal, a signal to the caller's process group reaches the job only if `lock` passes it on. The supervisor reads `/proc` every 2 s.
+
+**Left.** A process that began in the last 2 s, under a terminal or in a new group, escapes the double kill. One of another user cannot be signalled at all.
+
+**Tests.** `watch_leaves_nothing_running_of_a_revision_that_it_will_run_again` and `a_job_ends_even_if_holder_and_supervisor_are_both_killed` in `crates/tidewater/tests/processes/jobs.rs`.
