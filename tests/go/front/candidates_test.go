@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -95,19 +96,13 @@ func TestCampaignThatLandsLateUndoesNoProclaim(t *testing.T) {
 	client, slow := r.client(leader), followers[0]
 	lease := r.grant(client)
 	r.put(r.client(slow), "warm", "")
-	r.SetLinks(followers[:1], cluster.Except(r.Nodes(), slow), cluster.Link{Cut: true})
-	ctx, cancel := context.WithTimeout(r.ctx, 300*time.Millisecond)
-	defer cancel()
-	request := &v3electionpb.CampaignRequest{Name: []byte("line"), Lease: lease, Value: []byte("starting")}
-	_, err := v3electionpb.NewElectionClient(r.connect(slow)).Campaign(ctx, request)
-	require.Error(t, err)
-	r.proclaim(leader, r.campaign(leader, lease, "starting"), "serving")
-	r.Heal()
-	through := r.client(slow)
-	r.await("a later write of that node", func() bool {
-		_, err := through.Put(r.ctx, "later", "")
-		return err == nil
+	r.holdUp(slow, func(ctx context.Context) error {
+		request := &v3electionpb.CampaignRequest{Name: []byte("line"), Lease: lease, Value: []byte("starting")}
+		_, err := v3electionpb.NewElectionClient(r.connect(slow)).Campaign(ctx, request)
+		return err
 	})
+	r.proclaim(leader, r.campaign(leader, lease, "starting"), "serving")
+	r.deliver(slow)
 	require.Equal(t, "serving", string(r.entry(client, keyOf(lease)).Value))
 }
 
@@ -178,4 +173,41 @@ func TestObserverOfAnEmptyElectionSeesAllOfTheNextTerm(t *testing.T) {
 		seen = observe()
 	}
 	require.Equal(t, []string{"first", "second"}, seen)
+}
+
+func TestUnlockThatLandsLateSparesTheNextTenure(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client, slow := r.client(leader), followers[0]
+	lease := r.grant(client)
+	r.must(<-r.lockAs(r.ctx, slow, lease))
+	request := &v3lockpb.UnlockRequest{Key: []byte(keyOf(lease))}
+	r.holdUp(slow, func(ctx context.Context) error {
+		_, err := v3lockpb.NewLockClient(r.connect(slow)).Unlock(ctx, request)
+		return err
+	})
+	_, err := v3lockpb.NewLockClient(r.connect(leader)).Unlock(r.ctx, request)
+	r.must(err)
+	require.Zero(t, r.entry(client, keyOf(lease)).Version)
+	r.must(<-r.lockAs(r.ctx, leader, lease))
+	r.deliver(slow)
+	require.Equal(t, lease, r.entry(client, keyOf(lease)).Lease)
+}
+
+// holdUp makes a call that times out, since nothing that the node sends gets through.
+func (r *rig) holdUp(node *cluster.Node, call func(context.Context) error) {
+	r.SetLinks([]*cluster.Node{node}, cluster.Except(r.Nodes(), node), cluster.Link{Cut: true})
+	ctx, cancel := context.WithTimeout(r.ctx, 300*time.Millisecond)
+	defer cancel()
+	require.Error(r.t, call(ctx))
+}
+
+// deliver returns once what was held up has landed, if it ever will.
+func (r *rig) deliver(node *cluster.Node) {
+	r.Heal()
+	through := r.client(node)
+	r.await("a later write of that node", func() bool {
+		_, err := through.Put(r.ctx, "later", "")
+		return err == nil
+	})
 }

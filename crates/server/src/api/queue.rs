@@ -64,13 +64,29 @@ pub(super) async fn lock(
     outbound.send(response).await
 }
 
+/// Deletes the key only as this node has seen it during the call. A lease has the same key in every
+/// tenure, and a plain deletion that landed after its call had timed out would end the next one.
 pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Result<Answer, Status> {
-    let reply = call
-        .write(Op::DeleteRange(deletion(request.key)))
-        .await?
-        .value;
-    let header = call.header(reply.revision);
-    Ok(lockpb::UnlockResponse { header }.into())
+    let key = request.key;
+    loop {
+        let is_as_seen =
+            TargetUnion::ModRevision(last_seen(call, &key).await.unwrap_or_default().0);
+        let delete = Request::RequestDeleteRange(deletion(key.clone()));
+        let op = guarded(vec![has(key.clone(), is_as_seen)], delete);
+        let reply = call.write(op).await?.value;
+        if reply.succeeded() {
+            let header = call.header(reply.revision);
+            return Ok(lockpb::UnlockResponse { header }.into());
+        }
+    }
+}
+
+/// The key's mod revision on this node.
+async fn last_seen(call: &Call, key: &[u8]) -> Option<Revision> {
+    (call
+        .node()
+        .read(|state| state.get(key).map(Record::mod_revision)))
+    .await
 }
 
 /// Joins the line, or keeps the place that the lease already has, and waits to reach its head.
@@ -208,11 +224,7 @@ impl Attendants {
     ) -> Result<Place, Status> {
         loop {
             let seen = match value {
-                Some(_) => {
-                    (call.node())
-                        .read(|state| state.get(&line.key).map(Record::mod_revision))
-                        .await
-                }
+                Some(_) => last_seen(call, &line.key).await,
                 None => None,
             };
             let op = line.entry(lease, value.cloned().unwrap_or_default(), seen);
