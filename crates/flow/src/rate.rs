@@ -13,8 +13,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Bucket {
-    /// In writes, so that it means the same when the rate changes.
+    /// In writes.
     level: f64,
+    /// At which it has been draining.
+    rate: f64,
     drained_at: Instant,
     second_began: Instant,
     this_second: u64,
@@ -25,6 +27,7 @@ impl Bucket {
     pub fn new(now: Instant) -> Self {
         Self {
             level: 0.0,
+            rate: 0.0,
             drained_at: now,
             second_began: now,
             this_second: 0,
@@ -35,6 +38,8 @@ impl Bucket {
     /// How long the next write must wait. `per_second` must not be zero.
     pub fn wait(&mut self, per_second: u64, now: Instant) -> Duration {
         let (rate, elapsed) = (per_second as f64, now.duration_since(self.drained_at));
+        // What a higher rate let in must take no longer to drain than it would have.
+        self.level *= rate / std::mem::replace(&mut self.rate, rate).max(rate);
         self.level = (self.level - rate * elapsed.as_secs_f64()).max(0.0);
         self.drained_at += elapsed;
         Duration::from_secs_f64((self.level + 1.0 - rate).max(0.0) / rate)
@@ -81,6 +86,15 @@ mod tests {
         assert_eq!([within(1), within(5), within(10)], [99, 299, 549]);
         assert_eq!(bucket.last_second(start + 10 * SECOND), 50);
         assert_eq!(bucket.last_second(start + 11 * SECOND), 0);
+    }
+
+    #[test]
+    fn a_lowered_rate_is_not_charged_for_what_the_old_one_allowed() {
+        let now = Instant::now();
+        let mut bucket = Bucket::new(now);
+        bucket.charge(2000, 4000, now);
+        assert_eq!(bucket.wait(10, now + SECOND), 100 * MS);
+        assert_eq!(bucket.wait(10, now + 2 * SECOND), Duration::ZERO);
     }
 
     #[test]

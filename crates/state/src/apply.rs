@@ -8,7 +8,9 @@ use tidewater_wire::{
 };
 
 use crate::{
-    AuthOp, Body, Caller, Cause, Change, Command, Effort, MAX_TTL, Op, Reply, State, Sweep, Terms,
+    AuthOp, Body, Caller, Cause, Change, Command, Effort, MAX_TTL, Op, Reply, Rules, State, Sweep,
+    Terms,
+    deletions::Deletions,
     validate::{requests, require},
     write::Writer,
 };
@@ -96,7 +98,7 @@ impl State {
             Op::Put(put) => {
                 self.authorize_put(&caller, &put)?;
                 self.check_put(&put)?;
-                self.admit_puts(&caller, &[&put], terms)?;
+                self.admit_puts(&caller, &[&put], &Deletions::default(), terms)?;
                 return Ok(Writer::new(self, want_reply, changes, sweep).put(&put));
             }
             Op::DeleteRange(delete) => {
@@ -108,7 +110,13 @@ impl State {
                 let plan = self.plan(&caller, &txn, &mut compared);
                 self.effort.keys += compared;
                 let plan = plan?;
-                self.admit_puts(&caller, &plan.puts(), terms)?;
+                let deletions = match terms.rules {
+                    Rules::Original => Deletions::default(),
+                    Rules::Format3 => Deletions::of(plan.deleted_ranges()),
+                };
+                let admitted = self.admit_puts(&caller, &plan.puts(), &deletions, terms);
+                self.effort.keys += deletions.looked_at.get();
+                admitted?;
                 self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
                 if caller == Caller::Server && plan.succeeded {
                     self.note_withdrawal(&txn);
@@ -130,7 +138,16 @@ impl State {
                     AuthOp::RotateSecret(_) | AuthOp::RoleDelete(_) => self.auth.users().count(),
                     _ => 0,
                 };
-                self.auth.apply(&caller, op)?;
+                let deleted = match &op {
+                    AuthOp::UserDelete(user) if terms.rules >= Rules::Format3 => {
+                        Some(user.name.clone())
+                    }
+                    _ => None,
+                };
+                self.auth.apply(&caller, op, terms.rules)?;
+                if let Some(user) = deleted {
+                    self.effort.keys += self.leases.owners.forget_user(&user);
+                }
                 self.effort.keys += KEYS_PER_RULE * (users + self.auth.limits().all().len());
                 self.count_usage();
             }
@@ -181,6 +198,7 @@ impl State {
         &self,
         caller: &Caller,
         puts: &[&pb::PutRequest],
+        deletions: &Deletions,
         terms: Terms,
     ) -> Result<(), Status> {
         require(
@@ -193,8 +211,8 @@ impl State {
                 |put: &&pb::PutRequest| put.lease != 0 && self.get(&put.key).is_none();
             require(!puts.iter().any(creates_leased), held)?;
         }
-        self.check_limits_for_puts(caller, puts)?;
-        self.check_room_for_puts(puts, terms)
+        self.check_limits_for_puts(caller, puts, deletions, terms.rules)?;
+        self.check_room_for_puts(puts, deletions, terms)
     }
 
     fn check_hold(&self) -> Result<(), Status> {

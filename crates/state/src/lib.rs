@@ -32,6 +32,7 @@ mod builder;
 mod checkpoint;
 mod chronicle;
 mod command;
+mod deletions;
 mod expiry;
 mod keys;
 mod lease;

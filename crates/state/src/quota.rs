@@ -7,12 +7,16 @@
 //! A filler that takes a short lease for every few small keys looks just like a fleet, and can use
 //! up the reserve too. Only a limit on its leases tells the two apart.
 
+use std::collections::BTreeMap;
+
 use tidewater_wire::{
     LeaseId, Status, errors,
     pb::{self, AlarmType},
 };
 
-use crate::{State, Terms, keys::cost, state::LEASE_BYTES, validate::require};
+use crate::{
+    Rules, State, Terms, deletions::Deletions, keys::cost, state::LEASE_BYTES, validate::require,
+};
 
 /// The longest TTL of a session, in seconds. Longer leases are how data is given an expiry date.
 const SESSION_TTL: i64 = 600;
@@ -30,14 +34,21 @@ impl State {
     pub(crate) fn check_room_for_puts(
         &self,
         puts: &[&pb::PutRequest],
+        deletions: &Deletions,
         terms: Terms,
     ) -> Result<(), Status> {
         let added = puts.iter().map(|put| cost(&put.key, put.value.len())).sum();
         if self.has_room_for(added, terms, || false) {
             return Ok(());
         }
-        let growth = added.saturating_sub(puts.iter().map(|put| self.freed_by(put)).sum());
-        let are_sessions = || puts.iter().all(|put| self.is_sessions(put, puts.len()));
+        let mut growth = added.saturating_sub(puts.iter().map(|put| self.freed_by(put)).sum());
+        let mut deleted = deletions.records(self, puts);
+        while growth > 0
+            && let Some(record) = deleted.next()
+        {
+            growth = growth.saturating_sub(cost(record.key(), record.value_len()));
+        }
+        let are_sessions = || self.are_sessions(puts, terms.rules);
         require(
             growth == 0 || self.has_room_for(growth, terms, are_sessions),
             errors::NO_SPACE,
@@ -58,12 +69,25 @@ impl State {
         kept.map_or(LeaseId(put.lease), |old| old.lease())
     }
 
-    /// Whether `put`, one of `together`, writes a small key of a session.
-    fn is_sessions(&self, put: &pb::PutRequest, together: usize) -> bool {
-        let lease = self.lease_after(put);
-        put.key.len() + put.value.len() <= SESSION_KEY_BYTES
-            && self.lease_ttl(lease).is_some_and(|ttl| ttl <= SESSION_TTL)
-            && (self.leases.keys(lease)).is_some_and(|keys| keys.len() + together <= SESSION_KEYS)
+    /// Whether each of `puts` writes a small key of a session.
+    fn are_sessions(&self, puts: &[&pb::PutRequest], rules: Rules) -> bool {
+        let mut joining = BTreeMap::<LeaseId, usize>::new();
+        for put in puts {
+            let lease = self.lease_after(put);
+            let is_new = self.get(&put.key).is_none_or(|old| old.lease() != lease);
+            let keys = joining.entry(lease).or_default();
+            *keys = match rules {
+                Rules::Original => puts.len(),
+                Rules::Format3 => *keys + usize::from(is_new),
+            };
+        }
+        let is_session = |(lease, joining)| {
+            self.lease_ttl(lease).is_some_and(|ttl| ttl <= SESSION_TTL)
+                && (self.leases.keys(lease))
+                    .is_some_and(|keys| keys.len() + joining <= SESSION_KEYS)
+        };
+        (puts.iter()).all(|put| put.key.len() + put.value.len() <= SESSION_KEY_BYTES)
+            && joining.into_iter().all(is_session)
     }
 
     fn has_room_for(&self, bytes: u64, terms: Terms, is_sessions: impl Fn() -> bool) -> bool {

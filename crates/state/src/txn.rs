@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use tidewater_wire::{
-    Code, LeaseId, Status, errors,
+    Code, KeyRange, LeaseId, Status, errors,
     pb::{
         self,
         compare::{CompareResult, CompareTarget, TargetUnion},
@@ -75,6 +75,15 @@ impl<'a> Plan<'a> {
             }
         }
         puts
+    }
+
+    pub fn deleted_ranges(&self) -> Vec<KeyRange> {
+        let ranges = self.steps.iter().flat_map(|step| match step {
+            Step::Delete(delete) => vec![key_range(&delete.key, &delete.range_end)],
+            Step::Txn(nested) => nested.deleted_ranges(),
+            Step::Range(_) | Step::Put(_) => Vec::new(),
+        });
+        ranges.collect()
     }
 
     pub fn reads_the_past(&self) -> bool {

@@ -222,3 +222,11 @@ func noise(size int) []byte {
 	rand.Read(random)
 	return random
 }
+
+func TestUserWithoutAPasswordIsNotToldThatItWasChanged(t *testing.T) {
+	s := newSecured(t, 1)
+	_, err := s.auth.UserAdd(s.root, &pb.AuthUserAddRequest{Name: "cert", Options: &authpb.UserAddOptions{NoPassword: true}})
+	s.must(err)
+	_, err = s.auth.UserChangePassword(s.root, &pb.AuthUserChangePasswordRequest{Name: "cert", Password: "secret"})
+	require.ErrorContains(t, err, "cannot be given one")
+}

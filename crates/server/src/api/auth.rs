@@ -15,6 +15,10 @@ const BAD_HASH: Status = Status::constant(
     Code::InvalidArgument,
     "hashedPassword must be a bcrypt hash in base64",
 );
+const TAKES_NO_PASSWORD: Status = Status::constant(
+    Code::FailedPrecondition,
+    "tidewater: this user was added without a password, and cannot be given one; add another user",
+);
 const NOT_UPGRADED: Status = Status::constant(
     Code::FailedPrecondition,
     "tidewater: the secret can be replaced once every member and replica has been upgraded",
@@ -136,9 +140,14 @@ async fn new_password(
     // As in etcd, changing to no password locks the user out rather than letting anyone in.
     let locked = request.password.is_empty() && request.hashed_password.is_empty();
     let password = (!locked).then_some((request.password, request.hashed_password));
+    let password_hash = hash(call, password).await?;
+    let auth = call.node().auth();
+    if !locked && auth.has_user(&request.name) && auth.password_hash(&request.name).is_none() {
+        return Err(TAKES_NO_PASSWORD);
+    }
     Ok(Credentials {
         name: request.name,
-        password_hash: hash(call, password).await?,
+        password_hash,
         no_password: false,
     })
 }

@@ -4,10 +4,15 @@ use bytes::Bytes;
 use tidewater_wire::{Status, authpb, errors, pb};
 
 use super::{Auth, ROOT, User};
-use crate::{AuthOp, Caller, Credentials, range::key_range, validate::require};
+use crate::{AuthOp, Caller, Credentials, Rules, range::key_range, validate::require};
 
 impl Auth {
-    pub(crate) fn apply(&mut self, caller: &Caller, op: AuthOp) -> Result<(), Status> {
+    pub(crate) fn apply(
+        &mut self,
+        caller: &Caller,
+        op: AuthOp,
+        rules: Rules,
+    ) -> Result<(), Status> {
         self.require_root(caller)?;
         match op {
             AuthOp::Enable(secret) => return self.enable(&secret),
@@ -59,7 +64,7 @@ impl Auth {
                 });
             }
             AuthOp::RoleDelete(request) => self.delete_role(&request.role)?,
-            AuthOp::RoleGrantPermission(request) => self.grant_permission(request)?,
+            AuthOp::RoleGrantPermission(request) => self.grant_permission(request, rules)?,
             AuthOp::RoleRevokePermission(request) => {
                 let mut role = self.role(&request.role)?.clone();
                 let withdrawn = withdraw(&mut role, &request.key, &request.range_end);
@@ -147,6 +152,7 @@ impl Auth {
     fn grant_permission(
         &mut self,
         request: pb::AuthRoleGrantPermissionRequest,
+        rules: Rules,
     ) -> Result<(), Status> {
         let asked = request.perm.ok_or(errors::PERMISSION_NOT_GIVEN)?;
         let valid = !asked.key.is_empty() && !key_range(&asked.key, &asked.range_end).is_empty();
@@ -159,10 +165,14 @@ impl Auth {
             range_end: Bytes::copy_from_slice(&asked.range_end),
         };
         let held = &mut role.key_permission;
-        match held
-            .iter()
-            .position(|old| old.key == asked.key && old.range_end == asked.range_end)
-        {
+        let is_same =
+            |old: &authpb::Permission| old.key == asked.key && old.range_end == asked.range_end;
+        match held.iter().position(is_same) {
+            // An import brings etcd's repeats along.
+            Some(at) if rules >= Rules::Format3 => {
+                held.retain(|old| !is_same(old));
+                held.insert(at, permission);
+            }
             Some(at) => held[at] = permission,
             None => held.insert(held.partition_point(|old| old.key <= asked.key), permission),
         }

@@ -105,7 +105,8 @@ mod tests {
             let tokens = [("app".into(), id), ("gone".into(), id)];
             let op =
                 AuthOp::extend_tokens(tokens, Duration::from_secs(now), Duration::from_secs(ttl));
-            auth.apply(&Caller::Server, op).unwrap();
+            auth.apply(&Caller::Server, op, crate::Rules::Format3)
+                .unwrap();
             [7, 8].map(|id| auth.token_extended_until("app", id).map(|at| at.as_secs()))
         };
         assert_eq!(extend(8, 0, 10), [None, Some(10)]);

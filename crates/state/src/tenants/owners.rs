@@ -39,6 +39,18 @@ impl Owners {
         self.by_lease.insert(lease, user);
     }
 
+    /// Returns how many leases it looked at.
+    pub fn forget_user(&mut self, user: &str) -> usize {
+        if self.count(user) == 0 {
+            return 0;
+        }
+        let all = self.by_lease.clone();
+        for (lease, _) in all.iter().filter(|(_, owner)| ***owner == *user) {
+            self.forget(*lease);
+        }
+        all.len()
+    }
+
     #[inline]
     pub fn forget(&mut self, lease: LeaseId) {
         if !self.by_lease.is_empty()

@@ -3,7 +3,7 @@
 //! Usage follows from the keys and the limits, so it is not saved. It is counted when a state is
 //! loaded or a limit's keys change, in at most one pass, and kept up from each write's changes.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use imbl::OrdMap;
 use smallvec::SmallVec;
@@ -14,7 +14,7 @@ use tidewater_wire::{
 };
 
 use super::{TenantLimits, user_of};
-use crate::{Caller, Change, Record, State, Sweep, keys::cost};
+use crate::{Caller, Change, Record, Rules, State, Sweep, deletions::Deletions, keys::cost};
 
 #[derive(Clone, Default)]
 pub(crate) struct Usage {
@@ -163,20 +163,28 @@ impl State {
     }
 
     /// Refuses puts that would grow a tenant past its bytes, or bring one lease too many under a
-    /// prefix. What the same request deletes does not count in its favour.
+    /// prefix. From format 3 on, all that the same request takes away counts in its favour.
     #[inline]
     pub(crate) fn check_limits_for_puts(
         &self,
         caller: &Caller,
         puts: &[&pb::PutRequest],
+        deletions: &Deletions,
+        rules: Rules,
     ) -> Result<(), Status> {
         match self.usage.limits.is_empty() {
             true => Ok(()),
-            false => self.check_each_limit(caller, puts),
+            false => self.check_each_limit(caller, puts, deletions, rules),
         }
     }
 
-    fn check_each_limit(&self, caller: &Caller, puts: &[&pb::PutRequest]) -> Result<(), Status> {
+    fn check_each_limit(
+        &self,
+        caller: &Caller,
+        puts: &[&pb::PutRequest],
+        deletions: &Deletions,
+        rules: Rules,
+    ) -> Result<(), Status> {
         let limits = &*self.usage.limits;
         let mut touched = SmallVec::<[(usize, &pb::PutRequest); 8]>::new();
         for &put in puts {
@@ -188,6 +196,16 @@ impl State {
             touched.extend(binding.map(|&at| (at, put)));
         }
         touched.sort_unstable_by_key(|(at, _)| *at);
+        // By limit. It is counted only if the puts alone do not fit.
+        let deleted = LazyCell::new(|| {
+            let mut tallies = BTreeMap::<usize, Tally>::new();
+            for record in deletions.records(self, puts) {
+                for &at in limits.index.at(record.key()) {
+                    (tallies.entry(at).or_default()).add(limits.limits[at].resource(), record);
+                }
+            }
+            tallies
+        });
         for group in touched.chunk_by(|a, b| a.0 == b.0) {
             let (at, puts) = (group[0].0, group.iter().map(|(_, put)| *put));
             match limits.limits[at].resource() {
@@ -195,18 +213,32 @@ impl State {
                     let added = (puts.clone().map(|put| cost(&put.key, put.value.len()))).sum();
                     // Most writes fit even if they replace nothing, and need no look at the keys.
                     if !self.is_within_limit(at, added) {
-                        let freed = puts.map(|put| self.freed_by(put)).sum();
+                        let replaced: u64 = puts.map(|put| self.freed_by(put)).sum();
+                        let freed = replaced + deleted.get(&at).map_or(0, |tally| tally.bytes);
                         self.check_limit(at, added.saturating_sub(freed))?;
                     }
                 }
                 Resource::Leases => {
                     let known = &self.usage.tallies[at].leases;
-                    let mut new: SmallVec<[_; 8]> = (puts.map(|put| self.lease_after(put)))
+                    let mut new: SmallVec<[_; 8]> = (puts.clone().map(|put| self.lease_after(put)))
                         .filter(|lease| lease.0 != 0 && !known.contains_key(lease))
                         .collect();
                     new.sort_unstable();
                     new.dedup();
-                    self.check_limit(at, new.len() as u64)?;
+                    let mut more = new.len() as u64;
+                    if rules >= Rules::Format3 && !self.is_within_limit(at, more) {
+                        let mut leaving = deleted.get(&at).cloned().unwrap_or_default();
+                        for old in puts.clone().filter_map(|put| self.get(&put.key)) {
+                            leaving.add(Resource::Leases, old);
+                        }
+                        for put in puts {
+                            leaving.leases.remove(&self.lease_after(put));
+                        }
+                        let gone = (leaving.leases.iter())
+                            .filter(|(lease, keys)| known.get(*lease) == Some(*keys));
+                        more = more.saturating_sub(gone.count() as u64);
+                    }
+                    self.check_limit(at, more)?;
                 }
                 _ => {}
             }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_state::{Builder, Caller, Chunk, MIN_TTL, Op, Record, State};
-use tidewater_wire::{LeaseId, Revision, errors, pb};
+use tidewater_state::{AuthOp, Builder, Caller, Chunk, MIN_TTL, Op, Record, Rules, State};
+use tidewater_wire::{LeaseId, Revision, authpb, errors, pb};
 
 use crate::{
     access::secured,
@@ -203,4 +203,35 @@ fn a_restored_lock_key_is_not_taken_for_its_old_owners_after_the_hold() {
     assert_eq!(store.pass(10_000), 1);
     assert_eq!(lock(&mut store), Ok(true));
     assert_eq!(lock(&mut store), Ok(false), "its own key is read");
+}
+
+#[test]
+fn lowering_a_permission_that_an_import_repeated_lowers_every_copy() {
+    let permission = |kind: authpb::permission::Type| authpb::Permission {
+        perm_type: kind.into(),
+        key: "k".into(),
+        ..Default::default()
+    };
+    let may_write_afterwards = [Rules::Original, Rules::Format3].map(|rules| {
+        let user = authpb::User {
+            name: "app".into(),
+            roles: vec!["app".into()],
+            ..Default::default()
+        };
+        let role = authpb::Role {
+            name: "app".into(),
+            key_permission: vec![permission(authpb::permission::Type::Readwrite); 2],
+        };
+        let (mut builder, mut store) = (Builder::default(), Store::default());
+        builder.set_auth(true, 1, [user], [role]);
+        (store.state, store.terms.rules) = (builder.finish(), rules);
+        let lowered = AuthOp::RoleGrantPermission(pb::AuthRoleGrantPermissionRequest {
+            name: "app".into(),
+            perm: Some(permission(authpb::permission::Type::Read)),
+        });
+        store.apply(Op::auth(lowered)).unwrap();
+        let app = Caller::Certificate { user: "app".into() };
+        store.apply_as(&app, Op::Put(put("k", "", 0))).is_ok()
+    });
+    assert_eq!(may_write_afterwards, [true, false]);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tidewater_state::{AuthOp, Builder, Caller, LimitList, Op, State};
+use tidewater_state::{AuthOp, Builder, Caller, Credentials, LimitList, Op, Rules, State};
 use tidewater_wire::{
     Code, KeyRange, errors,
     operatorpb::{
@@ -261,4 +261,86 @@ fn usage_is_always_what_a_look_at_every_key_finds() {
         }
     }
     assert!(refusals > 100, "{refusals}");
+}
+
+/// Whether `op` passes under the original rules, and under those of format 3.
+fn passes(store: &Store, op: &Op) -> [bool; 2] {
+    [Rules::Original, Rules::Format3].map(|rules| {
+        let mut store = store.clone();
+        store.terms.rules = rules;
+        store.apply(op.clone()).is_ok()
+    })
+}
+
+/// Deletes `a/old` twice over, and puts `a/new`.
+fn exchange(value_len: usize, lease: i64) -> Op {
+    let requests = [
+        Request::RequestDeleteRange(delete("a/o", "a/p")),
+        Request::RequestDeleteRange(delete("a/old", "")),
+        Request::RequestPut(put("a/new", &"x".repeat(value_len), lease)),
+    ];
+    Op::Txn(txn(requests, []))
+}
+
+#[test]
+fn what_a_transaction_deletes_makes_room_under_the_quota_and_a_limit() {
+    let mut store = Store::default();
+    store.apply(write("a/old", 1000, 0)).unwrap();
+    let mut limited = store.clone();
+    limited.apply(set(&[on_prefix("a/", Bytes, 0)])).unwrap();
+    store.terms.quota_bytes = store.state.live_bytes();
+    for store in [store, limited] {
+        assert_eq!(passes(&store, &exchange(1000, 0)), [false, true]);
+        assert_eq!(passes(&store, &exchange(1001, 0)), [false, false]);
+    }
+}
+
+#[test]
+fn a_prefix_at_its_leases_lets_one_take_the_place_of_another() {
+    let mut store = Store::default();
+    (1..=2).for_each(|id| _ = store.grant(id, 10).unwrap());
+    store.apply(write("a/old", 0, 1)).unwrap();
+    store.apply(set(&[on_prefix("a/", Leases, 1)])).unwrap();
+    assert_eq!(passes(&store, &write("a/old", 0, 2)), [false, true]);
+    assert_eq!(passes(&store, &exchange(0, 2)), [false, true]);
+    let both = together(&[("a/old", "", 2), ("a/new", "", 1)]);
+    assert_eq!(passes(&store, &both), [false, false]);
+    store.apply(write("a/second", 0, 1)).unwrap();
+    assert_eq!(passes(&store, &write("a/old", 0, 2)), [false, false]);
+}
+
+#[test]
+fn a_session_of_64_keys_can_rewrite_them_under_a_full_quota() {
+    let mut store = Store::default();
+    store.grant(1, 10).unwrap();
+    (0..64).for_each(|n| _ = store.apply(write(&format!("{n}"), 0, 1)).unwrap());
+    (store.terms.quota_bytes, store.terms.reserve_bytes) = (store.state.live_bytes(), 20_000);
+    assert_eq!(passes(&store, &write("0", 1, 1)), [false, true]);
+    assert_eq!(passes(&store, &write("64", 1, 1)), [false, false]);
+}
+
+#[test]
+fn a_new_user_is_not_charged_for_the_leases_of_a_deleted_one() {
+    let used_afterwards = [Rules::Original, Rules::Format3].map(|rules| {
+        let (mut store, name) = (secured().0, "batch".to_owned());
+        store.terms.rules = rules;
+        let add = |store: &mut Store| {
+            let user = Credentials {
+                name: name.clone(),
+                ..Default::default()
+            };
+            store.apply(Op::auth(AuthOp::UserAdd(user))).unwrap();
+            store.apply(set(&[on_user(&name, Leases, 2)])).unwrap();
+        };
+        add(&mut store);
+        let batch = Caller::Certificate {
+            user: "batch".into(),
+        };
+        store.apply_as(&batch, grant(0, 60)).unwrap();
+        let user = pb::AuthUserDeleteRequest { name: name.clone() };
+        store.apply(Op::auth(AuthOp::UserDelete(user))).unwrap();
+        add(&mut store);
+        used(&reload(&store.state))
+    });
+    assert_eq!(used_afterwards, [[1], [0]]);
 }
