@@ -1,19 +1,22 @@
-# A backup from a folder replayed a log that was not the node's newest (operator-6, operator-13)
+# A log that was not the node's newest was replayed (operator-6, operator-13, operator-23)
 
 **Found by** the tests of the operator's tools, on real processes.
 
 **How it showed.** `backup --from-data-dir` exited with 0, and the backup lacked acknowledged writes that
 the node held. In operator-6 a deposed leader had just fetched a snapshot, and its dead entries were
 replayed over that. In operator-13 the node had moved to `--wal-dir`, and the old `log/` was read.
+In operator-23 the node itself started without that flag, served the past, and used revisions again.
 
-**Cause.** Salvage took whatever log it was given for the continuation of the checkpoint.
+**Cause.** Salvage and recovery took whatever log they were given for the continuation of the checkpoint.
 
 **Fix.** It replays the log only if that has the checkpoint's entry, with the same term. Both folders
 hold a count of the log's moves (`log-moves`), and a log with a lower count than the data folder is
-refused as a loss. So is one named by `--wal-dir` when `log/` in the data folder went further. A folder
+refused as a loss. So is one named by `--wal-dir` when `log/` in the data folder went further.
+A log whose copy went on under the same incarnation counts as lost at a start: a sole voter stops, and any
+other member becomes a new incarnation. A folder
 that last ran with an older build has no count, so there a forgotten `--wal-dir` is still not noticed.
 
 **Cost.** Two small files, written when the log's folder changes.
 
 **Tests.** `a_backup_from_the_folder_applies_no_entry_that_a_snapshot_has_superseded`, and
-`a_backup_refuses_a_log_that_the_node_has_left_behind`.
+`a_log_that_the_node_has_left_behind_is_refused`.

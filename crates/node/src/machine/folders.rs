@@ -1,12 +1,13 @@
 //! A node's data folder and its log's, as a pair.
 //!
 //! Both hold a count of the times that the log has moved, to `--wal-dir` or to another disk. A log
-//! that was left behind has a lower count than the data folder.
+//! that was left behind has a lower count than the data folder. If a copy of it went on under the
+//! same incarnation it is *superseded*: to serve from it would be a rollback that nobody can see.
 
 use std::sync::Arc;
 
 use bytes::Buf;
-use tidewater_storage::{Disk, StorageError, read_small_file, write_small_file};
+use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
 
 use super::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER, IDENTITY_FILE, shelf::DELTA_FOLDER};
 
@@ -14,11 +15,13 @@ const MOVES_FILE: &str = "log-moves";
 /// A sync of a file that needs none still waits for the device, and those waits overlap.
 const SYNC_THREADS: usize = 32;
 
-/// The count, and the inode of the log's folder since then.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Moves {
     count: u64,
-    inode: u64,
+    /// Of the log's folder since then.
+    birthmark: Birthmark,
+    /// Logs with a lower count are superseded.
+    least_count: u64,
 }
 
 impl Moves {
@@ -29,8 +32,13 @@ impl Moves {
             read => read?.unwrap_or_default(),
         };
         let mut fields = &bytes[..];
-        let [count, inode] = [(); 2].map(|()| fields.try_get_u64_le().unwrap_or(0));
-        Ok(Some(Self { count, inode }))
+        let [count, inode, born, least_count] =
+            [(); 4].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        Ok(Some(Self {
+            count,
+            birthmark: Birthmark { inode, born },
+            least_count,
+        }))
     }
 }
 
@@ -63,15 +71,23 @@ impl Disks {
         })
     }
 
-    /// Notes that the node runs with this log from now on.
-    pub(super) fn pair(&self) -> Result<(), StorageError> {
+    /// Notes that the node runs with this log from now on, which `supersedes` the others if it is a
+    /// copy that keeps its incarnation.
+    pub(super) fn pair(&self, supersedes: bool) -> Result<(), StorageError> {
         let [in_log, in_data] = [Moves::load(&self.log)?, Moves::load(&self.data)?];
-        let inode = self.log.birthmark()?.inode;
-        if in_log == in_data && in_log.is_some_and(|moves| moves.inode == inode) {
+        let birthmark = self.log.birthmark()?;
+        let has_stayed = in_log.is_some_and(|moves| moves.birthmark.matches(birthmark));
+        if in_log == in_data && has_stayed && !supersedes {
             return Ok(());
         }
-        let counts = in_log.into_iter().chain(in_data).map(|moves| moves.count);
-        let bytes = [counts.max().unwrap_or(0) + 1, inode].map(u64::to_le_bytes);
+        let [in_log, in_data] = [in_log, in_data].map(Option::unwrap_or_default);
+        let count = in_log.count.max(in_data.count) + 1;
+        let least_count = if supersedes {
+            count
+        } else {
+            in_data.least_count
+        };
+        let bytes = [count, birthmark.inode, birthmark.born, least_count].map(u64::to_le_bytes);
         // The log's first, so that a crash does not make it look left behind.
         let write = |disk| write_small_file(disk, MOVES_FILE, bytes.as_flattened());
         match [&self.log, &self.data].into_iter().try_for_each(write) {
@@ -82,7 +98,15 @@ impl Disks {
 
     /// Whether the node has run with another log since it last ran with this one.
     pub(super) fn is_log_left_behind(&self) -> Result<bool, StorageError> {
+        self.is_log_before(|in_data| in_data.count)
+    }
+
+    pub(super) fn is_log_superseded(&self) -> Result<bool, StorageError> {
+        self.is_log_before(|in_data| in_data.least_count)
+    }
+
+    fn is_log_before(&self, count: impl Fn(Moves) -> u64) -> Result<bool, StorageError> {
         let both = Moves::load(&self.log)?.zip(Moves::load(&self.data)?);
-        Ok(both.is_some_and(|(in_log, in_data)| in_log.count < in_data.count))
+        Ok(both.is_some_and(|(in_log, in_data)| in_log.count < count(in_data)))
     }
 }

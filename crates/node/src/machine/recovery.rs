@@ -7,6 +7,7 @@
 //! | A torn last write | Drops it | Drops it | storage's own tests |
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
+//! | A log that a copy has superseded | Becomes a new incarnation | Stops | `a_log_that_the_node_has_left_behind_is_refused`, in `repair.rs` |
 //! | A log that has lost entries | Needs a [`Mender`](super::Mender) first | The same | `a_damaged_log_is_repaired` |
 //! | A damaged or missing checkpoint | Sets it aside, keeps its log and its vote; replays, or fetches a snapshot. Until then each start tries it again | Replays if the log allows, or stops | `a_damaged_checkpoint_is_repaired` |
 //! | Damaged or missing history | Fetches it in the background | Compacts past it | `lost_history_is_fetched_from_peers` |
@@ -35,6 +36,9 @@ use crate::{Fatal, StartError};
 pub(crate) const LOG_FOLDER: &str = "log";
 pub(crate) const CHECKPOINT_FOLDER: &str = "checkpoints";
 pub(crate) const HISTORY_FOLDER: &str = "history";
+
+const SUPERSEDED: &str = "the log was left behind when the node went on with a copy of it, so start \
+     the node with the --wal-dir that it last had";
 
 #[derive(Clone)]
 pub struct Disks {
@@ -102,7 +106,7 @@ impl Unloaded {
 fn open(
     disks: Disks,
     tuning: Tuning,
-    enrolled: Enrolled,
+    mut enrolled: Enrolled,
     log_first: bool,
 ) -> Result<(Recovery, Option<Unloaded>), StartError> {
     let shelf = Shelf::open(&disks.data)?;
@@ -165,6 +169,10 @@ fn open(
     if is_foreign {
         return Err(Fatal::ForeignLog("cluster").into());
     }
+    if is_examined && !is_blank && disks.is_log_superseded()? {
+        tolerate(&identity, SUPERSEDED)?;
+        (enrolled.tenure, identity.incomplete) = (Tenure::Ended, true);
+    }
     // Before the new stamp hides the loss.
     let joins_empty = !enrolled.is_saved && log.last().index == LogIndex(0);
     identity.incomplete |= is_blank || joins_empty || log.hard_state().lost_entries;
@@ -173,7 +181,7 @@ fn open(
     }
     let (id, stamp_once_sound) = stamp_log(&mut log, &disks, &identity, &enrolled)?;
     if is_examined {
-        disks.pair()?;
+        disks.pair(stamp_once_sound.is_some())?;
     }
 
     let history = History::open(

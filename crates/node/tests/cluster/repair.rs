@@ -311,7 +311,7 @@ async fn a_damaged_value_that_the_log_deletes_stops_neither_a_lone_node_nor_its_
 }
 
 #[tokio::test]
-async fn a_backup_refuses_a_log_that_the_node_has_left_behind() {
+async fn a_log_that_the_node_has_left_behind_is_refused() {
     let mut cluster = filled(1, keep_whole_log).await;
     let member = &mut cluster.members[0];
     member.stop().await;
@@ -331,6 +331,9 @@ async fn a_backup_refuses_a_log_that_the_node_has_left_behind() {
     drop(node);
     let [data, log] = [&elsewhere, &moved].map(MemDisk::image);
     assert!(refusal(Disks::new(data.disk()).unwrap()).contains("--wal-dir"));
+    let (config, tuning) = (member.config.clone(), member.tuning.clone());
+    let started = Node::start_on(config, Disks::new(data.image().disk()).unwrap(), tuning);
+    assert!(started.err().unwrap().to_string().contains("--wal-dir"));
     let whole = machine::salvage(with_log(&data, &log)).unwrap().state;
     assert!(whole.get(key(KEYS).as_bytes()).is_some());
 
