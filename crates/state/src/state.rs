@@ -17,6 +17,9 @@ use crate::{
     tree::Tree,
 };
 
+/// In 2001. A revision from here on is an epoch.
+const EARLIEST_EPOCH: i64 = 1_000_000_000_000_000;
+
 /// What a lease counts against the quota.
 pub(crate) const LEASE_BYTES: u64 = 256;
 
@@ -96,6 +99,15 @@ impl State {
         }
     }
 
+    /// Dates the start of a restored state's history, so that earlier times are known to lie before
+    /// it. Call it for a lineage's first entry, ahead of [`State::skip_towards`].
+    pub fn date_restore(&mut self, time: std::time::Duration) {
+        if self.compacted == self.revision && self.revision.0 >= EARLIEST_EPOCH {
+            self.chronicle
+                .note_time(self.revision.previous(), Some(time));
+        }
+    }
+
     /// Moves an imported or restored state halfway from its revision to `time` in microseconds, and
     /// says whether it did. Call it for a lineage's first entry, with the time that this carries.
     ///
@@ -103,8 +115,6 @@ impl State {
     /// beyond all that the earlier one reached. Going only halfway keeps it below the next
     /// restore's epoch, though this clock be fast. See `journal/import-and-restore.md`.
     pub fn skip_towards(&mut self, time: std::time::Duration) -> bool {
-        /// In 2001. A revision from here on is an epoch.
-        const EARLIEST_EPOCH: i64 = 1_000_000_000_000_000;
         /// An epoch was checked against the clock, so a clock much further on is not believed.
         const LONGEST_WAIT: i64 = 12 * 3600 * 1_000_000;
         let lag = i64::try_from(time.as_micros()).map_or(0, |time| time - self.revision.0);

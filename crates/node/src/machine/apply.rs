@@ -146,6 +146,7 @@ impl Applier {
                 .state
                 .begin_lineage(point.membership.lineage, &seed.secret);
             store.auth.store(Arc::new(writer.state.auth().clone()));
+            writer.state.date_restore(seed.time);
             if writer.state.skip_towards(seed.time) {
                 store.history.jump(writer.state.revision());
                 // So that no gap shows. The backfiller tries again, and reports a failure.

@@ -6,7 +6,7 @@ use serde_json::json;
 use tidewater_client::{
     Client, Error,
     transport::Endpoint,
-    wire::{Code, Method, NodeId, pb},
+    wire::{Code, Method, NodeId, Status, pb},
 };
 
 use crate::{
@@ -17,12 +17,15 @@ use crate::{
 /// Nodes asked at once.
 const AT_ONCE: usize = 256;
 
+pub const ANOTHER_NODE: Status =
+    Status::constant(Code::Unavailable, "another node answers at its URL");
+
 pub struct Node {
     /// Its id, if it has no name.
     pub name: String,
     id: NodeId,
     /// A member that has never started has none.
-    endpoint: Option<Endpoint>,
+    endpoints: Vec<Endpoint>,
 }
 
 pub struct Answers<'a, Reply> {
@@ -44,9 +47,7 @@ pub async fn list(client: &Client, connect: &ConnectArgs) -> Result<Vec<Node>, E
     let list: pb::MemberListResponse = client.read(Method::MemberList, &request).await?;
     let node = |member: pb::Member| Node {
         id: NodeId(member.id),
-        endpoint: (member.client_ur_ls.iter())
-            .find_map(|url| url.parse().ok())
-            .map(|endpoint| connect.secured(endpoint)),
+        endpoints: endpoints_of(&member, connect),
         name: match member.name.is_empty() {
             true => NodeId(member.id).to_string(),
             false => member.name,
@@ -57,6 +58,36 @@ pub async fn list(client: &Client, connect: &ConnectArgs) -> Result<Vec<Node>, E
     Ok(nodes)
 }
 
+pub fn endpoints_of(member: &pb::Member, connect: &ConnectArgs) -> Vec<Endpoint> {
+    let urls = member.client_ur_ls.iter();
+    let endpoints = urls.filter_map(|url| url.parse().ok());
+    endpoints
+        .map(|endpoint| connect.secured(endpoint))
+        .collect()
+}
+
+/// Tries `endpoints` until node `id` itself answers: several nodes may advertise one proxy's URL, or
+/// a loopback address. `None` if there are none.
+pub async fn ask_one<Reply: Signed>(
+    client: &Client,
+    id: NodeId,
+    endpoints: &[Endpoint],
+    method: Method,
+    request: &impl Message,
+) -> Option<(Endpoint, Result<Reply, Error>)> {
+    let mut failure = (endpoints.first()?, Error::Unavailable(ANOTHER_NODE));
+    for endpoint in endpoints {
+        match client.ask::<Reply>(endpoint, method, request).await {
+            Ok(reply) if reply.header().unwrap_or_default().member_id == id.0 => {
+                return Some((endpoint.clone(), Ok(reply)));
+            }
+            Ok(_) => {}
+            Err(error) => failure = (endpoint, error),
+        }
+    }
+    Some((failure.0.clone(), Err(failure.1)))
+}
+
 /// Asks each node once. Fails if the caller was refused and no node answered.
 pub async fn ask<'a, Reply: Signed>(
     client: &Client,
@@ -64,19 +95,15 @@ pub async fn ask<'a, Reply: Signed>(
     method: Method,
     request: &impl Message,
 ) -> Result<Answers<'a, Reply>, Error> {
-    let ask_one = async |node: &'a Node| match &node.endpoint {
-        Some(endpoint) => (node, Some(client.ask(endpoint, method, request).await)),
-        None => (node, None),
+    let ask_one = async |node: &'a Node| {
+        let answer = ask_one(client, node.id, &node.endpoints, method, request).await;
+        (node, answer.map(|(_, outcome)| outcome))
     };
     let mut outcomes = stream::iter(nodes).map(ask_one).buffered(AT_ONCE);
     let (mut replies, mut silent, mut refusal) = (Vec::new(), Vec::new(), None);
     while let Some((node, outcome)) = outcomes.next().await {
         let outcome: Option<Result<Reply, Error>> = outcome;
         let reason = match outcome {
-            // Nodes behind one proxy all advertise its URL.
-            Some(Ok(reply)) if reply.header().unwrap_or_default().member_id != node.id.0 => {
-                "another node answers at its URL".into()
-            }
             Some(Ok(reply)) => {
                 replies.push((node, reply));
                 continue;

@@ -8,9 +8,14 @@ use serde_json::json;
 use tidewater_client::{
     Client, Error, LeaseId,
     transport::Endpoint,
-    wire::{Method, NodeId, errors::LOST_MAJORITY_CURE, pb},
+    wire::{
+        Code, Method, NodeId, Status,
+        errors::{self, LOST_MAJORITY_CURE},
+        pb,
+    },
 };
 
+use super::nodes;
 use crate::{
     connect::ConnectArgs,
     output::{Format, entry_json, escape, table},
@@ -21,6 +26,16 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// With less room than the largest request takes by default, some writes are refused.
 const LARGEST_WRITE_BYTES: i64 = 3 << 19;
+
+const ANOTHER_CLUSTER: Status = Status::constant(
+    Code::Unavailable,
+    "a node of another cluster answers at its URL",
+);
+const REFUSES_LOGINS: &str =
+    "is up, but logs nobody in: it has no majority, is catching up, or is overloaded";
+const NOBODY_LOGS_IN: &str = "a login with a password takes a majority, so the members cannot be \
+    listed. Give them all with --endpoints to see which are up, and start the others. If they are \
+    lost for good";
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -37,6 +52,16 @@ pub struct StatusArgs {
 }
 
 type Answer = (Endpoint, Result<pb::StatusResponse, Error>);
+
+struct Survey {
+    answers: Vec<Answer>,
+    /// For each answer, the node that should have given it, if that is known.
+    whose: Vec<Option<pb::Member>>,
+    /// With the replicas.
+    members: Vec<pb::Member>,
+    /// Why some could not be asked.
+    gaps: Vec<String>,
+}
 
 /// One node's row. etcd does not report the optional figures.
 #[derive(Serialize)]
@@ -70,9 +95,20 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
         return show_queue(&client, name, args.format).await;
     }
     let client = client.with_timeout(args.connect.timeout().min(NODE_TIMEOUT));
-    let (answers, members, mut gaps) = ask_all(&client, &args).await;
+    let Survey {
+        answers,
+        whose,
+        members,
+        mut gaps,
+    } = ask_all(&client, &args).await;
     let seated: Vec<_> = (members.iter().filter(|node| !is_replica(node)).cloned()).collect();
     gaps.extend(lost_majority(&answers, &seated));
+    let mut outcomes = answers.iter().map(|(_, outcome)| outcome);
+    if outcomes.clone().all(Result::is_err)
+        && outcomes.any(|outcome| outcome.as_ref().is_err_and(refuses_logins))
+    {
+        gaps.push(format!("{NOBODY_LOGS_IN}, {LOST_MAJORITY_CURE}"));
+    }
     for gap in &gaps {
         eprintln!("warning: {gap}");
     }
@@ -84,7 +120,7 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     let mut rows = vec![Node::HEADINGS.map(String::from).to_vec()];
     let mut printer = args.format.printer();
     let mut healthy = gaps.is_empty();
-    for (endpoint, answer) in answers {
+    for ((endpoint, answer), member) in answers.into_iter().zip(whose) {
         let object = match answer {
             Ok(status) => {
                 let node = Node::new(&endpoint, status, furthest.unwrap_or_default());
@@ -95,16 +131,11 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
             Err(error) => {
                 healthy = false;
                 let cause = match error {
+                    error if refuses_logins(&error) => REFUSES_LOGINS.into(),
                     Error::Unavailable(status) => format!("unreachable: {}", status.message),
                     error => error.to_string(),
                 };
-                let is_at = |url: &String| {
-                    url.parse()
-                        .is_ok_and(|url| args.connect.secured(url) == endpoint)
-                };
-                let member = members
-                    .iter()
-                    .find(|member| member.client_ur_ls.iter().any(is_at));
+                let member = member.as_ref();
                 let (name, id) = member
                     .map(|member| (&member.name, NodeId(member.id).to_string()))
                     .unzip();
@@ -136,12 +167,8 @@ pub async fn run(args: StatusArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// The given endpoints, then each member and replica that none of them turned out to be. Also
-/// returns all those, and why any could not be asked.
-async fn ask_all(
-    client: &Client,
-    args: &StatusArgs,
-) -> (Vec<Answer>, Vec<pb::Member>, Vec<String>) {
+/// The given endpoints, then each member and replica that none of them turned out to be.
+async fn ask_all(client: &Client, args: &StatusArgs) -> Survey {
     let ask = async |endpoint: Endpoint| {
         let status = client
             .ask(&endpoint, Method::Status, &pb::StatusRequest {})
@@ -153,11 +180,16 @@ async fn ask_all(
     let reachable = answers
         .iter()
         .filter_map(|(endpoint, status)| Some((endpoint, status.as_ref().ok()?)));
-    let seen: HashSet<_> = reachable.clone().map(|(_, status)| id_of(status)).collect();
+    let mut seen: HashSet<_> = reachable.clone().map(|(_, status)| id_of(status)).collect();
     let best_informed =
         reachable.max_by_key(|(_, status)| (status.leader != 0, status.raft_applied_index));
     let Some((source, status)) = best_informed.filter(|_| !args.only_endpoints) else {
-        return (answers, Vec::new(), Vec::new());
+        return Survey {
+            whose: vec![None; answers.len()],
+            answers,
+            members: Vec::new(),
+            gaps: Vec::new(),
+        };
     };
     let mut gaps = Vec::new();
     let request = pb::NodeListRequest {
@@ -173,17 +205,69 @@ async fn ask_all(
         gaps.push(format!("cannot list the other members: {error}"));
         Vec::new()
     });
-    let mut others = Vec::new();
-    for member in members.iter().filter(|member| !seen.contains(&member.id)) {
-        match member.client_ur_ls.iter().find_map(|url| url.parse().ok()) {
-            Some(endpoint) => others.push((is_replica(member), args.connect.secured(endpoint))),
-            None => gaps.push(format!("member {} has not started", NodeId(member.id))),
+    let cluster = cluster_of(status);
+    let endpoints_of = |member| nodes::endpoints_of(member, &args.connect);
+    let sole_owner = |(endpoint, _): &Answer| {
+        let mut owners = members
+            .iter()
+            .filter(|member| endpoints_of(member).contains(endpoint));
+        owners.next().filter(|_| owners.next().is_none())
+    };
+    let mut whose: Vec<_> = answers.iter().map(sole_owner).collect();
+    let failed = answers
+        .iter()
+        .zip(&whose)
+        .filter(|((_, status), _)| status.is_err());
+    seen.extend(failed.filter_map(|(_, member)| Some((*member)?.id)));
+
+    let mut others: Vec<_> = members
+        .iter()
+        .filter(|member| !seen.contains(&member.id))
+        .collect();
+    others.sort_by_key(|member| (is_replica(member), &member.client_ur_ls));
+    let ask_member = async |member| {
+        let (endpoints, pb::Member { id, .. }) = (endpoints_of(member), member);
+        nodes::ask_one(client, NodeId(*id), &endpoints, Method::Status, &()).await
+    };
+    let found: Vec<Option<Answer>> = join_all(others.iter().copied().map(ask_member)).await;
+    for (member, answer) in others.into_iter().zip(found) {
+        match answer {
+            // Clusters that were founded from the same flags have the same member ids.
+            Some((endpoint, Ok(status)))
+                if status.leader != 0 && cluster_of(&status) != cluster =>
+            {
+                answers.push((endpoint, Err(Error::Unavailable(ANOTHER_CLUSTER))));
+            }
+            Some(answer) => answers.push(answer),
+            None => {
+                gaps.push(format!("member {} has not started", NodeId(member.id)));
+                continue;
+            }
         }
+        whose.push(Some(member));
     }
-    others.retain(|(_, endpoint)| !given.contains(endpoint));
-    others.sort_by_key(|(is_replica, endpoint)| (*is_replica, endpoint.to_string()));
-    answers.extend(join_all(others.into_iter().map(|(_, endpoint)| ask(endpoint))).await);
-    (answers, members, gaps)
+    Survey {
+        whose: whose.into_iter().map(Option::<&_>::cloned).collect(),
+        answers,
+        members,
+        gaps,
+    }
+}
+
+impl nodes::Signed for pb::StatusResponse {
+    fn header(&self) -> Option<pb::ResponseHeader> {
+        self.header
+    }
+}
+
+/// A node gives its status in any state, so what it refuses is the login that comes first.
+fn refuses_logins(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(status)
+        if status.retry_after.is_some() || status.is(&errors::NO_LEADER))
+}
+
+fn cluster_of(status: &pb::StatusResponse) -> u64 {
+    status.header.unwrap_or_default().cluster_id
 }
 
 fn is_replica(node: &pb::Member) -> bool {

@@ -596,3 +596,27 @@ async fn a_cluster_founded_again_with_the_same_flags_reuses_no_lease_id() {
     let new = cluster.client().session(LONG_TTL).await.unwrap();
     assert_ne!(old.id(), new.id());
 }
+
+#[tokio::test]
+async fn a_time_before_a_restore_is_before_the_history() {
+    let mut cluster = TestCluster::start(1).await;
+    cluster.run(&["put", "k", "v"]);
+    let file = back_up(&cluster);
+    cluster.wipe(0).unwrap();
+    found(&cluster, &["restore", &file]);
+    cluster.start_all().await;
+    for [command, flag] in [
+        ["history", "--since"],
+        ["history", "--until"],
+        ["get", "--at"],
+    ] {
+        fail(&mut cluster.tidewater(&[command, "k", flag, "1h"]), 5);
+    }
+    let read = async || {
+        cluster
+            .tidewater(&["get", "k", "--at", "1s"])
+            .output()
+            .unwrap()
+    };
+    eventually(async || read().await.stdout == b"v").await;
+}

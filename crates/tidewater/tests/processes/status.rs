@@ -1,8 +1,8 @@
 //! What `status` says of history and of locks.
 
-use std::fs;
+use std::{fs, io::BufRead};
 
-use crate::support::*;
+use crate::{shortcuts::enable_auth, support::*};
 
 #[tokio::test]
 async fn a_lock_is_found_with_or_without_its_slash() {
@@ -70,4 +70,53 @@ async fn it_fails_while_history_is_missing_and_passes_once_watches_are_told() {
         .output();
     let complaint = String::from_utf8(watch.unwrap().stderr).unwrap();
     assert!(complaint.contains("compacted"), "{complaint}");
+}
+
+#[tokio::test]
+async fn members_that_share_a_first_url_are_each_asked() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    for node in cluster.nodes() {
+        let usual = cluster.command(node);
+        let mut args: Vec<_> = usual.get_args().map(ToOwned::to_owned).collect();
+        let flag = args.iter().position(|arg| arg == "--advertise-client-urls");
+        let own = Some(cluster.client_url(node)).filter(|_| node > 0);
+        let urls: Vec<_> = [cluster.client_url(0)].into_iter().chain(own).collect();
+        args[flag.unwrap() + 1] = urls.join(",").into();
+        cluster.restart_as(node, tidewater(args)).unwrap();
+    }
+    let first = cluster.client_url(0);
+    let status = || tidewater(["status", "--json", "--endpoints", &first]);
+    eventually(async || {
+        let output = status().output().unwrap();
+        output.status.success() && output.stdout.lines().count() == 3
+    })
+    .await;
+    cluster.kill(2).unwrap();
+    eventually(async || {
+        let output = status().output().unwrap();
+        assert!(!output.status.success());
+        let rows = json_lines(str::from_utf8(&output.stdout).unwrap());
+        rows.iter()
+            .any(|row| row["name"] == cluster.name(2) && row["role"].is_null())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_survivor_that_cannot_log_in_is_not_called_unreachable() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    cluster.extra_flags_mut().push("--bcrypt-cost=4".into());
+    cluster.start_all().await;
+    enable_auth(&cluster.client()).await;
+    cluster.kill_together(&[1, 2]).unwrap();
+    eventually(async || {
+        let output = cluster
+            .tidewater(&["status", "--user=root:secret"])
+            .output()
+            .unwrap();
+        let [table, advice] = [output.stdout, output.stderr].map(String::from_utf8);
+        table.unwrap().contains("is up, but logs nobody in")
+            && advice.unwrap().contains("Recover from a lost majority")
+    })
+    .await;
 }
