@@ -266,7 +266,10 @@ pub enum Event {
     Elected,
     MajorityLost,
     DiskStalled,
+    ApplyStalled,
     BadLink,
+    /// Heartbeats passed between the leader and a majority, and entries or batches did not.
+    LinkBlocked,
     HandoverStarted,
     /// The followers that the leader counted on were late, so it asked the others to sync.
     SparesCalled,
@@ -281,6 +284,7 @@ pub enum Event {
     BatchAbandoned,
     LeaseClockHeld,
     Passed(crate::Grounds),
+    FloorLowered,
     Fenced,
     RollbackProved,
     VoteWithheld,
@@ -288,6 +292,7 @@ pub enum Event {
     MembersChanged,
     ChangeRefused,
     SourceChanged,
+    SourceShunned,
     /// These four are what a leader does to an incarnation.
     Admitted,
     Dismissed,

@@ -15,7 +15,7 @@ use std::time::Duration;
 use prost::Message as _;
 use tidewater_wire::Term;
 
-use crate::proto::{Batch, Content, Origin, Run};
+use crate::proto::{Batch, Check, Content, Origin, Run};
 use crate::{Fate, Limits, Overloaded, Seq};
 
 /// How long a batch waits for a leader that will commit it.
@@ -34,6 +34,8 @@ pub struct Pending {
     sent: usize,
     sent_bytes: usize,
     progress_at: Duration,
+    /// How often it has begun to send again.
+    attempt: u64,
     limits: Limits,
 }
 
@@ -49,6 +51,7 @@ impl Pending {
             sent: 0,
             sent_bytes: 0,
             progress_at: Duration::ZERO,
+            attempt: 0,
             limits,
         }
     }
@@ -116,6 +119,25 @@ impl Pending {
 
     pub fn send_again(&mut self) {
         (self.sent, self.sent_bytes) = (0, 0);
+        self.attempt += 1;
+    }
+
+    /// Asks whether the batches [in flight](Self::in_flight) have arrived, and waits anew.
+    pub fn check(&mut self, now: Duration) -> Check {
+        self.progress_at = now;
+        Check {
+            origin: self.origin,
+            term: self.term.0,
+            through: self.batches[self.sent - 1].0.seq,
+            attempt: self.attempt,
+            route: Vec::new(),
+        }
+    }
+
+    pub fn saw_missing(&mut self, check: &Check) {
+        if (check.origin, check.attempt) == (self.origin, self.attempt) {
+            self.send_again();
+        }
     }
 
     /// Notes the term of a committed entry, and says whether that proved any batch lost.
@@ -192,6 +214,10 @@ impl Intake {
             }
         }
         took_all
+    }
+
+    pub fn has_taken(&self, check: &Check) -> bool {
+        (self.next_seq.get(&check.origin)).is_some_and(|next| *next > check.through)
     }
 
     pub fn front(&self) -> Option<&Batch> {

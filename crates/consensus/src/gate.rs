@@ -14,14 +14,17 @@
 //! The fence is for acknowledgements sent before the rollback. A leader that was not asked may
 //! still count one, and complete its majority with a node that has already answered. Nodes in a
 //! later term no longer acknowledge that leader. `docs/consensus.md` has the whole argument.
+//!
+//! The log that sets the floor may be that of a node which cannot be elected. So if no leader comes,
+//! the floor leaves out what the answers prove that nobody can have been promised: see [`claim_of`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::{NodeId, Term};
 
-use crate::proto::{Answer, Standing};
-use crate::{Config, Membership, Position};
+use crate::proto::{Answer, Mark, Standing};
+use crate::{Config, Membership, Position, Reigns};
 
 /// How long a node waits for better answers than a bare majority's, in election timeouts.
 const PATIENCE_TIMEOUTS: u32 = 3;
@@ -44,6 +47,9 @@ pub struct Asker<'a> {
     pub membership: &'a Membership,
     pub term: Term,
     pub last: Position,
+    pub committed: Option<Mark>,
+    /// It has passed, and no leader has come of it.
+    pub is_stranded: bool,
     /// Its log is a copy, or a leader holds an acknowledgement from beyond the end of its log.
     pub rolled_back: bool,
     /// Its log is a copy, so the voters that it knows may not be all that there are.
@@ -102,7 +108,10 @@ impl Gate {
         let term = highest(|answer| answer.term);
         let floor = answers
             .iter()
-            .map(|answer| Position::from(answer.last))
+            .map(|answer| match asker.is_stranded {
+                true => claim_of(answer, &answers, asker),
+                false => answer.last.into(),
+            })
             .max()
             .unwrap_or_default();
         // A learner may have been promoted in a change that only it and this node knew to be
@@ -179,6 +188,32 @@ impl Gate {
             None
         }
     }
+}
+
+/// How much of a voter's log the asker may have helped to commit, given all the voters' `answers`.
+///
+/// | Left out | Because |
+/// |---|---|
+/// | All, if a majority's committed entries exclude it | That history was abandoned, and gets no votes |
+/// | What a leader that has stepped down did not commit | Only a later leader can have, whose term is in other answers |
+/// | What a follower with a stalled disk has not synced | It has not acknowledged that, so a majority is elsewhere |
+fn claim_of(answer: &Answer, answers: &[&Answer], asker: &Asker) -> Position {
+    let last = Position::from(answer.last);
+    let reigns = Reigns::from(answer.reigns.clone().unwrap_or_default());
+    let own = (asker.committed).filter(|_| asker.membership.is_voter(asker.config.id));
+    let committed = answers
+        .iter()
+        .filter_map(|other| other.committed)
+        .chain(own);
+    let excludes =
+        |mark: &Mark| last > mark.position() && reigns.exclude(mark.position(), mark.nonce);
+    if committed.filter(excludes).count() >= asker.membership.majority() {
+        return Position::default();
+    }
+    let abdications = answers.iter().filter_map(|other| other.abdication);
+    let of_its_leader = abdications.filter(|abdication| abdication.term == last.term.0);
+    let limits = (of_its_leader.map(|abdication| abdication.reached)).chain(answer.stalled_at);
+    limits.map(Position::from).fold(last, Position::min)
 }
 
 /// For how long `condition` has held without a break.

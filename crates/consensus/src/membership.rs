@@ -104,8 +104,17 @@ pub(crate) enum Condition {
     /// In touch, but no witness for a node that restarts. A majority that needed it could be left
     /// waiting for ever.
     Recovering,
+    /// In touch, but its log or its apply stands still while there is more for it.
+    Stuck,
     Behind,
     Current,
+}
+
+impl Condition {
+    /// Whether it can be counted on for a majority.
+    pub fn is_up(self) -> bool {
+        matches!(self, Self::Behind | Self::Current)
+    }
 }
 
 impl Membership {
@@ -265,10 +274,14 @@ impl Membership {
         self.voters_up(condition) >= self.majority()
     }
 
+    /// Whether every majority of these voters holds a majority of those of `next`.
+    pub(crate) fn is_proof_of(&self, next: &Self) -> bool {
+        let leaving = self.voters().filter(|id| !next.is_voter(*id)).count();
+        self.majority() >= next.majority() + leaving
+    }
+
     fn voters_up(&self, condition: impl Fn(NodeId) -> Condition) -> usize {
-        self.voters()
-            .filter(|id| matches!(condition(*id), Condition::Behind | Condition::Current))
-            .count()
+        self.voters().filter(|id| condition(*id).is_up()).count()
     }
 
     fn check_exists(&self, member: NodeId) -> Result<(), Refusal> {

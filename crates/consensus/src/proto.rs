@@ -157,7 +157,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17"
     )]
     pub body: Option<Body>,
 }
@@ -200,6 +200,9 @@ pub enum Body {
     Listings(Roster),
     #[prost(message, tag = "16")]
     Roster(Roster),
+    /// The leader lacks batches that this check named. From format 3 on.
+    #[prost(message, tag = "17")]
+    Missing(Check),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -211,10 +214,13 @@ pub struct Roster {
     pub term: u64,
     #[prost(uint64, tag = "3")]
     pub made_ms: u64,
+    /// So many replicas lag that it is load, and none of them counts as slow.
+    #[prost(bool, tag = "4")]
+    pub is_crowded: bool,
 }
 
 /// Times the link between two voters. The receiver sends it back.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message)]
 pub struct Probe {
     #[prost(uint64, tag = "1")]
     pub number: u64,
@@ -224,6 +230,9 @@ pub struct Probe {
     /// The sender has lately stopped leading because of its links.
     #[prost(bool, tag = "3")]
     pub has_given_way: bool,
+    /// The voters that have sent no echo since the sender's last probe.
+    #[prost(fixed64, repeated, tag = "4")]
+    pub unheard: Vec<u64>,
 }
 
 /// An entry whose index follows from its place in a message.
@@ -281,6 +290,9 @@ pub struct Grant {
     pub nodes: u32,
     #[prost(uint64, optional, tag = "2")]
     pub rate: Option<u64>,
+    /// How many of the nodes write much. Older releases drop it.
+    #[prost(uint32, optional, tag = "10")]
+    pub writers: Option<u32>,
 }
 
 /// Batches on their way to the leader, from the sender and from the replicas behind it.
@@ -288,6 +300,26 @@ pub struct Grant {
 pub struct Forward {
     #[prost(message, repeated, tag = "1")]
     pub runs: Vec<Run>,
+    #[prost(message, repeated, tag = "2")]
+    pub checks: Vec<Check>,
+}
+
+/// Follows an origin's batches to the leader, and comes back only if they did not get there.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Check {
+    #[prost(message, required, tag = "1")]
+    pub origin: Origin,
+    #[prost(uint64, tag = "2")]
+    pub term: u64,
+    /// The last batch that was sent.
+    #[prost(uint64, tag = "3")]
+    pub through: u64,
+    /// How often the origin had begun to send again.
+    #[prost(uint64, tag = "4")]
+    pub attempt: u64,
+    /// The nodes that the relays had it from, the origin first.
+    #[prost(fixed64, repeated, tag = "5")]
+    pub route: Vec<u64>,
 }
 
 /// Consecutive batches of one origin.
@@ -349,6 +381,32 @@ pub struct Load {
     /// How fast the cluster may write, while the sender's sealing is behind. Absent in format 1.
     #[prost(uint64, optional, tag = "9")]
     pub sealing_rate: Option<u64>,
+    /// These three are absent before format 3.
+    #[prost(message, optional, tag = "20")]
+    pub headway: Option<Headway>,
+    /// How far the sender has applied the log.
+    #[prost(uint64, tag = "21")]
+    pub applied: u64,
+    /// How many write much, of the sender and the replicas behind it.
+    #[prost(uint32, optional, tag = "22")]
+    pub writers: Option<u32>,
+}
+
+/// Whether the sender's own work moves.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Headway {
+    /// Its apply has long stood still, with entries waiting.
+    #[prost(bool, tag = "1")]
+    pub is_stuck: bool,
+    /// The longest that it has lately waited for apply to move or for a seal, in tenths of a second.
+    #[prost(uint32, tag = "2")]
+    pub longest_wait: u32,
+    /// Its log has long been idle, and no part of an entry has come.
+    #[prost(bool, tag = "3")]
+    pub gets_nothing: bool,
+    /// It has long waited for batches that it has sent.
+    #[prost(bool, tag = "4")]
+    pub awaits_commit: bool,
 }
 
 /// What a node, and the replicas behind it, need of the lease clock.
@@ -411,6 +469,29 @@ pub struct Answer {
     pub acknowledged: u64,
     #[prost(message, required, tag = "8")]
     pub membership: Membership,
+    /// The version of the membership that the sender would know after a power cut. This and all that
+    /// follow are absent before format 3.
+    #[prost(uint64, optional, tag = "20")]
+    pub saved_version: Option<u64>,
+    /// From a follower whose disk has stalled: it has neither synced nor seen committed what is later.
+    #[prost(message, optional, tag = "21")]
+    pub stalled_at: Option<Position>,
+    #[prost(message, optional, tag = "22")]
+    pub abdication: Option<Abdication>,
+    #[prost(message, optional, tag = "23")]
+    pub committed: Option<Mark>,
+    #[prost(message, optional, tag = "24")]
+    pub reigns: Option<Reigns>,
+}
+
+/// The sender has led this term since it started, and no longer does.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Abdication {
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// Nothing after this was committed in that term or before it.
+    #[prost(message, required, tag = "2")]
+    pub reached: Position,
 }
 
 /// A replica asks for the committed entries after `after`, and acknowledges those before.

@@ -51,6 +51,9 @@ pub struct Listing {
     /// How many streams of renewals it serves.
     #[prost(uint32, tag = "9")]
     pub sessions: u32,
+    /// A replica that has just lagged, if only for a moment, or too far to serve.
+    #[prost(bool, tag = "20")]
+    pub is_strained: bool,
 }
 
 impl Listing {

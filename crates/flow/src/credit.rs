@@ -13,8 +13,8 @@
 //! A write's *weight* is its bytes, and what applying it costs, expressed in bytes. One may overdraw
 //! what is left, or a large one would never leave.
 //!
-//! Known gap: the budget and the rate are divided equally, and an idle node's part goes unused. Among
-//! 105 nodes, a rate of 20 MiB/s leaves each about 400 small puts a second.
+//! The budget and the rate are divided equally. A node that writes much is not told of the replicas
+//! that do not, so they take nothing from it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -75,7 +75,7 @@ impl Tuning {
 /// What the leader allows. It reaches every node with the entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Grant {
-    /// How many nodes could write, replicas included.
+    /// How many nodes share the credit, replicas included.
     pub nodes: u32,
     /// Weight a second for all of them together, while [`sealing`](crate::sealing) is behind.
     pub rate: Option<u64>,

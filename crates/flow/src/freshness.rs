@@ -54,7 +54,11 @@ impl Slack {
 
     /// Call it before the round's answers are handed out, and again once they have had their turn.
     pub fn end_round(&mut self, round: AckDeadline, now: Duration) {
-        let took = now.saturating_sub(round.proposed);
+        self.expect(now.saturating_sub(round.proposed), now);
+    }
+
+    /// Takes the time of a round, or of something that no round can be quicker than.
+    pub fn expect(&mut self, took: Duration, now: Duration) {
         if took >= self.slowest(now) {
             self.slowest = took;
             self.forgotten_at = now + took.clamp(MEMORY, LONGEST_MEMORY);

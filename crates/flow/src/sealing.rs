@@ -60,6 +60,11 @@ impl Sealing {
         self.log.observe(now, uncovered);
     }
 
+    /// How long the history that is due has waited for its seal.
+    pub fn wait(&self) -> Duration {
+        self.history.wait()
+    }
+
     /// What this node holds its own writes to.
     pub fn rate(&self) -> Option<u64> {
         self.rates().into_iter().filter_map(|(rate, _)| rate).min()
@@ -117,7 +122,11 @@ impl Arrears {
     }
 
     fn seal_time(&self) -> Duration {
-        self.recent_seal.max(self.sampled_at - self.seal_due)
+        self.recent_seal.max(self.wait())
+    }
+
+    fn wait(&self) -> Duration {
+        self.sampled_at - self.seal_due
     }
 }
 

@@ -289,6 +289,11 @@ impl Node {
         Duration::from_micros(self.shared.apply_lag_micros.load(Relaxed))
     }
 
+    /// How long it now takes this node to hear from a majority. No write is quicker.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.shared.round_trip_micros.load(Relaxed))
+    }
+
     /// How long this machine's packets now stand in a queue, beyond the network's usual delay.
     pub fn network_queue(&self) -> Duration {
         self.shared.metrics.queueing.standing(Instant::now())
@@ -349,7 +354,8 @@ impl Node {
             let checked = Some(self.shared.check_history_survives(id).await?);
             match self.change(MemberChange::Remove { id, checked }).await {
                 Err(refusal) if refusal == MEMBERS_CHANGED => {}
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok(()) => return self.await_saved_change().await,
             }
         }
     }
@@ -364,7 +370,20 @@ impl Node {
 
     pub async fn promote_member(&self, id: NodeId) -> Result<(), Status> {
         self.shared.check_history_arrived(id).await?;
-        self.change(MemberChange::Promote { id }).await
+        self.change(MemberChange::Promote { id }).await?;
+        self.await_saved_change().await
+    }
+
+    /// Until a majority of the new voters has synced that a change committed, they may still count on
+    /// the old ones. Whoever syncs a later entry has. A removed node waits for the same before it stops.
+    async fn await_saved_change(&self) -> Result<(), Status> {
+        let mut health = self.health();
+        tokio::select! {
+            biased;
+            Ok(_) = health.wait_for(|health| health.role == Role::Removed) => Ok(()),
+            // The change was made, so no error may say that it was not.
+            written = self.shared.write_nothing() => written.map_err(|_| errors::TIMED_OUT),
+        }
     }
 
     async fn change(&self, change: MemberChange) -> Result<(), Status> {

@@ -46,6 +46,8 @@ impl Task {
 pub struct Ailments {
     pub down_until: Duration,
     pub disk_stalled_until: Duration,
+    /// Only that of the data folder, while the log is on another.
+    pub data_stalled_until: Duration,
     pub disk_slow_until: Duration,
     pub disk_full_until: Duration,
     pub apply_stalled_until: Duration,
@@ -218,7 +220,8 @@ impl World {
             Task::Start => ailments.down_until,
             Task::Apply => ailments.apply_stalled_until,
             Task::Consensus | Task::Dial => Duration::ZERO,
-            _ => ailments.disk_stalled_until,
+            Task::Log | Task::Fetch => ailments.disk_stalled_until,
+            _ => ailments.disk_stalled_until.max(ailments.data_stalled_until),
         });
         if self.now < blocked_until {
             let jitter = self.dice.time(MS / 100..=MS);

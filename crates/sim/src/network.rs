@@ -15,12 +15,19 @@ use tidewater_wire::NodeId;
 use crate::dice::{Dice, MS, SECOND};
 use crate::machine::MAX_MACHINES;
 
+/// How long a connection that carries nothing lasts before it is dialled again.
+const REDIAL: Duration = Duration::from_millis(3500);
+
 /// One direction between two machines.
 #[derive(Clone, Copy, Default)]
 pub struct Link {
     pub cut_until: Duration,
     /// Messages wait, in order, and then all arrive.
     pub stalled_until: Duration,
+    /// Until when it drops large packets, and the most bytes that a message of entries may then have.
+    pub narrow: (Duration, usize),
+    /// A larger one holds up its connection, until that is given up with all that it holds.
+    blocked_until: Duration,
     /// When the last message of each lane arrives.
     last_arrival: [Duration; 2],
 }
@@ -81,11 +88,15 @@ impl Wires {
         &mut self,
         from: usize,
         to: usize,
-        lane: Lane,
+        (lane, bytes): (Lane, usize),
         dice: &mut Dice,
     ) -> [Option<Duration>; 2] {
         let link = &mut self.links[from][to];
-        if self.now < link.cut_until {
+        let (is_bulk, (narrow_until, most_bytes)) = (lane == Lane::Bulk, link.narrow);
+        if is_bulk && bytes > most_bytes && (link.blocked_until..narrow_until).contains(&self.now) {
+            link.blocked_until = self.now + REDIAL;
+        }
+        if self.now < link.cut_until || (is_bulk && self.now < link.blocked_until) {
             return [None, None];
         }
         let last = &mut link.last_arrival[lane as usize];

@@ -2,8 +2,9 @@
 //!
 //! 1. Faults, under load. A reckless run, whose faults may leave no majority, ends soon after.
 //! 2. Only a majority is healed, and each of its nodes must commit a write.
-//! 3. Everything is healed and the load stops. Every lease must expire, every node must reach the
-//!    same state with all its history, and every watch must catch up.
+//! 3. Everything is healed. Sometimes the leader is then lamed, and the others must go on writing.
+//!    The load stops. Every lease must expire, every node must reach the same state with all its
+//!    history, and every watch must catch up.
 //! 4. A minority stays overloaded, and a lease must expire within the stated bound all the same.
 //! 5. Sometimes, the cluster silently abandons some writes that one node still holds.
 
@@ -198,6 +199,10 @@ impl World {
 
         tracing::info!("healed everything");
         self.heal();
+        if self.dice.one_in(3) {
+            self.run_until(self.now + 2 * SECOND);
+            self.check_a_lame_leader_stops_nobody();
+        }
         self.clients.stop();
         self.demand("P7: an abandoned lease did not expire", |world| {
             world.oracle.leases() == 0

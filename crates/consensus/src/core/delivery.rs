@@ -104,6 +104,7 @@ impl Core {
             self.delivery.next_snapshot_request,
             self.delivery.snapshot_requests,
         ) = (self.now, 0);
+        self.members.saved = self.members.saved.max(membership.version);
         self.adopt_members(membership);
         while let Some((seq, fate)) = self.upstream.pending.pop_tagged() {
             self.abandon(seq, fate);
@@ -122,6 +123,7 @@ impl Core {
         if self.upstream_peer() != Some(from) {
             return;
         }
+        self.note_fed();
         if let Some(source) = &mut self.source {
             source.note_snapshot_offer(from, self.now);
         }
@@ -205,7 +207,7 @@ impl Core {
                 self.upstream.pending.saw_committed(batch.seq, self.now);
             }
             if let Content::Membership(membership) = &batch.content {
-                self.adopt_members(membership.clone());
+                self.adopt_logged_members(entry.position.index, membership.clone());
             }
         }
     }

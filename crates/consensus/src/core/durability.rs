@@ -42,6 +42,8 @@ pub struct Durability {
     bytes: usize,
     unwritten_bytes: usize,
     synced_term: Term,
+    /// A start would know this much to be committed.
+    pub synced_commit: LogIndex,
     /// How long the write that was last synced had waited, as of the poll before.
     pub sync_time: Duration,
     /// Each with the write that it waits for; `None` until the end of this poll.
@@ -52,7 +54,7 @@ struct Unsynced {
     id: WriteId,
     /// How far the log on disk will match the one in memory.
     through: LogIndex,
-    term: Term,
+    state: HardState,
     bytes: usize,
     since: Duration,
 }
@@ -72,6 +74,7 @@ impl Durability {
             bytes: 0,
             unwritten_bytes: 0,
             synced_term: on_disk.term,
+            synced_commit: on_disk.commit,
             sync_time: Duration::ZERO,
             held: VecDeque::new(),
         }
@@ -107,8 +110,8 @@ impl Durability {
     }
 
     /// A node that forgot that a change of membership had committed would wait for the old voters.
-    pub fn write_commit(&mut self) {
-        self.commit_matters = true;
+    pub fn write_commit(&mut self, change: LogIndex) {
+        self.commit_matters |= self.written.commit < change;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -140,7 +143,8 @@ impl Core {
             .pop_front_if(|write| write.id <= through)
         {
             durability.bytes -= write.bytes;
-            durability.synced_term = write.term;
+            durability.synced_term = write.state.term;
+            durability.synced_commit = write.state.commit;
             durability.sync_time = self.now - write.since;
             synced = Some(write.through);
         }
@@ -250,7 +254,7 @@ impl Core {
         durability.unsynced.push_back(Unsynced {
             id,
             through,
-            term: state.term,
+            state,
             bytes,
             since: self.now,
         });

@@ -98,7 +98,7 @@ impl Core {
             self.become_follower(self.term());
             self.take_turn_after(self.now, leader);
         }
-        if !self.is_due(self.election.stand_at + self.wait_for_syncs()) {
+        if !self.is_due(self.election.stand_at + self.wait_for_syncs() + self.reluctance()) {
             return;
         }
         if !self.raft.promotable() {
@@ -116,6 +116,11 @@ impl Core {
         }
         (self.durability.sync_time * SYNCS_PER_ELECTION)
             .min(self.config.election_timeout * MAX_WAIT_FOR_SYNCS)
+    }
+
+    /// One that cannot apply lets the others go first. It may have the only log that can win.
+    fn reluctance(&self) -> Duration {
+        self.config.election_timeout * u32::from(self.is_stuck())
     }
 
     /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.

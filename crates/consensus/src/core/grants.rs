@@ -2,6 +2,10 @@
 //!
 //! Load reports count the nodes on their way up, and carry each voter's sealing rate. The grant goes
 //! down with appends, heartbeats and feeds. It is only advice, so one that is late does no harm.
+//!
+//! A node that writes much shares the credit only with the others that do. The rest hardly use theirs.
+
+use std::time::Duration;
 
 use tidewater_flow::credit::Grant;
 use tidewater_flow::sealing::{Sealing, Unsealed};
@@ -9,8 +13,19 @@ use tidewater_flow::sealing::{Sealing, Unsealed};
 use super::Core;
 use crate::proto;
 
+/// A node writes much if it proposes this weight in an election timeout: some 40 small puts.
+const MUCH: u64 = 16 << 10;
+/// It counts as doing so for this many more.
+const WRITER_TIMEOUTS: u32 = 2;
+/// How long it takes at most for the leader to count a writer, and for its grant to come back.
+const COUNTED_AFTER_HEARTBEATS: u32 = 5;
+
 #[derive(Default)]
 pub struct Grants {
+    /// The weight proposed, and since when.
+    written: (u64, Duration),
+    writer_since: Duration,
+    writer_until: Duration,
     pub sealing: Sealing,
     /// `None` under a leader or a source of format 1.
     pub latest: Option<proto::Grant>,
@@ -27,13 +42,43 @@ impl Core {
         self.grants.sealing.observe_log(self.now, uncovered);
     }
 
+    /// Takes the [weight](tidewater_flow::credit::weight) of writes that were proposed on credit.
+    pub fn report_written(&mut self, weight: u64) {
+        let (now, timeout, grants) = (self.now, self.config.election_timeout, &mut self.grants);
+        if now >= grants.written.1 + timeout {
+            grants.written = (0, now);
+        }
+        grants.written.0 += weight;
+        if grants.written.0 >= MUCH {
+            if now >= grants.writer_until {
+                grants.writer_since = now;
+            }
+            grants.writer_until = now + timeout * WRITER_TIMEOUTS;
+        }
+    }
+
+    /// How many write much, of this node and those that report to it.
+    pub(super) fn writers(&self) -> u32 {
+        let own = self.now < self.grants.writer_until;
+        self.loads.writers_below().saturating_add(own.into())
+    }
+
     /// What this node may write. Its own sealing limits it even where the leader does not heed that.
     pub fn grant(&self) -> Grant {
-        let Grants { sealing, latest } = &self.grants;
-        let voters = || self.members.current.voters().count() as u32;
+        let Grants {
+            sealing, latest, ..
+        } = &self.grants;
+        let voters = self.members.current.voters().count() as u32;
+        let counted_at =
+            self.grants.writer_since + self.config.heartbeat * COUNTED_AFTER_HEARTBEATS;
+        let is_counted = (counted_at..self.grants.writer_until).contains(&self.now);
+        let sharing = |grant: proto::Grant| match grant.writers.filter(|_| is_counted) {
+            Some(writers) => writers.max(voters).min(grant.nodes),
+            None => grant.nodes,
+        };
         let granted_rate = latest.and_then(|grant| grant.rate);
         Grant {
-            nodes: latest.map_or_else(voters, |grant| grant.nodes),
+            nodes: latest.map_or(voters, sharing),
             rate: granted_rate.into_iter().chain(sealing.rate()).min(),
         }
     }

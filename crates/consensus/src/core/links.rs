@@ -16,6 +16,9 @@
 //! the nearer it sends to the most that its link has carried promptly, the more overdue beats it takes,
 //! and from nine tenths of that no number is enough.
 //!
+//! Probes are small, so the leader also gives way if a link that it needs is
+//! [blocked](Core::is_blocked) for larger messages.
+//!
 //! The leader stays if nobody is well linked. It also stays if any voter has lately given way, since
 //! the trouble may come with the job.
 //!
@@ -66,6 +69,8 @@ pub struct Links {
 #[derive(Default)]
 struct Link {
     answered: u64,
+    /// An echo has come since the last beat.
+    is_heard: bool,
     /// A bit for each recent beat at which an answer was overdue. The newest is the lowest.
     overdue: u32,
     well_linked_until: Duration,
@@ -115,7 +120,8 @@ impl Core {
     }
 
     pub(super) fn handle_probe(&mut self, from: NodeId, probe: Probe) {
-        self.send(from, Body::Echo(probe));
+        self.note_unheard(from, &probe.unheard);
+        self.send(from, Body::Echo(probe.clone()));
         // A claim that stood longer could be from before the sender's own links went bad.
         let claim_lapses_at = self.now + self.config.heartbeat * OVERDUE_PROBES as u32;
         if let Some(link) = self.links.peers.get_mut(&from) {
@@ -131,7 +137,7 @@ impl Core {
         if let Some(link) = self.links.peers.get_mut(&from)
             && echo.number <= self.links.sent
         {
-            link.answered = link.answered.max(echo.number);
+            (link.answered, link.is_heard) = (link.answered.max(echo.number), true);
         }
     }
 
@@ -147,13 +153,16 @@ impl Core {
         self.note_beat(&voters);
         let is_prompt = self.beats_without_majority(u32::MAX, self.links.late) <= GOOD_BEATS;
         self.links.traffic.note_beat(self.callers_now, is_prompt);
+        let unheard = (self.links.peers.iter_mut())
+            .filter_map(|(id, link)| (!std::mem::take(&mut link.is_heard)).then_some(id.0));
         let probe = Probe {
+            unheard: unheard.collect(),
             number: self.links.sent,
             is_well_linked: self.recovery.is_none() && is_prompt,
             has_given_way: self.now < self.links.own_rest_ends,
         };
         for voter in voters {
-            self.send(voter, Body::Probe(probe));
+            self.send(voter, Body::Probe(probe.clone()));
         }
         let least = if self.links.are_bad {
             GOOD_BEATS + 1
@@ -163,10 +172,17 @@ impl Core {
         self.links.are_bad = self.beats_without_majority(u32::MAX, 0) >= least
             && self.well_linked_follower().is_some();
         let in_office = !u32::MAX.unbounded_shl(self.links.beats_in_office);
-        if self.beats_without_majority(in_office, 0) >= self.links.traffic.telling_beats()
+        let is_late =
+            self.beats_without_majority(in_office, 0) >= self.links.traffic.telling_beats();
+        if (is_late || self.is_blocked())
             && self.now >= self.links.rest_ends
             && let Some(successor) = self.well_linked_follower()
         {
+            self.count(if is_late {
+                Event::BadLink
+            } else {
+                Event::LinkBlocked
+            });
             self.give_way_to(successor);
         }
     }
@@ -209,14 +225,13 @@ impl Core {
     fn well_linked_follower(&self) -> Option<NodeId> {
         let peers = self.links.peers.iter();
         let well_linked = peers.filter(|(_, link)| self.now < link.well_linked_until);
-        (well_linked.map(|(id, _)| *id)).max_by_key(|id| self.acknowledged_by(*id))
+        self.fittest(well_linked.map(|(id, _)| *id))
     }
 
     /// A handover would first wait for the successor to get the whole log, over this same link. If
     /// it lacks entries that others have, they elect one of those after the usual timeout.
     fn give_way_to(&mut self, successor: NodeId) {
         tracing::warn!(%successor, "giving way: this node's links are much worse than another's");
-        self.count(Event::BadLink);
         let timeout = self.config.election_timeout;
         self.links.own_rest_ends = self.now + timeout * REST_TIMEOUTS;
         self.links.rest_ends = self.links.own_rest_ends;

@@ -27,7 +27,7 @@ pub struct Members {
     previous: Membership,
     /// This incarnation has lost its place, with its member or to another.
     pub removed: bool,
-    /// Once removed: the voters who are known to have heard of it, and when to tell them again.
+    /// Once removed: the voters who are known to have it on disk, and when to tell them again.
     informed: BTreeSet<NodeId>,
     next_farewell: Duration,
     /// Once removed: a later change has committed, so a majority had heard of this one.
@@ -43,9 +43,32 @@ pub struct Members {
     pub older_heard_at: BTreeMap<u8, Duration>,
     /// Changes in the log that are not known to be committed.
     logged: VecDeque<(LogIndex, Membership)>,
+    /// The newest version that a start would find committed, whatever the peers say.
+    pub saved: u64,
+    /// Newer ones, each with its entry, whose commit has yet to be synced.
+    unsaved: Vec<(LogIndex, u64)>,
+    /// The version that ended this incarnation's wait for its vote.
+    voter_since: u64,
 }
 
 impl Members {
+    pub fn saved_at(version: u64) -> Self {
+        Self {
+            saved: version,
+            ..Self::default()
+        }
+    }
+
+    pub fn note_synced(&mut self, commit: LogIndex) {
+        let synced = self.unsaved.extract_if(.., |(index, _)| *index <= commit);
+        self.saved = synced.fold(self.saved, |saved, (_, version)| saved.max(version));
+    }
+
+    /// Until then, the leader could be the only one to remember that this node votes.
+    pub fn has_saved_vote(&self) -> bool {
+        self.saved >= self.voter_since
+    }
+
     pub fn note_logged(&mut self, entry: Committed) {
         let at = entry.position.index;
         self.logged.retain(|(index, _)| *index < at);
@@ -214,11 +237,17 @@ impl Core {
                 // The last chance to tell a member that it has been removed.
                 self.announce_commit();
             }
-            if let Some((_, membership)) = self.members.logged.pop_front() {
-                self.durability.write_commit();
-                self.adopt_members(membership);
+            if let Some((index, membership)) = self.members.logged.pop_front() {
+                self.adopt_logged_members(index, membership);
             }
         }
+    }
+
+    /// For a committed change that is in the log at `index`.
+    pub(super) fn adopt_logged_members(&mut self, index: LogIndex, membership: Membership) {
+        self.durability.write_commit(index);
+        self.members.unsaved.push((index, membership.version));
+        self.adopt_members(membership);
     }
 
     pub(super) fn handle_members(&mut self, from: NodeId, membership: Membership) {
@@ -263,8 +292,12 @@ impl Core {
         let version = match body {
             Body::Answer(answer) => {
                 let version = answer.membership.version;
-                if members.current.is_voter(from) && version >= members.current.version {
+                let saved = answer.saved_version.unwrap_or(version);
+                if members.current.is_voter(from) && saved >= members.current.version {
                     members.informed.insert(from);
+                } else if saved < version {
+                    let soon = self.now + self.config.heartbeat / 16;
+                    members.next_farewell = members.next_farewell.min(soon);
                 }
                 version
             }
@@ -310,6 +343,10 @@ impl Core {
         // Each was seen against the incarnations of its time.
         self.members.occupants.clear();
         let old = std::mem::replace(&mut self.members.current, membership.clone());
+        let own = old.members.get(&self.config.id);
+        if own.is_none_or(|seat| seat.awaits_vote) && membership.is_voter(self.config.id) {
+            self.members.voter_since = membership.version;
+        }
         self.members.previous = old.clone();
         let learners = membership
             .members

@@ -8,6 +8,7 @@ mod delivery;
 mod durability;
 mod election;
 mod grants;
+mod headway;
 mod leader;
 mod links;
 mod members;
@@ -32,6 +33,7 @@ use self::delivery::Delivery;
 use self::durability::Durability;
 use self::election::Election;
 use self::grants::Grants;
+use self::headway::Headway;
 use self::leader::Leading;
 use self::links::Links;
 use self::members::Members;
@@ -45,8 +47,8 @@ use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
 use crate::{
-    ApplyTime, Committed, Config, Event, FORMAT, Message, Origin, Output, Recovered, Reigns, Role,
-    Status,
+    ApplyTime, Committed, Config, Event, FORMAT, Message, Origin, Output, Position, Recovered,
+    Reigns, Role, Status,
 };
 
 /// A node that misses this many heartbeats has fallen silent.
@@ -73,7 +75,10 @@ pub struct Core {
     durability: Durability,
     delivery: Delivery,
     election: Election,
+    headway: Headway,
     leading: Option<Leading>,
+    /// The last term that this node has led since it started, and the entry that it inherited.
+    last_reign: Option<(Term, Position)>,
     recovery: Option<Recovery>,
     upstream: Upstream,
     reads: Reads,
@@ -132,13 +137,15 @@ impl Core {
             deadline: Duration::ZERO,
             rng: Xoshiro256PlusPlus::seed_from_u64(config.boot),
             raft,
-            members: Members::default(),
+            members: Members::saved_at(membership.version),
             reigns,
             vetting: Vetting::default(),
             durability,
             delivery: Delivery::new(applied.index, commit),
             election: Election::default(),
+            headway: Headway::default(),
             leading: None,
+            last_reign: None,
             recovery: (!config.replica).then(|| Recovery::new(copied)),
             upstream: Upstream::new(origin, applied.term, config.limits),
             reads: Reads::default(),
@@ -179,6 +186,7 @@ impl Core {
     pub fn poll(&mut self, now: Duration, out: &mut Vec<Output>) {
         self.observe(now);
         self.deadline = self.now + self.config.heartbeat / 2;
+        self.poll_headway();
         self.poll_recovery();
         self.poll_election();
         self.poll_source();
@@ -191,6 +199,7 @@ impl Core {
         self.poll_feeds();
         self.poll_roll();
         self.poll_durability();
+        self.members.note_synced(self.durability.synced_commit);
         let status = self.current_status();
         if status != self.status {
             self.status = status;
@@ -218,7 +227,8 @@ impl Core {
         match message.body {
             Body::Raft(message) => self.handle_raft(from, message),
             Body::Commit(position) => self.handle_commit(from, position.into()),
-            Body::Forward(forward) => self.handle_forward(forward),
+            Body::Forward(forward) => self.handle_forward(from, forward),
+            Body::Missing(check) => self.handle_missing(check),
             Body::Read(request) => self.handle_read(from, request),
             Body::ReadReply(reply) => self.handle_read_reply(reply),
             Body::Survey(survey) => self.handle_survey(from, survey),
@@ -241,6 +251,7 @@ impl Core {
                     follower.recovering = load.recovering;
                     follower.not_serving = load.not_serving;
                     follower.sealing_rate = load.sealing_rate;
+                    (follower.headway, follower.applied) = (load.headway, LogIndex(load.applied));
                 } else if !self.feeds.contains_key(&from) {
                     // It was held up from when its sender reported here, and would count it twice.
                     return;
@@ -367,7 +378,8 @@ impl Core {
         };
         let members = &self.members.current;
         let seat = members.members.get(&self.config.id);
-        let lacks_vote = !self.config.replica && seat.is_none_or(|seat| seat.awaits_vote);
+        let lacks_vote = !self.config.replica
+            && (seat.is_none_or(|seat| seat.awaits_vote) || !self.members.has_saved_vote());
         // Whoever sees it answer may take the next member away, and the majority with it.
         let may_answer = !lacks_vote && !self.members.removed && !self.vetting.is_disputed();
         let serving = may_answer && self.is_current() && members.least_voters == 0;

@@ -42,6 +42,10 @@ pub struct Reads {
     asked_of: (Option<NodeId>, Term),
     confirmed: Ticket,
     pub confirmed_at: Duration,
+    /// The highest index that a confirmation has named.
+    pub confirmed_index: LogIndex,
+    /// How long the last two probes took to be confirmed.
+    trips: [Duration; 2],
     relayed: VecDeque<(Ticket, NodeId, Read)>,
     pacer: Pacer,
     /// Clients' reads that wait for the next round.
@@ -87,6 +91,11 @@ impl Core {
     /// Everything that was committed before this time, by the caller's clock, has been applied here.
     pub fn complete_at(&self) -> Duration {
         self.reads.complete_at
+    }
+
+    /// How long it now takes to hear from a majority. One late answer, as in an election, does not count.
+    pub fn round_trip(&self) -> Duration {
+        self.reads.trips[0].min(self.reads.trips[1])
     }
 
     pub(super) fn is_current(&self) -> bool {
@@ -142,10 +151,12 @@ impl Core {
             return;
         }
         reads.confirmed_at = self.now;
+        reads.confirmed_index = reads.confirmed_index.max(index);
         if reads.own > std::mem::replace(&mut reads.confirmed, through) {
             self.out.push(Output::ReadReady { through, index });
         }
         if let Some((_, began)) = reads.probe.take_if(|(probe, _)| *probe <= through) {
+            reads.trips = [self.callers_now - began, reads.trips[0]];
             if reads.unapplied_probes.len() == MAX_UNAPPLIED_PROBES {
                 reads.unapplied_probes.pop_front();
             }

@@ -10,15 +10,18 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::gate::{Asker, Gate, Grounds, Pass};
-use crate::proto::{Answer, Body, Standing, Survey};
+use crate::proto::{Abdication, Answer, Body, Standing, Survey};
 use crate::{Event, Position};
 
 /// How often a node that is still waiting says so in its log.
 const REMINDER: Duration = Duration::from_secs(10);
+/// For how many election timeouts a floor brings no leader before it is looked at more closely.
+const STRANDED_TIMEOUTS: u32 = 2;
 
 pub struct Recovery {
     gate: Gate,
     floor: Option<Position>,
+    passed_at: Option<Duration>,
     rolled_back: bool,
     copied: bool,
     next_survey: Duration,
@@ -32,6 +35,7 @@ impl Recovery {
             rolled_back: copied,
             copied,
             floor: None,
+            passed_at: None,
             next_survey: Duration::ZERO,
             next_reminder: REMINDER,
         }
@@ -71,7 +75,11 @@ impl Core {
     fn survey(&mut self, recovery: &mut Recovery) {
         let last = self.raft.store().last();
         let admitted = self.members.current.members.contains_key(&self.config.id);
+        let patience = self.config.election_timeout * STRANDED_TIMEOUTS;
+        let is_stranded = (recovery.passed_at).is_some_and(|at| self.now >= at + patience);
         let asker = Asker {
+            is_stranded,
+            committed: self.mark(self.committed()),
             config: &self.config,
             membership: &self.members.current,
             term: self.term(),
@@ -90,10 +98,15 @@ impl Core {
                 grounds: Grounds::Patience,
             });
         }
-        if let Some(pass) = pass
-            && recovery.floor.replace(pass.floor).is_none()
-        {
-            self.take_part(pass);
+        if let Some(pass) = pass {
+            match recovery.floor.replace(pass.floor) {
+                None => {
+                    recovery.passed_at = Some(self.now);
+                    self.take_part(pass);
+                }
+                Some(floor) if is_stranded && pass.floor < floor => self.count(Event::FloorLowered),
+                Some(_) => {}
+            }
         }
         if recovery.gate.fence() != fence || self.is_due(recovery.next_survey) {
             // The first are sent while the links are still coming up.
@@ -172,7 +185,25 @@ impl Core {
             None => Standing::Sound,
         };
         let leading = self.leading.is_some();
+        let (committed, log) = (self.committed(), self.raft.store());
+        let is_stalled =
+            !leading && self.durability.stall(self.now) >= self.config.election_timeout;
+        let stalled_at = log
+            .position(self.synced().max(committed))
+            .filter(|_| is_stalled);
+        let abdication = self
+            .last_reign
+            .filter(|_| !leading)
+            .map(|(term, inherited)| Abdication {
+                term: term.0,
+                reached: inherited.max(self.committed_position()).into(),
+            });
         let answer = Answer {
+            saved_version: Some(self.members.saved),
+            stalled_at: stalled_at.map(Into::into),
+            abdication,
+            committed: self.mark(committed),
+            reigns: Some((&self.reigns).into()),
             boot: survey.boot,
             term: self.raft.term,
             polled: self.durability.polled.0,

@@ -23,7 +23,7 @@ use crate::{Listing, Profile, Roster, tiers};
 const PERIOD_HEARTBEATS: u32 = 5;
 /// The leader drops a node that it has not heard of for this many periods.
 const LAPSE_PERIODS: u32 = 3;
-/// If more than one node in this many is slow, it is load, and moving work about would not help.
+/// If more than one node in this many lags, it is load, and moving work about would not help.
 const FEW: usize = 4;
 
 #[derive(Default)]
@@ -121,6 +121,10 @@ impl Core {
             is_serving: self.status.serving,
             is_slow: self.config.replica && self.loads.is_slow(self.now),
             sessions: self.roll.sessions,
+            // One that is starting lags too, and says nothing of the load.
+            is_strained: self.config.replica
+                && self.reads.current_at.is_some()
+                && self.loads.is_strained(self.now),
         })
     }
 
@@ -128,7 +132,9 @@ impl Core {
         let (now, lapse) = (self.now, self.roll_period() * LAPSE_PERIODS);
         let Roll { heard, roster, .. } = &mut self.roll;
         heard.retain(|_, (_, at)| now < *at + lapse);
-        let slow = heard.values().filter(|(listing, _)| listing.is_slow);
+        let slow = heard
+            .values()
+            .filter(|(listing, _)| listing.is_slow || listing.is_strained);
         let replicas = heard.values().filter(|(listing, _)| listing.is_replica);
         let few_are_slow = slow.count() * FEW <= replicas.count();
         let mut listings: Vec<_> = (heard.values())
@@ -147,6 +153,7 @@ impl Core {
             listings,
             term: self.raft.term,
             made_ms: now.as_millis() as u64,
+            is_crowded: !few_are_slow,
         };
         self.adopt_roster(roster, self.other_members());
     }
@@ -155,6 +162,9 @@ impl Core {
         pass_to.extend(self.feeds.keys());
         for peer in pass_to {
             self.send(peer, Body::Roster(roster.clone()));
+        }
+        if roster.is_crowded {
+            self.loads.note_crowd(self.now);
         }
         let roll = &mut self.roll;
         (roll.edition, roll.came_at) = ((roster.term, roster.made_ms), self.now);

@@ -3,6 +3,9 @@
 //! A follower's upstream is the leader and a replica's is its source. Everything that waits
 //! travels in one message a round, so the leader hears from four followers however many
 //! replicas stand behind them.
+//!
+//! A batch that is overdue may be lost, or only queued on a slow link, which a second copy would make
+//! slower still. So a small check follows it, and it is sent again if the leader says that it lacks it.
 
 use std::time::Duration;
 
@@ -13,11 +16,11 @@ use tidewater_wire::{NodeId, Term};
 use super::Core;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
-use crate::proto::{Body, Content, Forward, Load, Run};
+use crate::proto::{Body, Check, Content, Forward, Load, Run};
 use crate::tiers::MAX_TIERS;
 use crate::{Event, Fate, Limits, MemberChange, Origin, Output, Overloaded, Seq};
 
-/// Batches that have seen no progress for this many heartbeats are sent again.
+/// Batches that have seen no progress for this many heartbeats are overdue.
 const RESEND_HEARTBEATS: u32 = 3;
 /// A load that has changed is reported this soon, since the leader paces an expiry by it.
 const REPORT_GAP: Duration = Duration::from_millis(10);
@@ -27,6 +30,8 @@ pub struct Upstream {
     /// Replicas' batches. More than a queue's worth is dropped, and their origins send again.
     relayed: Vec<Run>,
     relayed_bytes: usize,
+    /// Its own and its replicas'. They leave after the batches, and count among the bytes.
+    checks: Vec<Check>,
     pacer: Pacer,
     peer: Option<NodeId>,
     /// The last report of load, and when it was sent.
@@ -40,6 +45,7 @@ impl Upstream {
             pending: Pending::new(origin.into(), term, limits),
             relayed: Vec::new(),
             relayed_bytes: 0,
+            checks: Vec::new(),
             pacer: Pacer::default(),
             peer: None,
             reported: Load::default(),
@@ -77,19 +83,46 @@ impl Core {
         self.out.push(Output::Abandoned { seq, fate });
     }
 
-    pub(super) fn handle_forward(&mut self, forward: Forward) {
+    pub(super) fn handle_forward(&mut self, from: NodeId, forward: Forward) {
+        self.note_forwarded(from);
         for mut run in forward.runs {
             if self.leading.is_some() {
                 self.take_run(run);
-            } else if self.upstream_peer().is_some()
-                && (run.hops as usize) < MAX_TIERS
-                && self.upstream.relayed_bytes < self.config.limits.queue
-            {
+            } else if self.may_relay(run.hops as usize) {
                 run.hops += 1;
                 self.upstream.relayed_bytes += run.encoded_len();
                 self.upstream.relayed.push(run);
             }
         }
+        for mut check in forward.checks {
+            if let Some(leading) = &self.leading {
+                if check.term == self.raft.term && !leading.intake.has_taken(&check) {
+                    self.send(from, Body::Missing(check));
+                }
+            } else if self.may_relay(check.route.len()) {
+                check.route.push(from.0);
+                self.upstream.relayed_bytes += check.encoded_len();
+                self.upstream.checks.push(check);
+            }
+        }
+    }
+
+    fn may_relay(&self, hops: usize) -> bool {
+        self.upstream_peer().is_some()
+            && hops < MAX_TIERS
+            && self.upstream.relayed_bytes < self.config.limits.queue
+    }
+
+    pub(super) fn handle_missing(&mut self, mut check: Check) {
+        match check.route.pop() {
+            Some(next) => self.send(NodeId(next), Body::Missing(check)),
+            None => self.upstream.pending.saw_missing(&check),
+        }
+    }
+
+    /// Whether every node on the way to the leader knows checks.
+    pub(super) fn checks_batches(&self) -> bool {
+        self.members.current.format >= 3
     }
 
     fn take_run(&mut self, run: Run) {
@@ -116,21 +149,24 @@ impl Core {
             // Or the former source would take the silence for a death, and hold the lease clock.
             self.send_load(former, Load::default());
         }
-        if moved
-            || self
-                .upstream
-                .pending
-                .is_overdue(now, self.config.heartbeat * RESEND_HEARTBEATS)
-        {
+        let patience = self.config.heartbeat * RESEND_HEARTBEATS;
+        let is_overdue = self.upstream.pending.is_overdue(now, patience);
+        if is_overdue && !moved && peer.is_some() && self.checks_batches() {
+            let check = self.upstream.pending.check(now);
+            self.upstream.checks.push(check);
+        } else if is_overdue || moved {
             self.upstream.pending.send_again();
         }
         // A renewal is acknowledged only once it is applied, and many clients send no other before.
         let lag = self.upstream.pending.lag(now).max(self.read_lag());
         self.loads.note_apply_lag(self.apply_lag());
+        self.loads
+            .note_link_lag(self.round_trip().max(self.read_lag()));
         self.loads.report_own(now, lag, false);
         self.loads.note_serving(now, self.is_current());
         let Some(peer) = peer else {
             (self.upstream.relayed, self.upstream.relayed_bytes) = (Vec::new(), 0);
+            self.upstream.checks.clear();
             while self.leading.is_some() && self.upstream.pending.can_send(term) {
                 let run = self.upstream.pending.next_run(now);
                 self.take_run(run);
@@ -156,6 +192,8 @@ impl Core {
             recovering,
             not_serving: !self.is_current(),
             sealing_rate: self.grants.sealing.asked_rate(),
+            headway: self.source.is_none().then(|| self.headway()),
+            writers: Some(self.writers()),
             ..self.loads.sum(self.now)
         };
         if is_owed || load != self.upstream.reported {
@@ -171,6 +209,7 @@ impl Core {
             Body::Load(Load {
                 sent_ms,
                 boot,
+                applied: self.delivery.applied.0,
                 ..load
             }),
         );
@@ -183,7 +222,8 @@ impl Core {
             self.upstream.pacer.hurry();
         }
         let (term, upstream) = (self.term(), &self.upstream);
-        let waiting = upstream.pending.can_send(term) || !upstream.relayed.is_empty();
+        let waiting = upstream.pending.can_send(term)
+            || !(upstream.relayed.is_empty() && upstream.checks.is_empty());
         // While commits are quick, even a short gap would make a write miss its entry.
         let is_quick = only_a_voters && upstream.pending.lag(self.now) < ROUND_PATIENCE;
         let next_round = upstream.pacer.next_round(upstream.pending.in_flight());
@@ -210,6 +250,10 @@ impl Core {
                 bytes = 0;
                 self.send(peer, Body::Forward(std::mem::take(&mut message)));
             }
+        }
+        message.checks = std::mem::take(&mut self.upstream.checks);
+        if !message.checks.is_empty() {
+            self.send(peer, Body::Forward(message));
         }
     }
 }

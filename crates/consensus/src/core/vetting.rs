@@ -103,7 +103,7 @@ impl Core {
             }
     }
 
-    fn committed_position(&self) -> Position {
+    pub(super) fn committed_position(&self) -> Position {
         let position = self.raft.store().position(self.committed());
         position.expect("only committed entries are trimmed")
     }

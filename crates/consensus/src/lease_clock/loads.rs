@@ -41,10 +41,12 @@ const LEFT_BEHIND_ONE_IN: u64 = 10;
 /// Idle nodes could take a slow one's clients, so they are counted too until there are this many.
 const LEAST_COUNTED: u32 = 5;
 
-/// A node is slow once it has lagged by its own fault for this many election timeouts on end.
+/// A node is slow once it or its link has lagged for this many election timeouts on end.
 const SLOW_AFTER_TIMEOUTS: u32 = 1;
 /// It stays so for this many more, or it would take back its work as soon as it was rid of it.
 const SLOW_FOR_TIMEOUTS: u32 = 20;
+/// For how many a node that has lagged at all is no place to send clients to. It outlasts a listing.
+const STRAINED_FOR_TIMEOUTS: u32 = 2;
 
 /// Sums up this node and the nodes that report to it.
 #[derive(Default)]
@@ -54,8 +56,11 @@ pub struct Loads {
     far_behind_until: Duration,
     /// How long its front end was last behind, which unlike other lag is not its source's fault.
     front_end_lag: Duration,
+    /// How long reads take to be confirmed, or their entries to come.
+    link_lag: Duration,
     kept_up_at: Duration,
     slow_until: Duration,
+    strained_until: Duration,
     /// It is one of a few slow replicas. Its sessions are sent elsewhere, and the clock does not wait for it.
     pub is_excused: bool,
     serving: bool,
@@ -108,6 +113,24 @@ impl Loads {
         now < self.slow_until
     }
 
+    pub fn is_strained(&self, now: Duration) -> bool {
+        now < self.strained_until
+    }
+
+    /// Whether its own threads are behind, so that no other source would help.
+    pub fn is_busy(&self) -> bool {
+        self.apply_lag.max(self.front_end_lag) >= LAG_THAT_HOLDS / 2
+    }
+
+    /// Many lag, so this node's lag is not held against it, now or once the others have recovered.
+    pub fn note_crowd(&mut self, now: Duration) {
+        (self.kept_up_at, self.slow_until) = (now, now);
+    }
+
+    pub fn note_link_lag(&mut self, lag: Duration) {
+        self.link_lag = lag;
+    }
+
     pub fn report_apply(&mut self, now: Duration, time: ApplyTime) {
         self.apply.record(now, time);
     }
@@ -118,7 +141,11 @@ impl Loads {
 
     pub fn note_serving(&mut self, now: Duration, serving: bool) {
         self.serving = serving;
-        if !serving || self.apply_lag.max(self.front_end_lag) < LAG_THAT_HOLDS {
+        let lags = self.apply_lag.max(self.front_end_lag).max(self.link_lag) >= LAG_THAT_HOLDS;
+        if lags || self.is_busy() {
+            self.strained_until = now + self.grace * STRAINED_FOR_TIMEOUTS;
+        }
+        if !serving || !lags {
             self.kept_up_at = now;
         } else if now >= self.kept_up_at + self.grace * SLOW_AFTER_TIMEOUTS {
             self.slow_until = now + self.grace * SLOW_FOR_TIMEOUTS;
@@ -196,10 +223,14 @@ impl Loads {
     /// How many nodes answer clients, or lately did: this one and all that are behind it.
     pub fn nodes(&self) -> u32 {
         let below = self.below.values().map(|report| &report.load.census);
-        let nodes: u64 = below
-            .map(|census| census.with_clients() + u64::from(census.idle))
-            .sum();
-        (nodes + 1).try_into().unwrap_or(u32::MAX)
+        below.map(Census::nodes).fold(1, u32::saturating_add)
+    }
+
+    /// How many of those behind it write much. An older release does not say, so all of its do.
+    pub fn writers_below(&self) -> u32 {
+        let below = self.below.values().map(|report| &report.load);
+        let writers = below.map(|load| load.writers.unwrap_or_else(|| load.census.nodes()));
+        writers.fold(0, u32::saturating_add)
     }
 
     /// On the leader: what to do about it all.
@@ -268,6 +299,11 @@ impl Census {
             slower > few
         });
         last.map_or(Stretch::AT_EASE, |(&stretch, _)| Stretch(stretch))
+    }
+
+    fn nodes(&self) -> u32 {
+        let nodes = self.with_clients() + u64::from(self.idle);
+        nodes.try_into().unwrap_or(u32::MAX)
     }
 
     fn with_clients(&self) -> u64 {

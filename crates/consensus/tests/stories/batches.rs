@@ -2,6 +2,7 @@ use tidewater_consensus::{Event, Fate, Limits, Overloaded};
 use tidewater_wire::{LogIndex, NodeId};
 
 use crate::cluster::*;
+use crate::pipes::{Pipe, Pipes};
 
 const SMALL: Limits = Limits {
     message: 1000,
@@ -174,4 +175,35 @@ fn a_follower_takes_a_snapshot_from_another_if_the_leader_gives_none() {
     cluster.withholds_snapshots.insert(1);
     cluster.start(3);
     cluster.within(8 * SECOND, Cluster::all_serve);
+}
+
+#[test]
+fn a_batch_crosses_a_slow_link_once() {
+    const LARGE: usize = 1_000_000;
+    for origin in [2, REPLICA] {
+        let mut cluster = Cluster::new(3);
+        cluster.start(REPLICA);
+        cluster.core(REPLICA).set_sources(vec![NodeId(2)]);
+        cluster.run(SECOND);
+        let mut pipes = Pipes::new(|from, to| match (from, to) {
+            (2, 1) => Pipe::BytesPerSecond(500_000),
+            _ => Pipe::Perfect,
+        });
+        cluster.propose(origin, &"x".repeat(LARGE));
+        pipes.run(&mut cluster, 2500 * MS);
+        cluster.propose(origin, "small");
+        pipes.run(&mut cluster, 100 * MS);
+        assert_eq!(cluster.payloads(origin).len(), 2);
+    }
+}
+
+#[test]
+fn a_batch_that_a_relay_loses_is_sent_again() {
+    let mut cluster = Cluster::with_two_tiers(2);
+    cluster.cut.insert((2, 1));
+    cluster.propose(REPLICA + 1, "a");
+    cluster.run(10 * MS);
+    cluster.cut.clear();
+    assert!(cluster.write(REPLICA + 1, "b") < 400 * MS);
+    assert_eq!(cluster.payloads(REPLICA + 1), ["a", "b"]);
 }

@@ -98,3 +98,14 @@ fn a_node_with_entries_that_never_committed_just_follows() {
     cluster.within(3 * SECOND, Cluster::all_serve);
     assert_eq!(cluster.payloads(1), ["a"]);
 }
+
+#[test]
+fn an_abandoned_history_in_a_later_term_sets_no_floor_after_a_blackout() {
+    let mut cluster = Cluster::new(3);
+    lose_a_write(&mut cluster, 3);
+    cluster.run(500 * MS);
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.write(2, "later");
+    assert_eq!(cluster.payloads(2), ["kept", "later"]);
+    cluster.within(SECOND, |cluster| cluster.status(1).role == Role::Diverged);
+}

@@ -59,3 +59,30 @@ fn a_replica_that_seals_late_slows_only_itself() {
         assert_eq!(node.core.grant().rate.is_some(), id == REPLICA);
     }
 }
+
+#[test]
+fn replicas_that_write_little_take_no_credit_from_those_that_write_much() {
+    let mut cluster = sealing_well();
+    let write = |cluster: &mut Cluster, writers: u64, rounds: u32| {
+        for _ in 0..rounds {
+            for id in REPLICA..=LAST_REPLICA {
+                let weight = if id + writers > LAST_REPLICA {
+                    1 << 20
+                } else {
+                    500
+                };
+                cluster.core(id).report_written(weight);
+            }
+            cluster.run(100 * MS);
+        }
+        [REPLICA, LAST_REPLICA].map(|id| cluster.core(id).grant().nodes)
+    };
+    assert_eq!(write(&mut cluster, 1, 1), [13, 13], "it is not counted yet");
+    assert_eq!(
+        write(&mut cluster, 1, 10),
+        [13, 5],
+        "as among five voters alone"
+    );
+    assert_eq!(write(&mut cluster, 7, 10), [13, 7]);
+    assert_eq!(write(&mut cluster, 0, 40), [13, 13]);
+}

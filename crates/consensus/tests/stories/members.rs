@@ -1,12 +1,23 @@
+use std::time::Duration;
+
 use tidewater_consensus::{Content, MemberChange, Refusal, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
 
 pub fn change(cluster: &mut Cluster, through: u64, change: MemberChange) -> Result<(), Refusal> {
+    verdict(cluster, through, change, SECOND)
+}
+
+pub fn verdict(
+    cluster: &mut Cluster,
+    through: u64,
+    change: MemberChange,
+    limit: Duration,
+) -> Result<(), Refusal> {
     let before = cluster.contents(through).count();
     cluster.core(through).propose_change(change).unwrap();
-    cluster.within(SECOND, |cluster| cluster.contents(through).count() > before);
+    cluster.within(limit, |cluster| cluster.contents(through).count() > before);
     match cluster.contents(through).last() {
         Some(Content::Refused(refusal)) => Err(*refusal),
         _ => Ok(()),
@@ -18,6 +29,13 @@ pub fn add(id: u64, learner: bool) -> MemberChange {
         id: NodeId(id),
         peer_urls: urls(id),
         learner,
+    }
+}
+
+pub fn remove(id: u64) -> MemberChange {
+    MemberChange::Remove {
+        id: NodeId(id),
+        checked: None,
     }
 }
 
@@ -327,4 +345,45 @@ fn voters_do_not_wait_for_a_log_that_only_a_learner_has() {
     cluster.run(10 * MS);
     (1..=2).for_each(|id| cluster.start(id));
     cluster.write(1, "a");
+}
+
+#[test]
+fn a_removed_leader_stays_until_the_other_has_synced_the_removal() {
+    let mut cluster = Cluster::new(2);
+    let founders = cluster.membership.clone();
+    cluster.core(1).propose_change(remove(1)).unwrap();
+    cluster.within(SECOND, |cluster| cluster.membership.members.len() == 1);
+    cluster.node(2).disk_stalled = true;
+    cluster.run(3 * SECOND);
+    assert_ne!(cluster.status(1).role, Role::Removed);
+
+    cluster.node(2).disk_stalled = false;
+    cluster.within(SECOND, |cluster| cluster.status(1).role == Role::Removed);
+    cluster.stop(1);
+    cluster.membership = founders;
+    cluster.start(2);
+    cluster.write(2, "a");
+}
+
+#[test]
+fn the_leader_may_be_lost_as_soon_as_a_new_voter_serves() {
+    let mut cluster = Cluster::new(2);
+    change(&mut cluster, 1, add(3, false)).unwrap();
+    cluster.start(3);
+    cluster.within(3 * SECOND, |cluster| cluster.votes(3));
+    // Neither follower syncs the news of the commit.
+    (2..=3).for_each(|id| cluster.node(id).disk_stalled = true);
+    cluster.run(SECOND / 2);
+    assert!(!cluster.status(3).serving);
+
+    cluster.node(3).disk_stalled = false;
+    cluster.within(SECOND, Cluster::all_serve);
+    cluster.stop(1);
+    cluster.in_flight.clear();
+    let third = NodeId(cluster.disks[&3].incarnation);
+    cluster.membership.version -= 1;
+    let seat = cluster.membership.members.get_mut(&third).unwrap();
+    (seat.learner, seat.awaits_vote) = (true, true);
+    (2..=3).for_each(|id| cluster.start(id));
+    cluster.write(2, "a");
 }

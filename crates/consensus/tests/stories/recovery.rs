@@ -4,7 +4,7 @@ use tidewater_consensus::{Event, Grounds, MemberChange, Role};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
-use crate::members::{add, change};
+use crate::members::{add, change, remove};
 
 /// Commits "a" on nodes 1 to 3 only, and returns node 3's disk from before.
 pub fn write_on_a_bare_majority(cluster: &mut Cluster) -> Disk {
@@ -291,22 +291,20 @@ fn a_forgotten_vote_for_an_unheard_candidate_is_not_cast_again() {
 #[test]
 fn witnesses_also_meet_the_majority_that_committed_the_last_change() {
     let mut cluster = Cluster::new(5);
-    let late_replies = [(4, 1), (5, 1)];
-    cluster.delayed.extend(late_replies);
     cluster.run(200 * MS);
-    let old = write_on_a_bare_majority(&mut cluster);
-    cluster
-        .core(1)
-        .propose_change(MemberChange::Remove {
-            id: NodeId(2),
-            checked: None,
-        })
-        .unwrap();
-    // Replies from before the cut make nodes 4 and 5 pass for up.
-    cluster.run(2 * MS);
-    cluster.cut.retain(|link| !late_replies.contains(link));
-    cluster.delayed.clear();
+    let (old, before) = (cluster.disks[&3].clone(), cluster.core(1).last_index().0);
+    cluster.core(1).propose_change(remove(2)).unwrap();
+    cluster.propose(1, "a");
+    // Everyone answers the roll call. The change and the write then commit together, without 4 and 5.
+    cluster.within(10 * MS, |cluster| {
+        cluster.nodes[&1].core.last_index().0 == before + 2
+    });
+    cluster.separate(&[1, 2, 3], &[4, 5]);
+    (2..=3).for_each(|id| cluster.node(id).disk_stalled = true);
+    cluster.run(10 * MS);
+    (2..=3).for_each(|id| cluster.node(id).disk_stalled = false);
     cluster.within(10 * MS, |cluster| cluster.status(2).role != Role::Follower);
+    assert_eq!(cluster.payloads(1), ["a"]);
     // Of the four voters that are left, only node 1 still has the write.
     cluster.restart_with(3, old);
     cluster.cut.clear();
@@ -378,4 +376,76 @@ fn a_node_that_was_down_while_the_voters_changed_is_not_outnumbered_at_their_old
     cluster.cut.clear();
     assert!(!meet_strangers_at(&mut cluster, &[2, 3], 5 * SECOND));
     assert!(cluster.status(1).serving);
+}
+
+/// Node 1 logs a write that reaches only `holders`, and steps down.
+fn strand_a_write(cluster: &mut Cluster, holders: &[u64]) {
+    let others = Vec::from_iter((2..=5).filter(|id| !holders.contains(id)));
+    cluster.write(1, "a");
+    cluster.run(5 * MS);
+    cluster.separate(&[1], &others);
+    cluster.propose(1, "never committed");
+    cluster.run(2 * SECOND);
+}
+
+#[test]
+fn what_a_leader_failed_to_commit_sets_no_floor() {
+    for holders in [&[][..], &[5]] {
+        let mut cluster = Cluster::new(5);
+        cluster.stop(2);
+        cluster.separate(&[5], &[3, 4]);
+        strand_a_write(&mut cluster, holders);
+        cluster.cut.retain(|(from, to)| *from != 2 && *to != 2);
+        // Node 2 hears those who hold the write, and is their only way to a majority.
+        cluster.separate(&[1], &[5]);
+        cluster.start(2);
+        cluster.write(3, "b");
+        assert_eq!(cluster.payloads(3), ["a", "b"]);
+    }
+}
+
+#[test]
+fn what_only_a_stalled_disks_memory_holds_sets_no_floor() {
+    for stalled in [1, 3] {
+        let mut cluster = Cluster::new(3);
+        cluster.write(1, "a");
+        cluster.run(5 * MS);
+        (1..=3).for_each(|id| cluster.node(id).disk_stalled = true);
+        cluster.propose(1, "never committed");
+        cluster.run(5 * MS);
+        (1..=3)
+            .filter(|id| *id != stalled)
+            .for_each(|id| cluster.stop(id));
+        cluster.run(2 * SECOND);
+        (1..=3)
+            .filter(|id| *id != stalled)
+            .for_each(|id| cluster.start(id));
+        cluster.write(2, "b");
+        assert_eq!(cluster.payloads(2), ["a", "b"]);
+    }
+}
+
+#[test]
+fn a_write_that_a_stalled_node_shares_with_a_rolled_back_one_is_waited_for() {
+    for (stalled, rolled_back) in [(1, 2), (2, 1)] {
+        let mut cluster = Cluster::new(3);
+        cluster.run(5 * MS);
+        let old = cluster.disks[&rolled_back].clone();
+        cluster.stop(3);
+        cluster.write(1, "a");
+        cluster.node(stalled).disk_stalled = true;
+        cluster.propose(1, "may commit");
+        cluster.cut.insert((2, 1));
+        cluster.run(5 * MS);
+        cluster.stop(rolled_back);
+        cluster.run(2 * SECOND);
+        cluster.cut.clear();
+        cluster.restart_with(rolled_back, old);
+        cluster.start(3);
+        cluster.run(15 * SECOND);
+        assert_eq!(cluster.leader(), None);
+        cluster.node(stalled).disk_stalled = false;
+        cluster.within(25 * SECOND, Cluster::all_serve);
+        assert_eq!(cluster.payloads(3)[0], "a");
+    }
 }

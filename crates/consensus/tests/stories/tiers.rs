@@ -6,6 +6,7 @@ use tidewater_consensus::{Event, Profile};
 use tidewater_wire::NodeId;
 
 use crate::cluster::*;
+use crate::pipes::{Pipe, Pipes};
 
 impl Cluster {
     /// Five voters, and replicas that have all just started.
@@ -113,4 +114,93 @@ fn a_replica_that_cannot_reach_its_place_stays_with_a_member() {
     let moves = cluster.moves();
     cluster.run(3 * SECOND);
     assert!(cluster.all_serve() && cluster.moves() == moves);
+}
+
+/// Writes 400 KB a second, and checks something after each write.
+fn write_much(cluster: &mut Cluster, between: impl Fn(u64, u64) -> Pipe, check: impl Fn(&Cluster)) {
+    let mut pipes = Pipes::new(between);
+    for _ in 0..300 {
+        cluster.propose(1, &"x".repeat(40_000));
+        pipes.run(cluster, 100 * MS);
+        check(cluster);
+    }
+}
+
+#[test]
+fn a_replica_leaves_a_source_that_feeds_it_too_slowly() {
+    let mut cluster = Cluster::with_edge(1);
+    cluster.run(3 * SECOND);
+    let slow = cluster.source(REPLICA).unwrap();
+    let between = |from, _| match from == slow {
+        true => Pipe::BytesPerSecond(100_000),
+        false => Pipe::Perfect,
+    };
+    write_much(&mut cluster, between, |cluster| {
+        assert!(cluster.status(REPLICA).serving)
+    });
+    assert_ne!(cluster.source(REPLICA), Some(slow));
+}
+
+#[test]
+fn a_replica_whose_own_link_is_too_slow_moves_seldom_and_spares_the_leader() {
+    let mut cluster = Cluster::with_edge(1);
+    cluster.run(3 * SECOND);
+    let moves = cluster.moves();
+    let between = |_, to| match to {
+        REPLICA => Pipe::BytesPerSecond(100_000),
+        _ => Pipe::Perfect,
+    };
+    write_much(&mut cluster, between, |cluster| {
+        assert_ne!(cluster.source(REPLICA), Some(1))
+    });
+    assert!(cluster.moves() - moves <= 2 * 4, "twice for each follower");
+}
+
+fn shedding(cluster: &Cluster) -> Vec<u64> {
+    Vec::from_iter(
+        cluster
+            .replicas()
+            .filter(|id| cluster.status(*id).badly_linked),
+    )
+}
+
+#[test]
+fn a_replica_behind_a_late_link_sends_its_sessions_away_unless_all_are() {
+    for (late, sheds) in [
+        (REPLICA..=REPLICA, vec![REPLICA]),
+        (REPLICA..=REPLICA + 3, vec![]),
+    ] {
+        let mut cluster = Cluster::with_edge(4);
+        cluster.run(3 * SECOND);
+        // A link that is silent for long is given up, so it slows by degrees.
+        let delay = std::cell::Cell::new(MS);
+        let mut pipes = Pipes::new(|from: u64, to| match late.contains(&from.max(to)) {
+            true => Pipe::Late(delay.get()),
+            false => Pipe::Perfect,
+        });
+        for step in 1..=20 {
+            delay.set(step.min(10) * 100 * MS);
+            pipes.run(&mut cluster, 400 * MS);
+        }
+        assert_eq!(shedding(&cluster), sheds);
+    }
+}
+
+#[test]
+fn no_replica_counts_as_slow_while_most_lag_or_once_they_have_recovered() {
+    let mut cluster = Cluster::with_edge(8);
+    cluster.run(3 * SECOND);
+    for tenth in 0..400 {
+        for id in REPLICA..REPLICA + 8 {
+            // The first lags on end and for longer, the others in bursts and then too far to serve.
+            let lags = tenth < 100 && (id == REPLICA || tenth % 10 < 8 || tenth > 50);
+            cluster.node(id).apply_stalled = lags && id != REPLICA;
+            cluster.node(id).report_applied();
+            cluster
+                .core(id)
+                .report_front_end(u32::from(lags && id == REPLICA) * SECOND, true);
+        }
+        cluster.run(100 * MS);
+        assert_eq!(shedding(&cluster), [0; 0], "at {tenth}");
+    }
 }

@@ -19,7 +19,7 @@ use crate::Fatal;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const FULL_DISK_DELAY: Duration = Duration::from_secs(5);
 /// How long history stays missing before the log says so, and says so again.
-const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+pub(super) const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Backfiller {
@@ -28,6 +28,8 @@ pub struct Backfiller {
     rest_until: Duration,
     /// When a gap was first seen, or last fetched from or warned of.
     news_at: Option<Duration>,
+    /// Why a fetch last failed, if one has since the last warning.
+    last_error: Option<String>,
 }
 
 struct Round {
@@ -116,6 +118,7 @@ impl Backfiller {
             Err(error) => error,
         };
         tracing::debug!(peer = %visit.peer, %error, "cannot fetch history");
+        self.last_error = Some(format!("{}: {error}", visit.peer));
         // Keep what has arrived, since peers may each hold only a piece of this part.
         match part.keep(&store.history) {
             Ok(()) | Err(StorageError::Full(_)) => {}
@@ -142,7 +145,8 @@ impl Backfiller {
         {
             let (first, last) = (gap.after.next(), gap.through);
             let silent: Vec<_> = round.silent.iter().map(NodeId::to_string).collect();
-            tracing::warn!(%first, %last, ?silent, "the history of these revisions is still missing, and watches that need it wait");
+            let error = self.last_error.take();
+            tracing::warn!(%first, %last, ?silent, error, "the history of these revisions is still missing, and watches that need it wait");
             self.news_at = Some(now);
         }
     }

@@ -20,6 +20,7 @@ use tidewater_wire::{KeyRange, LogIndex, Revision};
 
 use super::{
     Call, Peers, Point, Store,
+    backfill::WARNING_INTERVAL,
     calls::{OTHER_LINEAGE, Question, UNKNOWN_QUESTION, ask},
 };
 use crate::Fatal;
@@ -40,6 +41,9 @@ pub struct Loader {
     /// To the peer that last repaired something.
     call: Option<Box<dyn Call>>,
     has_reported: bool,
+    /// Why a peer last failed, and when the log may next say so.
+    last_error: Option<io::Error>,
+    next_warning: Duration,
     /// Where the log ended when damage was first found.
     replay_ends: LogIndex,
     patience: Patience,
@@ -105,6 +109,10 @@ impl Loader {
                 return Ok(true);
             }
             self.failed_at = Some(now);
+            if let Some(error) = self.last_error.take().filter(|_| now >= self.next_warning) {
+                self.next_warning = now + WARNING_INTERVAL;
+                tracing::warn!(%error, "no peer has repaired the lost values yet");
+            }
         }
         let _io = Io::Loading.enter();
         if let Some(stubs) = loading.load_next()? {
@@ -194,6 +202,7 @@ impl Loader {
                 }
                 Ok((Err(error), _)) | Err(error) => {
                     tracing::debug!(%error, "a peer did not repair values");
+                    self.last_error = Some(error);
                     continue;
                 }
             };

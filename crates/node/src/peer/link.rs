@@ -31,6 +31,8 @@ const TIMING_INTERVAL: Duration = Duration::from_millis(20);
 /// A host that loses power sends no reset. Counting pings rather than time keeps a pause of our
 /// own from looking like the death of every peer.
 const MAX_SILENT_PINGS: u32 = 6;
+/// Consensus is told this often that a message which takes longer is still coming.
+const TRICKLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Consensus keeps far less than this in flight. Past it, messages are dropped as if lost.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -134,7 +136,18 @@ impl Link {
     ) -> io::Result<Infallible> {
         let (mut input, mut path) = (BytesMut::new(), Baseline::new(self.opened));
         loop {
+            let mut told_at = None;
             while let more @ 1.. = frame::missing(&input, frame::MAX_FRAME_BYTES)? {
+                if !self.times_network
+                    && !input.is_empty()
+                    && told_at.get_or_insert_with(Instant::now).elapsed() >= TRICKLE_INTERVAL
+                {
+                    told_at = Some(Instant::now());
+                    events
+                        .send(Event::Trickle(peer))
+                        .await
+                        .map_err(io::Error::other)?;
+                }
                 if input.capacity() - input.len() < more.max(MIN_READ_BYTES) {
                     input.reserve(more.max(READ_BUFFER_BYTES));
                 }

@@ -43,6 +43,7 @@ const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
 /// What the connections' tasks tell the mesh.
 pub enum Event {
     Message(NodeId, Bytes),
+    Trickle(NodeId),
     Source(NodeId),
     Occupied(NodeId, Occupant),
     Opened(Slot, Arc<Link>),
@@ -53,6 +54,8 @@ pub enum Event {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Arrival {
     Message(NodeId, Bytes),
+    /// Another piece has come of a message on the bulk lane that is taking long.
+    Trickle(NodeId),
     /// Both lanes to the peer are open.
     Up(NodeId),
     /// One no longer is. Messages may have been lost.
@@ -234,6 +237,7 @@ impl Mesh {
     fn handle(&mut self, event: Event) -> Option<Arrival> {
         match event {
             Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
+            Event::Trickle(peer) => Some(Arrival::Trickle(peer)),
             Event::Source(peer) => self.at_sources.insert(peer).then_some(Arrival::Source),
             Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {

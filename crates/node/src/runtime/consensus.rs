@@ -97,6 +97,7 @@ impl ConsensusThread {
     fn handle_arrival(&mut self, arrival: Arrival) {
         match arrival {
             Arrival::Message(peer, bytes) => self.handle_message(peer, bytes),
+            Arrival::Trickle(peer) => self.driver.core.handle_trickle(peer),
             Arrival::Up(peer) => {
                 tracing::info!(%peer, "connected to a peer");
                 self.full_disks.linked.insert(peer);
@@ -146,6 +147,7 @@ impl ConsensusThread {
         let core = &mut driver.core;
         match input {
             Input::Write(write) => {
+                core.report_written(write.weight);
                 driver.write(write.payload, write.answer, write.late, shared.now())
             }
             Input::Read(reads, answer) => driver.read(reads, answer, shared.now()),
@@ -191,6 +193,8 @@ impl ConsensusThread {
             *shared.roster.lock() = self.roster.clone();
             self.mesh.set_relays(core.relays());
         }
+        let round_trip = core.round_trip().as_micros() as u64;
+        shared.round_trip_micros.store(round_trip, Relaxed);
         let apply_lag = core.apply_lag().as_micros() as u64;
         shared.apply_lag_micros.store(apply_lag, Relaxed);
         standing

@@ -43,7 +43,7 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, WriteId};
-use tidewater_flow::credit::Grant;
+use tidewater_flow::credit::{self, Grant};
 use tidewater_state::{Proposal, Rules, may_grow};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
@@ -67,6 +67,8 @@ fn reply<T>(answer: Answer<T>, result: Result<T, Status>) {
 /// A write on its way to the log.
 pub struct Write {
     payload: Bytes,
+    /// About what it took in write credit.
+    weight: u64,
     answer: Answer<Applied>,
     /// Gets the outcome instead, if the write is applied after `answer` has timed out.
     late: Option<Answer<Applied>>,
@@ -98,6 +100,7 @@ pub struct Shared {
     pub term: AtomicU64,
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
+    pub round_trip_micros: AtomicU64,
     /// Everything that was committed before this time since the start has been applied.
     complete_at_millis: AtomicU64,
     /// Set while this node is cut off because too many voters have empty disks.
@@ -198,9 +201,19 @@ impl Shared {
         }
     }
 
+    /// Commits an entry that changes nothing.
+    pub async fn write_nothing(&self) -> Result<(), Status> {
+        let (answer, answered) = oneshot::channel();
+        self.queue(&Proposal::default(), answer, None);
+        answered.await.unwrap_or(Err(errors::STOPPED)).map(drop)
+    }
+
     fn queue(&self, proposal: &Proposal, answer: Answer<Applied>, late: Option<Answer<Applied>>) {
         let payload = proposal.encode();
+        let commands = proposal.commands.len();
+        let each = |bytes| credit::weight(bytes, 0) * commands as u64;
         self.send(Input::Write(Write {
+            weight: payload.len().checked_div(commands).map_or(0, each),
             payload,
             answer,
             late,

@@ -157,6 +157,7 @@ fn start_once(
         term: recovered.state.term.0.into(),
         committed: store.applied().0.into(),
         apply_lag_micros: 0.into(),
+        round_trip_micros: 0.into(),
         complete_at_millis: 0.into(),
         lost_disks: Mutex::default(),
         grant: Mutex::default(),

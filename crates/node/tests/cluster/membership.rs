@@ -105,8 +105,6 @@ async fn grown_to_three_and_first_wiped() -> (Member, Cluster) {
 #[tokio::test]
 async fn a_wiped_first_node_that_founded_again_unheard_stops_when_its_cluster_returns() {
     let (mut first, mut cluster) = grown_to_three_and_first_wiped().await;
-    // So that both have synced the last promotion, without which they would need the first.
-    put(cluster.node(0), "key").await;
     for member in &mut cluster.members {
         member.stop().await;
     }

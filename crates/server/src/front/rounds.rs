@@ -124,7 +124,10 @@ impl Rounds {
     }
 
     fn begin_round(&self) -> AckDeadline {
-        self.slack.borrow().begin_round(uptime())
+        let (mut slack, now) = (self.slack.borrow_mut(), uptime());
+        // On a quiet shard the last slow round is forgotten, and each renewal would take two.
+        slack.expect(self.node.round_trip(), now);
+        slack.begin_round(now)
     }
 
     /// Times a round of leases: now, since a handler whose answer is stale renews again at once, and

@@ -80,6 +80,8 @@ impl World {
                         .for_each(|peer| self.give(*peer, Input::Unreachable(id)));
                 }
             }
+            Fault::Narrow => self.narrow_links(victim, until),
+            Fault::StallData => machine.ailments.data_stalled_until = until,
             Fault::StallDisk => machine.ailments.disk_stalled_until = until,
             Fault::SlowDisk => right
                 .iter()

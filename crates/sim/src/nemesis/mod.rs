@@ -7,6 +7,7 @@ mod damage;
 mod disasters;
 mod faults;
 mod healing;
+mod lameness;
 mod limits;
 mod losses;
 mod overload;
@@ -41,7 +42,11 @@ enum Fault {
     Mute,
     Chaos,
     FalseReset,
+    /// One machine's links lose only large packets.
+    Narrow,
     StallDisk,
+    /// The data disk hangs beside a sound log.
+    StallData,
     SlowDisk,
     FullDisk,
     FailSync,

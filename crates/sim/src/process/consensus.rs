@@ -165,11 +165,12 @@ impl World {
         let mut bytes = Vec::with_capacity(message.encoded_len());
         message.encode(&mut bytes);
         let bytes = Bytes::from(bytes);
-        let arrivals =
-            self.network
-                .0
-                .lock()
-                .arrivals(machine, receiver, message.lane(), &mut self.dice);
+        let arrivals = self.network.0.lock().arrivals(
+            machine,
+            receiver,
+            (message.lane(), bytes.len()),
+            &mut self.dice,
+        );
         for at in arrivals.into_iter().flatten() {
             self.schedule(
                 at,

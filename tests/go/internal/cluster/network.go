@@ -22,6 +22,8 @@ type Link struct {
 	Delay time.Duration
 	// BytesPerSecond, if not zero, caps each connection.
 	BytesPerSecond int
+	// LargestPacket, if not zero, is the most that may be sent at once. More holds its connection up.
+	LargestPacket int
 }
 
 type direction struct{ from, to *Node }
@@ -208,7 +210,7 @@ func (n *network) pump(c *circuit, way direction, source, sink net.Conn) {
 		}
 	}()
 	for next := range chunks {
-		link := n.awaitOpen(c, way)
+		link := n.awaitOpen(c, way, len(next.bytes))
 		time.Sleep(time.Until(next.read.Add(link.Delay)))
 		if link.BytesPerSecond != 0 {
 			time.Sleep(time.Duration(len(next.bytes)) * time.Second / time.Duration(link.BytesPerSecond))
@@ -217,21 +219,21 @@ func (n *network) pump(c *circuit, way direction, source, sink net.Conn) {
 			source.Close() // Ends the reader, and with it this loop.
 		}
 	}
-	n.awaitOpen(c, way) // The news of a close cannot cross a cut either.
+	n.awaitOpen(c, way, 0) // The news of a close cannot cross a cut either.
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.dropLocked(c)
 }
 
-// awaitOpen waits until the link carries bytes or the circuit is gone.
-func (n *network) awaitOpen(c *circuit, way direction) Link {
+// awaitOpen waits until the link carries so many bytes or the circuit is gone.
+func (n *network) awaitOpen(c *circuit, way direction, size int) Link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for {
 		if _, alive := n.circuits[c]; !alive {
 			return Link{}
 		}
-		if link := n.links[way]; !link.Cut {
+		if link := n.links[way]; !link.Cut && size <= cmp.Or(link.LargestPacket, size) {
 			return link
 		}
 		n.changed.Wait()

@@ -41,6 +41,8 @@ const (
 	SyncFails
 	// Full refuses writes that would make a file longer.
 	Full
+	// DataStalled is like Stalled, but spares the log, as if that had a disk of its own.
+	DataStalled
 )
 
 // State is what the library obeys. The zero value is a healthy machine.

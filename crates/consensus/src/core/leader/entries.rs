@@ -8,14 +8,11 @@ use raft::eraftpb::{self};
 use crate::flow::FULL_ROUND_BYTES;
 use crate::lease_clock::Hold;
 use crate::log::weight;
-use crate::membership::Condition;
 use crate::proto::{Batch, Content, EntryBody};
-use crate::{Core, Event, MemberChange, Membership, Refusal};
+use crate::{Core, Event, Membership};
 
 /// How often an idle leader moves the lease clock, which is how late an expiry can be.
 const TICK: Duration = Duration::from_millis(50);
-/// How long a change of membership waits to hear who is up. The writes behind it wait too.
-const ROLL_CALL_HEARTBEATS: u32 = 3;
 
 impl Core {
     /// The wall clock, since 1970. A leader copies it into its entries, and decides nothing by it.
@@ -55,8 +52,11 @@ impl Core {
                 Some((event, next)) => self.entry_for(event, next),
                 None => self.next_entry(),
             };
+            let last = self.last_index();
+            let calls_roll =
+                (self.lead().roll_call.as_ref()).is_some_and(|call| call.entry > Some(last));
             // The next batch is a change of membership that must wait.
-            if body.batches.is_empty() && self.lead().intake.front().is_some() {
+            if body.batches.is_empty() && self.lead().intake.front().is_some() && !calls_roll {
                 return;
             }
             let hold = if stalled {
@@ -126,39 +126,9 @@ impl Core {
             && self.delivery.delivered == self.committed()
     }
 
-    /// A member that has just stopped passes for up until an election timeout is over, and a change
-    /// that counted on it would leave no majority. So only those count who have been heard since
-    /// the change came up. `None` while some that matter may yet answer.
-    fn judge_after_roll_call(
-        &mut self,
-        change: MemberChange,
-    ) -> Option<Result<Membership, Refusal>> {
-        let now = self.now;
-        if self.lead().roll_call.is_none() {
-            self.lead().next_heartbeat = now;
-        }
-        let since = *self.lead().roll_call.get_or_insert(now);
-        let followers = &self.leading.as_ref()?.followers;
-        let answered = |id| match followers.get(&id) {
-            _ if id == self.config.id => Condition::Current,
-            Some(follower) if follower.heard_at <= Some(since) => Condition::Down,
-            _ => self.condition(id),
-        };
-        let verdict = self.members.current.changed(change.clone(), answered);
-        let at_best = self
-            .members
-            .current
-            .changed(change, |id| self.condition(id));
-        if verdict != at_best && !self.is_due(since + self.config.heartbeat * ROLL_CALL_HEARTBEATS)
-        {
-            return None;
-        }
-        self.lead().roll_call = None;
-        Some(verdict)
-    }
-
     fn entry_for(&mut self, event: Event, mut next: Membership) -> EntryBody {
         self.announce_own_change(event, &mut next);
+        self.lead().roll_call = None;
         let batch = Batch {
             content: Some(Content::Membership((&next).into())),
             ..Batch::default()

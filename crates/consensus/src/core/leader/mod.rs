@@ -1,30 +1,32 @@
 //! A term as leader: what the leader knows of its followers, and when it gives way.
 //!
 //! In each poll, `entries` logs the batches that wait and `replication` sends them on. `spares` picks
-//! the followers that need not sync them yet.
+//! the followers that need not sync them yet, and `fitness` judges whose work moves.
 
 mod entries;
+mod fitness;
 mod replication;
+mod roll_call;
 mod spares;
 mod succession;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::{ProgressState, StateRole};
+use raft::{ProgressState, Raft, StateRole};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
+use self::roll_call::RollCall;
 use self::spares::Spares;
 use super::Core;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
 use crate::lease_clock::Stamper;
+use crate::log::Log;
 use crate::membership::Condition;
-use crate::proto::Grant;
+use crate::proto::{Grant, Headway};
 use crate::{Event, TransferError};
 
-/// A learner this close to the commit index, about a second under load, may be promoted.
-const CAUGHT_UP_ENTRIES: u64 = 1000;
 /// Equal disks differ by up to 2, since a write may wait out the sync before its own.
 const OUTRUN_FACTOR: u32 = 4;
 
@@ -49,8 +51,8 @@ pub struct Leading {
     handover: Option<Handover>,
     /// No new attempt to give way before this, so that writes flow between failed ones.
     next_give_way: Duration,
-    /// Since when the change of membership that is next in line has waited to hear who is up.
-    roll_call: Option<Duration>,
+    /// For the change of membership that is next in line.
+    roll_call: Option<RollCall>,
 }
 
 /// What a leader knows about one other member.
@@ -63,7 +65,13 @@ pub struct Follower {
     check_due: bool,
     /// Its last append let it put off its sync.
     is_resting: bool,
-    /// These four are as it last reported.
+    /// What it has acknowledged, and since when, while more than that is committed.
+    stands_at: Option<(LogIndex, Duration)>,
+    /// When batches last came from it, or a check of them.
+    forwarded_at: Duration,
+    /// The rest are as it last reported.
+    pub headway: Option<Headway>,
+    pub applied: LogIndex,
     pub format: u8,
     pub recovering: bool,
     pub not_serving: bool,
@@ -74,6 +82,10 @@ struct Handover {
     to: NodeId,
     ends_at: Duration,
     next_ask: Duration,
+}
+
+fn matched(raft: &Raft<Log>, id: NodeId) -> LogIndex {
+    LogIndex(raft.prs().get(id.0).map_or(0, |progress| progress.matched))
 }
 
 impl Core {
@@ -131,6 +143,11 @@ impl Core {
             tracing::info!(%term, "elected leader");
             self.count(Event::Elected);
             self.hear_leader();
+            let inherited = self
+                .raft
+                .store()
+                .position(LogIndex(self.last_index().0 - 1));
+            self.last_reign = inherited.map(|inherited| (term, inherited));
             self.leading = Some(Leading {
                 term,
                 elected_at: self.now,
@@ -170,48 +187,17 @@ impl Core {
             .then(|| self.follower(id))
     }
 
+    fn heard_follower(&self, id: NodeId) -> Option<&Follower> {
+        let follower = self.leading.as_ref()?.followers.get(&id)?;
+        (self.now < follower.heard_at? + self.config.election_timeout).then_some(follower)
+    }
+
     fn hears_follower(&self, id: NodeId) -> bool {
-        let heard_at = self
-            .leading
-            .as_ref()
-            .and_then(|leading| leading.followers.get(&id)?.heard_at);
-        heard_at.is_some_and(|at| self.now < at + self.config.election_timeout)
+        self.heard_follower(id).is_some()
     }
 
     pub(super) fn acknowledged_by(&self, id: NodeId) -> LogIndex {
-        LogIndex(
-            self.raft
-                .prs()
-                .get(id.0)
-                .map_or(0, |progress| progress.matched),
-        )
-    }
-
-    pub(super) fn condition(&self, id: NodeId) -> Condition {
-        let acknowledged = self.acknowledged_by(id).0;
-        if id == self.config.id {
-            Condition::Current
-        } else if !self.hears_follower(id) {
-            Condition::Down
-        } else if self
-            .leading
-            .as_ref()
-            .is_some_and(|leading| leading.followers[&id].recovering)
-        {
-            Condition::Recovering
-        } else if acknowledged == 0 || acknowledged + CAUGHT_UP_ENTRIES < self.committed().0 {
-            Condition::Behind
-        } else {
-            Condition::Current
-        }
-    }
-
-    pub(super) fn best_follower(&self) -> Option<NodeId> {
-        let in_touch = self
-            .other_voters()
-            .into_iter()
-            .filter(|id| self.hears_follower(*id));
-        in_touch.max_by_key(|id| self.acknowledged_by(*id))
+        matched(&self.raft, id)
     }
 
     pub(super) fn poll_leader(&mut self) {
@@ -224,6 +210,7 @@ impl Core {
             return self.become_follower(self.term());
         }
         self.note_commit();
+        self.note_standstills();
         self.renew_grant();
         self.poll_handover();
         self.choose_spares();
@@ -252,6 +239,7 @@ impl Core {
         });
         self.grants.latest = Some(Grant {
             nodes: self.loads.nodes(),
+            writers: Some(self.writers()),
             rate: asked.chain(self.grants.sealing.asked_rate()).min(),
         });
     }
@@ -286,17 +274,33 @@ impl Core {
         stall >= self.config.election_timeout
             && self.committed() > self.synced()
             && self.lead().commit_time * OUTRUN_FACTOR <= stall
-            && self.best_follower().is_some()
+    }
+
+    /// With the voter to give way to.
+    fn reason_to_give_way(&mut self) -> Option<(Event, NodeId, &'static str)> {
+        if self.is_outrun() {
+            let reason = "the log has not synced for an election timeout";
+            return Some((Event::DiskStalled, self.best_follower()?, reason));
+        }
+        let reason = "this node has stopped applying entries, and another has not";
+        Some((
+            Event::ApplyStalled,
+            self.follower_that_outapplies()?,
+            reason,
+        ))
     }
 
     fn poll_handover(&mut self) {
         let (now, timeout) = (self.now, self.config.election_timeout);
-        if self.is_outrun() && self.lead().handover.is_none() && now >= self.lead().next_give_way {
-            tracing::warn!("giving way: the log has not synced for an election timeout");
-            self.count(Event::DiskStalled);
+        if self.lead().handover.is_none()
+            && now >= self.lead().next_give_way
+            && let Some((event, successor, reason)) = self.reason_to_give_way()
+        {
+            tracing::warn!("giving way: {reason}");
+            self.count(event);
             self.lead().next_give_way = now + timeout * 3;
-            self.transfer_leadership(None)
-                .expect("a follower is in touch");
+            self.transfer_leadership(self.members.current.member_of(successor))
+                .expect("it is a voter");
         }
         let Some(mut handover) = self
             .lead()

@@ -4,15 +4,18 @@
 //! works is left only for a better one that has just said that it is ready. A source that is still
 //! recovering would stall the replica's clients, and then have a log that starts too late for it.
 //!
+//! One that feeds a replica too slowly is left for any follower or replica that is ready, and is then
+//! shunned for a while. So a replica whose own link is at fault tries each of them once, and stays.
+//!
 //! The best of all is the place that the leader has given it in the [tiers](crate::tiers). No link
 //! to that node may be open yet, so a replica whose source fails goes there by way of a member.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tidewater_wire::NodeId;
+use tidewater_wire::{LogIndex, NodeId};
 
 use crate::core::{Core, SILENT_HEARTBEATS};
 use crate::proto::{self, Body, Pull};
@@ -26,6 +29,8 @@ pub const ENQUIRY: u64 = 1 << 62;
 const SOURCE_TIMEOUTS: u32 = 2;
 /// How long a replica stays put after a move that soon failed, at most, likewise.
 const REST_TIMEOUTS: u32 = 10;
+/// How long a source that fed too slowly is shunned, likewise. It doubles each time, up to the second.
+const SHUN_TIMEOUTS: (u32, u32) = (20, 640);
 /// How lately a node must have shown itself current, to say that it is ready.
 const READY_HEARTBEATS: u32 = SILENT_HEARTBEATS + 2;
 
@@ -42,13 +47,15 @@ pub struct Source {
     rests_until: Duration,
     /// The move that failed. The rest does not keep it from another place.
     rests_from: Option<NodeId>,
+    /// Until when, and for how long. Each is remembered for as long again.
+    shunned: BTreeMap<NodeId, (Duration, Duration)>,
 }
 
 pub(super) struct Link {
     pub peer: NodeId,
     since: Duration,
     heard_at: Option<Duration>,
-    /// When it last sent entries, or offered a snapshot.
+    /// When it last sent entries or a piece of them, or offered a snapshot.
     fed_at: Duration,
     doubted: bool,
     /// Taken in place of one that had not failed.
@@ -56,10 +63,21 @@ pub(super) struct Link {
     /// What it last said of itself.
     unready: bool,
     via: Vec<u64>,
+    awaited: Option<Awaited>,
+    /// The last entry that was awaited took too long, and the replica gained no ground meanwhile.
+    is_too_slow: bool,
     pub next_pull: Duration,
     pub rewind: bool,
     pub next_rewind: Duration,
     pub unacknowledged_bytes: usize,
+}
+
+/// An entry that was known to be committed at this time, when the replica lacked so many.
+#[derive(Clone, Copy)]
+struct Awaited {
+    index: LogIndex,
+    since: Duration,
+    lacking: u64,
 }
 
 /// From the best source to the worst.
@@ -77,6 +95,12 @@ impl Source {
     }
 
     pub fn note_snapshot_offer(&mut self, peer: NodeId, now: Duration) {
+        if let Some(link) = self.link.as_mut().filter(|link| link.peer == peer) {
+            (link.fed_at, link.awaited, link.is_too_slow) = (now, None, false);
+        }
+    }
+
+    pub fn note_trickle(&mut self, peer: NodeId, now: Duration) {
         if let Some(link) = self.link.as_mut().filter(|link| link.peer == peer) {
             link.fed_at = now;
         }
@@ -137,6 +161,9 @@ impl Core {
         if (source.link.as_ref()).is_none_or(|link| self.has_failed(link)) {
             self.replace_source(&mut source);
         }
+        if let Some(link) = &mut source.link {
+            self.time_feed(link);
+        }
         if self.now >= source.next_enquiry
             && let Some(&peer) = self.better_sources(&source).choose(&mut self.rng)
         {
@@ -187,6 +214,42 @@ impl Core {
         via.len() >= MAX_TIERS || via.contains(&self.config.id.0)
     }
 
+    fn time_feed(&self, link: &mut Link) {
+        let (index, committed) = (self.reads.confirmed_index, self.committed());
+        let next = Awaited {
+            index,
+            since: self.now,
+            lacking: index.0.saturating_sub(committed.0),
+        };
+        let is_own_fault = self.loads.is_busy() || self.disk_is_backed_up();
+        link.is_too_slow = match link
+            .awaited
+            .filter(|it| committed < it.index && !is_own_fault)
+        {
+            Some(it) if self.now < it.since + self.config.election_timeout * SOURCE_TIMEOUTS => {
+                return;
+            }
+            Some(it) => next.lacking >= it.lacking,
+            None => false,
+        };
+        link.awaited = Some(next);
+    }
+
+    fn shun(&mut self, source: &mut Source, peer: NodeId) {
+        tracing::warn!(source = %peer, "leaving a source that feeds this replica too slowly");
+        self.count(Event::SourceShunned);
+        let (now, timeout) = (self.now, self.config.election_timeout);
+        source
+            .shunned
+            .retain(|_, (until, span)| now < *until + *span);
+        let doubled = source.shunned.get(&peer).map(|(_, span)| *span * 2);
+        let (least, most) = SHUN_TIMEOUTS;
+        let span = doubled
+            .unwrap_or_default()
+            .clamp(timeout * least, timeout * most);
+        source.shunned.insert(peer, (now + span, span));
+    }
+
     fn replace_source(&mut self, source: &mut Source) {
         if let Some(link) = source.link.take() {
             self.count(Event::SourceChanged);
@@ -224,6 +287,8 @@ impl Core {
             by_choice,
             unready: false,
             via: Vec::new(),
+            awaited: None,
+            is_too_slow: false,
             next_pull: self.now,
             rewind: true,
             next_rewind: self.now + self.config.heartbeat,
@@ -264,6 +329,7 @@ impl Core {
         let rests = self.now < source.rests_until
             && (source.place.is_none() || source.place == source.rests_from);
         let must_beat = match link.unready || is_late {
+            _ if link.is_too_slow => Rank::Leader,
             true if self.is_current() => Rank::Leader,
             // After a blackout the members are ready first, and must not draw every tier.
             true => present.max(Rank::StandIn),
@@ -274,7 +340,14 @@ impl Core {
         };
         let ranked = self.ranked_sources(source).into_iter();
         let better = ranked.filter(|(rank, id)| *rank < must_beat && *id != link.peer);
-        better.map(|(_, id)| id).collect()
+        // A source that is not ready is worse than a slow one.
+        let is_shunned = |id: &NodeId| {
+            !link.unready && (source.shunned.get(id)).is_some_and(|(until, _)| self.now < *until)
+        };
+        better
+            .filter(|(_, id)| !is_shunned(id))
+            .map(|(_, id)| id)
+            .collect()
     }
 
     pub(super) fn answer_enquiry(&mut self, from: NodeId) {
@@ -308,8 +381,12 @@ impl Core {
             && self.source.as_ref().is_some_and(is_better)
         {
             self.count(Event::SourceChanged);
-            let link = self.link_to(from, true);
-            self.source.as_mut().expect("it is a replica").link = Some(link);
+            let mut source = self.source.take().expect("it is a replica");
+            let left = source.link.replace(self.link_to(from, true));
+            if let Some(left) = left.filter(|left| left.is_too_slow && !left.unready) {
+                self.shun(&mut source, left.peer);
+            }
+            self.source = Some(source);
         }
     }
 

@@ -12,6 +12,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -20,7 +21,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum mode { HEALTHY, STALLED, SYNC_FAILS, FULL };
+enum mode { HEALTHY, STALLED, SYNC_FAILS, FULL, DATA_STALLED };
 enum entry_kind { WRITTEN, SYNCED };
 enum { STALL_POLL_MICROS = 2000, MAX_SPOILED_FILES = 64 };
 
@@ -119,6 +120,12 @@ static ssize_t faulty_write(int fd, const struct iovec *parts, int count, off_t 
     return pwritev2(fd, parts, count, offset, 0);
 }
 
+static int is_in_log(int fd) {
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/log/");
+}
+
 static int faulty_sync(int fd, long call) {
     struct stat file;
     if (!is_data(fd, &file)) return syscall(call, fd);
@@ -127,7 +134,8 @@ static int faulty_sync(int fd, long call) {
     pthread_mutex_unlock(&journal_lock);
 
     if (control->sync_delay_micros) usleep(control->sync_delay_micros);
-    while (control->mode == STALLED) usleep(STALL_POLL_MICROS);
+    while (control->mode == STALLED || (control->mode == DATA_STALLED && !is_in_log(fd)))
+        usleep(STALL_POLL_MICROS);
     int fails = control->mode == SYNC_FAILS;
     if (!fails && syscall(call, fd) != 0) return -1;
 
