@@ -139,3 +139,16 @@ func TestLargeEventIsNotCopiedForEachWebSocket(t *testing.T) {
 	r.must(err)
 	require.Less(t, after-before, int64(watchers*size/2))
 }
+
+func TestWebSocketTellsHowStaleAReadIs(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	r.put(r.client(r.first), "key", "value")
+	r.Isolate(r.first)
+	r.await("a read that is marked", func() bool {
+		socket := r.ask("/v3/kv/range", fmt.Sprintf(`{"key":%q,"serializable":true}`, encoded("key")), nil)
+		defer socket.Close()
+		var reply map[string]any
+		r.must(socket.ReadJSON(&reply))
+		return reply["kvs"] != nil && reply["tidewater-stale-ms"] != nil
+	})
+}

@@ -15,7 +15,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{StreamExt, stream};
 use http::{
     HeaderMap, HeaderValue, Request, Response, StatusCode,
-    header::{AUTHORIZATION, CONTENT_LENGTH, SEC_WEBSOCKET_PROTOCOL},
+    header::{AUTHORIZATION, CONTENT_LENGTH, RETRY_AFTER, SEC_WEBSOCKET_PROTOCOL},
 };
 use http_body_util::BodyExt;
 use tidewater_wire::{Method, MethodKind};
@@ -110,13 +110,20 @@ async fn answer(
 ) -> io::Result<()> {
     let mut request = Request::new(body);
     *request.headers_mut() = headers;
-    let mut replies = Box::pin(gateway::respond(connection, method, request))
-        .await
-        .into_body();
+    let response = Box::pin(gateway::respond(connection, method, request)).await;
+    let (opening, mut replies) = (opening(response.headers()), response.into_body());
     let is_unary = method.kind() == MethodKind::Unary;
     let mut opcode = OpCode::Data(Data::Text);
     while let Some(frame) = replies.frame().await {
-        let text = frame?.into_data().unwrap_or_default();
+        let mut text = frame?.into_data().unwrap_or_default();
+        if let Some(opening) = &opening
+            && opcode == OpCode::Data(Data::Text)
+            && text.has_remaining()
+        {
+            text.advance(1);
+            writer.send(opcode, false, opening.as_bytes()).await?;
+            opcode = OpCode::Data(Data::Continue);
+        }
         if is_unary {
             // One reply comes in parts, and only the body's end tells which was the last.
             writer.send(opcode, false, text).await?;
@@ -124,12 +131,24 @@ async fn answer(
         } else {
             let without_newline = text.remaining().saturating_sub(1);
             (writer.send(opcode, true, text.take(without_newline))).await?;
+            opcode = OpCode::Data(Data::Text);
         }
     }
     match is_unary {
         true => writer.send(opcode, true, Bytes::new()).await,
         false => Ok(()),
     }
+}
+
+/// What takes the place of each message's `{`, if the reply has hints. A WebSocket has no headers
+/// to give them in. All are numbers.
+fn opening(headers: &HeaderMap) -> Option<String> {
+    let hints = headers.iter().filter_map(|(name, value)| {
+        let is_hint = name == RETRY_AFTER || name.as_str().starts_with("tidewater-");
+        is_hint.then_some(format!("\"{name}\":\"{}\",", value.to_str().ok()?))
+    });
+    let fields: String = hints.collect();
+    (!fields.is_empty()).then(|| format!("{{{fields}"))
 }
 
 /// Empty once a Close has been sent, which nothing may follow.
