@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::{
-    Code, LeaseId, Revision, Status, errors,
+    LeaseId, Revision, Status, errors,
     pb::{self, AlarmType, alarm_request::AlarmAction, request_op::Request},
 };
 
@@ -11,7 +11,7 @@ use crate::{
     AuthOp, Body, Caller, Cause, Change, Command, Effort, MAX_TTL, Op, Reply, Rules, State, Sweep,
     Terms,
     deletions::Deletions,
-    validate::{requests, require},
+    validate::{alarm_of, requests, require},
     write::Writer,
 };
 
@@ -264,9 +264,7 @@ impl State {
         caller: &Caller,
         request: &pb::AlarmRequest,
     ) -> Result<pb::AlarmResponse, Status> {
-        let unknown = |_| Status::new(Code::InvalidArgument, "unknown alarm type or action");
-        let action = AlarmAction::try_from(request.action).map_err(unknown)?;
-        let kind = AlarmType::try_from(request.alarm).map_err(unknown)?;
+        let (action, kind) = alarm_of(request)?;
         match action {
             AlarmAction::Get => self.auth.require_user(caller)?,
             _ => self.auth.require_root(caller)?,

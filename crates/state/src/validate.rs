@@ -7,6 +7,7 @@ use tidewater_wire::{
     Code, KeyRange, Status, errors,
     pb::{
         self,
+        alarm_request::AlarmAction,
         range_request::{SortOrder, SortTarget},
         request_op::Request,
     },
@@ -38,12 +39,19 @@ pub fn validate(op: &Op, limits: &Limits) -> Result<(), Status> {
         Op::Put(put) => validate_put(put)?,
         Op::DeleteRange(delete) => require_key(&delete.key)?,
         Op::Txn(txn) => return validate_txn(txn, limits),
+        Op::Alarm(request) => _ = alarm_of(request)?,
         _ => {}
     }
     require(
         op.encoded_len() <= limits.max_request_bytes,
         errors::REQUEST_TOO_LARGE,
     )
+}
+
+pub(crate) fn alarm_of(request: &pb::AlarmRequest) -> Result<(AlarmAction, pb::AlarmType), Status> {
+    let unknown = |_| Status::new(Code::InvalidArgument, "unknown alarm type or action");
+    let action = AlarmAction::try_from(request.action).map_err(unknown)?;
+    Ok((action, request.alarm.try_into().map_err(unknown)?))
 }
 
 pub fn validate_range(range: &pb::RangeRequest) -> Result<(), Status> {

@@ -5,7 +5,8 @@
 //! Three quarters of the share are always kept, which is therefore an hour at the least.
 //!
 //! The bucket's lower half is a reserve for clients that have had few records lately. So one who
-//! floods a kind does not hide what others do meanwhile.
+//! floods a kind does not hide what others do meanwhile. Half of the reserve is only for users that
+//! have had few records on all their hosts together, so a whole fleet cannot hide them either.
 
 use std::{
     collections::BTreeMap,
@@ -30,6 +31,10 @@ pub(super) struct Allowance {
     filled_at: Instant,
     clients: BTreeMap<Client, Counts>,
     dropped_of_others: u64,
+    /// How often each user has come to the reserve since the last tally.
+    users: BTreeMap<Option<Arc<str>>, u32>,
+    /// The same for the time before it.
+    users_before: BTreeMap<Option<Arc<str>>, u32>,
 }
 
 #[derive(Default)]
@@ -47,6 +52,8 @@ impl Allowance {
             filled_at: now,
             clients: BTreeMap::new(),
             dropped_of_others: 0,
+            users: BTreeMap::new(),
+            users_before: BTreeMap::new(),
         }
     }
 
@@ -57,10 +64,14 @@ impl Allowance {
         self.filled_at = self.filled_at.max(now);
         let left = self.bytes - bytes as f64;
         if left < self.capacity / 2.0 {
-            match self.counts(client()) {
-                Some(counts) if left >= 0.0 && counts.reserved < RESERVED_RECORDS => {
+            let client = client();
+            let is_for_user = self.count_if_quiet(&client.0) && left >= 0.0;
+            let is_for_host = left >= self.capacity / 4.0;
+            match self.counts(client) {
+                Some(counts) if is_for_host && counts.reserved < RESERVED_RECORDS => {
                     counts.reserved += 1;
                 }
+                _ if is_for_user => {}
                 _ => return false,
             }
         }
@@ -76,11 +87,12 @@ impl Allowance {
     }
 
     pub fn is_tally_wanted(&self) -> bool {
-        !self.clients.is_empty()
+        !self.clients.is_empty() || !self.users_before.is_empty()
     }
 
     /// The clients that lost the most since the last tally, then all others together.
     pub fn tally(&mut self) -> Vec<(Option<Client>, u64)> {
+        self.users_before = std::mem::take(&mut self.users);
         let clients = std::mem::take(&mut self.clients).into_iter();
         let mut losses: Vec<_> = clients.map(|(it, its)| (Some(it), its.dropped)).collect();
         losses.sort_by_key(|&(_, dropped)| std::cmp::Reverse(dropped));
@@ -94,6 +106,16 @@ impl Allowance {
     /// For a tally's own lines, which are never refused.
     pub fn charge(&mut self, bytes: usize) {
         self.bytes = (self.bytes - bytes as f64).max(0.0);
+    }
+
+    /// Counts a record of `user`, and says whether it has had few, now and before the last tally.
+    fn count_if_quiet(&mut self, user: &Option<Arc<str>>) -> bool {
+        if self.users.len() >= MAX_CLIENTS && !self.users.contains_key(user) {
+            return false;
+        }
+        let records = self.users.entry(user.clone()).or_default();
+        *records = records.saturating_add(1);
+        (*records).max(self.users_before.get(user).copied().unwrap_or(0)) <= RESERVED_RECORDS
     }
 
     fn counts(&mut self, client: Client) -> Option<&mut Counts> {
@@ -132,6 +154,20 @@ mod tests {
             allowance.tally();
         }
         assert!((SHARE / 2..SHARE / 4 * 3).contains(&(written as u64)));
+    }
+
+    #[test]
+    fn an_hour_of_flood_from_a_whole_fleet_hides_no_quiet_user() {
+        let start = Instant::now();
+        let mut allowance = Allowance::new(1 << 20, start);
+        let user = |name: &str, host| (Some(name.into()), client(host).1);
+        for now in (0..720).map(|tally| start + Duration::from_secs(5 * tally)) {
+            for host in 0..2 * MAX_CLIENTS as u32 {
+                allowance.admits(RECORD_BYTES, || user("fleet", host), now);
+            }
+            assert!(allowance.admits(RECORD_BYTES, || user("quiet", 0), now));
+            allowance.tally();
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{cell::Cell, sync::Arc};
 use bytes::Bytes;
 use prost::Message;
 use tidewater_state::Caller;
-use tidewater_wire::{KeyRange, Method, Status, pb};
+use tidewater_wire::{KeyRange, Method, Status, errors, pb};
 
 use super::{Event, Kind, Outcome, name_of, requests};
 use crate::{call::Call, front::connection::Connection};
@@ -83,9 +83,12 @@ pub(crate) fn note_denied_watch(
     if !outcome.is_denial() {
         return;
     }
+    // A user who may make no such call has just been identified. Anyone else is a stranger.
+    let confined =
+        || (connection.credentials.latest_user()).filter(|_| status.is(&errors::PERMISSION_DENIED));
     let event = Event {
         kind: Kind::Denials,
-        user: caller.map_or_else(|| connection.credentials.latest_user(), name_of),
+        user: caller.map_or_else(confined, name_of),
         address: connection.credentials.address,
         call: Method::Watch.name(),
     };
@@ -110,7 +113,11 @@ fn event(call: &Call, kind: Kind, request: Option<&Bytes>) -> Event {
 
 fn user_of(call: &Call, request: Option<&Bytes>) -> Option<Arc<str>> {
     if call.method != Method::Authenticate {
-        return name_of(&call.identify().ok()?);
+        let caller = call.identify().ok()?;
+        // A call that was allowed may itself have ended its token.
+        let is_valid =
+            call.trail.has_begun.get() || call.node().auth().require_valid_token(&caller).is_ok();
+        return name_of(&caller).filter(|_| is_valid);
     }
     let name = pb::AuthenticateRequest::decode(request?.clone()).ok()?.name;
     // A name that is no user's may be a password in the wrong field.

@@ -209,13 +209,13 @@ impl Connection {
 
     fn dismiss(&self, reason: &'static str) {
         self.is_dismissed.set(true);
-        self.note_denial("Connection", reason);
-    }
-
-    /// Audits a denial that ends no call.
-    pub fn note_denial(&self, what: &'static str, reason: &'static str) {
         let (user, address) = (self.credentials.latest_user(), self.credentials.address);
-        (self.shard.server.audit).note_connection(what, user, address, Outcome::Denied(reason));
+        (self.shard.server.audit).note_connection(
+            "Connection",
+            user,
+            address,
+            Outcome::Denied(reason),
+        );
     }
 
     /// Closes the connection if it is probably dead, or idle. Says whether it did.

@@ -1,6 +1,6 @@
 //! Takes a connection from the accept queue, through its handshake and greeting, to its protocol.
 
-use std::{io, rc::Rc};
+use std::{io, rc::Rc, sync::Arc};
 
 use bytes::BytesMut;
 use tokio::{
@@ -79,7 +79,9 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
                     .inspect_err(|error| note_failed_handshake(&shard, address, error))?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
-                if let user @ Some(_) = credentials.latest_user() {
+                let auth = shard.node().auth();
+                let logs_in = |name: &Arc<str>| !auth.enabled() || auth.has_user(name);
+                if let user @ Some(_) = credentials.latest_user().filter(logs_in) {
                     (shard.server.audit).note_connection(HANDSHAKE, user, address, Outcome::Ok);
                 }
                 (Box::new(secured), credentials)

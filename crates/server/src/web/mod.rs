@@ -108,7 +108,11 @@ async fn route(connection: &Rc<Connection>, request: Request<RequestBody>) -> Re
     let for_browser = match browser::check(config, request.headers(), connection.is_tls) {
         Ok(headers) => headers,
         Err(reason) => {
-            connection.note_denial("HTTP", reason.trim_end());
+            let (address, denied) = (
+                connection.credentials.address,
+                crate::audit::Outcome::Denied(reason.trim_end()),
+            );
+            server.audit.note_connection("HTTP", None, address, denied);
             return whole(page(StatusCode::FORBIDDEN, TEXT, reason));
         }
     };

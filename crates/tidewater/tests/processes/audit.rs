@@ -33,7 +33,7 @@ impl Stream {
         Self(cluster.data_dir(node).join(format!("audit/{kind}.jsonl")))
     }
 
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         let mut text = fs::read_to_string(&self.0).unwrap_or_default();
         text.truncate(text.rfind('\n').map_or(0, |last| last + 1));
         text
@@ -286,4 +286,38 @@ async fn the_stream_can_go_to_standard_error_and_bad_settings_stop_the_start() {
 
     let mut contradiction = tidewater(["serve", "--audit-output=none", "--audit-writes=*"]);
     assert!(fail(&mut contradiction, 1).contains("would record nothing"));
+}
+
+#[tokio::test]
+async fn a_stranger_is_not_taken_for_a_user_and_an_unknown_alarm_is_no_change() {
+    let cluster = cluster(spec(1), &[]).await;
+    let [admin, denials] = ["admin", "denials"].map(|kind| Stream::of(&cluster, 0, kind));
+    let anyone = Caller::at(&cluster, 0).await;
+    anyone.secure(&["app"]).await;
+    let (app, root) = (anyone.log_in("app").await, anyone.log_in("root").await);
+    assert!(app.call(Method::Alarm, json!({"action": 7})).await.is_err());
+    root.ok(Method::Range, under("app")).await;
+
+    // These share one connection.
+    let stranger = Caller {
+        token: Some("made-up".into()),
+        ..anyone
+    };
+    let _watch = stranger.open(Method::Watch, &json!({"create_request": under("payroll")}));
+    assert_eq!(
+        denials.find(json!({"call": "Watch"})).await["user"],
+        Value::Null
+    );
+    root.ok(
+        Method::UserChangePassword,
+        json!({"name": "app", "password": "changed"}),
+    )
+    .await;
+    assert!(app.call(Method::Put, put("/app/key")).await.is_err());
+    assert_eq!(
+        denials.find(json!({"call": "Put"})).await["user"],
+        Value::Null
+    );
+    admin.find(json!({"call": "UserChangePassword"})).await;
+    assert!(!admin.text().contains("Alarm"));
 }

@@ -246,3 +246,29 @@ async fn a_revocation_counts_however_its_issuers_name_is_written() {
     eventually(async || !gets_in(&cluster, "newcomer").await).await;
     assert!(gets_in(&cluster, "owner").await);
 }
+
+#[tokio::test]
+async fn a_certificate_that_names_no_user_is_not_recorded_as_a_login() {
+    let (cluster, authority) = mutual_tls().await;
+    let caller = async |name| {
+        authority.issue(name, &[]);
+        connect(&cluster, "ca", Some(name)).await.unwrap()
+    };
+    caller("root").await.secure(&["owner"]).await;
+    assert!(
+        caller("unknown")
+            .await
+            .call(Method::Range, under("owner"))
+            .await
+            .is_err()
+    );
+    caller("owner")
+        .await
+        .ok(Method::Range, under("owner"))
+        .await;
+    let sessions = crate::audit::Stream::of(&cluster, 0, "sessions");
+    sessions
+        .find(json!({"call": "Handshake", "user": "owner"}))
+        .await;
+    assert!(!sessions.text().contains("unknown"));
+}
