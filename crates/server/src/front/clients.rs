@@ -50,6 +50,13 @@ impl Default for Questions {
     }
 }
 
+impl Questions {
+    /// Call it before the shard's thread is spawned, or it could miss what another shard asks.
+    pub(super) fn inbox(&self) -> broadcast::Receiver<Question> {
+        self.0.subscribe()
+    }
+}
+
 /// Runs `question` on each shard's thread. All of them answer, or it fails.
 pub(crate) async fn ask_all<T: Send + 'static, F: Future<Output = T> + 'static>(
     server: &Server,
@@ -75,7 +82,10 @@ pub(crate) async fn ask_all<T: Send + 'static, F: Future<Output = T> + 'static>(
 }
 
 impl Clients {
-    pub(super) fn start(shard: &Rc<Shard>) -> Rc<Self> {
+    pub(super) fn start(
+        shard: &Rc<Shard>,
+        mut questions: broadcast::Receiver<Question>,
+    ) -> Rc<Self> {
         let clients = Rc::new(Self {
             shard: Rc::clone(shard),
             connections: RefCell::default(),
@@ -83,7 +93,7 @@ impl Clients {
             measurements: RefCell::default(),
         });
         spawn_local(Rc::clone(&clients.leases).forget_ended(shard.node().clone()));
-        let (mut questions, asked) = (shard.server.questions.0.subscribe(), Rc::clone(&clients));
+        let asked = Rc::clone(&clients);
         spawn_local(async move {
             loop {
                 match questions.recv().await {

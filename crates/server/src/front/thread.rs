@@ -35,6 +35,7 @@ const LAGGING_AFTER: Duration = Duration::from_secs(1);
 pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sender<AcceptedSocket>> {
     let (accepted, queue) = mpsc::channel(ACCEPT_QUEUE);
     let thread = std::thread::Builder::new().name(format!("shard-{index}"));
+    let questions = server.questions.inbox();
     thread.spawn(move || {
         Priority::Clients.apply();
         let runtime = Builder::new_current_thread()
@@ -43,7 +44,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             .expect("descriptors for a shard's runtime");
         runtime.block_on(async {
             let shard = Rc::new(Shard::new(server, index));
-            let clients = Clients::start(&shard);
+            let clients = Clients::start(&shard, questions);
             spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
             spawn_local(read(Rc::clone(&shard)));
             spawn_local(schedule(Rc::clone(&shard)));
