@@ -8,17 +8,20 @@
 //!    is always allowed, so that a modest client never notices. The last of the room for calls is
 //!    kept for the clients that are furthest behind.
 //! 2. **What must be whole is granted whole,** before it is received or built. Two halves can then
-//!    never wait for each other.
+//!    never wait for each other. A reply or a revision has a [`Claim`].
 //! 3. **A client that does not take its bytes is cut off:** soon if others need the room, and at last
 //!    anyway.
 //!
 //! Bytes that many clients are owed count against each one's share, and once against the node.
 //! A small call touches only its own thread's [`Purse`].
 //!
-//! What stays for as long as a client likes is state, and is not counted here: connections, streams
-//! and watches have limits on their number.
+//! What stays for as long as a client likes is state, and is not counted here: connections have a
+//! limit on their number, and streams and watches a [`Stock`] of their own.
 
 mod account;
+mod arrival;
+mod claim;
+mod stock;
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -29,7 +32,11 @@ use std::{
     time::Duration,
 };
 
-pub use account::{Account, Held, Purse, Shared, Waiting};
+pub use account::{Account, Held, Owed, Purse, Shared, Waiting};
+pub use arrival::Arrival;
+pub use claim::Claim;
+use claim::Seat;
+pub use stock::{Holding, Stock};
 
 /// What memory is held for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +90,7 @@ pub struct Tuning {
     pub backlog_bytes: usize,
     /// What a client may hold for any other use however full the node is.
     pub least_bytes: usize,
-    /// How long a client may take over an upload, or over an eighth of what waits for it, while
-    /// others need the room.
+    /// How long a client may go without getting on, while others need the room.
     pub crowded_patience: Duration,
     /// The same while they do not.
     pub patience: Duration,
@@ -130,8 +136,12 @@ impl Tuning {
 pub struct Budget {
     tuning: Tuning,
     used: [AtomicIsize; USES],
-    /// Clients that wait for a whole grant.
+    /// Clients that wait for a whole grant or a claim.
     waiting: [AtomicIsize; USES],
+    seats: claim::Seats,
+    /// Of the claims that have seats.
+    seated_bytes: AtomicIsize,
+    claiming: Mutex<()>,
     /// By address and length: how many hold the bytes, and the use that they were first held for.
     shared: Mutex<HashMap<(usize, usize), (usize, Use)>>,
 }
@@ -142,6 +152,9 @@ impl Budget {
             tuning,
             used: Default::default(),
             waiting: Default::default(),
+            seats: Default::default(),
+            seated_bytes: Default::default(),
+            claiming: Mutex::default(),
             shared: Mutex::default(),
         }
     }
@@ -155,6 +168,21 @@ impl Budget {
         self.used[purpose as usize].load(Relaxed).max(0) as usize
     }
 
+    /// For all uses, with the claims that lie outside the budget.
+    pub fn used_in_all(&self) -> usize {
+        let within: usize = Use::ALL.map(|purpose| self.used(purpose)).iter().sum();
+        within + self.seated_bytes.load(Relaxed).max(0) as usize
+    }
+
+    /// Whether a few megabytes may be taken without asking.
+    pub fn has_plenty(&self, purpose: Use) -> bool {
+        self.free(purpose) > self.tuning.common_bytes() / 2
+    }
+
+    fn is_awaited(&self, purpose: Use) -> bool {
+        self.waiting[purpose as usize].load(Relaxed) > 0
+    }
+
     pub fn is_borrowing(&self, purpose: Use) -> bool {
         self.used(purpose) > self.tuning.own_bytes()
     }
@@ -163,7 +191,7 @@ impl Budget {
     pub fn patience(&self, purpose: Use) -> Duration {
         // Readers are not blamed for a shortage that another use has made.
         let is_crowded = match purpose.is_granted_whole() {
-            true => self.waiting[purpose as usize].load(Relaxed) > 0,
+            true => self.is_awaited(purpose),
             false => {
                 self.used(purpose) > self.tuning.common_bytes() / 2
                     && self.free(purpose) < self.tuning.own_bytes()

@@ -101,6 +101,17 @@ impl<B: Buf> Connection<B> {
         self.owed_bytes() < MAX_OWED_BYTES
     }
 
+    /// Goes through the streams whose data waits for a window of their own.
+    /// `must_end` gets a stream's next chunk, and how many earlier calls found it so with nothing
+    /// sent since. If it says yes, what is queued is dropped, and a gRPC call ends with `trailers`.
+    pub fn end_shut_streams(
+        &self,
+        trailers: impl Fn() -> HeaderMap,
+        must_end: impl FnMut(&B, u16) -> bool,
+    ) {
+        self.0.borrow_mut().end_shut_streams(trailers, must_end);
+    }
+
     /// Whether the client's preface has come.
     pub fn has_begun(&self) -> bool {
         self.0.borrow().has_begun()
@@ -218,6 +229,11 @@ impl<B: Buf> ResponseStream<B> {
     #[must_use]
     pub fn write(&self, parts: &[&[u8]]) -> bool {
         self.0.with(|session, id| session.write_data(id, parts))
+    }
+
+    /// What the stream's own window allows beyond what is queued.
+    pub fn window_left(&self) -> usize {
+        self.0.with(|session, id| session.window_left(id))
     }
 
     /// Ends a response that has begun.

@@ -2,7 +2,7 @@
 
 use std::{io, num::NonZero, sync::Arc};
 
-use tidewater_flow::memory::{Budget, Tuning};
+use tidewater_flow::memory::{Budget, Stock, Tuning};
 use tidewater_node::Node;
 use tidewater_state::ListCache;
 use tokio::sync::watch;
@@ -12,8 +12,8 @@ use crate::{
     auth::{Passwords, TokenUses},
     config::Config,
     front::{
-        clients::Questions, connection_limit::ConnectionLimit, load::Load, rebalancing::Sessions,
-        workers::Workers, write_queue::SharedCredit,
+        clients::Questions, connection_limit::ConnectionLimit, history_reads::LongRevisions,
+        load::Load, rebalancing::Sessions, workers::Workers, write_queue::SharedCredit,
     },
     metrics::Metrics,
     summary::{LastSummary, Summary},
@@ -38,7 +38,9 @@ pub(crate) struct Server {
     pub verifier: Option<Arc<Verifier>>,
     pub metrics: Metrics,
     pub memory: Arc<Budget>,
+    pub stock: Arc<Stock>,
     pub lists: ListCache,
+    pub long_revisions: LongRevisions,
     pub connection_limit: ConnectionLimit,
     pub load: Load,
     pub questions: Questions,
@@ -66,6 +68,8 @@ impl Server {
             token_uses: TokenUses::default(),
             memory: Arc::new(Budget::new(Tuning::DEFAULT)),
             lists: ListCache::new(LIST_CACHE_BYTES),
+            stock: Arc::default(),
+            long_revisions: LongRevisions::default(),
             connection_limit: ConnectionLimit::within_descriptor_limit(),
             load: Load::new(shards),
             questions: Questions::default(),

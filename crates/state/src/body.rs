@@ -9,9 +9,11 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::{DecodeError, Message};
 use tidewater_wire::frame::{field_len, open_field};
 
-use crate::Record;
+use crate::{Record, State};
 
 const LONG_BLOCK_BYTES: usize = 64 << 10;
+/// Of a list's records, about this many are looked up to tell what it shares with the store.
+const SAMPLED_RECORDS: usize = 64;
 
 /// The fields of a response after its header. Taking bytes from the front consumes them.
 #[derive(Clone, Debug, Default)]
@@ -54,6 +56,29 @@ impl Body {
             Piece::Records(_, records) => size_of_val(records.as_slice()),
         });
         self.tail.len() + pieces.sum::<usize>()
+    }
+
+    /// An estimate of the memory that its records take and `state` does not: they are old, or have
+    /// been replaced since it was made. Those who hold the same record each answer for a part.
+    pub fn unshared_bytes(&self, state: &State) -> usize {
+        let lists = self.pieces.iter().filter_map(|piece| match piece {
+            Piece::Records(_, records) => Some(records.as_slice()),
+            Piece::Bytes(_) => None,
+        });
+        let count: usize = lists.clone().map(<[_]>::len).sum();
+        let stride = count.div_ceil(SAMPLED_RECORDS).max(1);
+        let is_unshared = |record: &&Record| {
+            (state.get(record.key())).is_none_or(|live| live.digest() != record.digest())
+        };
+        let (mut bytes, mut next) = (0, 0);
+        for list in lists {
+            let sample = list.iter().skip(next).step_by(stride).filter(is_unshared);
+            bytes += sample
+                .map(|it| it.memory_bytes() / it.holders())
+                .sum::<usize>();
+            next = (next + stride - list.len() % stride) % stride;
+        }
+        bytes * stride
     }
 
     /// All that is still to come, if it is a few bytes that need no encoding.
@@ -167,6 +192,13 @@ impl Body {
     pub fn of(message: &impl Message) -> Self {
         let mut body = Self::default();
         body.push_message_fields(message);
+        body
+    }
+
+    /// One record as field `number`. A long one is not copied.
+    pub fn of_record(number: u32, record: &Record) -> Self {
+        let (mut body, field) = (Self::default(), RecordField::whole(number));
+        body.push_records(field, [record].into_iter(), &mut (8 << 10));
         body
     }
 

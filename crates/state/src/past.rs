@@ -20,6 +20,11 @@ pub trait Past {
     /// How many more keys `range` has at `through` than at `after`.
     fn growth(&self, range: &KeyRange, after: Revision, through: Revision) -> Result<i64, Status>;
 
+    /// Asks leave for the reply to hold `more` bytes of old records, or tells that it holds fewer.
+    fn keep(&self, _more: isize) -> Result<(), Status> {
+        Ok(())
+    }
+
     /// Fills these stubs, blocking on the disk. A failure must not look like a refusal, since the
     /// request may have written already.
     fn load(&self, stubs: &[Record]) -> Result<(), Status> {

@@ -321,6 +321,16 @@ impl Record {
         prefetch_at(self.0.heap_ptr(), 384);
     }
 
+    /// What it takes in memory.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Fields>() + 2 * size_of::<usize>() + self.wire_len()
+    }
+
+    /// How many clones there are.
+    pub(crate) fn holders(&self) -> usize {
+        ThinArc::strong_count(&self.0)
+    }
+
     /// Whether the two are clones. It reads neither.
     #[inline]
     pub(crate) fn is_same(&self, other: &Self) -> bool {

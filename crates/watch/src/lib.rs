@@ -27,9 +27,11 @@ mod hub;
 mod index;
 mod large_records;
 mod latest;
+mod long;
 mod output;
 mod spec;
 
 pub use hub::{Fetch, Hub, Lane, StreamId, Tally};
+pub use long::{LongRevision, Selection};
 pub use output::Output;
 pub use spec::{Resumption, WatchSpec};

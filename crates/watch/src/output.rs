@@ -4,7 +4,7 @@
 //! size goes in one message, so the events of a long one are encoded only as the client takes them.
 //! A large record is not copied at all: thousands of streams may be owed it at once.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{any::Any, collections::VecDeque, iter, mem, ops::Range, sync::Arc};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use prost::{
@@ -19,7 +19,7 @@ use tidewater_wire::{
     pb,
 };
 
-use crate::{large_records::LARGE_RECORD_BYTES, latest::Encoded, spec::Options};
+use crate::{LongRevision, large_records::LARGE_RECORD_BYTES, latest::Encoded, spec::Options};
 
 /// The id on a reply that concerns no single watch.
 pub(crate) const NO_WATCH: i64 = -1;
@@ -38,13 +38,12 @@ const PREV_KV: u32 = 3;
 /// A revision, an id and a flag, with their keys.
 const NUMBERS_BYTES: usize = 11 + 11 + 2;
 
-/// Longer messages, and those with a large record, are encoded as they are taken, about
-/// `CHUNK_BYTES` at a time. Each stream that is owed a message may hold this much of it.
-const EAGER_BYTES: usize = 96 << 10;
-const CHUNK_BYTES: usize = 64 << 10;
+/// The most that is written at a time. A message that is over half as long again, or has a large
+/// record, is encoded as it is taken.
+const STEP_BYTES: usize = 64 << 10;
 /// No client takes a message of 2 GiB, and gRPC cannot express one of 4 GiB. A revision as large
 /// as this goes in fragments whether they were asked for or not.
-const MAX_MESSAGE_BYTES: usize = (2 << 30) - (1 << 20);
+pub(crate) const MAX_MESSAGE_BYTES: usize = (2 << 30) - (1 << 20);
 
 /// Messages for one stream.
 #[derive(Clone, Debug)]
@@ -58,6 +57,40 @@ pub struct Output {
     sender: Vec<u8>,
     fragment_bytes: usize,
     events: u64,
+    step_bytes: usize,
+    is_for_changes: bool,
+    /// What counts the records that are still to be encoded.
+    claims: Vec<Arc<dyn Any + Send + Sync>>,
+}
+
+/// The events of one message.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Cut {
+    count: usize,
+    bytes: usize,
+    longest: usize,
+    is_fragment: bool,
+}
+
+/// Divides events into messages of at most `limit` bytes, or of one event.
+pub(crate) fn cuts<'a>(
+    changes: impl Iterator<Item = &'a Change>,
+    options: Options,
+    limit: usize,
+) -> impl Iterator<Item = Cut> {
+    let mut lens = changes
+        .map(move |change| field_len(EVENTS, event_len(change, options)))
+        .peekable();
+    iter::from_fn(move || {
+        let mut cut = Cut::default();
+        while let Some(len) = lens.next_if(|len| cut.count == 0 || cut.bytes + len <= limit) {
+            cut.count += 1;
+            cut.bytes += len;
+            cut.longest = cut.longest.max(len);
+        }
+        cut.is_fragment = lens.peek().is_some();
+        Some(cut).filter(|cut| cut.count > 0)
+    })
 }
 
 #[derive(Clone, Debug)]
@@ -71,20 +104,19 @@ enum Piece {
 struct Events {
     /// The `prev_kv` that ends an event whose `kv` has been taken.
     prev: Option<Record>,
-    changes: Arc<[Change]>,
-    taken: usize,
+    changes: Arc<Vec<Change>>,
+    rest: Range<usize>,
     options: Options,
 }
 
 impl Events {
     /// Encodes a chunk's worth, or as far as a large record, which it returns.
-    fn encode_some(&mut self, out: &mut BytesMut) -> Option<Record> {
-        while out.len() < CHUNK_BYTES {
+    fn encode_some(&mut self, out: &mut BytesMut, step_bytes: usize) -> Option<Record> {
+        while out.len() < step_bytes {
             let (field, record) = match self.prev.take() {
                 Some(prev) => (PREV_KV, prev),
                 None => {
-                    let change = self.changes.get(self.taken)?;
-                    self.taken += 1;
+                    let change = &self.changes[self.rest.next()?];
                     open_event(change, self.options, out);
                     self.prev = wanted_prev(change, self.options).cloned();
                     (KV, change.record.clone())
@@ -112,12 +144,44 @@ impl Output {
             sender: without_revision(header),
             fragment_bytes,
             events: 0,
+            step_bytes: STEP_BYTES,
+            is_for_changes: false,
+            claims: Vec::new(),
         }
+    }
+
+    /// Makes steps so short that they seldom pass `bytes`, for a client that takes little at a time.
+    pub fn limit_steps(&mut self, bytes: usize) {
+        self.step_bytes = (bytes / 3 * 2).min(STEP_BYTES);
+    }
+
+    /// A fill stops once it has written this much. It never splits a revision, so it may write more.
+    pub(crate) fn step_bytes(&self) -> usize {
+        self.step_bytes
+    }
+
+    fn eager_bytes(&self) -> usize {
+        match self.is_for_changes {
+            true => 0,
+            false => self.step_bytes + self.step_bytes / 2,
+        }
+    }
+
+    /// Keeps `claim` for as long as any records are still to be encoded.
+    pub fn keep(&mut self, claim: Arc<dyn Any + Send + Sync>) {
+        self.claims
+            .extend(self.encoded().is_none().then_some(claim));
+    }
+
+    pub fn has_claim(&self) -> bool {
+        !self.claims.is_empty()
     }
 
     /// Makes it as new, with the room that it has.
     pub fn reset(&mut self, header: pb::ResponseHeader) {
         self.pieces.clear();
+        self.claims.clear();
+        self.step_bytes = STEP_BYTES;
         self.bytes.clear();
         (self.piece_bytes, self.events) = (0, 0);
         if mem::replace(&mut self.header, header) != header {
@@ -165,15 +229,34 @@ impl Output {
         };
         let mut shared = Bytes::new();
         if let Some(Piece::Events(events)) = self.pieces.front_mut() {
-            if let Some(large) = events.encode_some(&mut own) {
+            if let Some(large) = events.encode_some(&mut own, self.step_bytes) {
                 shared = large.into_wire();
             }
-            if events.prev.is_none() && events.taken == events.changes.len() {
+            if events.prev.is_none() && events.rest.is_empty() {
                 self.pieces.pop_front();
             }
         }
         self.piece_bytes -= own.len() + shared.len();
         (own, shared)
+    }
+
+    /// Makes it encode no event, for a reader that uses [`Output::take_change`].
+    pub fn unencoded(mut self) -> Self {
+        self.is_for_changes = true;
+        self
+    }
+
+    /// Takes the next event as the change that it tells of. Other messages are dropped.
+    pub fn take_change(&mut self) -> Option<Change> {
+        assert!(self.is_for_changes, "some events may have been encoded");
+        loop {
+            if let Piece::Events(events) = self.pieces.front_mut()?
+                && let Some(next) = events.rest.next()
+            {
+                return Some(events.changes[next].clone());
+            }
+            self.pieces.pop_front();
+        }
     }
 
     /// Everything at once.
@@ -222,8 +305,8 @@ impl Output {
     /// many to copy for each stream.
     pub(crate) fn try_copy(&mut self, id: i64, options: Options, events: &Encoded) -> bool {
         let len = events.bytes.len();
-        let fits =
-            len <= EAGER_BYTES.min(self.message_limit(options)) && options.has_plain_events();
+        let fits = len <= self.eager_bytes().min(self.message_limit(options))
+            && options.has_plain_events();
         if fits {
             self.begin(id, events.last, None, len);
             self.bytes.extend_from_slice(events.bytes);
@@ -249,45 +332,59 @@ impl Output {
         options: Options,
         changes: impl Iterator<Item = &'a Change> + Clone,
     ) -> Option<Revision> {
-        let limit = self.message_limit(options);
         let mut rest = changes.filter(move |change| options.wants(change));
         let last = rest.clone().last()?.record.mod_revision();
-        loop {
-            let (mut count, mut bytes, mut longest) = (0, 0, 0);
-            let mut is_fragment = false;
-            for change in rest.clone() {
-                let len = field_len(EVENTS, event_len(change, options));
-                if count > 0 && bytes + len > limit {
-                    is_fragment = true;
-                    break;
-                }
-                count += 1;
-                bytes += len;
-                longest = longest.max(len);
-            }
-            let eager = bytes <= EAGER_BYTES && longest < LARGE_RECORD_BYTES;
-            self.begin(id, last, is_fragment.then_some(FRAGMENT), bytes);
-            self.events += count as u64;
-            let events = rest.by_ref().take(count);
-            if eager {
-                self.bytes.reserve(bytes);
+        for cut in cuts(rest.clone(), options, self.message_limit(options)) {
+            self.begin_events(id, last, cut);
+            let events = rest.by_ref().take(cut.count);
+            if cut.bytes <= self.eager_bytes() && cut.longest < LARGE_RECORD_BYTES {
+                self.bytes.reserve(cut.bytes);
                 events.for_each(|change| encode_event(change, options, &mut self.bytes));
             } else {
-                self.piece_bytes += self.bytes.len() + bytes;
-                self.pieces.extend([
-                    Piece::Encoded(mem::take(&mut self.bytes)),
-                    Piece::Events(Events {
-                        prev: None,
-                        changes: events.cloned().collect(),
-                        taken: 0,
-                        options,
-                    }),
-                ]);
-            }
-            if !is_fragment {
-                return Some(last);
+                let mut own = Vec::with_capacity(cut.count);
+                own.extend(events.cloned());
+                self.defer(Arc::new(own), 0, cut, options);
             }
         }
+        Some(last)
+    }
+
+    /// As [`Output::events`], in a time that does not depend on their number.
+    pub(crate) fn long_events(
+        &mut self,
+        id: i64,
+        options: Options,
+        long: &LongRevision,
+    ) -> Option<Revision> {
+        let cuts = match options.fragment {
+            true => &long.fragments,
+            false => &long.messages,
+        };
+        let mut start = 0;
+        for &cut in cuts {
+            self.begin_events(id, long.revision, cut);
+            self.defer(Arc::clone(&long.changes), start, cut, long.options);
+            start += cut.count;
+        }
+        (start > 0).then_some(long.revision)
+    }
+
+    fn begin_events(&mut self, id: i64, revision: Revision, cut: Cut) {
+        self.begin(id, revision, cut.is_fragment.then_some(FRAGMENT), cut.bytes);
+        self.events += cut.count as u64;
+    }
+
+    fn defer(&mut self, changes: Arc<Vec<Change>>, start: usize, cut: Cut, options: Options) {
+        self.piece_bytes += self.bytes.len() + cut.bytes;
+        self.pieces.extend([
+            Piece::Encoded(mem::take(&mut self.bytes)),
+            Piece::Events(Events {
+                prev: None,
+                changes,
+                rest: start..start + cut.count,
+                options,
+            }),
+        ]);
     }
 
     fn response(&self, watch_id: i64, revision: Revision) -> pb::WatchResponse {

@@ -31,7 +31,7 @@ const longestHold = 2 * time.Second
 
 // A fault would hide a watch that a node has forgotten, since the client then opens it again.
 func TestEventsStayTimelyBesideAStormAndUnreadStreams(t *testing.T) {
-	const wave, unreadPerNode = 5 * time.Second, 4
+	const wave, unreadPerNode = 5 * time.Second, 200
 	s := start(t, trial.Config{Direct: true, Voters: 3, Replicas: 1, PlainDisks: true})
 	// This client's connection also carries a session, and a watch that is read.
 	var watchers []*load.Follower

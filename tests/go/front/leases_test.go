@@ -2,20 +2,17 @@ package front
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"tidewater/tests/internal/cluster"
 )
@@ -60,41 +57,15 @@ func TestGrantThatWaitedForItsClientHasItsTTL(t *testing.T) {
 	const lease = 7
 	r := newRig(t, cluster.Config{Size: 3})
 	leader, followers := r.roles()
-	node := followers[0]
-	client, conn := r.client(leader), r.connect(node, smallWindow)
-	r.put(client, "large", mebibyte)
-	_, err := pb.NewKVClient(conn).Range(r.ctx, &pb.RangeRequest{Key: []byte("none")})
-	r.must(err)
-
-	// The grant is let in while the connection has room, and is applied once it has none.
-	r.SetLink(leader, node, cluster.Link{Cut: true})
-	granted := make(chan error, 1)
-	go func() {
-		_, err := pb.NewLeaseClient(conn).LeaseGrant(r.ctx, &pb.LeaseGrantRequest{ID: lease, TTL: longTTL})
-		granted <- err
-	}()
-	r.await("the grant to commit", func() bool { return r.secondsLeft(client, lease) > 0 })
-	unread, giveUp := context.WithCancel(r.ctx)
-	defer giveUp()
-	var begun atomic.Int64
-	for range 100 {
-		stream, err := conn.NewStream(unread, &grpc.StreamDesc{}, "/etcdserverpb.KV/Range")
-		r.must(err)
-		r.must(stream.SendMsg(&pb.RangeRequest{Key: []byte("large"), Serializable: true}))
-		go func() {
-			if _, err := stream.Header(); err == nil {
-				begun.Add(1)
-			}
-		}()
-	}
-	r.await("4 MiB of replies, at 128 KiB each", func() bool { return begun.Load() >= 32 })
-	time.Sleep(100 * time.Millisecond)
-	r.Heal()
+	r.first = followers[0]
+	client, shut := r.client(leader), r.shut()
+	shut.callGRPC("/etcdserverpb.Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: lease, TTL: longTTL})
 	r.awaitAged(client, lease)
-	require.Empty(t, granted, "the connection had room")
+	shut.settle()
+	require.Empty(t, shut.status, "the window was shut")
 	since := time.Now()
-	giveUp()
-	r.must(<-granted)
+	shut.openUntil(func() bool { return shut.status != "" })
+	require.Equal(t, "0", shut.status)
 	r.requireRenewedSince(client, lease, since)
 }
 

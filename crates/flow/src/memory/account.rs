@@ -4,14 +4,15 @@ use std::{
     cell::Cell,
     rc::Rc,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use super::{Budget, USES, Use};
 
 /// A thread tells the node when it is this far out.
 const UNSETTLED_BYTES: usize = 64 << 10;
-/// A client is getting on while it takes one part in this many of what waits for it.
+/// A reader is getting on while it takes the least bytes that a client may hold, or one part in this
+/// many of what waits for it. How long the whole would take says nothing: it is a matter of its link.
 const PROGRESS_PARTS: usize = 8;
 
 /// One thread's way to the budget.
@@ -46,6 +47,9 @@ pub struct Account {
 #[derive(Debug, Default)]
 struct Book {
     held: Cell<usize>,
+    /// The claims that are kept for it, and their bytes.
+    claims: Cell<usize>,
+    owed: Cell<usize>,
     /// Since `stalled_at`.
     returned: Cell<usize>,
     stalled_at: Cell<Option<Instant>>,
@@ -59,7 +63,7 @@ impl Account {
         })
     }
 
-    pub fn budget(&self) -> &Budget {
+    pub fn budget(&self) -> &Arc<Budget> {
         &self.purse.budget
     }
 
@@ -143,7 +147,40 @@ impl Account {
         }
     }
 
-    /// Says that the client waits for a whole grant, because others have the room.
+    /// Says that a [`Claim`](super::Claim) of `bytes` stays for as long as this client takes.
+    pub fn owe(self: &Rc<Self>, purpose: Use, bytes: usize) -> Owed {
+        let book = &self.books[purpose as usize];
+        book.claims.update(|claims| claims + 1);
+        book.owed.update(|owed| owed + bytes);
+        Owed {
+            account: Rc::clone(self),
+            purpose,
+            bytes,
+        }
+    }
+
+    pub fn owed(&self, purpose: Use) -> usize {
+        self.books[purpose as usize].owed.get()
+    }
+
+    /// Notes that so many bytes have left for the client.
+    #[inline]
+    pub fn note_taken(&self, purpose: Use, bytes: usize) {
+        let returned = &self.books[purpose as usize].returned;
+        returned.update(|sum| sum.saturating_add(bytes));
+    }
+
+    /// How long the client may go without getting on. `None` while it holds next to nothing.
+    pub fn patience(&self, purpose: Use) -> Option<Duration> {
+        let (budget, book) = (self.budget(), &self.books[purpose as usize]);
+        if book.claims.get() > 0 && budget.is_awaited(purpose) {
+            return Some(budget.tuning().crowded_patience);
+        }
+        (book.held.get() + book.owed.get() >= budget.tuning().least_bytes)
+            .then(|| budget.patience(purpose))
+    }
+
+    /// Says that the client waits for a whole grant or a claim, because others have the room.
     pub fn wait(self: &Rc<Self>, purpose: Use) -> Waiting {
         self.budget().waiting[purpose as usize].fetch_add(1, Relaxed);
         Waiting {
@@ -154,19 +191,20 @@ impl Account {
 
     /// Whether the client has sat on memory for too long, and must be cut off. Ask every second or so.
     pub fn has_overstayed(&self, now: Instant) -> bool {
-        let budget = self.budget();
+        let least = self.budget().tuning().least_bytes;
         let mut has_overstayed = false;
         for purpose in Use::ALL.into_iter().filter(|it| it.waits_for_client()) {
             let book = &self.books[purpose as usize];
-            let held = book.held.get();
-            if held < budget.tuning().least_bytes || book.returned.get() >= held / PROGRESS_PARTS {
+            let enough = least.min((book.held.get() + book.owed.get()) / PROGRESS_PARTS);
+            let patience = self.patience(purpose);
+            let Some(patience) = patience.filter(|_| book.returned.get() < enough) else {
                 book.returned.set(0);
                 book.stalled_at.set(None);
                 continue;
-            }
+            };
             let since = book.stalled_at.get().unwrap_or(now);
             book.stalled_at.set(Some(since));
-            has_overstayed |= now - since >= budget.patience(purpose);
+            has_overstayed |= now - since >= patience;
         }
         has_overstayed
     }
@@ -175,8 +213,7 @@ impl Account {
     fn book(&self, purpose: Use, before: usize, after: usize) {
         let book = &self.books[purpose as usize];
         book.held.update(|held| held - before + after);
-        let returned = before.saturating_sub(after);
-        book.returned.update(|sum| sum.saturating_add(returned));
+        self.note_taken(purpose, before.saturating_sub(after));
     }
 }
 
@@ -192,6 +229,12 @@ pub struct Held {
 impl Held {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// As [`Account::note_taken`].
+    #[inline]
+    pub fn note_taken(&self, bytes: usize) {
+        self.account.note_taken(self.purpose, bytes);
     }
 
     #[inline]
@@ -223,6 +266,23 @@ impl Drop for Shared {
     fn drop(&mut self) {
         self.account.book(self.purpose, self.block.1, 0);
         self.account.budget().unshare(self.block);
+    }
+}
+
+/// See [`Account::owe`].
+#[derive(Debug)]
+#[must_use]
+pub struct Owed {
+    account: Rc<Account>,
+    purpose: Use,
+    bytes: usize,
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        let book = &self.account.books[self.purpose as usize];
+        book.claims.update(|claims| claims - 1);
+        book.owed.update(|owed| owed - self.bytes);
     }
 }
 

@@ -121,3 +121,60 @@ fn a_client_that_takes_nothing_is_cut_off_soon_in_a_crowd_and_at_last_anyway() {
     drop(crowd);
     assert!(stalled.has_overstayed(start + TUNING.patience));
 }
+
+fn claim(budget: &Arc<Budget>, bytes: usize) -> Option<Claim> {
+    let mut claim = Claim::new(budget, Use::Replies);
+    claim.try_resize(bytes, 0).then_some(claim)
+}
+
+#[test]
+fn a_vast_claim_costs_others_no_room_and_only_two_lie_outside_the_budget() {
+    let budget = Arc::new(Budget::new(TUNING));
+    let fill = || Vec::from_iter(iter::from_fn(|| claim(&budget, 10 * MIB)));
+    let without = fill().len();
+    let first = claim(&budget, 1000 * MIB).unwrap();
+    let second = claim(&budget, 1000 * MIB).unwrap();
+    assert!(claim(&budget, 100 * MIB).is_none());
+    let ordinary = fill();
+    assert_eq!(ordinary.len(), without - 2, "they had the seats before");
+    assert_eq!(budget.used_in_all(), (2000 + 10 * ordinary.len()) * MIB);
+    assert!(budget.used(Use::Replies) < TUNING.total_bytes);
+    assert!(claim(&budget, MIB).is_some());
+    drop((first, second, ordinary));
+    assert_eq!(budget.used_in_all(), 0);
+}
+
+#[test]
+fn a_slow_reader_of_a_vast_reply_stays_and_a_stopped_one_makes_way() {
+    let (clients, start) = (clients(4), Instant::now());
+    let [slow, stopped, paused, other] = &clients[..] else {
+        unreachable!()
+    };
+    let _owed = [slow, stopped].map(|it| it.owe(Use::Replies, 1000 * MIB));
+    let _modest = paused.hold(Use::Replies, MIB);
+    let overstayers = |second| {
+        slow.note_taken(Use::Replies, 8 << 10);
+        [slow, stopped, paused].map(|it| it.has_overstayed(start + Duration::from_secs(second)))
+    };
+    assert!((0..20).all(|second| overstayers(second) == [false; 3]));
+    let _waiting = other.wait(Use::Replies);
+    assert!((20..40).all(|second| overstayers(second) == [false, true, false]));
+}
+
+#[test]
+fn uploads_that_keep_arriving_finish_while_others_wait_and_stopped_ones_are_refused() {
+    let (client, start) = (clients(1).remove(0), Instant::now());
+    let _others = client.wait(Use::Uploads);
+    let finishing = |bytes_a_second: usize| {
+        let mut uploads: Vec<_> = (0..35).map(|_| Arrival::new(MIB, start)).collect();
+        for second in 1..(MIB / bytes_a_second.max(1000)) {
+            let (received, now) = (
+                second * bytes_a_second,
+                start + Duration::from_secs(second as u64),
+            );
+            uploads.retain_mut(|it| !it.has_overstayed(client.budget(), received, now));
+        }
+        uploads.len()
+    };
+    assert_eq!([100_000, 2000, 0].map(finishing), [35, 16, 0]);
+}

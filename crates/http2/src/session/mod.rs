@@ -106,6 +106,10 @@ struct Stream<B> {
     /// The client's settings can make it negative.
     send_window: i64,
     is_in_line: bool,
+    /// How often in a row it has been found waiting for its own window.
+    times_shut: u16,
+    /// Its head is not gRPC's.
+    is_plain: bool,
     writer: Option<Waker>,
 }
 

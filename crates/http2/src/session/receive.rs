@@ -284,6 +284,8 @@ impl<B: Buf> Session<B> {
             end: None,
             send_window: self.first_send_window,
             is_in_line: false,
+            times_shut: 0,
+            is_plain: false,
             writer: None,
         };
         match block {

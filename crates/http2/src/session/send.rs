@@ -22,7 +22,7 @@ impl<B: Buf> Session<B> {
             return;
         };
         assert!(!stream.has_head, "a response has one head");
-        stream.has_head = true;
+        (stream.has_head, stream.is_plain) = (true, true);
         self.encoder.put_head(&mut self.owed, id, head, ends);
         if ends {
             self.complete(id);
@@ -101,6 +101,39 @@ impl<B: Buf> Session<B> {
         }
     }
 
+    pub fn window_left(&self, id: u32) -> usize {
+        let left = |it: &Stream<B>| usize::try_from(it.send_window - it.queued_bytes as i64).ok();
+        self.streams.get(&id).and_then(left).unwrap_or(0)
+    }
+
+    pub fn end_shut_streams(
+        &mut self,
+        trailers: impl Fn() -> HeaderMap,
+        mut must_end: impl FnMut(&B, u16) -> bool,
+    ) {
+        let mut shut = Vec::new();
+        for (&id, stream) in &mut self.streams {
+            if stream.queued_bytes > 0 && stream.send_window <= 0 {
+                shut.push((id, stream.times_shut));
+                stream.times_shut = stream.times_shut.saturating_add(1);
+            }
+        }
+        for (id, times) in shut {
+            let stream = &self.streams[&id];
+            if !must_end(&stream.queue[0], times) {
+                continue;
+            }
+            if stream.is_plain {
+                self.reset(id, ErrorCode::Internal);
+            } else {
+                let end = End::Trailers(Box::new(trailers()));
+                self.encoder.put_end(&mut self.owed, id, &end);
+                self.complete(id);
+                self.wake_driver();
+            }
+        }
+    }
+
     /// Resets a stream whose response will never be finished.
     pub fn abandon(&mut self, id: u32, code: ErrorCode) {
         if self.streams.get(&id).is_some_and(|it| it.end.is_none()) {
@@ -158,6 +191,7 @@ impl<B: Buf> Session<B> {
         let Ok(window @ 1..) = usize::try_from(stream.send_window.min(unclaimed_window)) else {
             return;
         };
+        stream.times_shut = 0;
         let most = (enough - out.len()).clamp(MAX_PAYLOAD, self.max_send_payload);
         let len = stream.queued_bytes.min(window).min(most);
         stream.queued_bytes -= len;

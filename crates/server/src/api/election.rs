@@ -1,12 +1,10 @@
 //! The Election service: a lock (see `queue`) whose holder publishes a value.
 
 use bytes::Bytes;
-use prost::Message;
-use tidewater_state::{Caller, Record, Reply, State};
+use tidewater_state::{Body, Caller, Record, Reply, State};
+use tidewater_watch::Output;
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, electionpb, errors,
-    frame::Deframer,
-    mvccpb::{KeyValue, event::EventType},
     pb::{self, compare::TargetUnion, request_op::Request},
 };
 
@@ -15,6 +13,9 @@ use crate::{
     call::{Answer, Call, Outbound},
     front::subscription::Subscription,
 };
+
+/// `LeaderResponse.kv`.
+const KV: u32 = 2;
 
 pub(super) async fn campaign(
     call: &Call,
@@ -88,12 +89,12 @@ pub(super) async fn leader(
         .read(false, |state, caller| holder(state, caller, &prefix))
         .await?;
     let holder = holder.ok_or(errors::ELECTION_NO_LEADER)?;
-    Ok(announcement(call, revision, loaded(call, holder).await?).into())
+    Ok(announcement(call, revision, &loaded(call, holder).await?))
 }
 
-async fn loaded(call: &Call, record: Record) -> Result<KeyValue, Status> {
+async fn loaded(call: &Call, record: Record) -> Result<Record, Status> {
     call.node().load(vec![record.clone()]).await?;
-    Ok(KeyValue::decode(record.wire())?)
+    Ok(record)
 }
 
 /// Sends the leader's key, then each value that it proclaims, then the same for its successors.
@@ -113,18 +114,19 @@ pub(super) async fn observe(
             None => {
                 let queue = KeyRange::prefix(prefix.clone());
                 match Puts::open(call, &caller, queue, revision)?.next().await? {
-                    Some(kv) => (Revision(kv.mod_revision), kv),
+                    Some(kv) => (kv.mod_revision(), kv),
                     None => continue,
                 }
             }
         };
-        let mut puts = Puts::open(call, &caller, KeyRange::Key(kv.key.clone()), revision)?;
+        let key = KeyRange::Key(Bytes::copy_from_slice(kv.key()));
+        let mut puts = Puts::open(call, &caller, key, revision)?;
         let mut next = Some((revision, kv));
         while let Some((revision, kv)) = next {
-            if std::mem::replace(&mut announced, Revision(kv.mod_revision)).0 != kv.mod_revision {
-                outbound.send(announcement(call, revision, kv)).await?;
+            if std::mem::replace(&mut announced, kv.mod_revision()) != kv.mod_revision() {
+                outbound.send(announcement(call, revision, &kv)).await?;
             }
-            next = puts.next().await?.map(|kv| (Revision(kv.mod_revision), kv));
+            next = puts.next().await?.map(|kv| (kv.mod_revision(), kv));
         }
     }
 }
@@ -140,18 +142,15 @@ fn holder(
     Ok((state.revision(), state.oldest(prefix).cloned()))
 }
 
-fn announcement(call: &Call, revision: Revision, kv: KeyValue) -> electionpb::LeaderResponse {
-    electionpb::LeaderResponse {
-        header: call.header(revision),
-        kv: Some(kv),
-    }
+/// A long value is not copied, since thousands may be told it at once.
+fn announcement(call: &Call, revision: Revision, kv: &Record) -> Answer {
+    Answer::with_header(call.shard().header(revision), Body::of_record(KV, kv))
 }
 
 /// The values put in a range, until a key in it is deleted or the watch ends.
 struct Puts {
     subscription: Subscription,
-    messages: Deframer,
-    response: pb::WatchResponse,
+    unread: Output,
     filled: bool,
 }
 
@@ -173,33 +172,25 @@ impl Puts {
         subscription.catch_up();
         subscription.try_create(&(&request).into(), &mut subscription.output())?;
         Ok(Self {
+            unread: subscription.output().unencoded(),
             subscription,
-            messages: Deframer::new(usize::MAX),
-            response: pb::WatchResponse::default(),
             filled: false,
         })
     }
 
-    async fn next(&mut self) -> Result<Option<KeyValue>, Status> {
+    async fn next(&mut self) -> Result<Option<Record>, Status> {
         loop {
-            if let Some(event) = self.response.events.pop() {
-                let is_put = event.r#type() == EventType::Put;
-                return Ok(event.kv.filter(|_| is_put));
+            if let Some(change) = self.unread.take_change() {
+                return Ok(Some(change.record).filter(|record| !record.is_tombstone()));
             }
-            if let Some(message) = self.messages.next_message()? {
-                self.response = Message::decode(message)?;
-                self.response.events.reverse();
-                continue;
-            }
+            self.unread = self.subscription.output().unencoded();
             if self.subscription.watch_count() == 0 {
                 return Ok(None);
             }
             if std::mem::replace(&mut self.filled, true) {
                 self.subscription.ready().await?;
             }
-            let mut out = self.subscription.output();
-            self.subscription.fill(&mut out);
-            self.messages.push(out.into_bytes().freeze());
+            self.subscription.fill(&mut self.unread);
         }
     }
 }

@@ -89,14 +89,13 @@ pub(super) async fn range_stream(
     let header = call.shard().header(reply.revision);
     let mut body = call.body(reply).await?;
     let _memory = admission::reply_permit(&call.connection, body.len(), body.held_bytes())?;
+    let mut review = call.reviewer();
     while let Some(chunk) = body.split_records(STREAM_CHUNK_BYTES) {
-        outbound
-            .send(Answer::without_header(chunk).nested_in(RANGE_RESPONSE))
-            .await?;
+        let chunk = Answer::without_header(chunk).nested_in(RANGE_RESPONSE);
+        (outbound.send_reviewed(chunk, |rest| review(&[rest, &body]))).await?;
     }
-    outbound
-        .send(Answer::with_header(header, body).nested_in(RANGE_RESPONSE))
-        .await
+    let last = Answer::with_header(header, body).nested_in(RANGE_RESPONSE);
+    outbound.send_reviewed(last, |rest| review(&[rest])).await
 }
 
 pub(super) async fn put(call: &Call, request: pb::PutRequest) -> Result<Answer, Status> {

@@ -12,6 +12,7 @@ use std::{
 use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
+use tidewater_flow::memory::Use;
 use tidewater_state::{Caller, Op, State};
 use tidewater_wire::{Code, LeaseId, Revision, Status, errors, frame, pb};
 
@@ -21,7 +22,9 @@ use crate::{
     front::{rebalancing::MOVED, rounds::Fresh},
 };
 
-/// Renewals in progress on one connection. Past this, each stream is read one renewal at a time.
+/// What a renewal in progress takes.
+const PENDING_BYTES: usize = 320;
+/// Renewals in progress on one connection. Past this, or its share of memory, each stream is read one renewal at a time.
 const MAX_PENDING: usize = 16_384;
 /// What a grant or an acknowledgement takes besides its header, at the most.
 const ACKNOWLEDGEMENT_BYTES: usize = 22;
@@ -98,10 +101,15 @@ pub(super) async fn keep_alive(
     let mut pending = FuturesOrdered::new();
     let (seat, mut least_ttl) = (call.server().sessions.seat(), i64::MAX);
     let (mut reading, mut is_repeat) = (true, false);
+    let memory = &call.connection.memory;
+    let mut held = memory.hold(Use::Renewals, 0);
     let mut answered_at = Instant::now();
     while reading || !pending.is_empty() {
         let waiting = !pending.is_empty();
-        let full = waiting && call.connection.renewals.get() >= MAX_PENDING;
+        held.resize(pending.len() * PENDING_BYTES);
+        let full = waiting
+            && (call.connection.renewals.get() >= MAX_PENDING
+                || !memory.has_room(Use::Renewals, 0));
         let next_outcome = async {
             outbound.clear(ACKNOWLEDGEMENT_BYTES).await;
             pending.next().await

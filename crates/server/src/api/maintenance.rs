@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_node::{FORMAT, Node, NodeStatus, Role};
-use tidewater_state::{Op, State};
+use tidewater_state::{Caller, Op, State};
 use tidewater_wire::{
-    NodeId, Revision, Status, errors,
+    Code, NodeId, Revision, Status, errors,
     pb::{self, AlarmType, alarm_request::AlarmAction, downgrade_request::DowngradeAction},
 };
 use tokio::sync::Semaphore;
@@ -21,6 +21,15 @@ use crate::{
 const SNAPSHOT_MESSAGE_BYTES: usize = 1 << 20;
 /// Each backup pins a view of the store for as long as its client takes, so further ones wait.
 static BACKUPS: Semaphore = Semaphore::const_new(2);
+/// Counts those that wait.
+static LINE: Semaphore = Semaphore::const_new(Semaphore::MAX_PERMITS);
+/// A backup whose client takes nothing for this long gives its turn up, if another wants it.
+const BACKUP_PATIENCE: Duration = Duration::from_secs(10);
+
+const BACKUP_NOT_READ: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: the backup was not being read, and gave way to another",
+);
 
 pub(super) async fn status(call: &Call) -> Result<Answer, Status> {
     let (node, server) = (call.node(), call.server());
@@ -175,14 +184,29 @@ async fn hash_keys(call: &Call, asked: Revision) -> Result<pb::HashKvResponse, S
 
 /// Streams a backup that holds every write acknowledged before the call.
 pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Status> {
-    let check = |serializable| {
-        call.read(serializable, |state, caller| {
-            may_back_up(state.auth(), caller)
-        })
-    };
-    check(false).await?;
+    check_right_to_back_up(call, false).await?;
     audit::note_backup_start(call);
+    let place = LINE.try_acquire();
     let _turn = BACKUPS.acquire().await;
+    drop(place);
+    let in_the_way = async {
+        outbound.stalled(BACKUP_PATIENCE).await;
+        while LINE.available_permits() == Semaphore::MAX_PERMITS {
+            outbound.stalled(BACKUP_PATIENCE).await;
+        }
+    };
+    tokio::select! {
+        sent = send_backup(call, outbound) => sent,
+        () = in_the_way => Err(BACKUP_NOT_READ),
+    }
+}
+
+async fn check_right_to_back_up(call: &Call, serializable: bool) -> Result<(), Status> {
+    let check = |state: &State, caller: &Caller| may_back_up(state.auth(), caller);
+    call.read(serializable, check).await
+}
+
+async fn send_backup(call: &Call, outbound: &Outbound) -> Result<(), Status> {
     let (backup, workers) = (call.node().backup().await?, &call.server().workers);
     let measured = workers.run(Length::Long, move || (backup.size(), backup));
     let (mut remaining_bytes, mut backup) = measured.await?;
@@ -196,7 +220,7 @@ pub(super) async fn snapshot(call: &Call, outbound: &Outbound) -> Result<(), Sta
             let blob = chunk.split_to(chunk.len().min(SNAPSHOT_MESSAGE_BYTES));
             remaining_bytes -= blob.len() as u64;
             outbound.room().await;
-            check(true).await?;
+            check_right_to_back_up(call, true).await?;
             outbound
                 .send(pb::SnapshotResponse {
                     remaining_bytes,

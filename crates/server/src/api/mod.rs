@@ -86,6 +86,7 @@ async fn serve<O: Borrow<Outbound>>(
         () = outbound.borrow().closed() => Err(CANCELLED),
         Some(()) = OptionFuture::from(call.deadline.map(sleep_until)) => Err(OVERDUE),
     };
+    call.end_claim();
     audit::end_call(&call, outcome.as_ref().err());
     let status = match outcome {
         Ok(()) => Status::OK,
@@ -183,16 +184,13 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
     audit::end_call(call, None);
     drop((admitted, grant));
     let sending = async {
-        let _memory = match call.method {
-            Method::Range | Method::Txn | Method::LeaseLeases | Method::LeaseTimeToLive => {
-                admission::reply_permit(&call.connection, answer.len(), answer.held_bytes())?
-            }
-            _ => call
-                .connection
-                .memory
-                .hold(Use::Replies, answer.held_bytes()),
+        // What a write did is told even without room, unless the client also chose what to read.
+        let _memory = match call.has_proposed() && call.method != Method::Txn {
+            true => (call.connection.memory).hold(Use::Replies, answer.held_bytes()),
+            false => admission::reply_permit(&call.connection, answer.len(), answer.held_bytes())?,
         };
-        outbound.send(answer).await
+        let mut review = call.reviewer();
+        outbound.send_reviewed(answer, |rest| review(&[rest])).await
     };
     sending
         .await

@@ -5,14 +5,13 @@ use std::{pin::Pin, rc::Rc};
 
 use futures_util::{FutureExt, future::OptionFuture};
 use prost::Message;
-use tidewater_flow::memory::Use;
 use tidewater_watch::{Output, WatchSpec};
 use tidewater_wire::{Status, pb, pb::watch_request::RequestUnion};
 use tokio::time::{Sleep, sleep};
 
 use super::NOT_CURRENT;
 use crate::{
-    call::{Call, Inbound, Outbound},
+    call::{Call, InHand, Inbound, Outbound},
     front::{rebalancing::MOVED, subscription::Subscription},
 };
 
@@ -20,9 +19,6 @@ use crate::{
 const REQUESTS_PER_TURN: usize = 64;
 /// Each large value is a chunk of its own, and so many bytes of them share a write.
 const BYTES_PER_TURN: usize = 64 << 10;
-/// Events that wait to be encoded count as a page of history at most. The records of a longer
-/// revision are shared by all its watchers.
-const UNENCODED_BYTES: usize = 256 << 10;
 
 struct Stream<'a> {
     call: &'a Call,
@@ -102,8 +98,9 @@ async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
     let Some(mut out) = outbound.pass_unencoded(out) else {
         return;
     };
-    let mut sent = 0;
+    let (_in_hand, mut sent) = (InHand::new(&out, &call.connection.memory), 0);
     loop {
+        out.limit_steps(outbound.chunk_bytes());
         let (own, shared) = out.take_chunk();
         sent += own.len() + shared.len();
         outbound.send_framed(own, shared);
@@ -114,8 +111,6 @@ async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
             continue;
         }
         sent = 0;
-        let counted = out.len().min(UNENCODED_BYTES);
-        let _held = call.connection.memory.hold(Use::Events, counted);
         tokio::task::yield_now().await;
         outbound.room().await;
     }

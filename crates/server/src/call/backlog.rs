@@ -1,21 +1,29 @@
 //! Counts the bytes that wait to be sent, so that a client that stops reading holds only a few.
 //!
 //! A [`Chunk`] counts against its stream and its connection until the transport drops it, which
-//! it does once flow control and the socket have let the last byte through.
+//! it does once flow control and the socket have let the last byte through. One that is beyond its
+//! stream's own window is *shut* in. It says nothing of the connection, and so takes as little from
+//! the other streams as a bound on memory allows.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut, buf::Chain};
+use smallvec::SmallVec;
 use tidewater_flow::memory::{Account, Held, Shared, Use};
+use tidewater_http2::ResponseStream;
 use tidewater_wire::{Method, MethodKind};
 use tokio::sync::Notify;
 
 /// Bytes that may wait on one stream before its handler pauses.
 const STREAM_BYTES: usize = 32 << 10;
+/// The same beyond its window. Their leaving is what tells the handler that it has opened.
+pub(super) const SHUT_BYTES: usize = 1 << 10;
 /// The same for all of a connection's replies. To work further ahead of a reader gains nothing.
 const REPLY_BYTES: usize = 4 << 20;
 /// Fewer shared bytes than this are not worth looking up, and count as each client's own.
 const SHARED_BYTES: usize = 8 << 10;
+/// How long a stream's window may stay shut while such streams leave the others no room.
+const NEIGHBOURS_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What waits on one connection. The kinds are counted apart, so that watches that nobody reads
 /// cannot stop the renewals and requests beside them.
@@ -28,21 +36,39 @@ pub(crate) struct Backlogs {
 impl Backlogs {
     pub fn new(memory: &Rc<Account>) -> Self {
         Self {
-            streams: Backlog::new(memory, Use::Events, usize::MAX),
-            renewals: Backlog::new(memory, Use::Renewals, usize::MAX),
-            replies: Backlog::new(memory, Use::Replies, REPLY_BYTES),
+            streams: Backlog::new(memory, Use::Events, usize::MAX).into(),
+            renewals: Backlog::new(memory, Use::Renewals, usize::MAX).into(),
+            replies: Backlog::new(memory, Use::Replies, REPLY_BYTES).into(),
         }
     }
 
+    fn all(&self) -> impl Iterator<Item = &Rc<Backlog>> {
+        [&self.streams, &self.renewals, &self.replies].into_iter()
+    }
+
     pub fn wake(&self) {
-        for backlog in [&self.streams, &self.renewals, &self.replies] {
-            backlog.wake();
-        }
+        self.all().for_each(|backlog| backlog.wake());
+    }
+
+    /// For each use, how long a stream's window may stay shut as things stand.
+    pub fn patience(&self) -> SmallVec<[(Use, Duration); 3]> {
+        let of_use = |backlog: &Rc<Backlog>| {
+            let (memory, purpose) = (&backlog.memory, backlog.purpose);
+            let is_in_the_way =
+                backlog.is_awaited.get() && !memory.is_within_share(purpose, backlog.bytes.get());
+            match is_in_the_way {
+                true => Some((purpose, NEIGHBOURS_PATIENCE)),
+                false => Some((purpose, memory.patience(purpose)?)),
+            }
+        };
+        let with_shut_streams = self.all().filter(|backlog| backlog.shut.get() > 0);
+        with_shut_streams.filter_map(of_use).collect()
     }
 
     pub fn of(&self, method: Method) -> &Rc<Backlog> {
         match method.kind() {
             MethodKind::Unary => &self.replies,
+            _ if method == Method::RangeStream => &self.replies,
             _ if method == Method::LeaseKeepAlive => &self.renewals,
             _ => &self.streams,
         }
@@ -51,8 +77,13 @@ impl Backlogs {
 
 pub(crate) struct Backlog {
     bytes: Cell<usize>,
-    /// The client's share of the budget limits it too.
+    /// Those of them that are shut in.
+    shut: Cell<usize>,
+    /// What has left it so far.
+    pub taken: Cell<usize>,
+    /// On the bytes that are not shut in. The client's share of the budget limits them all.
     limit: usize,
+    is_of_connection: bool,
     pub memory: Rc<Account>,
     pub purpose: Use,
     paused: Cell<bool>,
@@ -65,12 +96,18 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// The backlog of one of the streams that share this one.
     pub fn of_one_stream(&self) -> Rc<Self> {
-        Self::new(&self.memory, self.purpose, STREAM_BYTES)
+        Rc::new(Self {
+            is_of_connection: false,
+            ..Self::new(&self.memory, self.purpose, STREAM_BYTES)
+        })
     }
 
-    fn new(memory: &Rc<Account>, purpose: Use, limit: usize) -> Rc<Self> {
-        Rc::new(Self {
+    fn new(memory: &Rc<Account>, purpose: Use, limit: usize) -> Self {
+        Self {
+            is_of_connection: true,
             bytes: Cell::new(0),
+            shut: Cell::new(0),
+            taken: Cell::new(0),
             limit,
             memory: Rc::clone(memory),
             purpose,
@@ -78,7 +115,7 @@ impl Backlog {
             is_cleared: Cell::new(false),
             is_awaited: Cell::new(false),
             eased: Notify::new(),
-        })
+        }
     }
 
     /// Other threads can shrink the share at any moment, but cannot take back a yes: a lease or a
@@ -86,7 +123,11 @@ impl Backlog {
     pub fn has_room(&self) -> bool {
         let bytes = self.bytes.get();
         (self.is_cleared).update(|was| was || self.memory.is_within_share(self.purpose, bytes));
-        bytes < self.limit && self.is_cleared.get() && !self.paused.get()
+        let shut = self.shut.get();
+        bytes - shut < self.limit
+            && (self.is_of_connection || shut < SHUT_BYTES)
+            && self.is_cleared.get()
+            && !self.paused.get()
     }
 
     pub async fn room(&self) {
@@ -112,12 +153,15 @@ impl Backlog {
 
 /// Bytes of a response on their way to the socket. They need not end where a message does.
 pub(crate) struct Chunk {
-    _own: Held,
+    own: Held,
     _shared: Option<Shared>,
     /// What was written for this call, then what it shares with others.
     bytes: Chain<BytesMut, Bytes>,
     charged: usize,
-    backlogs: [Option<Rc<Backlog>>; 2],
+    of_stream: Rc<Backlog>,
+    of_connection: Option<Rc<Backlog>>,
+    /// If it is shut in, it counts against its connection only for what is its own.
+    is_shut_in: bool,
 }
 
 impl Chunk {
@@ -128,26 +172,49 @@ impl Chunk {
         of_connection: Option<&Rc<Backlog>>,
     ) -> Self {
         let charged = own.capacity() + shared.len() + size_of::<Self>();
-        let backlogs = [Some(Rc::clone(of_stream)), of_connection.cloned()];
-        for backlog in backlogs.iter().flatten() {
+        for backlog in of_connection.into_iter().chain([of_stream]) {
             backlog.bytes.update(|queued| queued + charged);
             backlog.is_cleared.set(false);
         }
         let (memory, purpose) = (&of_stream.memory, of_stream.purpose);
         let counted_once = Some(&shared[..]).filter(|it| it.len() >= SHARED_BYTES);
         Self {
-            _own: memory.hold(purpose, charged - counted_once.map_or(0, <[u8]>::len)),
+            own: memory.hold(purpose, charged - counted_once.map_or(0, <[u8]>::len)),
             _shared: counted_once.map(|bytes| memory.hold_shared(purpose, bytes)),
             bytes: own.chain(shared),
             charged,
-            backlogs,
+            of_stream: Rc::clone(of_stream),
+            of_connection: of_connection.cloned(),
+            is_shut_in: false,
         }
+    }
+
+    pub fn send_on(mut self, stream: &ResponseStream<Self>) {
+        if let Some(backlog) = &self.of_connection
+            && self.remaining() > stream.window_left()
+        {
+            self.is_shut_in = true;
+            let own = self.own.bytes();
+            backlog.bytes.update(|queued| queued - self.charged + own);
+            backlog.shut.update(|shut| shut + own);
+            self.of_stream.shut.update(|shut| shut + self.charged);
+        }
+        stream.send(self);
+    }
+
+    pub fn purpose(&self) -> Use {
+        self.of_stream.purpose
+    }
+
+    fn note_taken(&self, bytes: usize) {
+        self.own.note_taken(bytes);
+        (self.of_stream.taken).update(|taken| taken.wrapping_add(bytes));
     }
 
     /// Leaves its stream no room, however short it is.
     pub(super) fn filling_its_stream(mut self) -> Self {
         self.charged += STREAM_BYTES;
-        for backlog in self.backlogs.iter().flatten() {
+        for backlog in self.of_connection.iter().chain([&self.of_stream]) {
             backlog.bytes.update(|queued| queued + STREAM_BYTES);
         }
         self
@@ -164,18 +231,27 @@ impl Buf for Chunk {
     }
 
     fn advance(&mut self, count: usize) {
+        self.note_taken(count);
         self.bytes.advance(count);
     }
 
     fn copy_to_bytes(&mut self, len: usize) -> Bytes {
+        self.note_taken(len);
         self.bytes.copy_to_bytes(len)
     }
 }
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        for backlog in self.backlogs.iter().flatten() {
-            backlog.bytes.update(|queued| queued - self.charged);
+        self.of_stream.bytes.update(|queued| queued - self.charged);
+        if self.is_shut_in {
+            self.of_stream.shut.update(|shut| shut - self.charged);
+        }
+        self.of_stream.wake();
+        if let Some(backlog) = &self.of_connection {
+            let shut = self.is_shut_in.then(|| self.own.bytes());
+            (backlog.bytes).update(|queued| queued - shut.unwrap_or(self.charged));
+            backlog.shut.update(|all| all - shut.unwrap_or(0));
             backlog.wake();
         }
     }

@@ -7,6 +7,7 @@ mod outbound;
 mod pacing;
 mod running;
 mod unencoded;
+mod unshared;
 
 use std::{
     cell::{Cell, OnceCell},
@@ -28,7 +29,7 @@ pub(crate) use inbound::{Inbound, Received};
 pub(crate) use metadata::MetadataNames;
 pub(crate) use outbound::{Answer, Outbound, finish};
 pub(crate) use running::Running;
-pub(crate) use unencoded::{Piped, Unencoded};
+pub(crate) use unencoded::{InHand, Piped, Unencoded};
 
 use crate::{
     audit::{AuditedWrite, Trail},
@@ -54,6 +55,7 @@ pub(crate) struct Call {
     /// Found once, so that a long call outlives its token's few minutes.
     caller: OnceCell<Caller>,
     has_proposed: Cell<bool>,
+    unshared: Cell<Option<Box<unshared::Unshared>>>,
     pub trail: Trail,
 }
 
@@ -87,6 +89,7 @@ impl Call {
                 && metadata::moves_unnoticed(headers),
             caller: OnceCell::new(),
             has_proposed: Cell::new(false),
+            unshared: Cell::new(None),
             trail: Trail::default(),
         })
     }
@@ -215,15 +218,13 @@ impl Call {
             Ok((state.clone(), caller.clone()))
         });
         let (state, caller) = snapshot.await?;
-        self.on_worker(move || read(&state, &caller)).await
-    }
-
-    async fn on_worker<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> Result<T, Status> + Send + 'static,
-    ) -> Result<T, Status> {
+        let job = move || read(&state, &caller);
         let _turn = self.connection.heavy_reads.acquire().await;
         self.server().workers.run(Length::Short, job).await?
+    }
+
+    pub fn has_proposed(&self) -> bool {
+        self.has_proposed.get()
     }
 
     /// The status for a reply that cannot be sent. A refusal would claim that nothing was applied.
@@ -307,12 +308,10 @@ impl Call {
 
     /// Does what work a reply has left, on a worker if that may take long.
     pub async fn body(&self, reply: Reply) -> Result<Body, Status> {
-        let history = self.node().history();
         let body = if reply.is_cheap() {
-            reply.into_body(&**history)?
+            reply.into_body(&**self.node().history())?
         } else {
-            let history = Arc::clone(history);
-            Box::pin(self.on_worker(move || reply.into_body(&*history))).await?
+            Box::pin(self.finish_on_worker(reply)).await?
         };
         let cold = body.cold();
         if !cold.is_empty() {

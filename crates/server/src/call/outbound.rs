@@ -16,11 +16,15 @@ use tidewater_http2::{ResponseStream, Way};
 use tidewater_state::Body;
 use tidewater_watch::Output;
 use tidewater_wire::{Code, Status, frame, pb};
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 use super::{
     Call, Piped, Unencoded,
-    backlog::{Backlog, Chunk},
+    backlog::{Backlog, Chunk, SHUT_BYTES},
+    unshared::REVIEW_INTERVAL,
 };
 
 /// A long message is encoded this much at a time, as the client takes it.
@@ -200,6 +204,17 @@ impl Outbound {
         }
     }
 
+    /// Returns once the client has taken nothing of what is queued for a whole `period`.
+    pub async fn stalled(&self, period: Duration) {
+        loop {
+            let (before, had_room) = (self.of_stream().taken.get(), self.has_room());
+            sleep(period).await;
+            if !had_room && !self.has_room() && self.of_stream().taken.get() == before {
+                return;
+            }
+        }
+    }
+
     /// Returns when the client cancels the call or its connection ends.
     pub async fn closed(&self) {
         match &self.sink {
@@ -209,8 +224,17 @@ impl Outbound {
     }
 
     /// Sends one message, at the pace at which the client reads.
-    pub async fn send(&self, answer: impl Into<Answer>) -> Result<(), Status> {
-        let answer = answer.into();
+    pub fn send(&self, answer: impl Into<Answer>) -> impl Future<Output = Result<(), Status>> {
+        self.send_reviewed(answer.into(), |_| Ok(()))
+    }
+
+    /// The same, and shows `review` the records that are left: before each chunk, and now and then
+    /// while it waits.
+    pub async fn send_reviewed(
+        &self,
+        answer: Answer,
+        mut review: impl FnMut(&Body) -> Result<(), Status>,
+    ) -> Result<(), Status> {
         let len = answer.len();
         u32::try_from(len).map_err(|_| TOO_LONG)?;
         let Answer {
@@ -234,6 +258,16 @@ impl Outbound {
             Box::new((memory.hold_shared(*purpose, &block), block.clone()))
         });
         loop {
+            while body.encoded().is_none() {
+                review(&body)?;
+                if self.has_room()
+                    || Box::pin(timeout(REVIEW_INTERVAL, self.room()))
+                        .await
+                        .is_ok()
+                {
+                    break;
+                }
+            }
             self.room().await;
             let most = self.chunk_bytes();
             let shared = match block.len().min(most) {
@@ -262,13 +296,20 @@ impl Outbound {
         }
     }
 
-    fn chunk_bytes(&self) -> usize {
+    /// How much to make at a time. It fits in the stream's window, unless that is all but shut.
+    pub fn chunk_bytes(&self) -> usize {
         let Backlog {
             memory, purpose, ..
         } = &*self.of_connection;
-        match memory.budget().is_borrowing(*purpose) {
+        let most = match memory.budget().is_borrowing(*purpose) {
             false => CHUNK_BYTES,
             true => SHORT_CHUNK_BYTES,
+        };
+        match &self.sink {
+            Sink::Grpc(stream) => {
+                (stream.window_left().saturating_sub(framed(0))).clamp(SHUT_BYTES, most)
+            }
+            Sink::Pipe(..) => most,
         }
     }
 
@@ -285,7 +326,12 @@ impl Outbound {
     /// to make. False, with nothing sent, if it is making none or they would have to wait.
     #[must_use]
     pub fn write_framed(&self, parts: &[&[u8]]) -> bool {
-        matches!(&self.sink, Sink::Grpc(stream) if stream.write(parts))
+        let is_written = matches!(&self.sink, Sink::Grpc(stream) if stream.write(parts));
+        if is_written {
+            let len = parts.iter().map(|part| part.len()).sum();
+            (self.of_connection.memory).note_taken(self.of_connection.purpose, len);
+        }
+        is_written
     }
 
     /// A pipe takes events that are still to be encoded as they are. All else is handed back.
@@ -305,7 +351,7 @@ impl Outbound {
         let (of_stream, of_connection) = (self.of_stream(), &self.of_connection);
         let chunk = |of_connection| Chunk::new(own, shared, of_stream, of_connection);
         match &self.sink {
-            Sink::Grpc(stream) => stream.send(chunk(Some(of_connection))),
+            Sink::Grpc(stream) => chunk(Some(of_connection)).send_on(stream),
             Sink::Pipe(sender, _) => drop(sender.send(Ok(Piped::Chunk(chunk(None))))),
         }
     }

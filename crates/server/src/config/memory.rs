@@ -4,12 +4,15 @@ use std::{fs, path::Path};
 
 use rustix::process::{Resource, getrlimit};
 
-/// For history in memory, caches, buffers and some thousands of clients.
+/// For history in memory, caches, buffers and 5,000 clients.
 const RESERVE_BYTES: u64 = 768 << 20;
+/// With 6,000 more, at 64 KiB for each one's connections. It takes at most an eighth of a node.
+const FULL_RESERVE_BYTES: u64 = 1152 << 20;
 
 /// What is left for live data on a node with `memory` bytes.
 pub fn for_data(memory: u64) -> u64 {
-    memory - RESERVE_BYTES.min(memory / 4 * 3)
+    let reserve = (memory / 8).clamp(RESERVE_BYTES, FULL_RESERVE_BYTES);
+    memory - reserve.min(memory / 4 * 3)
 }
 
 /// The least of the machine's memory, the control groups' limits and the process's own.
@@ -81,6 +84,12 @@ mod tests {
         let at_the_top = [("memory/memory.limit_in_bytes", "900\n")];
         let groups = "5:cpu:/docker/1\n4:memory:/docker/1\n0::/\n";
         assert_eq!(limit(groups, &at_the_top), Some(900));
+    }
+
+    #[test]
+    fn a_large_node_keeps_room_for_the_clients_of_one_that_is_down() {
+        let more_clients = (8000 * 4 / 3 - 5000) * (64 << 10);
+        assert!(for_data(16 << 30) + RESERVE_BYTES + more_clients <= 16 << 30);
     }
 
     #[test]

@@ -19,14 +19,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_flow::{fair_queue::Flow, memory::Account};
+use tidewater_flow::{
+    fair_queue::Flow,
+    memory::{Account, Holding},
+};
+use tidewater_wire::errors;
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
     grants::Grants, intake::Intake, link::Link, outbox::Outbox, shard::Shard, start::Start,
     usage::Usage,
 };
-use crate::{audit::Outcome, auth::Credentials, call::Backlogs, counted::Counted};
+use crate::{
+    audit::Outcome,
+    auth::Credentials,
+    call::{Backlogs, Chunk},
+    counted::Counted,
+};
 
 pub(super) const CHECK_EVERY: Duration = Duration::from_secs(1);
 pub(super) const DEAD_AFTER: Duration = Duration::from_secs(20);
@@ -60,6 +69,8 @@ pub(crate) struct Connection {
     /// Those of the open calls that may stay for as long as their client likes, apart from renewals.
     lasting_calls: Cell<usize>,
     pub watches: Cell<usize>,
+    /// Counts those two for the node, as of the last check or request for more.
+    holding: Holding,
     pub(super) outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
     pub renewals: Cell<usize>,
@@ -110,6 +121,7 @@ impl Connection {
             open_calls: Cell::new(0),
             lasting_calls: Cell::new(0),
             watches: Cell::new(0),
+            holding: Holding::new(&shard.server.stock),
             outbox: Rc::default(),
             renewals: Cell::new(0),
             moved: Notify::new(),
@@ -131,8 +143,13 @@ impl Connection {
     /// stay free, since the calls that would end the lasting ones must not queue behind them.
     pub fn count_lasting_call(&self) -> Option<Counted<'_>> {
         let streams = self.max_streams() as usize;
-        (self.lasting_calls.get() < streams - streams / 4)
+        (self.lasting_calls.get() < streams - streams / 4 && self.may_keep_more())
             .then(|| Counted::among(&self.lasting_calls))
+    }
+
+    /// Whether the node has room for another watch or lasting call of this connection's.
+    pub(super) fn may_keep_more(&self) -> bool {
+        (self.holding).recount(self.watches.get(), self.lasting_calls.get())
     }
 
     /// The shard's next order. Only the task that drives the connection may wait for it.
@@ -187,10 +204,30 @@ impl Connection {
         if self.memory.has_overstayed(Instant::now()) {
             self.shard.load().slow_clients_closed.add(1);
             self.give(Order::Close);
+        } else {
+            self.end_stalled_streams();
         }
+        self.may_keep_more();
         // Its share may have grown, which nothing announces.
         self.backlogs.wake();
         self.intake.wake_reader();
+    }
+
+    /// A client that reads some streams and not others loses only the others. They may be the
+    /// replies to writes, so the status leaves the outcome open.
+    fn end_stalled_streams(&self) {
+        let patience = self.backlogs.patience();
+        let Some(link) = (self.link.borrow().upgrade()).filter(|_| !patience.is_empty()) else {
+            return;
+        };
+        let must_end = |chunk: &Chunk, checks: u16| {
+            let has_overstayed = patience.iter().any(|&(purpose, patience)| {
+                purpose == chunk.purpose() && CHECK_EVERY * checks.into() >= patience
+            });
+            (self.shard.load().slow_clients_closed).add(has_overstayed.into());
+            has_overstayed
+        };
+        (link.http2).end_shut_streams(|| errors::TIMED_OUT.to_trailers(), must_end);
     }
 
     fn check_standing(&self) {

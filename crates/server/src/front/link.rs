@@ -165,7 +165,10 @@ impl Link {
         while bytes.has_remaining() {
             match ready!(Pin::new(&mut *socket).poll_write(cx, bytes.chunk()))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => bytes.advance(written),
+                written => {
+                    bytes.advance(written);
+                    self.memory.note_taken(Use::Sockets, written);
+                }
             }
         }
         Pin::new(socket).poll_flush(cx)

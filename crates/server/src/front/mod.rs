@@ -17,6 +17,7 @@ mod fan_out;
 pub(crate) mod grants;
 mod greeting;
 mod grpc;
+pub(crate) mod history_reads;
 mod intake;
 mod link;
 mod listener;

@@ -51,7 +51,13 @@ impl Outlet {
     /// Returns what the stream's next messages are to be added to.
     pub fn close(&self) -> Box<Output> {
         self.open_under.set(None);
-        (self.unsent.take()).unwrap_or_else(|| self.connection.shard.spare_output())
+        (self.unsent.take()).unwrap_or_else(|| self.output())
+    }
+
+    fn output(&self) -> Box<Output> {
+        let mut out = self.connection.shard.spare_output();
+        out.limit_steps(self.outbound.chunk_bytes());
+        out
     }
 
     /// Hands `out` back if some of it is still to be encoded.
@@ -83,7 +89,7 @@ impl Fill for Outlet {
         if self.open_under.get() != Some(rules) || !self.outbound.has_room() {
             return false;
         }
-        let (mut hub, mut out) = (shard.hub.borrow_mut(), shard.spare_output());
+        let (mut hub, mut out) = (shard.hub.borrow_mut(), self.output());
         let more =
             hub.fill(self.stream, shard.node().history(), &mut out) || hub.is_behind(self.stream);
         let Some(unsent) = self.send(out) else {
@@ -97,8 +103,11 @@ impl Fill for Outlet {
 
 impl Shard {
     pub(super) fn new_output(&self) -> Output {
-        let fragment_bytes = self.server.config.limits.requests.max_request_bytes;
-        Output::new(self.header(Revision(0)), fragment_bytes)
+        Output::new(self.header(Revision(0)), self.fragment_bytes())
+    }
+
+    pub(super) fn fragment_bytes(&self) -> usize {
+        self.server.config.limits.requests.max_request_bytes
     }
 
     fn spare_output(&self) -> Box<Output> {

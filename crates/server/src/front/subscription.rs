@@ -3,25 +3,20 @@
 //! The Watch call, and the Lock and Election calls that wait for a change, all loop over
 //! [`Subscription::ready`] and [`Subscription::fill`].
 
-use std::{
-    rc::Rc,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{rc::Rc, sync::Arc};
 
 use futures_util::future::LocalBoxFuture;
 use tidewater_state::Caller;
-use tidewater_storage::{HistoryError, Page};
-use tidewater_watch::{Fetch, Output, StreamId, WatchSpec};
+use tidewater_watch::{Output, StreamId, WatchSpec};
 use tidewater_wire::{Code, Revision, Status};
 
 use super::{
     connection::Connection,
+    history_reads::{self, Failure, Fetched},
     outbox::Reader,
     outlet::{Outlet, RulesVersion, rules_version},
     scheduling::Due,
     shard::Shard,
-    workers::Length,
 };
 use crate::{audit::note_denied_watch, call::Outbound};
 
@@ -32,13 +27,11 @@ const MAX_WATCHES: usize = 131_072;
 const CLOSE_SLICE: usize = 2048;
 /// History this near its head is in memory, unless the values are large.
 const RECENT_REVISIONS: i64 = 10_000;
-/// How long a cursor waits for history that this node is still getting from its peers, before its
-/// client is sent to another node.
-const GAP_PATIENCE: Duration = Duration::from_secs(2);
-const GAP_RETRY: Duration = Duration::from_millis(100);
 
-/// A page, or the oldest start that compaction has left.
-type Fetched = Result<Page, Revision>;
+const NODE_IS_FULL: Status = Status::constant(
+    Code::ResourceExhausted,
+    "tidewater: this connection has its share of the watches that a node can hold",
+);
 
 pub(crate) struct Subscription {
     connection: Rc<Connection>,
@@ -50,8 +43,9 @@ pub(crate) struct Subscription {
     withdrawal: Option<Status>,
     due: Rc<Due>,
     more: bool,
-    fetching: Option<LocalBoxFuture<'static, Result<Fetched, Status>>>,
-    fetched: Option<Fetched>,
+    fetching: Option<LocalBoxFuture<'static, Result<Fetched, Failure>>>,
+    /// Or the oldest start that compaction has left.
+    fetched: Option<Result<Fetched, Revision>>,
     /// This stream's part of its connection's count of watches.
     counted: usize,
 }
@@ -160,6 +154,9 @@ impl Subscription {
             let message = format!("tidewater: a connection may have at most {MAX_WATCHES} watches");
             return Err(Status::new(Code::ResourceExhausted, message));
         }
+        if is_limited && !self.connection.may_keep_more() {
+            return Err(NODE_IS_FULL);
+        }
         let mut hub = self.shard().hub.borrow_mut();
         let head = hub.head();
         let guard = permit.map(|permit| Box::new(permit) as _);
@@ -214,7 +211,11 @@ impl Subscription {
             biased;
             fetched = fetching => {
                 self.fetching = None;
-                self.fetched = Some(fetched?);
+                self.fetched = Some(match fetched {
+                    Ok(fetched) => Ok(fetched),
+                    Err(Failure::Compacted(oldest)) => Err(oldest),
+                    Err(Failure::Other(status)) => return Err(status),
+                });
             }
             () = due => {}
         }
@@ -226,12 +227,24 @@ impl Subscription {
         self.end_forbidden_watches(out);
         let shard = &self.connection.shard;
         let mut hub = shard.hub.borrow_mut();
-        if let Some(fetched) = self.fetched.take() {
-            hub.fetched(self.id, fetched, out);
+        match self.fetched.take() {
+            Some(Ok(Fetched::Page(page, claim))) => {
+                hub.fetched(self.id, Ok(page), out);
+                out.keep(Arc::new(claim));
+            }
+            Some(Ok(Fetched::Long(shared))) => {
+                hub.fetched_long(self.id, shared.events(), out);
+                out.keep(shared);
+            }
+            Some(Err(oldest)) => hub.fetched(self.id, Err(oldest), out),
+            None => {}
         }
         self.more = hub.fill(self.id, shard.node().history(), out);
         if let Some(fetch) = hub.next_fetch(self.id) {
-            self.fetching = Some(Box::pin(read_history(Rc::clone(shard), fetch)));
+            self.fetching = Some(Box::pin(history_reads::read(
+                Rc::clone(&self.connection),
+                fetch,
+            )));
         }
         drop(hub);
         self.recount();
@@ -314,34 +327,4 @@ fn reason(status: &Status) -> String {
         "rpc error: code = {:?} desc = {}",
         status.code, status.message
     )
-}
-
-async fn read_history(shard: Rc<Shard>, fetch: Fetch) -> Result<Fetched, Status> {
-    let length = if fetch.first {
-        Length::Unknown
-    } else {
-        Length::Long
-    };
-    let (query, started) = (Arc::new(fetch.query), Instant::now());
-    loop {
-        let (history, query) = (Arc::clone(shard.node().history()), Arc::clone(&query));
-        let read = shard
-            .server
-            .workers
-            .run(length, move || history.read(&query));
-        match read.await? {
-            Ok(mut page) => {
-                shard.hub.borrow_mut().share(&mut page);
-                return Ok(Ok(page));
-            }
-            Err(HistoryError::Compacted { oldest }) => return Ok(Err(oldest)),
-            Err(HistoryError::Missing) if started.elapsed() < GAP_PATIENCE => {
-                tokio::time::sleep(GAP_RETRY).await;
-            }
-            Err(error) => {
-                let message = format!("tidewater: this node cannot read that history now: {error}");
-                return Err(Status::new(Code::Unavailable, message));
-            }
-        }
-    }
 }

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream::LocalBoxStream};
-use tidewater_flow::memory::{Held, Use};
+use tidewater_flow::memory::{Arrival, Held, Use};
 use tidewater_http2::{RequestStream, Way};
 use tidewater_wire::{Code, Status, errors};
 use tokio::{
@@ -59,7 +59,7 @@ struct Unfinished {
 enum Stage {
     Short,
     Waiting(oneshot::Receiver<Held>),
-    Granted,
+    Granted(Arrival),
 }
 
 impl RequestBody {
@@ -109,7 +109,7 @@ impl RequestBody {
     /// Whether the present message has been granted its whole length.
     pub fn is_granted(&self) -> bool {
         let stage = self.unfinished.as_ref().map(|it| &it.stage);
-        matches!(stage, Some(Stage::Granted))
+        matches!(stage, Some(Stage::Granted(_)))
     }
 
     /// Call it after each message. Keep the grant, if it had one, for as long as the message.
@@ -144,8 +144,7 @@ impl Unfinished {
         }
         if let Stage::Waiting(grant) = &mut self.stage {
             self.held = ready!(grant.poll_unpin(cx)).expect("a grant is sent to whoever waits");
-            self.since = Instant::now();
-            self.stage = Stage::Granted;
+            self.stage = Stage::Granted(Arrival::new(len, Instant::now().into_std()));
         }
         Poll::Ready(())
     }
@@ -153,12 +152,8 @@ impl Unfinished {
     /// Counts what has arrived. Ready if there is no room for it, or its client is too slow.
     fn poll_refusal(&mut self, cx: &mut Context<'_>, received: usize) -> Poll<Status> {
         let memory = Rc::clone(&self.uploads.memory);
-        let purpose = match self.stage {
-            Stage::Granted => Use::Uploads,
-            _ => Use::Arriving,
-        };
         let bytes = received + memory.budget().tuning().call_bytes;
-        if purpose == Use::Arriving && bytes > self.held.bytes() {
+        if !matches!(self.stage, Stage::Granted(_)) && bytes > self.held.bytes() {
             self.held.resize(0);
             match memory.try_hold(Use::Arriving, bytes) {
                 Some(held) => self.held = held,
@@ -169,10 +164,15 @@ impl Unfinished {
             return Poll::Pending;
         }
         while self.timer.poll_unpin(cx).is_ready() {
-            if self.since.elapsed() >= memory.budget().patience(purpose) {
+            let (budget, now) = (memory.budget(), Instant::now());
+            let has_overstayed = match &mut self.stage {
+                Stage::Granted(upload) => upload.has_overstayed(budget, received, now.into_std()),
+                _ => now - self.since >= budget.patience(Use::Arriving),
+            };
+            if has_overstayed {
                 return Poll::Ready(errors::REFUSED);
             }
-            self.timer.as_mut().reset(Instant::now() + RECHECK);
+            self.timer.as_mut().reset(now + RECHECK);
         }
         Poll::Pending
     }

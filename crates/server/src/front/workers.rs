@@ -48,6 +48,12 @@ impl Workers {
         result.await.map_err(|_| errors::TIMED_OUT)
     }
 
+    /// Drops `garbage` on a worker.
+    pub fn discard(&self, garbage: impl Send + 'static) {
+        let rank = self.rank(Length::Short);
+        drop(self.pool.submit(rank, move || drop(garbage)));
+    }
+
     /// Just after the last job of its length, or near the front if none of those waits.
     fn rank(&self, length: Length) -> Rank {
         let stride = match length {

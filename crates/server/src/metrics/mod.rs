@@ -22,7 +22,6 @@ use tidewater_flow::Gauges;
 use tidewater_node::Role;
 
 pub(crate) use self::{calls::Calls, kept::Metrics};
-use tidewater_flow::memory::Use;
 
 use crate::{front::load::ShardLoad, gauge::Gauge, logging, server::Server, summary::Summary};
 
@@ -123,10 +122,10 @@ impl Readings {
         self.gauge("tidewater_connections", "Open client connections", server.connection_limit.taken() as u64);
         self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor", load.turned_away.get());
         self.gauge("tidewater_calls_in_progress", "Admitted unary calls", sum(|shard| &shard.calls_in_progress));
-        let held: usize = Use::ALL.map(|purpose| server.memory.used(purpose)).iter().sum();
+        let held = server.memory.used_in_all();
         self.gauge("tidewater_client_memory_bytes", "Buffers held for clients", held as u64);
         self.gauge("tidewater_client_memory_budget_bytes", "The budget for those buffers", server.memory.tuning().total_bytes as u64);
-        self.counter("tidewater_slow_clients_closed", "Connections closed for not reading", sum(|shard| &shard.slow_clients_closed));
+        self.counter("tidewater_slow_clients_closed", "Connections and streams closed for not reading", sum(|shard| &shard.slow_clients_closed));
         self.counter("tidewater_refusals", "Calls refused with a retry hint", sum(|shard| &shard.refusals));
         self.gauge("tidewater_password_checks_waiting", "Logins that wait for bcrypt", server.passwords.queued() as u64);
         self.gauge("tidewater_watches", "Open watches", sum(|shard| &shard.watches));

@@ -99,7 +99,7 @@ async fn send_body(mut body: Body, stream: ResponseStream<Chunk>, shared: &Rc<Ba
         while text.has_remaining() {
             let piece = text.copy_to_bytes(text.chunk().len().min(PIECE_BYTES));
             if !stream.write(&[&piece]) {
-                stream.send(chunk(piece));
+                chunk(piece).send_on(&stream);
             }
             own.room().await;
         }

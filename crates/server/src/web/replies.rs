@@ -156,7 +156,8 @@ impl Replies {
             self.step(&mut translation, &mut draft).await?;
         }
         draft.tail().extend(b"}\n");
-        Ok(draft.held(&self.connection.memory, Use::Events))
+        let purpose = self.connection.backlogs.of(self.method).purpose;
+        Ok(draft.held(&self.connection.memory, purpose))
     }
 
     async fn step(&mut self, translation: &mut Translation, out: &mut Draft) -> Result<(), Status> {

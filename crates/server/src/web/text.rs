@@ -170,6 +170,7 @@ impl Buf for Text {
             self.front = self.next_part().unwrap_or_default();
         }
         if let Some(held) = &mut self.held {
+            held.note_taken(count);
             held.resize(self.front.len() + self.rest.plain_len);
         }
     }

@@ -15,6 +15,9 @@ use crate::{Body, Past, Record, tree::Tree};
 /// A batch has at most this many live keys, and as many changed ones.
 const MAX_BATCH_KEYS: usize = 4096;
 
+/// Records, each with whether it came from history.
+type Batch<'a> = dyn Iterator<Item = (&'a Record, bool)> + 'a;
+
 /// The keys as of `wanted`.
 pub(super) struct Rewind<'a> {
     pub keys: &'a Tree,
@@ -31,7 +34,7 @@ impl Rewind<'_> {
         &self,
         range: &KeyRange,
         mut size: usize,
-        mut visit: impl FnMut(&mut dyn Iterator<Item = &Record>) -> Result<ControlFlow<()>, Status>,
+        mut visit: impl FnMut(&mut Batch) -> Result<ControlFlow<()>, Status>,
     ) -> Result<(), Status> {
         let mut rest = Some(range.clone());
         while let Some(range) = rest.take() {
@@ -78,24 +81,32 @@ impl Rewind<'_> {
     ) -> Result<Option<usize>, Status> {
         let needed = query.limit.saturating_add(1);
         let drops_values = query.keys_only && query.target != SortTarget::Value;
-        let mut seen = Some(0);
+        // At least what the chosen records take that are not the store's.
+        let (mut seen, mut kept) = (Some(0), 0);
         self.walk(range, needed, |records| {
-            for record in records {
+            let before = kept;
+            for (record, is_old) in records {
                 seen = seen.map(|count| count + 1);
                 if query.passes(record) {
-                    chosen.push(if drops_values {
-                        without_value(record)
-                    } else {
-                        record.clone()
-                    });
+                    let record = match drops_values {
+                        true => without_value(record),
+                        false => record.clone(),
+                    };
+                    if is_old || drops_values {
+                        kept += record.memory_bytes();
+                    }
+                    chosen.push(record);
                 }
             }
-            if query.is_in_order() && chosen.len() >= needed {
+            let has_all = query.is_in_order() && chosen.len() >= needed;
+            if !has_all && chosen.len() / 2 >= needed {
+                self.keep_best(query, chosen, needed)?;
+                kept = kept.min(chosen.iter().map(Record::memory_bytes).sum());
+            }
+            self.past.keep(kept.cast_signed() - before.cast_signed())?;
+            if has_all {
                 seen = None;
                 return Ok(ControlFlow::Break(()));
-            }
-            if chosen.len() / 2 >= needed {
-                self.keep_best(query, chosen, needed)?;
             }
             Ok(ControlFlow::Continue(()))
         })?;
@@ -174,11 +185,11 @@ fn without_value(record: &Record) -> Record {
     )
 }
 
-/// The live records with the undone ones in their place.
+/// The live records with the undone ones in their place, as a [`Batch`].
 fn overlay<'a>(
     live: impl Iterator<Item = &'a Record>,
     undone: &'a [(Bytes, Option<Record>)],
-) -> impl Iterator<Item = &'a Record> {
+) -> impl Iterator<Item = (&'a Record, bool)> {
     let mut live = live.peekable();
     let mut undone = undone.iter().peekable();
     let versions = iter::from_fn(move || {
@@ -186,9 +197,9 @@ fn overlay<'a>(
         match undone.next_if(due) {
             Some((key, old)) => {
                 live.next_if(|next| next.key() == key);
-                Some(old.as_ref())
+                Some(old.as_ref().map(|old| (old, true)))
             }
-            None => live.next().map(Some),
+            None => live.next().map(|live| Some((live, false))),
         }
     });
     versions.flatten()

@@ -1,20 +1,18 @@
 //! Writes what a stream is owed, a budget at a time, and moves its cursors.
 
 use tidewater_state::Record;
-use tidewater_storage::{History, Page, Query};
+use tidewater_storage::{History, Long, Page, Query};
 use tidewater_wire::{Revision, planted::Bug};
 
 use super::{Hub, Position, StreamId};
 use crate::{
-    Output,
+    LongRevision, Output, Selection,
     latest::Latest,
     output::{NO_WATCH, event_len, wanted_prev},
     spec::Options,
 };
 
-/// A fill stops once it has written this much. It never splits a revision, so it may write more.
-const FILL_BYTES: usize = 64 << 10;
-/// A fill also stops after this many watches, since a filtered one writes nothing.
+/// A fill stops after this many watches, since a filtered one writes nothing.
 const FILL_WATCHES: usize = 256;
 /// The size of one read from the disk, far below the 4 MiB that stock clients accept.
 const FETCH_BYTES: usize = 256 << 10;
@@ -28,6 +26,18 @@ pub struct Fetch {
     pub query: Query,
     /// The watch's first read. Serving these first keeps short catch-ups ahead of long ones.
     pub first: bool,
+    options: Options,
+}
+
+impl Fetch {
+    /// What to read instead, if the first revision that it asks for is long.
+    pub fn first_revision(&self) -> Selection {
+        Selection::new(
+            self.query.after.next(),
+            self.query.range.clone(),
+            self.options,
+        )
+    }
 }
 
 impl<T> Hub<T> {
@@ -36,7 +46,7 @@ impl<T> Hub<T> {
     pub fn fill(&mut self, stream: StreamId, history: &History, out: &mut Output) -> bool {
         self.streams[stream.0].due = None;
         for _ in 0..FILL_WATCHES {
-            if out.len() >= FILL_BYTES {
+            if out.len() >= out.step_bytes() {
                 break;
             }
             let Some(slot) = self.streams[stream.0].owed.pop_front() else {
@@ -74,26 +84,48 @@ impl<T> Hub<T> {
             FETCH_BYTES
         };
         let query = self.query(slot, max_bytes);
-        Some(Fetch { query, first })
+        let options = self.watches[slot].options;
+        Some(Fetch {
+            query,
+            first,
+            options,
+        })
     }
 
     /// Takes the answer to a [`Fetch`]: the page, or the oldest start that compaction has left.
     /// Follow it with [`Hub::fill`].
     pub fn fetched(&mut self, stream: StreamId, page: Result<Page, Revision>, out: &mut Output) {
+        let Some(slot) = self.end_fetch(stream) else {
+            return;
+        };
+        match page {
+            Ok(page) => self.write_page(slot, &page, out),
+            Err(oldest) => {
+                let id = self.watches[slot].id;
+                out.compacted(id, self.head, oldest);
+                self.streams[stream.0].by_id.remove(&id);
+                self.end(slot);
+            }
+        }
+    }
+
+    /// The same for [`Fetch::first_revision`].
+    pub fn fetched_long(&mut self, stream: StreamId, long: &LongRevision, out: &mut Output) {
+        if let Some(slot) = self.end_fetch(stream) {
+            let watch = &mut self.watches[slot];
+            assert_eq!(long.revision, watch.sent.next(), "it is what was asked for");
+            watch.note_events(out.long_events(watch.id, watch.options, long));
+            watch.sent = long.revision;
+        }
+    }
+
+    /// Returns the watch that fetched, unless it has ended meanwhile.
+    fn end_fetch(&mut self, stream: StreamId) -> Option<usize> {
         let stream = &mut self.streams[stream.0];
         assert!(std::mem::take(&mut stream.fetching), "nothing was fetched");
         let slot = stream.behind.pop_front().expect("the watch that fetched");
         stream.owed.push_back(slot);
-        let watch = &self.watches[slot];
-        match page {
-            _ if watch.position == Position::Ended => {}
-            Ok(page) => self.write_page(slot, &page, out),
-            Err(oldest) => {
-                out.compacted(watch.id, self.head, oldest);
-                stream.by_id.remove(&watch.id);
-                self.end(slot);
-            }
-        }
+        (self.watches[slot].position != Position::Ended).then_some(slot)
     }
 
     /// Asks for one progress notice for the whole stream. [`Hub::fill`] writes it as soon as every
@@ -120,7 +152,7 @@ impl<T> Hub<T> {
         let watch = &self.watches[slot];
         let stream = watch.stream;
         if watch.sent < self.groups[watch.group].floor || !self.write_latest(slot, out) {
-            let Some(page) = history.read_recent(&self.query(slot, FILL_BYTES)) else {
+            let Some(page) = history.read_recent(&self.query(slot, out.step_bytes())) else {
                 return self.streams[stream.0].behind.push_back(slot);
             };
             self.write_page(slot, &page, out);
@@ -138,20 +170,21 @@ impl<T> Hub<T> {
         }
     }
 
-    /// False, with nothing written, if a previous value that the watch wants is not loaded yet.
+    /// False, with nothing written, if the next revision is long, or a previous value that the watch
+    /// wants is not loaded yet.
     fn write_latest(&mut self, slot: usize, out: &mut Output) -> bool {
         let watch = &mut self.watches[slot];
         let latest = &self.groups[watch.group].latest;
         let start = latest.first_after(watch.sent);
         let end = if start == latest.len() {
             start
-        } else if let Some(events) = latest.encoded(start, FILL_BYTES)
+        } else if let Some(events) = latest.encoded(start, out.step_bytes())
             && out.try_copy(watch.id, watch.options, &events)
         {
             watch.note_events(Some(events.last));
             start + events.count
         } else {
-            let Some(end) = end_of_fill(latest, start, watch.options) else {
+            let Some(end) = end_of_fill(latest, start, watch.options, out.step_bytes()) else {
                 return false;
             };
             watch.note_events(out.events(watch.id, watch.options, latest.changes(start..end)));
@@ -220,17 +253,22 @@ impl<T> Hub<T> {
     }
 }
 
-/// Where a fill that begins at `start` ends. `None` if a previous value in it is not loaded yet.
-fn end_of_fill(latest: &Latest, start: usize, options: Options) -> Option<usize> {
+/// Where a fill that begins at `start` ends, which is before any long revision. `None` if it begins
+/// with one, or a previous value in it is not loaded yet.
+fn end_of_fill(latest: &Latest, start: usize, options: Options, most: usize) -> Option<usize> {
     let (mut end, mut bytes) = (start, 0);
-    while end < latest.len()
-        && (bytes < FILL_BYTES || latest.revision(end) == latest.revision(end - 1))
-    {
-        if wanted_prev(latest.change(end), options).is_some_and(Record::is_cold) {
-            return None;
+    while end < latest.len() && bytes < most {
+        let (first, bytes_before) = (end, bytes);
+        while end < latest.len() && latest.revision(end) == latest.revision(first) {
+            if wanted_prev(latest.change(end), options).is_some_and(Record::is_cold) {
+                return None;
+            }
+            bytes += event_len(latest.change(end), options);
+            end += 1;
+            if Long::USUAL.is_passed_by(end - first, bytes - bytes_before) {
+                return (first > start).then_some(first);
+            }
         }
-        bytes += event_len(latest.change(end), options);
-        end += 1;
     }
     Some(end)
 }

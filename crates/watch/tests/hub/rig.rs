@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use prost::Message;
 use tidewater_state::{Change, Record};
-use tidewater_storage::{History, HistoryError, HistoryOptions, MemDisk};
-use tidewater_watch::{Hub, Output, StreamId};
+use tidewater_storage::{History, HistoryError, HistoryOptions, Long, MemDisk};
+use tidewater_watch::{Hub, LongRevision, Output, StreamId};
 use tidewater_wire::{LeaseId, Revision, frame::Deframer, pb};
 
 pub const FRAGMENT_BYTES: usize = 1000;
@@ -16,6 +16,8 @@ pub struct Rig {
     pub log: Vec<Change>,
     live: BTreeMap<String, Record>,
     now: Duration,
+    /// So short that many revisions from the disk are.
+    long: Long,
 }
 
 pub type StreamNumber = usize;
@@ -40,6 +42,10 @@ impl Rig {
             log: Vec::new(),
             live: BTreeMap::new(),
             now: Duration::from_secs(1),
+            long: Long {
+                changes: 2,
+                ..Long::USUAL
+            },
         }
     }
 
@@ -107,7 +113,15 @@ impl Rig {
             sent.extend(responses(|out| {
                 more = self.hub.fill(stream, &self.history, out);
                 if let Some(fetch) = self.hub.next_fetch(stream) {
-                    self.hub.fetched(stream, read(&self.history, &fetch), out);
+                    match self.history.read_until(&fetch.query, self.long) {
+                        Ok(page) if page.through == fetch.query.after => {
+                            let selection = fetch.first_revision();
+                            let page = self.history.read(&selection.query()).unwrap();
+                            let long = LongRevision::new(&selection, page, FRAGMENT_BYTES);
+                            self.hub.fetched_long(stream, &long, out);
+                        }
+                        page => self.hub.fetched(stream, page.map_err(oldest_left), out),
+                    }
                     more = true;
                 }
             }));
@@ -120,10 +134,14 @@ pub fn read(
     history: &History,
     fetch: &tidewater_watch::Fetch,
 ) -> Result<tidewater_storage::Page, Revision> {
-    history.read(&fetch.query).map_err(|error| match error {
+    history.read(&fetch.query).map_err(oldest_left)
+}
+
+fn oldest_left(error: HistoryError) -> Revision {
+    match error {
         HistoryError::Compacted { oldest } => oldest,
         other => panic!("{other}"),
-    })
+    }
 }
 
 pub fn responses(write: impl FnOnce(&mut Output)) -> Vec<pb::WatchResponse> {

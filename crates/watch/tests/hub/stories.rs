@@ -368,3 +368,45 @@ fn a_late_watch_gets_whole_revisions_from_its_group_in_few_messages() {
     assert!((5..8).contains(&messages.len()), "{}", messages.len());
     assert!(messages.iter().all(|it| it.events.len() % 3 == 0));
 }
+
+#[test]
+fn the_hub_leaves_a_long_revision_to_one_read_for_all_who_want_the_same() {
+    let mut rig = Rig::new();
+    let plain = watch("k", "l", 0);
+    let in_fragments = pb::WatchCreateRequest {
+        fragment: true,
+        ..plain.clone()
+    };
+    let with_prev = pb::WatchCreateRequest {
+        prev_kv: true,
+        ..plain.clone()
+    };
+    let streams = [plain, in_fragments, with_prev].map(|request| {
+        let stream = rig.hub.open(0);
+        rig.create(stream, &request);
+        rig.drain(stream);
+        stream
+    });
+    let keys: Vec<_> = (0..3000).map(|number| format!("k{number}")).collect();
+    let before = rig.write([("k", 1)]).0;
+    let long = rig.write(keys.iter().map(|key| (&key[..], 100))).0;
+    let after = rig.write([("k", 2)]).0;
+    rig.follow();
+
+    let [first, second, third] = streams.map(|stream| {
+        let sent = responses(|out| while rig.hub.fill(stream, &rig.history, out) {});
+        assert_eq!(revisions(&sent), [before]);
+        rig.hub.next_fetch(stream).unwrap().first_revision()
+    });
+    assert!(first == second && first != third);
+    let page = rig.history.read(&first.query()).unwrap();
+    let shared = tidewater_watch::LongRevision::new(&first, page, FRAGMENT_BYTES);
+    for (stream, is_split) in [(streams[0], false), (streams[1], true)] {
+        let sent = responses(|out| rig.hub.fetched_long(stream, &shared, out));
+        assert_eq!(revisions(&sent), [long; 3000]);
+        let (last, earlier) = sent.split_last().unwrap();
+        assert_eq!(!earlier.is_empty(), is_split);
+        assert!(!last.fragment && earlier.iter().all(|it| it.fragment));
+        assert_eq!(revisions(&rig.drain(stream)), [after]);
+    }
+}
