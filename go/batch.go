@@ -55,7 +55,12 @@ func transact(ctx context.Context, call *conn.Call, count int, op func(i int, fi
 
 func isTooLarge(err error) bool {
 	return errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge) ||
-		status.Code(err) == codes.ResourceExhausted && !strings.HasPrefix(rpctypes.ErrorDesc(err), overALimit)
+		status.Code(err) == codes.ResourceExhausted && !isOutOfRoom(err)
+}
+
+// isOutOfRoom is true for the rejections that pass when others let go of something.
+func isOutOfRoom(err error) bool {
+	return errors.Is(err, rpctypes.ErrNoSpace) || err != nil && strings.HasPrefix(rpctypes.ErrorDesc(err), overALimit)
 }
 
 // keysIn returns what the first read in a response found, however deeply that is nested.
@@ -64,6 +69,14 @@ func keysIn(response *pb.ResponseOp) []*mvccpb.KeyValue {
 		return keysIn(nested[0])
 	}
 	return response.GetResponseRange().GetKvs()
+}
+
+// keyIn returns the first of those, or nil.
+func keyIn(response *pb.ResponseOp) *mvccpb.KeyValue {
+	if kvs := keysIn(response); len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
 }
 
 // when is a transaction with one condition and no other branch.

@@ -3,7 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 
 	"tidewater/internal/wake"
 )
@@ -12,10 +12,14 @@ import (
 type Candidacy struct {
 	instance    *Instance
 	name, value string
-	// entered is the place that the instance took as it registered, until Lead takes it over.
-	entered atomic.Pointer[claim]
 	// turn is full while Lead runs.
 	turn chan struct{}
+
+	mu sync.Mutex
+	// entered is the place that the instance took as it registered, until Lead takes it over.
+	entered *claim
+	// hasResigned is set from the end of one Lead until the next.
+	hasResigned bool
 }
 
 // Lead calls work each time that the instance becomes the leader, and never twice at once.
@@ -34,6 +38,8 @@ func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant)
 		return context.Cause(ctx)
 	}
 	defer c.endTurn()
+	c.setResigned(false)
+	defer c.setResigned(true)
 	for {
 		claim, err := c.enter(ctx)
 		if err == nil {
@@ -42,6 +48,9 @@ func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant)
 				continue
 			}
 		} else if errors.Is(err, ErrSessionLost) && ctx.Err() == nil {
+			continue
+		} else if isOutOfRoom(err) && ctx.Err() == nil {
+			c.instance.client.rejected(ctx, "cannot enter the election", err)
 			continue
 		}
 		if ctx.Err() != nil {
@@ -53,7 +62,7 @@ func (c *Candidacy) Lead(ctx context.Context, work func(context.Context, *Grant)
 
 func (c *Candidacy) enter(ctx context.Context) (*claim, error) {
 	session, err := c.instance.Session(ctx)
-	if claim := c.entered.Swap(nil); claim != nil {
+	if claim := c.takeEntered(); claim != nil {
 		return claim, nil
 	}
 	if err != nil {
@@ -63,6 +72,42 @@ func (c *Candidacy) enter(ctx context.Context) (*claim, error) {
 	defer cancel()
 	claim, err := session.enter(ctx, c.name, c.value)
 	return claim, session.explain(err)
+}
+
+func (c *Candidacy) stands() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.hasResigned
+}
+
+func (c *Candidacy) setResigned(hasResigned bool) {
+	c.mu.Lock()
+	c.hasResigned = hasResigned
+	c.mu.Unlock()
+	c.withdrawIfResigned()
+}
+
+func (c *Candidacy) setEntered(claim *claim) {
+	c.mu.Lock()
+	c.entered = claim
+	c.mu.Unlock()
+	c.withdrawIfResigned()
+}
+
+func (c *Candidacy) withdrawIfResigned() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hasResigned && c.entered != nil {
+		c.entered.withdraw()
+		c.entered = nil
+	}
+}
+
+func (c *Candidacy) takeEntered() (claim *claim) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	claim, c.entered = c.entered, nil
+	return claim
 }
 
 // leadBy leads for as long as one claim lasts, and gives it up. Unless isOver, Lead stands again.

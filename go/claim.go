@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,10 @@ type place struct {
 	run *run
 }
 
+func newPlace(ahead []*mvccpb.KeyValue, from feed.Origin, before *run) *place {
+	return &place{ahead, from, before.forKeys(from.Sent)}
+}
+
 // newClaim picks a key that no other claim has, so two goroutines of one session queue like strangers.
 func (s *Session) newClaim(name, value string) *claim {
 	c := &claim{session: s, queue: name + "/", key: fmt.Sprintf("%s/%x-%d", name, int64(s.id), s.claims.Add(1)-1), value: value}
@@ -79,9 +84,9 @@ func (c *claim) creation() clientv3.Op {
 func (c *claim) created(call *conn.Call, answer answer, before *run) {
 	c.mayReturn = call.Unanswered
 	if answer.GetResponseTxn().GetSucceeded() {
-		c.token, c.first = answer.from.Revision, &place{keysIn(answer.ResponseOp), answer.from, before}
+		c.token, c.first = answer.from.Revision, newPlace(keysIn(answer.ResponseOp), answer.from, before)
 	} else {
-		c.token = keysIn(answer.ResponseOp)[0].CreateRevision
+		c.token = keyIn(answer.ResponseOp).CreateRevision
 	}
 }
 
@@ -98,7 +103,7 @@ func (s *Session) enter(ctx context.Context, name, value string) (*claim, error)
 		defer func() { <-s.roomForClaim }()
 		call, before := s.client.router.Insist(), s.run.Load()
 		call.HearOut = s.ctx
-		answers, err := transact(ctx, call, 1, func(int, int64) clientv3.Op { return c.creation() })
+		answers, err := s.transact(ctx, call, 1, func(int) clientv3.Op { return c.creation() })
 		if err == nil {
 			c.created(call, answers[0], before)
 		} else if c.mayReturn = call.Unanswered; c.mayReturn {
@@ -125,7 +130,8 @@ func (s *Session) enter(ctx context.Context, name, value string) (*claim, error)
 	}
 }
 
-// look fails with ErrFenced if the key is gone.
+// look fails with ErrFenced if the key is gone. It gives up one that shares its revision with another
+// in the queue, since neither would be ahead and no fence could tell them apart.
 func (c *claim) look(ctx context.Context) (*place, error) {
 	before, err := c.session.soundRun(ctx)
 	if err != nil {
@@ -134,7 +140,7 @@ func (c *claim) look(ctx context.Context) (*place, error) {
 	call := c.session.client.router.Insist()
 	reply, err := conn.KV(call).Txn(ctx).
 		If(c.fence().Cmp(), clientv3.Compare(clientv3.LeaseValue(c.key), "=", c.session.id)).
-		Then(clientv3.OpGet(c.queue, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(c.token-1))...)).
+		Then(clientv3.OpGet(c.queue, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(c.token), clientv3.WithLimit(2))...)).
 		Commit()
 	if err != nil {
 		return nil, err
@@ -143,7 +149,12 @@ func (c *claim) look(ctx context.Context) (*place, error) {
 		c.end(ErrFenced)
 		return nil, ErrFenced
 	}
-	return &place{keysIn(reply.Responses[0]), feed.OriginOf(call, reply.Header), before}, nil
+	ahead := slices.DeleteFunc(keysIn(reply.Responses[0]), func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == c.key })
+	if len(ahead) > 0 && ahead[0].CreateRevision == c.token {
+		c.withdraw()
+		return nil, ErrFenced
+	}
+	return newPlace(ahead, feed.OriginOf(call, reply.Header), before), nil
 }
 
 // await waits for the claim's turn, starting from a known place if there is one. It fails with
@@ -166,7 +177,10 @@ func (c *claim) await(ctx context.Context, at *place, mayQueue bool) (grant *Gra
 		case len(at.ahead) > 0 && !mayQueue:
 			return nil, ErrLocked
 		case len(at.ahead) > 0:
-			c.session.client.awaitEvent(waiting, at.from, []string{string(at.ahead[0].Key)}, isDeletion)
+			next := at.ahead[0]
+			c.session.awaitChange(waiting, at.from, at.run.proof, []string{string(next.Key)}, func(_ string, kv *mvccpb.KeyValue) bool {
+				return kv.GetLease() == 0 || kv.CreateRevision != next.CreateRevision
+			})
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
 			}

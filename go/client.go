@@ -18,6 +18,9 @@ import (
 // pauseAfterRejection paces background work that the cluster rejects, until someone mends the cause.
 const pauseAfterRejection = time.Second
 
+// longestPauseAfterRejection is what that doubles up to, for work that begins with a new session.
+const longestPauseAfterRejection = 8 * time.Second
+
 // Client is one connection to a cluster, which moves to another node when it must.
 //
 // A read through its KV is repeated until its context ends. A write is sent again only if it is
@@ -42,13 +45,13 @@ func New(config Config) (*Client, error) {
 	c := &Client{staleAfter: cmp.Or(config.StaleAfter, defaultStaleAfter), log: options.Log}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.router = conn.NewRouter(c.ctx, options)
-	c.feed = c.newFeed(c.ctx)
+	c.feed = c.newFeed(c.ctx, conn.Vital)
 	c.KV = conn.KV(c.Conn())
 	return c, nil
 }
 
-func (c *Client) newFeed(ctx context.Context) *feed.Feed {
-	return feed.New(ctx, c.router, c.staleAfter/2)
+func (c *Client) newFeed(ctx context.Context, rank conn.Rank) *feed.Feed {
+	return feed.New(ctx, c.router, rank, c.staleAfter/2)
 }
 
 // Close ends all of the client's work at once, and leaves its sessions to expire. To hand locks

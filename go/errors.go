@@ -17,7 +17,7 @@ var (
 	// [Client] or a [Grant] was not applied. The error also matches the context's cause.
 	ErrUnavailable = conn.ErrUnavailable
 	// ErrOutcomeUnknown means that a write may be applied, now or later. Read to find out, or repeat
-	// it under a condition.
+	// it under a condition. The error also matches the context's Err, but never its cause.
 	ErrOutcomeUnknown = conn.ErrOutcomeUnknown
 	// ErrClosed means that the client was closed, or the instance has left.
 	ErrClosed = conn.ErrClosed

@@ -69,6 +69,10 @@ func (g guarded) Invoke(ctx context.Context, method string, request, reply any, 
 	}
 	condition := g.fence.Cmp()
 	txn := &pb.TxnRequest{Compare: []*pb.Compare{condition.GetCompare()}, Success: []*pb.RequestOp{&op}}
+	// One read that is not serializable keeps the comparison from being answered by a node that is behind.
+	if find(txn, isWrite) == nil {
+		txn.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(g.fence.Key), CountOnly: true}}}}
+	}
 	if plain := find(txn, g.jamsQueue); plain != nil {
 		return invalid("%q has no lease and is in the lock's queue, so it would hold the lock for good", plain.GetRequestPut().Key)
 	}

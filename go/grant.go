@@ -48,10 +48,12 @@ func newGrant(claim *claim, at *place) *Grant {
 
 func (g *Grant) followKey(at *place) {
 	session, key := g.claim.session, g.claim.key
-	isTaken := func(event *mvccpb.Event) bool { return !session.owns(event.Kv) }
+	isTaken := func(_ string, kv *mvccpb.KeyValue) bool {
+		return !session.owns(kv) || kv.CreateRevision != g.claim.token
+	}
 	for clock.Sleep(g.ctx, watchAfter); g.ctx.Err() == nil; {
 		ctx, cancel := wake.Either(g.ctx, at.run.ctx)
-		taken := session.client.awaitEvent(ctx, at.from, []string{key}, isTaken)
+		taken := session.awaitChange(ctx, at.from, at.run.proof, []string{key}, isTaken)
 		cancel()
 		if taken {
 			session.log.Warn("the lock's key was taken from its session", "key", key)
@@ -112,7 +114,7 @@ func (g *Grant) Proclaim(ctx context.Context, value string) error {
 }
 
 // Release ends the grant, and hands the lock to the next in the queue. Call it for a grant that is
-// in doubt too. If ctx ends first, the client keeps trying.
+// in doubt too. If ctx ends first, the error is [ErrOutcomeUnknown], and the client keeps trying.
 func (g *Grant) Release(ctx context.Context) error {
-	return g.claim.session.client.await(ctx, g.claim.withdraw())
+	return g.claim.session.client.awaitWrite(ctx, g.claim.withdraw())
 }

@@ -50,6 +50,11 @@ func (c *Client) Join(ctx context.Context, plan Plan) (*Instance, error) {
 		hasSavedViews = file.load()
 		i.saving.Go(file.keepSaving)
 	}
+	steps := []*wake.Outcome{i.set.watched.Next()}
+	if !plan.Standby {
+		steps = append(steps, i.registrar.announced.Next())
+		i.registrar.start()
+	}
 	go i.set.run()
 	waiting := ctx
 	if hasSavedViews {
@@ -57,12 +62,7 @@ func (c *Client) Join(ctx context.Context, plan Plan) (*Instance, error) {
 		waiting, stop = c.whileReachable(ctx)
 		defer stop()
 	}
-	var err error
-	if plan.Standby {
-		err = c.await(waiting, i.set.watched)
-	} else {
-		err = i.Register(waiting)
-	}
+	err := await(waiting, c.router.GaveUp, steps...)
 	if err != nil && !(hasSavedViews && errors.Is(err, ErrUnavailable)) {
 		i.resign(ErrClosed)
 		i.stopViews(ErrClosed)
@@ -75,7 +75,7 @@ func (c *Client) Join(ctx context.Context, plan Plan) (*Instance, error) {
 func (c *Client) newInstance(plan Plan) *Instance {
 	i := &Instance{client: c, views: map[Range]*View{}, candidacies: map[string]*Candidacy{}}
 	i.standing, i.resign = context.WithCancelCause(c.ctx)
-	i.set = &viewSet{client: c, listed: wake.NewOutcome(), watched: wake.NewOutcome()}
+	i.set = &viewSet{client: c, listed: wake.NewOutcome()}
 	i.set.ctx, i.stopViews = context.WithCancelCause(c.ctx)
 	for _, keys := range plan.Follow {
 		if i.views[keys] == nil {
@@ -105,13 +105,12 @@ func (c *Client) whileReachable(ctx context.Context) (context.Context, context.C
 
 // Register puts the instance's keys and enters its elections, unless that has begun already, and
 // waits until that is done and its views are live. It is for an instance on standby, or one that
-// started from a file. If ctx ends first, the work goes on.
+// started from a file. The work goes on after an error, until the instance leaves: that is
+// [ErrOutcomeUnknown] if ctx ends first, or else the rejection of the latest attempt.
 func (i *Instance) Register(ctx context.Context) error {
+	watched, announced := i.set.watched.Next(), i.registrar.announced.Next()
 	i.registrar.start()
-	if err := i.client.await(ctx, i.set.watched); err != nil {
-		return err
-	}
-	return i.client.await(ctx, i.registrar.announced)
+	return i.client.awaitWrite(ctx, watched, announced)
 }
 
 // View returns the view of a range in [Plan.Follow]. It panics for any other.
@@ -133,7 +132,8 @@ func (i *Instance) Candidacy(name string) *Candidacy {
 }
 
 // Session waits until the instance has a session that is not lost. If that one is lost later, the
-// instance opens another.
+// instance opens another. It waits out a limit or a lack of space, and returns other rejections of
+// the instance's start.
 func (i *Instance) Session(ctx context.Context) (*Session, error) {
 	return i.registrar.awaitSession(ctx)
 }

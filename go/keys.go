@@ -3,7 +3,6 @@ package tidewater
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -13,25 +12,36 @@ import (
 	"tidewater/internal/wake"
 )
 
-var errSeen = errors.New("the event came")
+var errSeen = errors.New("the change came")
 
-// awaitEvent waits for an event on one of the keys, after a read of them. If it returns false, then
-// ctx has ended or the watch cannot tell, and the keys must be read again.
-func (c *Client) awaitEvent(ctx context.Context, from feed.Origin, keys []string, matters func(*mvccpb.Event) bool) bool {
+// awaitChange waits for a change that matters to one of the keys, after a read of them. That is given
+// nil for a key that is not there. Meanwhile it raises proof to when there was last known to be none.
+//
+// If it returns false, then ctx has ended or the watch cannot tell, and the keys must be read again.
+func (s *Session) awaitChange(
+	ctx context.Context, from feed.Origin, proof *clock.Latest, keys []string, matters func(key string, kv *mvccpb.KeyValue) bool,
+) bool {
 	watching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	defer s.enrol(&rollEntry{keys, matters, proof, func() { stop(errSeen) }})()
 	deliver := func(events []*mvccpb.Event, _ int64) {
-		if slices.ContainsFunc(events, matters) {
-			stop(errSeen)
+		for _, event := range events {
+			kv := event.Kv
+			if isDeletion(event) {
+				kv = nil
+			}
+			if matters(string(event.Kv.Key), kv) {
+				stop(errSeen)
+			}
 		}
 	}
-	group := &feed.Group{From: from}
+	group := &feed.Group{From: from, Vouch: proof.Raise}
 	for _, key := range keys {
 		group.Watches = append(group.Watches, &feed.Watch{Key: key, Deliver: deliver})
 	}
-	err := c.feed.Follow(watching, group)
-	if err != errSeen && watching.Err() == nil && err != feed.ErrGap && !errors.Is(err, ErrCompacted) {
-		c.rejected(ctx, "cannot watch keys", err)
+	err := s.client.feed.Follow(watching, group)
+	if watching.Err() == nil && err != feed.ErrGap && !errors.Is(err, ErrCompacted) {
+		s.client.rejected(ctx, "cannot watch keys", err)
 	}
 	return err == errSeen
 }
@@ -46,7 +56,7 @@ func (c *Client) rejected(ctx context.Context, what string, cause error) {
 
 func isDeletion(event *mvccpb.Event) bool { return event.Type == mvccpb.Event_DELETE }
 
-// owns is false for a deletion's key, which has no lease.
+// owns is false for nil.
 func (s *Session) owns(kv *mvccpb.KeyValue) bool { return kv.GetLease() == int64(s.id) }
 
 // remove deletes those of the keys that are the session's, in the background.
@@ -55,17 +65,18 @@ func (s *Session) owns(kv *mvccpb.KeyValue) bool { return kv.GetLease() == int64
 // they are deleted whenever they turn up, for as long as the session lives.
 func (s *Session) remove(keys []string, mayReturn bool) *wake.Outcome {
 	removed := wake.NewOutcome()
-	deleteOwn := func(i int, _ int64) clientv3.Op {
+	deleteOwn := func(i int) clientv3.Op {
 		return when(clientv3.Compare(clientv3.LeaseValue(keys[i]), "=", s.id), clientv3.OpDelete(keys[i]))
 	}
 	go func() {
 		// The keys go with the session.
 		defer removed.Set(nil)
 		for s.ctx.Err() == nil && len(keys) > 0 {
-			answers, err := transact(s.ctx, s.client.router.Insist(), len(keys), deleteOwn)
+			call := s.client.router.Insist()
+			answers, err := s.transact(s.ctx, call, len(keys), deleteOwn)
 			if err != nil {
 				if s.ctx.Err() == nil {
-					removed.Set(err)
+					removed.Set(call.Doubt(err))
 				}
 				s.client.rejected(s.ctx, "cannot delete the session's keys", err)
 				continue
@@ -73,7 +84,8 @@ func (s *Session) remove(keys []string, mayReturn bool) *wake.Outcome {
 			if removed.Set(nil); !mayReturn {
 				return
 			}
-			s.client.awaitEvent(s.ctx, answers[0].from, keys, func(event *mvccpb.Event) bool { return s.owns(event.Kv) })
+			from := answers[0].from
+			s.awaitChange(s.ctx, from, clock.NewLatest(from.Sent), keys, func(_ string, kv *mvccpb.KeyValue) bool { return s.owns(kv) })
 		}
 	}()
 	return removed

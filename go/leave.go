@@ -55,7 +55,7 @@ func (i *Instance) deregister(ctx context.Context, session *Session) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	// The keys go with the session in any case.
-	if err := i.client.await(ctx, session.remove(i.registrar.keys, i.registrar.mayReturn)); err != nil {
+	if err := i.client.awaitWrite(ctx, session.remove(i.registrar.keys, i.registrar.mayReturn)); err != nil {
 		session.log.Warn("draining while still listed", "cause", err)
 	}
 }

@@ -1,6 +1,11 @@
 package tidewater
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
 
 // Plan describes an instance for [Client.Join].
 type Plan struct {
@@ -30,6 +35,12 @@ func (p Plan) check() error {
 	_, hasEmptyName := p.Elections[""]
 	if hasEmptyKey || hasEmptyName {
 		return invalid("a key or an election has no name")
+	}
+	names := slices.AppendSeq(slices.Collect(maps.Keys(p.Keys)), maps.Keys(p.Elections))
+	for election := range p.Elections {
+		if at := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, election+"/") }); at >= 0 {
+			return invalid("%q would stand in the queue of the election %q: choose a name outside it", names[at], election)
+		}
 	}
 	for _, keys := range p.Follow {
 		if err := keys.check(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/feed"
 	"tidewater/internal/wake"
 )
@@ -30,7 +31,7 @@ type registrar struct {
 	cancel    context.CancelCauseFunc
 	starting  sync.Once
 	running   sync.WaitGroup
-	announced *wake.Outcome
+	announced wake.Attempts
 	// These belong to the goroutine, until stop returns.
 	session   *Session
 	mayReturn bool
@@ -51,7 +52,7 @@ type reading struct {
 func newRegistrar(c *Client, plan Plan, candidacies []*Candidacy, viewsListed *wake.Outcome) *registrar {
 	r := &registrar{
 		client: c, ttl: plan.TTL, keys: slices.Sorted(maps.Keys(plan.Keys)), values: maps.Clone(plan.Keys),
-		candidacies: candidacies, viewsListed: viewsListed, announced: wake.NewOutcome(),
+		candidacies: candidacies, viewsListed: viewsListed,
 	}
 	r.ctx, r.cancel = context.WithCancelCause(c.ctx)
 	return r
@@ -60,7 +61,7 @@ func newRegistrar(c *Client, plan Plan, candidacies []*Candidacy, viewsListed *w
 func (r *registrar) start() {
 	r.starting.Do(func() {
 		if r.ttl == 0 {
-			r.announced.Set(nil)
+			r.announced.Finish(nil)
 			r.cancel(invalid("the plan has no TTL, so the instance has no session"))
 			return
 		}
@@ -71,7 +72,7 @@ func (r *registrar) start() {
 // stop returns the latest session, if there has been one.
 func (r *registrar) stop() *Session {
 	r.cancel(ErrClosed)
-	r.starting.Do(func() { r.announced.Set(ErrClosed) })
+	r.starting.Do(func() { r.announced.Finish(ErrClosed) })
 	r.running.Wait()
 	r.show(registrationStatus{})
 	return r.session
@@ -84,20 +85,24 @@ func (r *registrar) abandon() {
 }
 
 func (r *registrar) run() {
+	defer r.announced.Finish(ErrClosed)
 	first, err := r.announce()
-	if r.ctx.Err() != nil {
-		err = ErrClosed
-	}
-	if err != nil {
-		if r.ctx.Err() == nil && r.session != nil {
+	for pause := pauseAfterRejection; err != nil && r.ctx.Err() == nil; pause = min(2*pause, longestPauseAfterRejection) {
+		// A part of the keys may have been put.
+		if r.session != nil {
 			r.session.end(errSessionClosed)
 		}
-		r.announced.Set(err)
-		r.cancel(err)
+		r.announced.Fail(err)
+		r.client.log.Warn("cannot register", "cause", err)
+		if clock.Sleep(r.ctx, clock.Jitter(pause)) {
+			first, err = r.announce()
+		}
+	}
+	if r.ctx.Err() != nil {
 		return
 	}
 	r.showReading(first)
-	r.announced.Set(nil)
+	r.announced.Finish(nil)
 	for r.keep(first); r.ctx.Err() == nil; {
 		r.show(registrationStatus{})
 		session, err := r.client.NewSession(r.ctx, r.ttl)
@@ -121,33 +126,53 @@ func (r *registrar) announce() (*reading, error) {
 		if err := r.viewsListed.Wait(r.ctx); err != nil {
 			return nil, err
 		}
-		var claims []*claim
-		for _, candidacy := range r.candidacies {
-			claims = append(claims, session.newClaim(candidacy.name, candidacy.value))
+		first, err := r.putAll()
+		if err = session.explain(err); !errors.Is(err, ErrSessionLost) || r.ctx.Err() != nil {
+			return first, err
 		}
-		call, before := r.client.router.Insist(), session.run.Load()
-		answers, err := transact(r.ctx, call, len(r.keys)+len(claims), func(i int, _ int64) clientv3.Op {
-			if i < len(r.keys) {
-				return r.put(r.keys[i])
-			}
+	}
+}
+
+func (r *registrar) putAll() (first *reading, err error) {
+	session := r.session
+	ctx, cancel := wake.Either(r.ctx, session.ctx)
+	defer cancel()
+	standing := slices.DeleteFunc(slices.Clone(r.candidacies), func(c *Candidacy) bool { return !c.stands() })
+	var claims []*claim
+	for _, candidacy := range standing {
+		claims = append(claims, session.newClaim(candidacy.name, candidacy.value))
+	}
+	call, before := r.client.router.Insist(), session.run.Load()
+	answers, err := session.transact(ctx, call, len(r.keys)+len(claims), func(i int) clientv3.Op {
+		if i >= len(r.keys) {
 			return claims[i-len(r.keys)].creation()
-		})
-		r.mayReturn = call.Unanswered
-		if err = session.explain(err); errors.Is(err, ErrSessionLost) && r.ctx.Err() == nil {
-			continue
-		} else if err != nil {
+		}
+		// A copy that arrives late must not undo a newer instance's put.
+		isOlder := clientv3.Compare(clientv3.ModRevision(r.keys[i]), "<", session.grantedAt+1)
+		return clientv3.OpTxn([]clientv3.Cmp{isOlder}, []clientv3.Op{r.put(r.keys[i])}, []clientv3.Op{clientv3.OpGet(r.keys[i])})
+	})
+	if r.mayReturn = call.Unanswered; err != nil {
+		return nil, err
+	}
+	isTheirs := func(put answer) bool {
+		return !put.GetResponseTxn().GetSucceeded() && !session.owns(keyIn(put.ResponseOp))
+	}
+	switch {
+	case len(r.keys) == 0:
+		first = &reading{run: before}
+	case !slices.ContainsFunc(answers[:len(r.keys)], isTheirs):
+		first = &reading{from: answers[0].from, run: before.forKeys(answers[0].from.Sent)}
+	default:
+		// Whoever put it came before this instance, unless an earlier attempt was applied.
+		if first, err = r.mend(ctx, func(*mvccpb.KeyValue) bool { return !call.Unanswered }); err != nil {
 			return nil, err
 		}
-		for i, claim := range claims {
-			claim.created(call, answers[len(r.keys)+i], before)
-			r.candidacies[i].entered.Store(claim)
-		}
-		first := &reading{run: before}
-		if len(answers) > 0 {
-			first.from = answers[0].from
-		}
-		return first, nil
 	}
+	for i, claim := range claims {
+		claim.created(call, answers[len(r.keys)+i], before)
+		standing[i].setEntered(claim)
+	}
+	return first, nil
 }
 
 func (r *registrar) put(key string) clientv3.Op {
@@ -159,10 +184,14 @@ func (r *registrar) keep(last *reading) {
 	session := r.session
 	ctx, cancel := wake.Either(r.ctx, session.ctx)
 	defer cancel()
-	for isNew := last == nil; ctx.Err() == nil; last = nil {
+	isNew := last == nil
+	// A restore leaves the instance's own keys under a lease that nobody renews. So a new session also
+	// takes a key that has its value, which changes nothing for those who follow it.
+	isRestored := func(kv *mvccpb.KeyValue) bool { return isNew && string(kv.Value) == r.values[string(kv.Key)] }
+	for ; ctx.Err() == nil; last = nil {
 		if last == nil {
 			var err error
-			if last, err = r.mend(ctx, isNew); err != nil {
+			if last, err = r.mend(ctx, isRestored); err != nil {
 				if !errors.Is(session.explain(err), ErrSessionLost) {
 					r.client.rejected(ctx, "cannot register again", err)
 				}
@@ -177,8 +206,8 @@ func (r *registrar) keep(last *reading) {
 		if len(r.keys) == 0 {
 			<-watching.Done()
 		} else {
-			changed = r.client.awaitEvent(watching, last.from, r.keys, func(event *mvccpb.Event) bool {
-				return isDeletion(event) || session.owns(event.Kv) == slices.Contains(theirs, string(event.Kv.Key))
+			changed = session.awaitChange(watching, last.from, last.run.proof, r.keys, func(key string, kv *mvccpb.KeyValue) bool {
+				return kv == nil || session.owns(kv) == slices.Contains(theirs, key)
 			})
 		}
 		stop()
@@ -190,31 +219,27 @@ func (r *registrar) keep(last *reading) {
 	}
 }
 
-// mend reads the keys, and puts those that are free. It leaves another process's alone, or two with
-// one id would fight without end.
-//
-// A restore leaves the instance's own keys under a lease that nobody renews. So a new session also
-// takes a key that has its value, which changes nothing for those who follow it.
-func (r *registrar) mend(ctx context.Context, isNew bool) (*reading, error) {
-	for ; ; isNew = false {
+// mend reads the keys, and puts those that are free or that it mayTake, once. It leaves another
+// process's alone otherwise, or two with one id would fight without end.
+func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) bool) (*reading, error) {
+	for isFirst := true; ; isFirst = false {
 		before, err := r.session.soundRun(ctx)
 		if err != nil {
 			return nil, err
 		}
-		answers, err := transact(ctx, r.client.router.Insist(), len(r.keys), func(i int, _ int64) clientv3.Op { return clientv3.OpGet(r.keys[i]) })
+		answers, err := r.session.read(ctx, r.keys)
 		if err != nil {
 			return nil, err
 		}
 		found := &reading{run: before}
+		if len(answers) > 0 {
+			found.from, found.run = answers[0].from, before.forKeys(answers[0].from.Sent)
+		}
 		var puts []clientv3.Op
 		for i, key := range r.keys {
-			var kv *mvccpb.KeyValue
-			if kvs := keysIn(answers[i].ResponseOp); len(kvs) > 0 {
-				kv = kvs[0]
-			}
-			switch found.from = answers[0].from; {
+			switch kv := keyIn(answers[i].ResponseOp); {
 			case r.session.owns(kv):
-			case kv == nil || isNew && string(kv.Value) == r.values[key]:
+			case kv == nil || isFirst && mayTake(kv):
 				puts = append(puts, when(clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision()), r.put(key)))
 			default:
 				found.theirs = append(found.theirs, key)
@@ -223,8 +248,11 @@ func (r *registrar) mend(ctx context.Context, isNew bool) (*reading, error) {
 		if len(puts) == 0 {
 			return found, nil
 		}
+		if r.current().state == Listed {
+			r.show(registrationStatus{state: Unlisted, session: r.session})
+		}
 		call := r.client.router.Insist()
-		_, err = transact(ctx, call, len(puts), func(i int, _ int64) clientv3.Op { return puts[i] })
+		_, err = r.session.transact(ctx, call, len(puts), func(i int) clientv3.Op { return puts[i] })
 		if r.mayReturn = r.mayReturn || call.Unanswered; err != nil {
 			return nil, err
 		}

@@ -17,7 +17,7 @@ const (
 	Unlisted Registration = iota
 	// Listed means that every key is there.
 	Listed
-	// InDoubt means that the session has not been renewed in time, so the keys may have expired.
+	// InDoubt means that the session has not been renewed in time, or the keys not read, so they may be gone.
 	InDoubt
 	// Replaced means that another process has put one of the keys. The instance takes it back when
 	// that one leaves.
@@ -98,13 +98,24 @@ func (r *registrar) showReading(last *reading) {
 }
 
 func (r *registrar) awaitSession(ctx context.Context) (*Session, error) {
-	for {
+	announced := r.announced.Next()
+	for attempted := announced.Done(); ; {
 		changed := r.changed.Next()
 		if session := r.current().session; session != nil && session.ctx.Err() == nil {
 			return session, nil
 		}
 		select {
 		case <-changed:
+		case <-attempted:
+			switch err := announced.Err(); {
+			case err == nil:
+				attempted = nil
+			case isOutOfRoom(err):
+				announced = r.announced.Next()
+				attempted = announced.Done()
+			default:
+				return nil, err
+			}
 		case <-r.ctx.Done():
 			return nil, context.Cause(r.ctx)
 		case <-ctx.Done():

@@ -3,7 +3,6 @@ package tidewater
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,7 +12,13 @@ import (
 )
 
 const (
-	renewalsPerTTL = 3
+	// A holder outlasts an outage of 7/15 of the TTL only if there is time to connect again after it.
+	renewAfterTenths = 3
+	// A node that leaves a renewal unanswered for this share of the TTL is left.
+	lateDivisor = 3
+	// A renewal counts for a key for this many TTLs after the key was last shown to be there. The roll
+	// is called in each one, but under overload reads queue while renewals go first.
+	proofTTLs = 2
 	// Doubt begins with this share of the TTL left, so that a holder has time to stop.
 	warningDivisor = 5
 )
@@ -24,28 +29,45 @@ var errLateRenewal = errors.New("the node did not answer a renewal in time")
 //
 // Renewals show that a lease lives, and a watch shows that a key has not been taken from it. The
 // watch proves nothing across a gap, in which an operator or a restore may have removed the key. So
-// whoever relies on a key counts by the run in which it last read that key.
+// whoever relies on a key counts by the run in which it last read that key, and only while the
+// roll keeps finding it.
 type run struct {
 	ttl  time.Duration
 	link *conn.Link
-	// sent is the clock.Moment of the latest renewal.
-	sent atomic.Int64
+	// sent is that of the latest renewal.
+	sent *clock.Latest
+	// proof is nil unless the run is counted for keys.
+	proof *clock.Latest
 	// ctx ends when another run begins.
 	ctx context.Context
 	end context.CancelFunc
 }
 
 func newRun(ttl time.Duration, link *conn.Link, sent clock.Moment) *run {
-	r := &run{ttl: ttl, link: link}
+	r := &run{ttl: ttl, link: link, sent: clock.NewLatest(sent)}
 	r.ctx, r.end = context.WithCancel(context.Background())
-	r.sent.Store(int64(sent))
 	return r
 }
 
-// frozen returns a copy that later renewals do not extend.
-func (r *run) frozen() *run { return newRun(r.ttl, r.link, clock.Moment(r.sent.Load())) }
+// forKeys returns the same run, counted for keys that a read has found.
+func (r *run) forKeys(read clock.Moment) *run {
+	counted := *r
+	counted.proof = clock.NewLatest(read)
+	return &counted
+}
 
-func (r *run) left(span time.Duration) time.Duration { return clock.Moment(r.sent.Load()).Left(span) }
+// latest is when the last renewal that counts was sent.
+func (r *run) latest() clock.Moment {
+	if r.proof == nil {
+		return r.sent.Load()
+	}
+	return min(r.sent.Load(), r.proof.Load()+clock.Moment(proofTTLs*r.ttl))
+}
+
+// frozen returns a copy that later renewals do not extend.
+func (r *run) frozen() *run { return newRun(r.ttl, r.link, r.latest()) }
+
+func (r *run) left(span time.Duration) time.Duration { return r.latest().Left(span) }
 
 func (r *run) untilDoubt() time.Duration { return r.left(r.ttl - r.ttl/warningDivisor) }
 
@@ -73,13 +95,14 @@ func (s *Session) soundRun(ctx context.Context) (*run, error) {
 func (s *Session) keepRenewing() {
 	warning := time.AfterFunc(s.run.Load().untilDoubt(), func() { s.log.Warn("the session is in doubt") })
 	defer warning.Stop()
+	defer s.client.router.CountSession(func() time.Duration { return s.run.Load().untilDoubt() })()
 	retry := conn.Retry{Patient: true}
 	for {
 		link, err := s.client.router.Link(s.ctx)
 		if err != nil {
 			return
 		}
-		err = s.renewOn(link, func() {
+		err = s.renewOn(link, &retry, func() {
 			retry.Succeeded()
 			if !warning.Reset(s.run.Load().untilDoubt()) {
 				s.log.Info("the session is alive again")
@@ -95,8 +118,8 @@ func (s *Session) keepRenewing() {
 }
 
 // renewOn renews on one stream, until that breaks or the session ends.
-func (s *Session) renewOn(link *conn.Link, renewed func()) error {
-	interval := s.ttl / renewalsPerTTL
+func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) error {
+	interval := s.ttl / 10 * renewAfterTenths
 	// On a new connection it renews at once, which also shows the node that this client is no newcomer.
 	if r := s.run.Load(); r.link == link {
 		select {
@@ -107,7 +130,7 @@ func (s *Session) renewOn(link *conn.Link, renewed func()) error {
 			return nil
 		}
 	}
-	stream, err := conn.Open[pb.LeaseKeepAliveResponse](s.ctx, link, pb.Lease_LeaseKeepAlive_FullMethodName)
+	stream, err := conn.Open[pb.LeaseKeepAliveResponse](s.ctx, link, retry, conn.Vital, pb.Lease_LeaseKeepAlive_FullMethodName)
 	if err != nil {
 		return err
 	}
@@ -137,13 +160,15 @@ func (s *Session) renewOn(link *conn.Link, renewed func()) error {
 // renewOnce returns nil if the stream ends.
 func (s *Session) renewOnce(link *conn.Link, stream *conn.Stream[pb.LeaseKeepAliveResponse]) *pb.LeaseKeepAliveResponse {
 	defer link.Expect()()
+	stream.ExpectAnswer()
+	defer stream.Answered()
 	stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(s.id)})
 	for {
 		select {
 		case reply := <-stream.Replies:
 			return reply
 		// A node can be alive and still unable to renew. Leave it while there is time.
-		case <-time.After(s.ttl / renewalsPerTTL):
+		case <-time.After(s.ttl / lateDivisor):
 			link.SeekOther(errLateRenewal)
 		}
 	}
@@ -152,7 +177,7 @@ func (s *Session) renewOnce(link *conn.Link, stream *conn.Stream[pb.LeaseKeepAli
 func (s *Session) noteRenewal(link *conn.Link, sent clock.Moment) {
 	last := s.run.Load()
 	if last.link == link && !last.inDoubt() {
-		last.sent.Store(int64(sent))
+		last.sent.Raise(sent)
 		return
 	}
 	s.run.Store(newRun(s.ttl, link, sent))

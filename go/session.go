@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tidewater/internal/conn"
 	"tidewater/internal/wake"
 )
 
@@ -25,7 +26,7 @@ var errSessionClosed = fmt.Errorf("%w: it was closed", ErrSessionLost)
 //
 //	renewal sent        next renewal       in doubt   may expire
 //	     |-------------------|----------------|----------|
-//	     0                  1/3              4/5        TTL
+//	     0                 3/10              4/5        TTL
 //
 // Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps trying,
 // and is lost only when the cluster says so.
@@ -34,6 +35,8 @@ type Session struct {
 	id     clientv3.LeaseID
 	ttl    time.Duration
 	log    *slog.Logger
+	// grantedAt is a revision that the cluster had reached by the grant.
+	grantedAt int64
 	// ctx ends when the session is lost or closed.
 	ctx     context.Context
 	end     context.CancelCauseFunc
@@ -41,6 +44,7 @@ type Session struct {
 
 	run    atomic.Pointer[run]
 	newRun wake.Signal
+	roll   roll
 
 	claims       atomic.Int64
 	roomForClaim chan struct{}
@@ -60,7 +64,8 @@ func (c *Client) NewSession(ctx context.Context, ttl time.Duration) (*Session, e
 	}
 	s := &Session{
 		client: c, id: clientv3.LeaseID(granted.ID), ttl: time.Duration(granted.TTL) * time.Second,
-		log:     c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
+		log:       c.log.With("lease", fmt.Sprintf("%x", granted.ID)),
+		grantedAt: granted.Header.GetRevision(), roll: roll{entries: map[*rollEntry]bool{}},
 		revoked: wake.NewOutcome(), roomForClaim: make(chan struct{}, claimsInFlight),
 	}
 	s.ctx, s.end = context.WithCancelCause(c.ctx)
@@ -107,21 +112,23 @@ func (s *Session) Err() error {
 }
 
 // Close ends the session's grants and revokes its lease, which deletes its keys. If ctx ends first,
-// the client keeps trying: otherwise the locks would outlast an outage by a whole TTL.
+// the error is [ErrOutcomeUnknown] and the client keeps trying: otherwise the locks would outlast an
+// outage by a whole TTL.
 func (s *Session) Close(ctx context.Context) error {
 	s.end(errSessionClosed)
-	return s.client.await(ctx, s.revoked)
+	return s.client.awaitWrite(ctx, s.revoked)
 }
 
 func (s *Session) revoke() error {
 	if context.Cause(s.ctx) != errSessionClosed {
 		return nil
 	}
-	_, err := pb.NewLeaseClient(s.client.router.Insist()).LeaseRevoke(s.client.ctx, &pb.LeaseRevokeRequest{ID: int64(s.id)})
+	call := s.client.router.Insist()
+	_, err := pb.NewLeaseClient(call).LeaseRevoke(s.client.ctx, &pb.LeaseRevokeRequest{ID: int64(s.id)})
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		return nil
 	}
-	return err
+	return call.Doubt(err)
 }
 
 func (s *Session) lose() {
@@ -131,23 +138,50 @@ func (s *Session) lose() {
 	s.end(ErrSessionLost)
 }
 
-// explain turns the failure of work that depends on the session into the session's end, if it has ended.
-func (s *Session) explain(err error) error {
-	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+// transact is for operations that name the session's lease, and no other.
+func (s *Session) transact(ctx context.Context, call *conn.Call, count int, op func(i int) clientv3.Op) ([]answer, error) {
+	answers, err := transact(ctx, call, count, func(i int, _ int64) clientv3.Op { return op(i) })
+	// Only the cluster's own reply is this very error. One that merely matches it is the cause of ctx.
+	if err == rpctypes.ErrLeaseNotFound {
 		s.lose()
 	}
+	return answers, err
+}
+
+// read returns an answer for each key.
+func (s *Session) read(ctx context.Context, keys []string) ([]answer, error) {
+	return s.transact(ctx, s.client.router.Insist(), len(keys), func(i int) clientv3.Op { return clientv3.OpGet(keys[i]) })
+}
+
+// explain turns the failure of work that depends on the session into the session's end, if it has ended.
+func (s *Session) explain(err error) error {
 	if err != nil && s.ctx.Err() != nil {
 		return s.Err()
 	}
 	return err
 }
 
-// await waits for background work that needs the store.
-func (c *Client) await(ctx context.Context, outcome *wake.Outcome) error {
-	select {
-	case <-outcome.Done():
-		return outcome.Wait(context.Background())
-	case <-ctx.Done():
-		return c.router.GaveUp(ctx)
+// await waits for background work that needs the store. If ctx ends first, it returns gaveUp's error.
+func await(ctx context.Context, gaveUp func(context.Context) error, outcomes ...*wake.Outcome) error {
+	for _, outcome := range outcomes {
+		select {
+		case <-outcome.Done():
+			if err := outcome.Err(); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return gaveUp(ctx)
+		}
 	}
+	return nil
+}
+
+// awaitWrite is await for work that changes the store, and goes on if ctx ends.
+func (c *Client) awaitWrite(ctx context.Context, outcomes ...*wake.Outcome) error {
+	return await(ctx, func(ctx context.Context) error {
+		if _, err := c.Node(); err != nil {
+			return fmt.Errorf("%w (%v)", conn.Unknown(ctx), err)
+		}
+		return conn.Unknown(ctx)
+	}, outcomes...)
 }

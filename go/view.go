@@ -57,17 +57,31 @@ func (v *View) Snapshot() Snapshot {
 	return snapshot
 }
 
+// snapshot sorts outside the set's lock, which all of the client's watches wait for.
 func (v *View) snapshot() (_ Snapshot, changes uint64) {
 	v.set.mu.Lock()
-	defer v.set.mu.Unlock()
-	return Snapshot{KVs: v.inOrder(), Revision: v.revision, Age: v.set.confirmed.Elapsed(), Stale: v.set.isStale()}, v.changes
+	kvs, isSorted := v.sorted, v.sorted != nil
+	if !isSorted {
+		kvs = v.unsorted()
+	}
+	revision, changes, confirmed, isLive := v.revision, v.changes, v.set.confirmed, v.set.listing != nil
+	v.set.mu.Unlock()
+	if !isSorted && len(kvs) > 0 {
+		slices.SortFunc(kvs, byKey)
+		v.set.mu.Lock()
+		if v.changes == changes {
+			v.sorted = kvs
+		}
+		v.set.mu.Unlock()
+	}
+	return Snapshot{KVs: kvs, Revision: revision, Age: confirmed.Elapsed(), Stale: !isLive || v.set.isOld(confirmed)}, changes
 }
 
-func (v *View) inOrder() []*mvccpb.KeyValue {
-	if v.sorted == nil {
-		v.sorted = slices.Clip(slices.SortedFunc(maps.Values(v.entries), func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) }))
-	}
-	return v.sorted
+// byKey is a variable so that a test can hold up a sort.
+var byKey = func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
+
+func (v *View) unsorted() []*mvccpb.KeyValue {
+	return slices.Clip(slices.AppendSeq(slices.Grow([]*mvccpb.KeyValue(nil), len(v.entries)), maps.Values(v.entries)))
 }
 
 // Updates yields a snapshot at once, and another when the keys have changed or the view has turned

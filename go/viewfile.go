@@ -141,7 +141,7 @@ func (f *viewFile) capture() (saved savedViews, changes uint64, isLive bool) {
 	defer set.mu.Unlock()
 	saved = savedViews{Addresses: set.client.router.Addresses, Cluster: set.cluster, Confirmed: time.Now().Add(-set.confirmed.Elapsed())}
 	for _, view := range set.views {
-		saved.Views = append(saved.Views, savedView{[]byte(view.keys.Key), []byte(view.keys.End), view.revision, view.inOrder()})
+		saved.Views = append(saved.Views, savedView{[]byte(view.keys.Key), []byte(view.keys.End), view.revision, view.unsorted()})
 		changes += view.changes
 	}
 	return saved, changes, set.listing != nil

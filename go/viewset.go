@@ -19,8 +19,9 @@ type viewSet struct {
 	client *Client
 	ctx    context.Context
 	views  []*View
-	// listed and watched are the outcomes of the first list, and of the first watches.
-	listed, watched *wake.Outcome
+	// listed is set by the first list, and watched by the first watches.
+	listed  *wake.Outcome
+	watched wake.Attempts
 
 	mu sync.Mutex
 	// Every change committed before confirmed is in the views.
@@ -32,13 +33,17 @@ type viewSet struct {
 }
 
 func (s *viewSet) isStale() bool {
-	return s.listing == nil || s.confirmed.Elapsed() >= s.client.staleAfter
+	return s.listing == nil || s.isOld(s.confirmed)
+}
+
+func (s *viewSet) isOld(confirmed clock.Moment) bool {
+	return confirmed.Elapsed() >= s.client.staleAfter
 }
 
 func (s *viewSet) run() {
 	if len(s.views) == 0 {
 		s.listed.Set(nil)
-		s.watched.Set(nil)
+		s.watched.Finish(nil)
 		return
 	}
 	for s.ctx.Err() == nil {
@@ -51,12 +56,13 @@ func (s *viewSet) run() {
 			s.client.log.Info("listing the views again", "cause", err)
 			continue
 		}
-		s.listed.Set(err)
-		s.watched.Set(err)
+		if s.ctx.Err() == nil {
+			s.watched.Fail(err)
+		}
 		s.client.rejected(s.ctx, "cannot follow the views", err)
 	}
 	s.listed.Set(ErrClosed)
-	s.watched.Set(ErrClosed)
+	s.watched.Finish(ErrClosed)
 }
 
 // list fills the views, and returns the watches that carry on from there.
@@ -72,7 +78,7 @@ func (s *viewSet) list() (*feed.Group, error) {
 		// The parts may be of different clusters.
 		return s.list()
 	}
-	group := &feed.Group{From: from, Created: func() { s.watched.Set(nil) }}
+	group := &feed.Group{From: from, Created: func() { s.watched.Finish(nil) }}
 	// A callback for an earlier listing may still be on its way.
 	ifCurrent := func(change func()) {
 		s.mu.Lock()

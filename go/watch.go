@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/conn"
 	"tidewater/internal/feed"
 	"tidewater/internal/wake"
 )
@@ -24,7 +25,8 @@ type Changes struct {
 // through any outage. Its last pair is an error: [ErrCompacted] or [ErrReplaced] if changes may
 // have been missed, or why ctx ended.
 //
-// It has a stream of its own, so a slow loop holds up nothing else.
+// It has a stream of its own, so a slow loop holds up nothing else. It fails with gRPC's code
+// ResourceExhausted rather than take one of the last streams that a proxy allows.
 func (c *Client) Watch(ctx context.Context, keys Range, after int64) iter.Seq2[Changes, error] {
 	return func(yield func(Changes, error) bool) {
 		err := keys.check()
@@ -50,7 +52,7 @@ func (c *Client) Watch(ctx context.Context, keys Range, after int64) iter.Seq2[C
 		}
 		// Confirmations show up a silent node, and keep a quiet watch ahead of compaction.
 		group := &feed.Group{From: feed.Origin{Revision: after, Sent: clock.Now()}, Watches: []*feed.Watch{watch}, Confirm: func(clock.Moment) {}}
-		go func() { ended <- c.newFeed(ctx).Follow(ctx, group) }()
+		go func() { ended <- c.newFeed(ctx, conn.Optional).Follow(ctx, group) }()
 		for {
 			select {
 			case next := <-changes:

@@ -7,6 +7,7 @@ package clock
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,25 @@ func (m Moment) Elapsed() time.Duration { return time.Duration(Now() - m) }
 
 // Left returns how much of a span that began at m is still to come.
 func (m Moment) Left(span time.Duration) time.Duration { return span - m.Elapsed() }
+
+// Latest is a moment that only moves forward. It is safe for concurrent use.
+type Latest struct{ moment atomic.Int64 }
+
+// NewLatest returns one that starts at m.
+func NewLatest(m Moment) *Latest {
+	l := &Latest{}
+	l.moment.Store(int64(m))
+	return l
+}
+
+// Load returns the moment.
+func (l *Latest) Load() Moment { return Moment(l.moment.Load()) }
+
+// Raise moves it to m, unless it is past that.
+func (l *Latest) Raise(m Moment) {
+	for old := l.Load(); old < m && !l.moment.CompareAndSwap(int64(old), int64(m)); old = l.Load() {
+	}
+}
 
 // Sleep reports whether the whole time passed before ctx ended.
 func Sleep(ctx context.Context, span time.Duration) bool {

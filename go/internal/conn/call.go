@@ -58,10 +58,10 @@ func (c *Call) Invoke(ctx context.Context, method string, request, reply any, op
 		}
 		if f.mayBeApplied() && !c.repeat {
 			if ctx.Err() != nil {
-				return fmt.Errorf("%w: %w", ErrOutcomeUnknown, context.Cause(ctx))
+				return Unknown(ctx)
 			}
 			link.leaveAfter(f)
-			return fmt.Errorf("%w: %v", ErrOutcomeUnknown, f)
+			return c.Doubt(f)
 		}
 		if err := c.retry.Wait(ctx, link, f); err != nil {
 			return err
@@ -69,20 +69,29 @@ func (c *Call) Invoke(ctx context.Context, method string, request, reply any, op
 	}
 }
 
+// Doubt returns the error for a write that has failed with err. After an attempt that went
+// unanswered, not even a rejection shows that it was not applied.
+func (c *Call) Doubt(err error) error {
+	if err != nil && c.Unanswered {
+		return fmt.Errorf("%w: %v", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
 func (c *Call) attempt(ctx context.Context, method string, request, reply any, options []grpc.CallOption) error {
 	if c.HearOut != nil {
 		ctx = c.HearOut
 	}
-	lifetime := c.Link.ctx
+	lifetime, repeats := c.Link.ctx, &c.retry
 	if !c.repeat {
-		lifetime = c.router.ctx
+		lifetime, repeats = c.router.ctx, nil
 		c.Link.writes.Add(1)
 		defer c.Link.writes.Add(-1)
 	}
 	// The node is not told the deadline. Its timeout could come just before ours, and look like a fault.
 	ctx, cancel := wake.Either(lifetime, ctx)
 	defer cancel()
-	return c.Link.invoke(ctx, method, request, reply, options...)
+	return c.Link.invoke(ctx, repeats, method, request, reply, options...)
 }
 
 // NewStream opens a stream on the present connection. It is not opened again if it breaks.

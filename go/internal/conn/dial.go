@@ -40,41 +40,55 @@ var (
 // connect returns nil if ctx ends first.
 func (r *Router) connect(ctx context.Context) *Link {
 	for failures := 0; ctx.Err() == nil; failures++ {
-		if link := r.dialAny(ctx); link != nil {
+		if link := r.dialAny(ctx, true); link != nil {
 			return link
 		}
 		if _, cause := r.current(); ctx.Err() == nil && r.Unreachable.Set(cause) {
 			r.Log.Warn("cannot reach the store", "cause", cause)
 		}
-		clock.Sleep(ctx, pauseAfter(failures+2))
+		clock.Sleep(ctx, r.sessions.shorten(pauseAfter(failures+2)))
 	}
 	return nil
 }
 
-// dialAny returns the first node to greet, or nil once all have failed.
-func (r *Router) dialAny(ctx context.Context) *Link {
-	type result struct {
-		address string
-		link    *Link
-		err     error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan result)
-	dial := func(address string) {
-		link, err := r.dial(ctx, address)
-		select {
-		case results <- result{address, link, err}:
-		case <-ctx.Done():
-			if link != nil {
-				link.leave(errHungUp)
-			}
+type dialled struct {
+	address string
+	link    *Link
+	err     error
+}
+
+// report runs one dial of a race, and hangs up if the race is over by then.
+func report(race context.Context, results chan<- dialled, address string, dial func() (*Link, error)) {
+	link, err := dial()
+	select {
+	case results <- dialled{address, link, err}:
+	case <-race.Done():
+		if link != nil {
+			link.leave(errHungUp)
 		}
 	}
+}
+
+// dialAny returns the first node to greet, or nil once all have failed.
+//
+// A client that isStranded turns last to the nodes that asked it to stay away, but only for the sake
+// of a session. A starting fleet that did so would undo the nodes' admission.
+func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialled)
+	candidates := func() []string {
+		welcoming, avoided := r.nodes.inOrder()
+		if isStranded && r.sessions.any() {
+			return append(welcoming, avoided...)
+		}
+		return welcoming
+	}
 	var inFlight []string
-	for untried := r.nodes.welcoming(); len(inFlight)+len(untried) > 0; {
+	for untried := candidates(); len(inFlight)+len(untried) > 0; {
 		if len(untried) > 0 && len(inFlight) < maxDialsInFlight {
-			go dial(untried[0])
+			address := untried[0]
+			go report(ctx, results, address, func() (*Link, error) { return r.dial(ctx, address) })
 			untried, inFlight = untried[1:], append(inFlight, untried[0])
 		}
 		select {
@@ -95,7 +109,7 @@ func (r *Router) dialAny(ctx context.Context) *Link {
 		case <-time.After(clock.Jitter(r.headStart(inFlight))):
 			// A node that is starting, or whose hint has run out, must not wait for a silent one.
 			if len(untried) == 0 {
-				untried = slices.DeleteFunc(r.nodes.welcoming(), func(address string) bool { return slices.Contains(inFlight, address) })
+				untried = slices.DeleteFunc(candidates(), func(address string) bool { return slices.Contains(inFlight, address) })
 			}
 		case <-ctx.Done():
 			return nil
@@ -104,28 +118,31 @@ func (r *Router) dialAny(ctx context.Context) *Link {
 	return nil
 }
 
-func (r *Router) headStart(inFlight []string) time.Duration {
+func headStartAmong(inFlight int) time.Duration {
 	span := firstHeadStart
-	for range len(inFlight) - 1 {
+	for range inFlight - 1 {
 		span *= headStartGrowth
 	}
+	return span
+}
+
+func (r *Router) headStart(inFlight []string) time.Duration {
+	span := headStartAmong(len(inFlight))
 	if len(inFlight) > 0 && r.wasDown[inFlight[0]] {
 		span *= headStartGrowth
 	}
 	return span
 }
 
-// dial returns once the node has sent its HTTP/2 settings. The kernel accepts connections for a
+// dialHost returns once the node has sent its HTTP/2 settings. The kernel accepts connections for a
 // paused process too, and a write sent there would have an unknown outcome.
-func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
-	defer cancel()
-	socket, err := (&net.Dialer{Timeout: socketTimeout}).DialContext(ctx, "tcp", address)
+func (r *Router) dialHost(ctx context.Context, address, host string) (*Link, error) {
+	socket, err := (&net.Dialer{Timeout: socketTimeout}).DialContext(ctx, "tcp", host)
 	if err != nil {
 		return nil, err
 	}
-	link := newLink(r, address, socket)
-	if link.conn, err = grpc.NewClient("passthrough:///"+address, r.dialOptions(link.socket)...); err != nil {
+	link := newLink(r, address, host, socket)
+	if link.conn, err = grpc.NewClient("passthrough:///"+address, r.dialOptions(link)...); err != nil {
 		link.leave(err)
 		return nil, errors.Join(err, socket.Close())
 	}
@@ -146,13 +163,13 @@ func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
 }
 
 // dialOptions give gRPC the one socket, and leave it no decisions.
-func (r *Router) dialOptions(socket net.Conn) []grpc.DialOption {
+func (r *Router) dialOptions(link *Link) []grpc.DialOption {
 	security := insecure.NewCredentials()
 	if r.TLS != nil {
 		security = credentials.NewTLS(r.TLS())
 	}
 	unused := make(chan net.Conn, 1)
-	unused <- socket
+	unused <- link.socket
 	return []grpc.DialOption{
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 			select {
@@ -162,7 +179,7 @@ func (r *Router) dialOptions(socket net.Conn) []grpc.DialOption {
 				return nil, errHungUp
 			}
 		}),
-		grpc.WithTransportCredentials(security),
+		grpc.WithTransportCredentials(overhearing{security, link.streams}),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),

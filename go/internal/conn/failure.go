@@ -1,6 +1,8 @@
 package conn
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -13,11 +15,16 @@ import (
 
 const (
 	hintTrailer = "grpc-retry-pushback-ms"
-	longestHint = time.Minute
+	// limitedTrailer marks a hint that is about a tenant's rate, and not the node's load.
+	limitedTrailer = "tidewater-limited"
+	longestHint    = time.Minute
 )
 
 // errRefused is the text after which etcd's clients know that a write was not applied.
 var errRefused = status.Error(codes.Unavailable, "there is no connection available")
+
+// errDraining is gRPC's own, for a stream that a GOAWAY has named as never begun.
+var errDraining = status.Error(codes.Unavailable, "the connection is draining")
 
 var (
 	refusals      = []error{errRefused, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNotSupportedForLearner}
@@ -32,10 +39,13 @@ const (
 	final kind = iota
 	// Not applied, for now.
 	turnedAway
+	limited
 	loginExpired
 	loginRefused
 	// Perhaps applied.
 	broken
+	// Perhaps applied, and the connection is not at fault.
+	unanswered
 )
 
 type failure struct {
@@ -50,10 +60,10 @@ type failure struct {
 
 func (f *failure) Error() string { return f.err.Error() }
 
-func (f *failure) mayBeApplied() bool { return f.kind == broken && !f.unsent }
+func (f *failure) mayBeApplied() bool { return (f.kind == broken || f.kind == unanswered) && !f.unsent }
 
 func classify(err error, trailer metadata.MD) *failure {
-	f := &failure{err: rpctypes.Error(err)}
+	f := &failure{err: rpctypes.Error(err), unsent: errors.Is(err, errDraining)}
 	if hints := trailer.Get(hintTrailer); len(hints) > 0 {
 		millis, _ := strconv.ParseUint(hints[0], 10, 32)
 		f.hint = min(time.Duration(millis)*time.Millisecond, longestHint)
@@ -61,7 +71,9 @@ func classify(err error, trailer metadata.MD) *failure {
 	isSame := func(known error) bool { return rpctypes.ErrorDesc(known) == rpctypes.ErrorDesc(err) }
 	switch code := status.Code(err); {
 	case slices.ContainsFunc(refusals, isSame):
-		f.kind = turnedAway
+		if f.kind = turnedAway; len(trailer.Get(limitedTrailer)) > 0 {
+			f.kind = limited
+		}
 	case slices.ContainsFunc(expiredLogins, isSame):
 		f.kind = loginExpired
 	case slices.Contains([]codes.Code{
@@ -70,4 +82,12 @@ func classify(err error, trailer metadata.MD) *failure {
 		f.kind = broken
 	}
 	return f
+}
+
+// classifyUnder is classify for a stream whose context may have been ended for its silence.
+func classifyUnder(ctx context.Context, err error, trailer metadata.MD) *failure {
+	if context.Cause(ctx) == errSilentStream {
+		return &failure{kind: unanswered, err: errSilentStream}
+	}
+	return classify(err, trailer)
 }

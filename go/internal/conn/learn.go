@@ -76,7 +76,7 @@ func isLocal(address string) bool {
 // checkCluster guards against an address that has passed to another cluster since it was learnt.
 func (l *Link) checkCluster(ctx context.Context, cluster uint64) error {
 	var list pb.MemberListResponse
-	if err := l.invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list); err != nil {
+	if err := l.invoke(ctx, nil, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list); err != nil {
 		return err
 	}
 	if found := list.Header.GetClusterId(); found != cluster {

@@ -24,7 +24,9 @@ func TestLearntNodesAreFallbacks(t *testing.T) {
 	n := newNodes([]string{"slow", "given", "left", "busy"})
 	n.learn(1, []string{"replica", "given"}, []string{"member"})
 	n.demote("slow")
-	n.tryLast("left")
+	n.tryLast("left", "")
 	n.avoid("busy", time.Hour)
-	require.Equal(t, []string{"given", "slow", "replica", "member", "left"}, n.welcoming())
+	welcoming, avoided := n.inOrder()
+	require.Equal(t, []string{"given", "slow", "replica", "member", "left"}, welcoming)
+	require.Equal(t, []string{"busy"}, avoided)
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 
 	"tidewater/internal/clock"
 )
@@ -22,8 +21,12 @@ type Link struct {
 	*liveness
 	router  *Router
 	address string
-	socket  net.Conn
-	conn    *grpc.ClientConn
+	// host is the IP address and port that it stood for.
+	host      string
+	streams   *streamLimit
+	isProxied atomic.Bool
+	socket    net.Conn
+	conn      *grpc.ClientConn
 	// ctx ends when the client leaves the node.
 	ctx    context.Context
 	leave  context.CancelCauseFunc
@@ -33,8 +36,8 @@ type Link struct {
 	complaints chan complaint
 }
 
-func newLink(r *Router, address string, socket net.Conn) *Link {
-	l := &Link{liveness: newLiveness(), router: r, address: address, complaints: make(chan complaint, 1)}
+func newLink(r *Router, address, host string, socket net.Conn) *Link {
+	l := &Link{liveness: newLiveness(), router: r, address: address, host: host, streams: newStreamLimit(), complaints: make(chan complaint, 1)}
 	l.socket = listeningSocket{socket, l.liveness}
 	l.ctx, l.leave = context.WithCancelCause(r.ctx)
 	return l
@@ -60,39 +63,58 @@ func (l *Link) close() {
 // Tidewater takes a Check from a new client that waits in its line for a readiness to go elsewhere,
 // and may send it away. Any node answers a List at once, whether or not it has that call.
 func (l *Link) checkHealth(ctx context.Context) (err error) {
+	var header metadata.MD
 	health := grpc_health_v1.NewHealthClient(l.conn)
 	if l.router.willQueue.Load() {
-		_, err = health.List(ctx, &grpc_health_v1.HealthListRequest{})
+		_, err = health.List(ctx, &grpc_health_v1.HealthListRequest{}, grpc.Header(&header))
 	} else {
-		_, err = health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		_, err = health.Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
 	}
+	l.noteHeader(header)
 	return err
 }
 
 // invoke makes one attempt, after a login if one is due. Its error is a *failure.
-func (l *Link) invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+func (l *Link) invoke(ctx context.Context, repeats *Retry, method string, request, reply any, options ...grpc.CallOption) error {
 	ctx, token, err := l.authorize(ctx)
 	if err != nil {
 		return err
 	}
-	if f := l.send(ctx, method, request, reply, options...); f != nil {
+	if f := l.send(ctx, repeats, method, request, reply, options...); f != nil {
 		f.token = token
 		return f
 	}
 	return nil
 }
 
-func (l *Link) send(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) *failure {
-	var trailer metadata.MD
-	var reached peer.Peer
-	answered := l.Expect()
-	err := l.conn.Invoke(ctx, method, request, reply, append([]grpc.CallOption{grpc.Trailer(&trailer), grpc.Peer(&reached)}, options...)...)
-	answered()
-	if err == nil {
-		return nil
+// send sends a request once. Only one that has repeats is given up for its silence.
+func (l *Link) send(ctx context.Context, repeats *Retry, method string, request, reply any, options ...grpc.CallOption) *failure {
+	defer l.Expect()()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := l.conn.NewStream(ctx, &grpc.StreamDesc{}, method, options...)
+	if err != nil {
+		f := classify(err, nil)
+		f.unsent = true
+		return f
 	}
-	f := classify(err, trailer)
-	// gRPC names a peer only once it has opened a stream to it.
-	f.unsent = reached.Addr == nil
-	return f
+	// Asking for this stops gRPC from sending the request again after a REFUSED_STREAM, which HAProxy
+	// also gives for one that it has passed on.
+	stream.Context()
+	answered := func() {}
+	if repeats != nil {
+		answered = l.afterSilence(repeats.silences, func() { cancel(errSilentStream) })
+	}
+	// Any failure of the stream shows in RecvMsg.
+	if err = stream.SendMsg(request); err == nil {
+		header, _ := stream.Header()
+		l.noteHeader(header)
+	}
+	if answered(); err == nil {
+		err = stream.RecvMsg(reply)
+	}
+	if err != nil {
+		return classifyUnder(ctx, err, stream.Trailer())
+	}
+	return nil
 }

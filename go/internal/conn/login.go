@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,6 +19,8 @@ const restAfterWrongPassword = time.Second
 type login struct {
 	mu     sync.Mutex
 	latest *token
+	// silences counts the attempts that went unanswered.
+	silences atomic.Int32
 }
 
 // token's fields are valid once done is closed.
@@ -60,13 +63,15 @@ func (l *Link) logIn(t *token) {
 	defer close(t.done)
 	user, password := l.router.Credentials()
 	var reply pb.AuthenticateResponse
-	f := l.send(l.ctx, pb.Auth_Authenticate_FullMethodName, &pb.AuthenticateRequest{Name: user, Password: password}, &reply)
+	f := l.send(l.ctx, &Retry{silences: int(l.login.silences.Load())}, pb.Auth_Authenticate_FullMethodName, &pb.AuthenticateRequest{Name: user, Password: password}, &reply)
 	if f == nil || errors.Is(f.err, rpctypes.ErrAuthNotEnabled) {
 		t.text = reply.Token
 		l.router.hasLoggedIn.Store(true)
 		return
 	}
-	t.failure, f.unsent = f, true
+	if t.failure, f.unsent = f, true; f.kind == unanswered {
+		l.login.silences.Add(1)
+	}
 	if f.kind != final {
 		l.login.forget(t)
 		return

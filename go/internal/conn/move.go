@@ -121,7 +121,7 @@ func (r *Router) heed(link *Link, complaint complaint) *Link {
 	r.moves.add()
 	ctx, cancel := context.WithTimeout(r.ctx, searchTimeout)
 	defer cancel()
-	next := r.dialAny(ctx)
+	next := r.dialAny(ctx, complaint.urgent)
 	if next != nil {
 		link.leave(complaint.cause)
 	}

@@ -19,8 +19,8 @@ type nodes struct {
 	replicas, members []string
 	// cluster is the one that named the replicas and members.
 	cluster uint64
-	// last is the node that the client was on last.
-	last string
+	// last is the node that the client was on last, and host is what its name stood for.
+	last, host string
 	// demoted has the time at which a node was last found slow.
 	demoted   map[string]time.Time
 	notBefore map[string]time.Time
@@ -30,8 +30,8 @@ func newNodes(given []string) *nodes {
 	return &nodes{given: given, demoted: map[string]time.Time{}, notBefore: map[string]time.Time{}}
 }
 
-// welcoming returns the nodes to dial, in order, without those that have asked to be left alone.
-func (n *nodes) welcoming() []string {
+// inOrder returns the nodes to dial, and apart from them those that have asked to be left alone.
+func (n *nodes) inOrder() (welcoming, avoided []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	replicas := n.ordered(n.replicas)
@@ -39,17 +39,31 @@ func (n *nodes) welcoming() []string {
 	if at := slices.Index(all, n.last); at >= 0 {
 		all = append(slices.Delete(all, at, at+1), n.last)
 	}
-	return slices.DeleteFunc(all, func(address string) bool { return time.Now().Before(n.notBefore[address]) })
+	for _, address := range all {
+		if time.Now().Before(n.notBefore[address]) {
+			avoided = append(avoided, address)
+		} else {
+			welcoming = append(welcoming, address)
+		}
+	}
+	return welcoming, avoided
 }
 
 func (n *nodes) hasOtherThan(address string) bool {
-	return slices.ContainsFunc(n.welcoming(), func(other string) bool { return other != address })
+	welcoming, _ := n.inOrder()
+	return slices.ContainsFunc(welcoming, func(other string) bool { return other != address })
 }
 
-func (n *nodes) tryLast(address string) {
+func (n *nodes) tryLast(address, host string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.last = address
+	n.last, n.host = address, host
+}
+
+func (n *nodes) lastHost() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.host
 }
 
 func (n *nodes) demote(addresses ...string) {

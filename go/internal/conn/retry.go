@@ -30,13 +30,18 @@ type Retry struct {
 	// given the new one.
 	Patient bool
 
-	failures     int
+	failures int
+	// silences counts the failures that were of the kind unanswered.
+	silences     int
 	refusedOn    *Link
 	refusedSince time.Time
 }
 
 // Succeeded ends the run.
 func (r *Retry) Succeeded() { *r = Retry{Patient: r.Patient} }
+
+// Progressed ends the run, except that the patience which slow answers have earned is kept.
+func (r *Retry) Progressed() { *r = Retry{Patient: r.Patient, silences: r.silences} }
 
 // Wait acts on a failure on link, and returns when the next attempt is due or ctx ends. It returns
 // an error if there should be no other.
@@ -69,8 +74,19 @@ func (r *Retry) Wait(ctx context.Context, link *Link, err error) error {
 		r.turnedAway(link, f)
 	case broken:
 		link.leaveAfter(f)
+	case limited:
+		// Every node would say the same, and this one serves the client's other calls.
+		clock.Sleep(ctx, max(f.hint, firstPause))
+		return nil
+	case unanswered:
+		r.silences++
+		return nil
 	}
-	clock.Sleep(ctx, pauseAfter(r.failures))
+	pause := pauseAfter(r.failures)
+	if r.Patient {
+		pause = link.router.sessions.shorten(pause)
+	}
+	clock.Sleep(ctx, pause)
 	r.failures++
 	// The hint binds only while the client stays with that node.
 	for hint := time.After(f.hint); ; r.turnedAway(link, f) {

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/wake"
 )
@@ -42,9 +43,11 @@ type Options struct {
 // Router connects on first use, and keeps a connection until its context ends.
 type Router struct {
 	Options
-	ctx   context.Context
-	nodes *nodes
-	start func()
+	ctx      context.Context
+	nodes    *nodes
+	start    func()
+	lookUp   func(ctx context.Context, address string) (hosts []string, err error)
+	sessions sessions
 	// hasLoggedIn tells a password that has been changed from one that was never right.
 	hasLoggedIn atomic.Bool
 	// willQueue means that the other nodes are probably as full as this one, since one has refused
@@ -70,6 +73,7 @@ type Router struct {
 // NewRouter does not connect.
 func NewRouter(ctx context.Context, options Options) *Router {
 	r := &Router{Options: options, ctx: ctx, nodes: newNodes(options.Addresses), Unreachable: wake.NewOutcome(), wasDown: map[string]bool{}}
+	r.lookUp, r.sessions.untilDoubt = lookUp, map[*func() time.Duration]bool{}
 	r.start = sync.OnceFunc(func() {
 		go r.run()
 		if !r.Fixed {
@@ -82,7 +86,7 @@ func NewRouter(ctx context.Context, options Options) *Router {
 func (r *Router) run() {
 	for link := r.connect(r.ctx); link != nil; {
 		r.Log.Info("connected", "node", link.address)
-		r.nodes.tryLast(link.address)
+		r.nodes.tryLast(link.address, link.host)
 		r.show(link, nil)
 		if link = r.tend(link); link == nil {
 			link = r.connect(r.ctx)
@@ -141,7 +145,21 @@ func (r *Router) Link(ctx context.Context) (*Link, error) {
 
 // GaveUp is the error of a wait for the store that ctx has ended.
 func (r *Router) GaveUp(ctx context.Context) error {
-	return r.explain(fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(ctx)))
+	return r.explain(fmt.Errorf("%w: %w", ErrUnavailable, opaque{context.Cause(ctx)}))
+}
+
+// opaque matches what its error does, but hides any gRPC status inside from clientv3.
+type opaque struct{ error }
+
+func (o opaque) Is(target error) bool { return errors.Is(o.error, target) }
+
+// Unknown is the error of a write that ctx has ended while it may yet be applied. The context's cause
+// is only text, since it may be an error that means "not applied".
+func Unknown(ctx context.Context) error {
+	if cause := context.Cause(ctx); !errors.Is(ctx.Err(), cause) {
+		return fmt.Errorf("%w: %w: %v", ErrOutcomeUnknown, ctx.Err(), cause)
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
 }
 
 func (r *Router) explain(err error) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -13,48 +14,71 @@ import (
 	"tidewater/internal/wake"
 )
 
-// Stream is a two-way stream, which ends with its link.
+// Stream is a two-way stream, which ends with its link. Its methods are for one goroutine.
 type Stream[Reply any] struct {
 	// Replies is closed when the stream ends.
 	Replies <-chan *Reply
 	Close   func()
 
 	stream grpc.ClientStream
+	link   *Link
+	retry  *Retry
+	cancel context.CancelCauseFunc
 	token  *token
 	err    error
+	// answered is nil unless an answer is owed.
+	answered func()
+
+	mu        sync.Mutex
+	unsent    []any
+	isSending bool
 }
 
-// Open's errors, and the stream's, are for Retry.Wait.
-func Open[Reply any](ctx context.Context, link *Link, method string) (*Stream[Reply], error) {
-	ctx, cancel := wake.Either(link.ctx, ctx)
-	stream, token, err := link.open(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
-	if err != nil {
-		cancel()
+// Open's errors, and the stream's, are for retry.Wait.
+func Open[Reply any](ctx context.Context, link *Link, retry *Retry, rank Rank, method string) (*Stream[Reply], error) {
+	release := link.streams.take(rank)
+	if release == nil {
+		return nil, errNoStream
+	}
+	ctx, stop := wake.Either(link.ctx, ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	replies := make(chan *Reply)
+	s := &Stream[Reply]{Replies: replies, link: link, retry: retry, cancel: cancel}
+	s.Close = func() {
+		s.Answered()
+		stop()
+		release()
+	}
+	var err error
+	if s.stream, s.token, err = link.open(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err != nil {
+		s.Close()
 		return nil, err
 	}
-	replies := make(chan *Reply)
-	s := &Stream[Reply]{Replies: replies, Close: cancel, stream: stream, token: token}
-	go func() {
-		defer close(replies)
-		for {
-			reply := new(Reply)
-			if err := stream.RecvMsg(reply); err != nil {
-				f := classify(err, stream.Trailer())
-				f.token, s.err = token, f
-				return
-			}
-			select {
-			case replies <- reply:
-			case <-ctx.Done():
-			}
-			// No reply may follow one that was dropped.
-			if ctx.Err() != nil {
-				s.err = classify(ctx.Err(), nil)
-				return
-			}
-		}
-	}()
+	go s.receive(ctx, replies)
 	return s, nil
+}
+
+func (s *Stream[Reply]) receive(ctx context.Context, replies chan<- *Reply) {
+	defer close(replies)
+	header, _ := s.stream.Header() // A failure shows in RecvMsg.
+	s.link.noteHeader(header)
+	for {
+		reply := new(Reply)
+		if err := s.stream.RecvMsg(reply); err != nil {
+			f := classifyUnder(ctx, err, s.stream.Trailer())
+			f.token, s.err = s.token, f
+			return
+		}
+		select {
+		case replies <- reply:
+		case <-ctx.Done():
+		}
+		// No reply may follow one that was dropped.
+		if ctx.Err() != nil {
+			s.err = classifyUnder(ctx, ctx.Err(), nil)
+			return
+		}
+	}
 }
 
 func (l *Link) open(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, *token, error) {
@@ -69,8 +93,47 @@ func (l *Link) open(ctx context.Context, desc *grpc.StreamDesc, method string, o
 	return stream, token, nil
 }
 
-// Send reports no error, since a stream that has failed closes Replies.
-func (s *Stream[Reply]) Send(request any) { _ = s.stream.SendMsg(request) }
+// Send never blocks, since a node stops reading requests while its replies are not being read. It
+// reports no error, since a stream that has failed closes Replies.
+func (s *Stream[Reply]) Send(request any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent = append(s.unsent, request); !s.isSending {
+		s.isSending = true
+		go func() {
+			for requests := s.takeUnsent(); len(requests) > 0; requests = s.takeUnsent() {
+				for _, request := range requests {
+					_ = s.stream.SendMsg(request)
+				}
+			}
+		}()
+	}
+}
+
+func (s *Stream[Reply]) takeUnsent() (requests []any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	requests, s.unsent, s.isSending = s.unsent, nil, len(s.unsent) > 0
+	return requests
+}
+
+// GiveUp ends the stream, so that another is opened on the same connection.
+func (s *Stream[Reply]) GiveUp() { s.cancel(errSilentStream) }
+
+// ExpectAnswer ends the stream unless Answered is called in time.
+func (s *Stream[Reply]) ExpectAnswer() {
+	if s.answered == nil {
+		s.answered = s.link.afterSilence(s.retry.silences, s.GiveUp)
+	}
+}
+
+// Answered notes that a reply has come.
+func (s *Stream[Reply]) Answered() {
+	if s.answered != nil {
+		s.answered()
+		s.answered = nil
+	}
+}
 
 // Err says why Replies was closed.
 func (s *Stream[Reply]) Err() error { return s.err }

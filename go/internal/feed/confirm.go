@@ -24,9 +24,12 @@ type confirmation struct {
 	// waiting are the groups that have yet to reach the revision of read.
 	read    Origin
 	waiting []*Group
-	// askedUpTo is the newest watch that an unanswered request for progress covers. On etcd a later
-	// watch's "created" can overtake the notice.
-	askedUpTo int64
+
+	// A notice does not say which request it answers, and a node may drop or merge requests. But the
+	// nth notice was written after the nth request, so it speaks for the watches that came before that.
+	asked, noticed int
+	// askedAt is when the last request was sent, unless a notice has come since.
+	askedAt clock.Moment
 }
 
 func (s *stream) enrol(g *Group) {
@@ -48,6 +51,7 @@ func (s *stream) continueConfirming() {
 	s.isReading = true
 	// The cheapest read that whoever may have the watch is allowed.
 	request := &pb.RangeRequest{Key: []byte(s.enrolled[0].Watches[0].Key), CountOnly: true}
+	reached := s.read.Revision
 	s.inBackground(func() func() {
 		call := s.feed.router.Insist()
 		reply, err := pb.NewKVClient(call).Range(s.ctx, request)
@@ -58,7 +62,14 @@ func (s *stream) continueConfirming() {
 				s.due = time.After(0)
 				return
 			}
-			s.await(OriginOf(call, reply.Header), s.enrolled...)
+			read := OriginOf(call, reply.Header)
+			// Behind a proxy, the stream may have outlived its cluster.
+			for _, g := range s.enrolled {
+				if read.Cluster != g.From.Cluster || read.Revision < reached {
+					g.end(ErrReplaced)
+				}
+			}
+			s.await(read, s.enrolled...)
 		}
 	})
 }
@@ -71,6 +82,12 @@ func (s *stream) await(read Origin, groups ...*Group) {
 }
 
 func (s *stream) askForProgress() {
+	// Each request that is merged with another costs every later watch a round trip.
+	pause := min(askAgain, s.feed.confirmEvery)
+	if left := s.askedAt.Left(pause); s.askedAt != 0 && left > 0 {
+		s.due = time.After(left)
+		return
+	}
 	// etcd says nothing while any watch starts past its revision, which on an idle store is for good.
 	for _, w := range slices.Collect(maps.Values(s.watches)) {
 		if w.start > max(s.read.Revision, w.through) {
@@ -78,22 +95,27 @@ func (s *stream) askForProgress() {
 			s.createWatch(w, w.through)
 		}
 	}
-	if s.askedUpTo == 0 {
-		s.askedUpTo = s.lastID
-	}
+	s.asked, s.askedAt = s.asked+1, clock.Now()
 	// If no byte follows, the node is asked whether it is alive.
 	s.link.Expect()()
+	s.ExpectAnswer()
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
-	s.due = time.After(min(askAgain, s.feed.confirmEvery))
+	s.due = time.After(pause)
 }
 
 func (s *stream) progress(revision int64) {
-	for id, w := range s.watches {
-		if id <= s.askedUpTo {
+	s.noticed, s.askedAt = s.noticed+1, 0
+	missedAny := false
+	for _, w := range s.watches {
+		if w.askedBefore < s.noticed {
 			w.advance(nil, revision)
+		} else {
+			missedAny = true
 		}
 	}
-	s.askedUpTo = 0
+	if s.settle(); missedAny && len(s.waiting) > 0 {
+		s.askForProgress()
+	}
 }
 
 // settle confirms the groups that have caught up.
@@ -102,15 +124,25 @@ func (s *stream) settle() {
 		return
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(g *Group) bool {
-		if slices.ContainsFunc(g.Watches, func(w *Watch) bool { return w.through < s.read.Revision }) {
-			return g.hasEnded()
+		hasCaughtUp := s.hasCaughtUp(g)
+		if hasCaughtUp {
+			g.Confirm(s.read.Sent)
 		}
-		g.Confirm(s.read.Sent)
-		return true
+		return hasCaughtUp || g.hasEnded()
 	})
-	if len(s.waiting) == 0 {
-		s.due = time.After(s.read.Sent.Left(min(clock.Jitter(s.feed.confirmEvery), s.feed.confirmEvery)))
+	if len(s.waiting) > 0 {
+		return
 	}
+	s.due = time.After(s.read.Sent.Left(min(clock.Jitter(s.feed.confirmEvery), s.feed.confirmEvery)))
+	for g := range s.feed.groups {
+		if g.Vouch != nil && g.From.Cluster == s.read.Cluster && s.hasCaughtUp(g) {
+			g.Vouch(s.read.Sent)
+		}
+	}
+}
+
+func (s *stream) hasCaughtUp(g *Group) bool {
+	return !g.hasEnded() && !slices.ContainsFunc(g.Watches, func(w *Watch) bool { return w.through < s.read.Revision })
 }
 
 func (g *Group) hasEnded() bool { return g.ctx.Err() != nil }

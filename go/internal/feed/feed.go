@@ -55,6 +55,8 @@ type Watch struct {
 	id      int64
 	start   int64
 	through int64
+	// askedBefore counts the stream's requests for progress that came before the watch.
+	askedBefore int
 }
 
 // Group is some watches that begin at one revision, and end together.
@@ -64,6 +66,8 @@ type Group struct {
 	// Confirm is told that every change committed before a moment has been delivered. Only a group
 	// that has it resumes after a break. Others end with ErrGap.
 	Confirm func(clock.Moment)
+	// Vouch, if set, is told the same, but only when others' confirmations happen to show it.
+	Vouch func(clock.Moment)
 	// Created, if set, is called each time a node has accepted all the watches.
 	Created func()
 
@@ -77,6 +81,7 @@ type Group struct {
 type Feed struct {
 	ctx          context.Context
 	router       *conn.Router
+	rank         conn.Rank
 	confirmEvery time.Duration
 	start        func()
 	// groups belongs to the feed's goroutine.
@@ -89,8 +94,8 @@ type Feed struct {
 }
 
 // New returns a feed that lasts as long as ctx.
-func New(ctx context.Context, router *conn.Router, confirmEvery time.Duration) *Feed {
-	f := &Feed{ctx: ctx, router: router, confirmEvery: confirmEvery, groups: map[*Group]bool{}, hasNews: make(chan struct{}, 1)}
+func New(ctx context.Context, router *conn.Router, rank conn.Rank, confirmEvery time.Duration) *Feed {
+	f := &Feed{ctx: ctx, router: router, rank: rank, confirmEvery: confirmEvery, groups: map[*Group]bool{}, hasNews: make(chan struct{}, 1)}
 	f.start = sync.OnceFunc(func() { go f.run() })
 	return f
 }
@@ -151,7 +156,7 @@ func (f *Feed) run() {
 		if err != nil {
 			return
 		}
-		err = f.serve(link, retry.Succeeded)
+		err = f.serve(link, &retry)
 		for g := range f.groups {
 			if g.Confirm == nil {
 				g.end(ErrGap)

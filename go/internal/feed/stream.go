@@ -41,13 +41,14 @@ type creation struct {
 }
 
 // serve returns why the stream broke.
-func (f *Feed) serve(link *conn.Link, working func()) error {
+func (f *Feed) serve(link *conn.Link, retry *conn.Retry) error {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
-	opened, err := conn.Open[pb.WatchResponse](ctx, link, pb.Watch_Watch_FullMethodName)
+	opened, err := conn.Open[pb.WatchResponse](ctx, link, retry, f.rank, pb.Watch_Watch_FullMethodName)
 	if err != nil {
 		return err
 	}
+	defer opened.Close()
 	s := &stream{Stream: opened, feed: f, link: link, ctx: ctx, results: make(chan func()), watches: map[int64]*Watch{}}
 	defer func() {
 		for _, creation := range s.creations {
@@ -62,10 +63,19 @@ func (f *Feed) serve(link *conn.Link, working func()) error {
 			if !ok {
 				return s.Err()
 			}
+			s.Answered()
 			if err := s.receive(reply); err != nil {
 				return err
 			}
-			working()
+			if len(s.creations) > 0 {
+				s.ExpectAnswer()
+			}
+			// The events that follow may be what took too long last time.
+			if reply.Created {
+				retry.Progressed()
+			} else {
+				retry.Succeeded()
+			}
 		case <-f.hasNews:
 			begun, ended := f.takeNews()
 			s.cancel(ended)
@@ -121,7 +131,8 @@ func (s *stream) create(g *Group) {
 
 func (s *stream) createWatch(w *Watch, start int64) {
 	s.lastID++
-	w.id, w.start, s.watches[s.lastID] = s.lastID, start, w
+	w.id, w.start, w.askedBefore, s.watches[s.lastID] = s.lastID, start, s.asked, w
+	s.ExpectAnswer()
 	s.creations = append(s.creations, creation{w, s.link.Expect()})
 	s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 		Key: []byte(w.Key), RangeEnd: []byte(w.End), StartRevision: start, WatchId: w.id,
@@ -156,6 +167,10 @@ func (s *stream) receive(reply *pb.WatchResponse) error {
 		if reply.WatchId == wholeStream && !reply.Canceled {
 			s.progress(reply.Header.GetRevision())
 		}
+	case reply.Created && isOfAnotherCluster(reply, w.group):
+		// Behind a proxy, the stream and the group's read may have reached different clusters.
+		w.group.end(ErrReplaced)
+		s.GiveUp()
 	case reply.CompactRevision > 0:
 		w.group.end(fmt.Errorf("%w: the oldest is %d", rpctypes.ErrCompacted, reply.CompactRevision))
 	case reply.Canceled:
@@ -185,4 +200,9 @@ func (w *Watch) advance(reply *pb.WatchResponse, through int64) {
 		w.through = through
 		w.Deliver(events, through)
 	}
+}
+
+func isOfAnotherCluster(reply *pb.WatchResponse, g *Group) bool {
+	cluster := reply.Header.GetClusterId()
+	return cluster != 0 && cluster != g.From.Cluster
 }

@@ -3,6 +3,7 @@
 package wake
 
 import (
+	"cmp"
 	"context"
 	"sync"
 )
@@ -55,6 +56,9 @@ func (o *Outcome) Set(err error) (first bool) {
 // Done is closed once the outcome is known.
 func (o *Outcome) Done() <-chan struct{} { return o.done }
 
+// Err is the outcome, once Done is closed.
+func (o *Outcome) Err() error { return o.err }
+
 // Wait returns the outcome, or the cause with which ctx ended.
 func (o *Outcome) Wait(ctx context.Context) error {
 	select {
@@ -62,6 +66,42 @@ func (o *Outcome) Wait(ctx context.Context) error {
 		return o.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// Attempts has the outcomes of background work that is repeated until it succeeds.
+type Attempts struct {
+	mu     sync.Mutex
+	next   *Outcome
+	isOver bool
+}
+
+// Next returns the outcome of the next attempt to end, or of the last if there will be no other.
+func (a *Attempts) Next() *Outcome {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.next == nil {
+		a.next = NewOutcome()
+	}
+	return a.next
+}
+
+// Fail ends an attempt that will be repeated.
+func (a *Attempts) Fail(err error) { a.end(err, false) }
+
+// Finish ends the last attempt. Later outcomes are ignored.
+func (a *Attempts) Finish(err error) { a.end(err, true) }
+
+func (a *Attempts) end(err error, isLast bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.isOver {
+		return
+	}
+	ended := cmp.Or(a.next, NewOutcome())
+	ended.Set(err)
+	if a.next, a.isOver = nil, isLast; isLast {
+		a.next = ended
 	}
 }
 

@@ -5,10 +5,13 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"tidewater"
 )
@@ -82,4 +85,52 @@ func TestAFileThatCannotBeTrustedIsIgnored(t *testing.T) {
 		require.ErrorIs(t, err, tidewater.ErrUnavailable, cause)
 		require.Contains(t, book.String(), cause)
 	}
+}
+
+func TestAnInstanceOutlastsRejectionsOnceItHasJoined(t *testing.T) {
+	s := start(t, 1)
+	plan := member("a", longTTL)
+	plan.ViewFile, plan.MaxFileAge = filepath.Join(t.TempDir(), "views"), time.Hour
+	var hasJoined atomic.Pointer[chan bool]
+	var rejected sync.Map
+	p := s.proxy(func(_ *proxy, c call) error {
+		if joined := hasJoined.Load(); joined != nil {
+			<-*joined
+			if _, again := rejected.LoadOrStore(c.kind, true); !again {
+				return rpctypes.ErrGRPCNoSpace
+			}
+		}
+		return c.forward()
+	})
+	require.NoError(t, s.join(s.client(through(p)), plan).Leave(s.ctx, nil))
+
+	joined := make(chan bool)
+	hasJoined.Store(&joined)
+	instance := s.join(s.client(through(p)), plan)
+	defer instance.Leave(s.ctx, nil)
+	grants, _ := s.lead(instance.Candidacy("/leader"))
+	close(joined)
+	receive(s, grants)
+	require.NoError(t, instance.Register(s.ctx))
+	s.untilShown(instance.View(plan.Follow[0]), "/peers/a=a")
+
+	// So does its next place in the queue.
+	rejected.Delete("Write")
+	s.delete("/leader/")
+	receive(s, grants)
+}
+
+func TestAnInstanceDoesNotStandAfterLeadHasReturned(t *testing.T) {
+	s := start(t, 1)
+	instance := s.join(s.client(tidewater.Config{}), s.saved())
+	defer instance.Leave(s.ctx, nil)
+	ended, cancel := context.WithCancel(s.ctx)
+	cancel()
+	require.ErrorIs(t, instance.Candidacy("/leader").Lead(ended, nil), context.Canceled)
+
+	require.NoError(t, s.StartAll())
+	require.NoError(t, instance.Register(s.ctx))
+	require.Zero(t, s.list("/leader/").Count)
+	grants, _ := s.lead(instance.Candidacy("/leader"))
+	receive(s, grants)
 }

@@ -187,11 +187,13 @@ func TestMistakesAreRefusedAtOnce(t *testing.T) {
 	}
 	client := tidewatertest.NewClient(t, tidewater.Config{Endpoints: one})
 	for cause, plan := range map[string]tidewater.Plan{
-		"TTL is 0s":  {Keys: map[string]string{"key": ""}},
-		"TTL is 8ns": {TTL: 8},
-		"no name":    {TTL: longTTL, Elections: map[string]string{"": ""}},
-		"is empty":   {Follow: []tidewater.Range{{Key: "b", End: "a"}}},
-		"MaxFileAge": {Follow: []tidewater.Range{tidewater.Prefix("")}, ViewFile: "views"},
+		"TTL is 0s":            {Keys: map[string]string{"key": ""}},
+		"TTL is 8ns":           {TTL: 8},
+		"no name":              {TTL: longTTL, Elections: map[string]string{"": ""}},
+		"is empty":             {Follow: []tidewater.Range{{Key: "b", End: "a"}}},
+		`"/a/b" would stand`:   {TTL: longTTL, Elections: map[string]string{"/a": "", "/a/b": ""}},
+		`"/a/key" would stand`: {TTL: longTTL, Elections: map[string]string{"/a": ""}, Keys: map[string]string{"/a/key": ""}},
+		"MaxFileAge":           {Follow: []tidewater.Range{tidewater.Prefix("")}, ViewFile: "views"},
 	} {
 		_, err := client.Join(t.Context(), plan)
 		require.ErrorIs(t, err, tidewater.ErrInvalid)
@@ -277,4 +279,34 @@ func TestAnInstanceIsListedOrSaysThatItIsNot(t *testing.T) {
 	require.ErrorIs(t, lost.Err(), tidewater.ErrSessionLost)
 	require.EqualValues(t, must(instance.Session(s.ctx)).Lease(), s.list("/peers/").Kvs[0].Lease)
 	require.Zero(t, s.list("/leader/").Count, "it stood again, with nobody to tell if it won")
+}
+
+func TestAPutThatArrivesLateLeavesANewerInstanceAlone(t *testing.T) {
+	s := start(t, 1)
+	late := make(chan call, 1)
+	p := s.proxy(func(p *proxy, c call) error {
+		if c.kind == "Write" && p.count(c.kind) == 1 {
+			late <- c
+			return errLost
+		}
+		return c.forward()
+	})
+	s.join(s.client(through(p)), tidewater.Plan{TTL: longTTL, Keys: map[string]string{"/peers/a": "old"}})
+	s.join(s.admin, tidewater.Plan{TTL: longTTL, Keys: map[string]string{"/peers/a": "new"}})
+	require.NoError(t, (<-late).forward())
+	require.Equal(t, "new", string(s.list("/peers/a").Kvs[0].Value))
+}
+
+func TestJoinReplacesAKeyThatWasPutAfterItsSessionBegan(t *testing.T) {
+	s := start(t, 1)
+	p := s.proxy(func(p *proxy, c call) error {
+		if c.kind == "Write" && p.count(c.kind) == 1 {
+			s.put("/peers/a", "old")
+		}
+		return c.forward()
+	})
+	instance := s.join(s.client(through(p)), member("a", longTTL))
+	require.Equal(t, "a", string(s.list("/peers/a").Kvs[0].Value))
+	require.Equal(t, tidewater.Listed, instance.Registration())
+	require.EqualValues(t, 1, s.list("/leader/").Count)
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
@@ -205,9 +208,44 @@ func TestASessionClosedInAnOutageIsRevokedAfterIt(t *testing.T) {
 	s.Nodes()[0].Kill()
 	ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, session.Close(ctx), tidewater.ErrUnavailable)
+	requireUnknown(t, session.Close(ctx))
 	require.ErrorIs(t, grant.Err(), tidewater.ErrFenced)
 
 	require.NoError(t, s.StartAll())
 	s.untilCount("/lock/", 0)
+}
+
+func TestAWaiterIsToldWhenTheKeyAheadLosesItsLease(t *testing.T) {
+	s := start(t, 1)
+	holder, outcome := must(s.session(s.admin).Lock(s.ctx, "/lock")), make(chan error)
+	go func() {
+		_, err := s.session(s.admin).Lock(s.ctx, "/lock")
+		outcome <- err
+	}()
+	s.untilCount("/lock/", 2)
+	s.put(holder.Fence().Key, "by hand")
+	require.ErrorIs(t, receive(s, outcome), tidewater.ErrPlainKey)
+}
+
+func TestACandidateGivesUpAKeyThatSharesItsRevision(t *testing.T) {
+	s := start(t, 1)
+	other := s.session(s.admin)
+	holder, grants := must(other.Lock(s.ctx, "/lock")), make(chan *tidewater.Grant)
+	p := s.proxy(func(p *proxy, c call) error {
+		if c.kind == "Write" && p.count(c.kind) == 1 {
+			twin := &pb.PutRequest{Key: []byte("/lock/twin"), Lease: int64(other.Lease())}
+			c.txn.Success = append(c.txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: twin}})
+		}
+		return c.forward()
+	})
+	go func() { grants <- must(s.session(s.client(through(p))).Lock(s.ctx, "/lock")) }()
+	s.untilCount("/lock/", 3)
+	tie := s.list("/lock/twin").Kvs[0].CreateRevision
+	require.NoError(t, holder.Release(s.ctx))
+
+	s.until("it has queued again", func() bool {
+		return slices.ContainsFunc(s.list("/lock/").Kvs, func(kv *mvccpb.KeyValue) bool { return kv.CreateRevision > tie })
+	})
+	s.delete("/lock/twin")
+	require.Greater(t, receive(s, grants).Token(), tie)
 }

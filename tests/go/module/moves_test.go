@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater"
 	"tidewater/tests/internal/cluster"
@@ -155,4 +157,40 @@ func TestAWriteWithAnUnknownOutcomeIsNotRepeated(t *testing.T) {
 	require.NoError(t, client.Close())
 	_, err = client.Put(s.ctx, "key", "value")
 	require.ErrorIs(t, err, tidewater.ErrClosed)
+}
+
+// The hint outlasts the test, so the client must dial its only node in spite of it.
+func TestAHintDoesNotStrandAClient(t *testing.T) {
+	for _, excuse := range []string{"it is about a tenant", "there is a session"} {
+		t.Run(excuse, func(t *testing.T) {
+			s := start(t, 1)
+			p := s.proxy(func(p *proxy, c call) error {
+				switch {
+				case c.kind == "Put" && p.count(c.kind) == 1:
+					if excuse == "it is about a tenant" {
+						_ = grpc.SetTrailer(c.ctx, metadata.Pairs("tidewater-limited", "1"))
+					}
+					return c.refuse("60000")
+				case c.kind == "Range" && p.count(c.kind) == 1:
+					return errLost
+				}
+				return c.forward()
+			})
+			client := s.client(through(p))
+			if excuse == "there is a session" {
+				s.session(client)
+			}
+			go client.Put(s.ctx, "key", "value")
+			s.until("the put is refused", func() bool {
+				ended, cancel := context.WithCancel(s.ctx)
+				cancel()
+				_, err := client.Get(ended, "key")
+				return strings.Contains(err.Error(), "no connection available")
+			})
+			ctx, cancel := context.WithTimeout(s.ctx, 50*time.Second)
+			defer cancel()
+			_, err := client.Get(ctx, "key")
+			require.NoError(t, err)
+		})
+	}
 }

@@ -25,26 +25,47 @@ var errLost = status.Error(codes.Unavailable, "the answer was lost")
 // proxy stands before the first node, counts the requests that pass, and lets a test meddle with calls.
 type proxy struct {
 	address string
+	// node takes the calls that begin from now on.
+	node atomic.Pointer[grpc.ClientConn]
 	// dropWatchEvents makes it look like a node that has fallen behind.
 	dropWatchEvents atomic.Bool
+	// holdWatchReplies sends them to held, for the test to pass on.
+	holdWatchReplies atomic.Bool
+	held             chan heldReply
+	// silentStreams is how many of each kind, from the first, get no answer.
+	silentStreams atomic.Int32
 
 	mu       sync.Mutex
 	requests map[string]int
+}
+
+type heldReply struct {
+	*pb.WatchResponse
+	pass func()
 }
 
 // call is a unary call. Its kind is its method's name, or "Write" for a transaction with a put.
 type call struct {
 	kind string
 	ctx  context.Context
+	// txn is what a transaction forwards.
+	txn *pb.TxnRequest
 	// forward may be called any number of times, even after the call has been answered.
 	forward func() error
 }
 
-func (s *site) proxy(meddle func(*proxy, call) error) *proxy {
+func (s *site) dial() *grpc.ClientConn {
 	node := must(grpc.NewClient(cluster.Address(s.Endpoints()[0]), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	s.Cleanup(func() { node.Close() })
+	return node
+}
+
+func (s *site) proxy(meddle func(*proxy, call) error, options ...grpc.ServerOption) *proxy {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	p := &proxy{address: listener.Addr().String(), requests: map[string]int{}}
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, client grpc.ServerStream) error {
+	p := &proxy{address: listener.Addr().String(), requests: map[string]int{}, held: make(chan heldReply, 10_000)}
+	p.node.Store(s.dial())
+	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(_ any, client grpc.ServerStream) error {
+		node := p.node.Load()
 		method, _ := grpc.MethodFromServerStream(client)
 		kind := method[strings.LastIndex(method, "/")+1:]
 		if kind == "Watch" || kind == "LeaseKeepAlive" {
@@ -56,23 +77,23 @@ func (s *site) proxy(meddle func(*proxy, call) error) *proxy {
 			return err
 		}
 		var txn pb.TxnRequest
-		if kind == "Txn" && proto.Unmarshal(must(proto.Marshal(&request)), &txn) == nil && strings.Contains(txn.String(), "request_put") {
-			kind = "Write"
+		var forwarded any = &request
+		if kind == "Txn" && proto.Unmarshal(must(proto.Marshal(&request)), &txn) == nil {
+			if forwarded = &txn; strings.Contains(txn.String(), "request_put") {
+				kind = "Write"
+			}
 		}
 		// A node that is starved for a moment must not move the client, or calls would be repeated.
 		if p.note(kind); kind == "Check" || kind == "List" {
 			return client.SendMsg(&reply)
 		}
-		if err := meddle(p, call{kind, client.Context(), func() error { return node.Invoke(s.ctx, method, &request, &reply) }}); err != nil {
+		if err := meddle(p, call{kind, client.Context(), &txn, func() error { return node.Invoke(s.ctx, method, forwarded, &reply) }}); err != nil {
 			return err
 		}
 		return client.SendMsg(&reply)
-	}))
+	}))...)
 	go server.Serve(listener)
-	s.Cleanup(func() {
-		server.Stop()
-		node.Close()
-	})
+	s.Cleanup(server.Stop)
 	return p
 }
 
@@ -83,7 +104,7 @@ func (p *proxy) relay(client grpc.ServerStream, node *grpc.ClientConn, method, k
 	if err != nil {
 		return err
 	}
-	p.note(kind + " stream")
+	number := p.note(kind + " stream")
 	go func() {
 		for request := new(emptypb.Empty); client.RecvMsg(request) == nil; request = new(emptypb.Empty) {
 			p.note(kind)
@@ -95,9 +116,18 @@ func (p *proxy) relay(client grpc.ServerStream, node *grpc.ClientConn, method, k
 		if err := server.RecvMsg(&reply); err != nil {
 			return err
 		}
-		var watch pb.WatchResponse
-		if kind == "Watch" && p.dropWatchEvents.Load() && proto.Unmarshal(must(proto.Marshal(&reply)), &watch) == nil && !watch.Created {
+		if number <= int(p.silentStreams.Load()) {
 			continue
+		}
+		var watch pb.WatchResponse
+		if kind == "Watch" && proto.Unmarshal(must(proto.Marshal(&reply)), &watch) == nil {
+			if p.dropWatchEvents.Load() && !watch.Created {
+				continue
+			}
+			if p.holdWatchReplies.Load() {
+				p.held <- heldReply{&watch, func() { _ = client.SendMsg(&reply) }}
+				continue
+			}
 		}
 		if err := client.SendMsg(&reply); err != nil {
 			return err
@@ -105,10 +135,11 @@ func (p *proxy) relay(client grpc.ServerStream, node *grpc.ClientConn, method, k
 	}
 }
 
-func (p *proxy) note(kind string) {
+func (p *proxy) note(kind string) (number int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.requests[kind]++
+	return p.requests[kind]
 }
 
 func (p *proxy) count(kind string) int {

@@ -46,8 +46,8 @@ func TestARunningClientReadsRenewedCertificates(t *testing.T) {
 	})
 }
 
-func TestARunningClientTakesANewPassword(t *testing.T) {
-	s := start(t, 1, "--bcrypt-cost=4")
+// requireLogins adds root and app, which may use the keys under /. Both have the password "old".
+func (s *site) requireLogins() {
 	auth := pb.NewAuthClient(s.admin.Conn())
 	for _, name := range []string{"root", "app"} {
 		must(auth.UserAdd(s.ctx, &pb.AuthUserAddRequest{Name: name, Password: "old"}))
@@ -59,6 +59,27 @@ func TestARunningClientTakesANewPassword(t *testing.T) {
 	}}))
 	must(auth.AuthEnable(s.ctx, &pb.AuthEnableRequest{}))
 	s.admin = s.client(tidewater.Config{Username: "root", Password: "old"})
+}
+
+func TestSessionsAndViewsOutlastTheirTokens(t *testing.T) {
+	skipOnEtcd(t, "etcd needs a key to sign with")
+	s := start(t, 1, "--bcrypt-cost=4", "--auth-token=jwt,ttl=3s")
+	s.requireLogins()
+	client := s.client(tidewater.Config{Username: "app", Password: "old"})
+	instance := s.join(client, member("a", rollTTL))
+	session := must(instance.Session(s.ctx))
+	first := session.ValidUntil()
+	s.until("it has been renewed past its TTL", func() bool { return session.ValidUntil().Sub(first) > rollTTL })
+
+	s.put("/peers/b", "b")
+	s.untilShown(instance.View(tidewater.Prefix("/peers/")), "/peers/a=a /peers/b=b")
+	s.untilShown(s.follow(client, tidewater.Key("/peers/b")), "/peers/b=b")
+	require.EqualValues(t, session.Lease(), s.list("/peers/a").Kvs[0].Lease)
+}
+
+func TestARunningClientTakesANewPassword(t *testing.T) {
+	s := start(t, 1, "--bcrypt-cost=4")
+	s.requireLogins()
 
 	_, err := s.client(tidewater.Config{Username: "app", Password: "wrong"}).Join(s.ctx, member("a", longTTL))
 	require.ErrorIs(t, err, rpctypes.ErrAuthFailed)

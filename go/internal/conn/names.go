@@ -1,0 +1,59 @@
+package conn
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+)
+
+// dial returns the first of an address's hosts to greet. A name may stand for several nodes, and a
+// paused one would win a race that ended with the TCP handshake.
+func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	untried, err := r.resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	results := make(chan dialled)
+	for inFlight := 0; inFlight+len(untried) > 0; {
+		if len(untried) > 0 && inFlight < maxDialsInFlight {
+			host := untried[0]
+			go report(ctx, results, host, func() (*Link, error) { return r.dialHost(ctx, address, host) })
+			untried, inFlight = untried[1:], inFlight+1
+		}
+		select {
+		case result := <-results:
+			if err, inFlight = result.err, inFlight-1; err == nil {
+				return result.link, nil
+			}
+		case <-time.After(headStartAmong(inFlight)):
+		case <-ctx.Done():
+			return nil, errNoGreeting
+		}
+	}
+	return nil, err
+}
+
+// resolve begins after the host that the client was on last.
+func (r *Router) resolve(ctx context.Context, address string) ([]string, error) {
+	hosts, err := r.lookUp(ctx, address)
+	next := slices.Index(hosts, r.nodes.lastHost()) + 1
+	return slices.Concat(hosts[next:], hosts[:next]), err
+}
+
+// lookUp returns IP addresses, each with the port.
+func lookUp(ctx context.Context, address string) (hosts []string, err error) {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, socketTimeout)
+	defer cancel()
+	ips, err := net.DefaultResolver.LookupHost(ctx, name)
+	for _, ip := range ips {
+		hosts = append(hosts, net.JoinHostPort(ip, port))
+	}
+	return hosts, err
+}

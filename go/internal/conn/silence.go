@@ -1,0 +1,51 @@
+package conn
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"tidewater/internal/clock"
+)
+
+// An HTTP proxy sends each stream to a node of its own. So the connection is lively while one
+// stream sits on a node that has lost power, and only a question on that very stream shows it.
+//
+// A direct connection is probed as a whole. There a slow answer usually means load, which asking
+// again would add to, so the patience is long, and serves only for a proxy that does not show itself.
+const (
+	proxiedPatience   = time.Second
+	directTimesAsLong = 30
+	// Patience grows with each silence in a row, so that an answer which is only slow gets through.
+	patienceGrowth = 1.5
+	mostGrowths    = 15
+)
+
+var errSilentStream = errors.New("a request went unanswered")
+
+func (l *Link) noteHeader(header metadata.MD) {
+	if len(header.Get("server"))+len(header.Get("via")) > 0 {
+		l.isProxied.Store(true)
+	}
+}
+
+// afterSilence calls giveUp unless the result is called in time.
+func (l *Link) afterSilence(silences int, giveUp func()) (answered func()) {
+	span := time.Duration(float64(proxiedPatience) * math.Pow(patienceGrowth, float64(min(silences, mostGrowths))))
+	waiting, stop := context.WithCancel(context.Background())
+	timer := time.AfterFunc(span, func() {
+		// The proxy may show itself only meanwhile.
+		for spans := 1; spans < directTimesAsLong && !l.isProxied.Load() && clock.Sleep(waiting, span); spans++ {
+		}
+		if waiting.Err() == nil {
+			giveUp()
+		}
+	})
+	return func() {
+		timer.Stop()
+		stop()
+	}
+}
