@@ -33,10 +33,10 @@ impl Client {
     /// back on when its given endpoints fail. [`Self::join`] does this by itself, every few minutes.
     pub async fn learn_nodes(&self) -> Result<Vec<Endpoint>> {
         let request = pb::NodeListRequest {
-            linearizable: false,
             replicas: true,
             // Some may be among those that it was given.
             most_replicas: 2 * MOST_REPLICAS as u32,
+            ..Default::default()
         };
         let reply: pb::MemberListResponse = self.read(Method::MemberList, &request).await?;
         let dialler = &self.router.dialler;

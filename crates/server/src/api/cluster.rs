@@ -15,8 +15,13 @@ pub(super) async fn list(call: &Call, request: pb::NodeListRequest) -> Result<An
     })
     .await?;
     let (header, mut members) = current(call);
+    let roster = call.node().roster();
     if request.replicas {
-        members.extend(replicas(&call.node().roster(), request.most_replicas));
+        members.extend(replicas(&roster, request.most_replicas));
+    }
+    if request.vanished {
+        let vanished = call.server().seen_replicas.missing_from(&roster);
+        members.extend(replicas(&vanished, 0));
     }
     Ok(pb::MemberListResponse { header, members }.into())
 }

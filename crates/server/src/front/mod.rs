@@ -38,6 +38,7 @@ pub(crate) mod subscription;
 mod thread;
 pub(crate) mod upload;
 mod usage;
+pub(crate) mod vanished;
 pub(crate) mod workers;
 pub(crate) mod write_queue;
 
@@ -70,6 +71,7 @@ impl Front {
         }
         tasks.spawn(report_load(Arc::clone(server)));
         tasks.spawn(rebalancing::run(Arc::clone(server)));
+        tasks.spawn(vanished::keep_looking(Arc::clone(server)));
         Ok(Self {
             server: Arc::clone(server),
             tasks,

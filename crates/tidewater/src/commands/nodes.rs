@@ -17,8 +17,7 @@ use crate::{
 /// Nodes asked at once.
 const AT_ONCE: usize = 256;
 
-pub const ANOTHER_NODE: Status =
-    Status::constant(Code::Unavailable, "another node answers at its URL");
+const ANOTHER_NODE: Status = Status::constant(Code::Unavailable, "another node answers at its URL");
 
 pub struct Node {
     /// Its id, if it has no name.
@@ -26,6 +25,8 @@ pub struct Node {
     id: NodeId,
     /// A member that has never started has none.
     endpoints: Vec<Endpoint>,
+    /// A replica that has lately gone silent. It may have stopped, or be paused or cut off.
+    has_vanished: bool,
 }
 
 pub struct Answers<'a, Reply> {
@@ -40,20 +41,26 @@ pub trait Signed: Message + Default {
 }
 
 pub async fn list(client: &Client, connect: &ConnectArgs) -> Result<Vec<Node>, Error> {
-    let request = pb::NodeListRequest {
-        replicas: true,
-        ..Default::default()
+    let list = async |vanished| {
+        let request = pb::NodeListRequest {
+            replicas: true,
+            vanished,
+            ..Default::default()
+        };
+        let reply = client.read::<pb::MemberListResponse>(Method::MemberList, &request);
+        reply.await.map(|list| list.members)
     };
-    let list: pb::MemberListResponse = client.read(Method::MemberList, &request).await?;
+    let (up, all) = tokio::try_join!(list(false), list(true))?;
     let node = |member: pb::Member| Node {
         id: NodeId(member.id),
+        has_vanished: up.iter().all(|listed| listed.id != member.id),
         endpoints: endpoints_of(&member, connect),
         name: match member.name.is_empty() {
             true => NodeId(member.id).to_string(),
             false => member.name,
         },
     };
-    let mut nodes: Vec<_> = list.members.into_iter().map(node).collect();
+    let mut nodes: Vec<_> = all.into_iter().map(node).collect();
     nodes.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(nodes)
 }
@@ -108,6 +115,9 @@ pub async fn ask<'a, Reply: Signed>(
                 replies.push((node, reply));
                 continue;
             }
+            Some(Err(Error::Unavailable(why))) if node.has_vanished && has_stopped(&why) => {
+                continue;
+            }
             Some(Err(Error::Unavailable(status))) => status.message.into_owned(),
             Some(Err(Error::Rejected(status))) if status.code == Code::Unimplemented => {
                 "its version is too old for this command".into()
@@ -121,6 +131,12 @@ pub async fn ask<'a, Reply: Signed>(
         Some(error) => Err(error),
         None => Ok(Answers { replies, silent }),
     }
+}
+
+/// Whether a node's port is closed or has passed to another, so that it can have no clients.
+fn has_stopped(why: &Status) -> bool {
+    let refused = std::io::Error::from_raw_os_error(nix::libc::ECONNREFUSED);
+    why.is(&ANOTHER_NODE) || why.message.contains(&refused.to_string())
 }
 
 impl<Reply> Answers<'_, Reply> {

@@ -2,10 +2,11 @@
 
 use serde_json::{Value, json};
 use tidewater_client::wire::{Code, Method, pb};
+use tidewater_cluster::Spec;
 
 use crate::{
     calls::{Caller, password, under},
-    support::{TestCluster, eventually, soon, spec, succeed},
+    support::{TestCluster, eventually, fail, soon, spec, succeed, tidewater},
     web_client::{base64, post},
 };
 
@@ -241,4 +242,38 @@ async fn locks_name_their_holders_or_say_that_nobody_knows() {
         (root.ok(Method::Put, json!({"key": base64(key), "lease": lease}))).await;
     }
     assert!(text(&cluster).contains("none (key /a/stuck/note)"));
+}
+
+#[tokio::test]
+async fn a_silent_replica_is_named_until_it_proves_to_have_stopped() {
+    let mut cluster = TestCluster::stopped(Spec {
+        replicas: 1,
+        ..spec(1)
+    });
+    cluster.start_all().await;
+    let client = cluster.client_of(&[0]);
+    let listed = async |replicas, vanished| {
+        let request = pb::NodeListRequest {
+            replicas,
+            vanished,
+            ..Default::default()
+        };
+        let list = client.read::<pb::MemberListResponse>(Method::MemberList, &request);
+        list.await.unwrap().members.len() - 1
+    };
+    // A node that is starved of time may miss a short listing, so the replica gets more turns.
+    eventually(async || {
+        cluster.resume(1).unwrap();
+        eventually(async || listed(true, false).await == 1).await;
+        cluster.pause(1).unwrap();
+        eventually(async || listed(true, false).await == 0).await;
+        listed(false, true).await == 1
+    })
+    .await;
+    let member = cluster.client_url(0);
+    let kick = |timeout| tidewater(["kick", "anyone", "--endpoints", &member, timeout]);
+    let warning = format!("{} did not answer", cluster.name(1));
+    eventually(async || fail(&mut kick("--timeout=2s"), 1).contains(&warning)).await;
+    cluster.kill(1).unwrap();
+    succeed(&mut kick("--timeout=60s"));
 }
