@@ -225,6 +225,8 @@ pub struct Status {
     pub recovering: bool,
     /// This voter's messages are often late, and another's are not. Clients are better off there.
     pub badly_linked: bool,
+    /// For five election timeouts its log has not synced, or, if it leads, nothing has committed.
+    pub stalled: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -33,7 +33,9 @@ pub struct Pending {
     /// How many of `batches` are thought to be on their way, and their size.
     sent: usize,
     sent_bytes: usize,
+    /// When one last committed, or the first was sent, and when a check last followed them.
     progress_at: Duration,
+    checked_at: Duration,
     /// How often it has begun to send again.
     attempt: u64,
     limits: Limits,
@@ -51,6 +53,7 @@ impl Pending {
             sent: 0,
             sent_bytes: 0,
             progress_at: Duration::ZERO,
+            checked_at: Duration::ZERO,
             attempt: 0,
             limits,
         }
@@ -114,7 +117,12 @@ impl Pending {
     }
 
     pub fn is_overdue(&self, now: Duration, timeout: Duration) -> bool {
-        self.in_flight() && now >= self.progress_at + timeout
+        self.in_flight() && now >= self.progress_at.max(self.checked_at) + timeout
+    }
+
+    /// How long the batches in flight have gone without any committing.
+    pub fn stall(&self, now: Duration) -> Duration {
+        (now - self.progress_at) * u32::from(self.in_flight())
     }
 
     pub fn send_again(&mut self) {
@@ -124,7 +132,7 @@ impl Pending {
 
     /// Asks whether the batches [in flight](Self::in_flight) have arrived, and waits anew.
     pub fn check(&mut self, now: Duration) -> Check {
-        self.progress_at = now;
+        self.checked_at = now;
         Check {
             origin: self.origin,
             term: self.term.0,

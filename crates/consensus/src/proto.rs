@@ -281,6 +281,9 @@ pub struct Raft {
     /// ignores it.
     #[prost(bool, tag = "14")]
     pub is_spare: bool,
+    /// In a heartbeat: the receiver waits for batches, and no byte of them is arriving.
+    #[prost(bool, tag = "20")]
+    pub is_unheard: bool,
 }
 
 /// See [`tidewater_flow::credit::Grant`].
@@ -404,7 +407,7 @@ pub struct Headway {
     /// Its log has long been idle, and no part of an entry has come.
     #[prost(bool, tag = "3")]
     pub gets_nothing: bool,
-    /// It has long waited for batches that it has sent.
+    /// None of the batches that it has sent has committed for long, so it has been sending checks.
     #[prost(bool, tag = "4")]
     pub awaits_commit: bool,
 }
@@ -533,6 +536,9 @@ pub struct Feed {
     /// The leader's, passed on. Absent in format 1.
     #[prost(message, optional, tag = "9")]
     pub grant: Option<Grant>,
+    /// As in a heartbeat.
+    #[prost(bool, tag = "20")]
+    pub is_unheard: bool,
 }
 
 impl From<Origin> for crate::Origin {

@@ -239,6 +239,7 @@ impl Node {
             values_damaged: store.has_damaged_values(),
             disk_full: store.is_short_of_space(),
             apply_lag: self.apply_lag(),
+            undialled: shared.undialled_members(),
         }
     }
 
@@ -361,11 +362,9 @@ impl Node {
     }
 
     pub async fn update_member(&self, id: NodeId, peer_urls: Vec<String>) -> Result<(), Status> {
-        self.change(MemberChange::Update {
-            id,
-            peer_urls: checked(peer_urls)?,
-        })
-        .await
+        let peer_urls = checked(peer_urls)?;
+        self.shared.check_move_is_safe(id, &peer_urls).await?;
+        self.change(MemberChange::Update { id, peer_urls }).await
     }
 
     pub async fn promote_member(&self, id: NodeId) -> Result<(), Status> {

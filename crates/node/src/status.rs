@@ -19,6 +19,8 @@ pub struct Health {
     pub recovering: bool,
     /// Its messages are often late, and another voter's are not. Clients are better off there.
     pub badly_linked: bool,
+    /// Its log has long not synced, or, if it leads, nothing has committed.
+    pub stalled: bool,
 }
 
 /// A node's positions and sizes at one moment.
@@ -48,4 +50,6 @@ pub struct NodeStatus {
     pub disk_full: bool,
     /// How long the latest group of committed entries waited to be applied.
     pub apply_lag: Duration,
+    /// The members that are up, but do not answer this one at their peer URLs.
+    pub undialled: Vec<NodeId>,
 }

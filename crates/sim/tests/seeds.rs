@@ -3,16 +3,18 @@
 use tidewater_sim::{run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 50] = [
+const RARE_PATHS: [&str; 53] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
+    "consensus: ApplyStalled",
     "consensus: BatchesRetagged",
     "consensus: DiskStalled",
     "consensus: Dismissed",
     "consensus: EntriesReplaced",
     "consensus: FetchedFromDisk",
     "consensus: FollowerWentBackwards",
+    "consensus: LinkBlocked",
     "consensus: MembersChanged",
     "consensus: Passed(Fence)",
     "consensus: Passed(Patience)",
@@ -47,6 +49,7 @@ const RARE_PATHS: [&str; 50] = [
     "run: a fault took the last copy of a write",
     "run: gaps in three logs at once",
     "run: load without faults",
+    "run: progress was demanded beside a lame leader",
     "run: reckless, and the cluster goes on",
     "run: reckless, and the cluster waits",
     "run: replicas settled in two tiers",

@@ -1,6 +1,7 @@
 //! Whether this node's own work moves. Answering heartbeats takes neither a disk nor a large packet,
 //! so a follower tells its leader this too.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_wire::{LogIndex, NodeId};
@@ -15,6 +16,10 @@ const MEMORY_TIMEOUTS: u32 = 30;
 /// A link that brings no byte of a message for this long is blocked, and not merely slow. It is less
 /// than it takes for a silent connection to be closed and dialled again.
 pub const BLOCKED_AFTER: Duration = Duration::from_secs(2);
+/// For how many election timeouts a node whose writes have not got through serves nobody.
+pub const UNHEARD_TIMEOUTS: u32 = 5;
+/// For how many a sync or a commit must be awaited before the node reports it as a problem.
+const STALLED_TIMEOUTS: u32 = 5;
 /// The unit of [`proto::Headway::longest_wait`]. A finer one would make every report differ.
 pub const WAIT_UNIT: Duration = Duration::from_millis(100);
 
@@ -28,6 +33,10 @@ pub struct Headway {
     period_ends: Duration,
     /// When the log last had work, or some was on its way.
     fed_at: Duration,
+    /// The nodes from which a byte of a batch or a check has lately come, and when.
+    forwarded_at: BTreeMap<NodeId, Duration>,
+    /// The upstream that last said that this node's batches do not arrive, and when.
+    unheard_by: Option<(NodeId, Duration)>,
 }
 
 impl Core {
@@ -42,6 +51,41 @@ impl Core {
         self.note_forwarded(from);
     }
 
+    /// Batches have come from a node that reports here, or a check of them.
+    pub(super) fn note_forwarded(&mut self, from: NodeId) {
+        self.headway.forwarded_at.insert(from, self.now);
+    }
+
+    /// Whether a node that reports here has long waited for its batches, while nothing has come of
+    /// them or of their checks. Before format 3 it sends no checks.
+    pub(super) fn is_unheard(&self, id: NodeId) -> bool {
+        self.checks_batches()
+            && !self.headway.forwarded_at.contains_key(&id)
+            && self.loads.awaits_commit(self.now, id)
+    }
+
+    pub(super) fn note_unheard_by(&mut self, upstream: NodeId) {
+        if !self.is_muted() {
+            tracing::warn!(peer = %upstream, "this node's writes do not get through: is its link dropping large packets?");
+        }
+        self.headway.unheard_by = Some((upstream, self.now));
+    }
+
+    /// Its renewals wait behind its writes, so its clients are better off anywhere else. A new leader
+    /// may well hear it. A replica leaves each source that does not, so that proves nothing.
+    pub(super) fn is_muted(&self) -> bool {
+        self.headway.unheard_by.is_some_and(|(by, at)| {
+            self.now < at + self.config.election_timeout * UNHEARD_TIMEOUTS
+                && (self.config.replica || self.leader() == Some(by))
+        })
+    }
+
+    /// Whether its log has long not synced, or, if it leads, nothing has committed.
+    pub(super) fn is_stalled(&self) -> bool {
+        let stall = self.durability.stall(self.now).max(self.commit_stall());
+        stall >= self.config.election_timeout * STALLED_TIMEOUTS
+    }
+
     pub(super) fn note_fed(&mut self) {
         self.headway.fed_at = self.now;
     }
@@ -54,6 +98,7 @@ impl Core {
         }
         let wait = self.apply_stall().max(self.grants.sealing.wait());
         let headway = &mut self.headway;
+        (headway.forwarded_at).retain(|_, at| now < *at + BLOCKED_AFTER);
         if now >= headway.period_ends {
             headway.period_ends = now + self.config.election_timeout * MEMORY_TIMEOUTS / 2;
             headway.longest_waits = [Duration::ZERO, headway.longest_waits[0]];
@@ -79,7 +124,7 @@ impl Core {
             is_stuck: self.is_stuck(),
             longest_wait: recent.max(earlier).div_duration_f64(WAIT_UNIT) as u32,
             gets_nothing: self.now >= self.headway.fed_at + BLOCKED_AFTER,
-            awaits_commit: pending.in_flight() && pending.lag(self.now) >= BLOCKED_AFTER,
+            awaits_commit: pending.stall(self.now) >= BLOCKED_AFTER,
         }
     }
 }

@@ -382,7 +382,8 @@ impl Core {
             && (seat.is_none_or(|seat| seat.awaits_vote) || !self.members.has_saved_vote());
         // Whoever sees it answer may take the next member away, and the majority with it.
         let may_answer = !lacks_vote && !self.members.removed && !self.vetting.is_disputed();
-        let serving = may_answer && self.is_current() && members.least_voters == 0;
+        let serving =
+            may_answer && self.is_current() && members.least_voters == 0 && !self.is_muted();
         // One that has a leader is behind instead, and its readers are better off on another node.
         let cut_off = may_answer
             && !serving
@@ -398,6 +399,7 @@ impl Core {
             serving,
             cut_off,
             recovering,
+            stalled: self.is_stalled(),
             badly_linked: self.links.are_bad || self.loads.is_excused,
         }
     }

@@ -61,6 +61,9 @@ impl Core {
             (link.rewind, link.next_pull, link.next_rewind) =
                 (true, now, now + self.config.heartbeat * 2);
         }
+        if feed.is_unheard {
+            self.note_unheard_by(from);
+        }
         // A term that elected nobody is forgotten if the one voter that knew it loses its disk.
         let finds_leader = self.leader().is_none() && feed.leader != raft::INVALID_ID;
         let (_, committed_term) = self.raft.raft_log.commit_info();
@@ -160,6 +163,7 @@ impl Core {
                 after,
                 entries: entries.collect(),
                 mark,
+                is_unheard: self.is_unheard(replica),
                 ..self.empty_feed()
             }),
         );

@@ -39,6 +39,9 @@ impl Core {
             return;
         }
         let (members, grant, is_spare) = (message.members, message.grant, message.is_spare);
+        if message.is_unheard && self.leader() == Some(from) {
+            self.note_unheard_by(from);
+        }
         let is_excluded =
             (message.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
         let previous = Mark {
@@ -186,6 +189,7 @@ impl Core {
                 nonce: self.reigns.nonce(Term(message.log_term)),
                 reigns: shows_reigns.then(|| (&self.reigns).into()),
                 grant: self.grants.latest.filter(|_| self.leading.is_some()),
+                is_unheard: kind == MessageType::MsgHeartbeat && self.is_unheard(to),
                 is_spare: kind == MessageType::MsgAppend && self.lets_rest(to),
             });
             if promises_nothing {

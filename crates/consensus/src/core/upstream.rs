@@ -192,7 +192,7 @@ impl Core {
             recovering,
             not_serving: !self.is_current(),
             sealing_rate: self.grants.sealing.asked_rate(),
-            headway: self.source.is_none().then(|| self.headway()),
+            headway: Some(self.headway()),
             writers: Some(self.writers()),
             ..self.loads.sum(self.now)
         };

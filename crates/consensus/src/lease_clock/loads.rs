@@ -184,6 +184,17 @@ impl Loads {
         self.below.insert(from, Report { load, at, since });
     }
 
+    /// Whether `node` says that it waits for its batches.
+    pub fn awaits_commit(&self, now: Duration, node: NodeId) -> bool {
+        self.below.get(&node).is_some_and(|report| {
+            now < report.at + self.silence
+                && report
+                    .load
+                    .headway
+                    .is_some_and(|headway| headway.awaits_commit)
+        })
+    }
+
     pub fn forget(&mut self, node: NodeId) {
         self.below.remove(&node);
     }

@@ -121,6 +121,21 @@ fn a_leader_whose_links_lose_only_large_messages_gives_way() {
 }
 
 #[test]
+fn a_leader_gives_way_if_its_followers_large_writes_are_lost_in_turn() {
+    let mut cluster = settled(3);
+    let mut pipes = Pipes::new(|_, to| match to {
+        1 => Pipe::Narrow(1400),
+        _ => Pipe::Perfect,
+    });
+    for id in 2..=3 {
+        cluster.propose(id, &"x".repeat(4000));
+        pipes.run(&mut cluster, 1800 * MS);
+    }
+    pipes.run(&mut cluster, SECOND);
+    assert_eq!(cluster.payloads(2).len(), 2);
+}
+
+#[test]
 fn a_leader_stays_if_a_minority_loses_large_messages() {
     let mut cluster = settled(5);
     let mut pipes = Pipes::new(|from, to| match from.max(to) {
@@ -199,4 +214,43 @@ fn a_leader_is_not_removed_while_the_others_cannot_reach_each_other() {
     cluster.cut.clear();
     verdict(&mut cluster, 2, remove(1), SECOND).unwrap();
     cluster.write(2, "a");
+}
+
+#[test]
+fn a_node_whose_large_writes_are_lost_serves_nobody_while_they_are() {
+    for muted in [2, REPLICA] {
+        let mut cluster = settled(3);
+        cluster.start(REPLICA);
+        cluster.core(REPLICA).set_sources(vec![NodeId(3)]);
+        cluster.run(3 * SECOND);
+        let mut pipes = Pipes::new(|from, _| match from == muted {
+            true => Pipe::Narrow(1400),
+            false => Pipe::Perfect,
+        });
+        cluster.propose(muted, &"x".repeat(4000));
+        pipes.run(&mut cluster, 2500 * MS);
+        for _ in 0..50 {
+            assert!((cluster.nodes.keys()).all(|id| cluster.status(*id).serving == (*id != muted)));
+            pipes.run(&mut cluster, 100 * MS);
+        }
+        cluster.within(8 * SECOND, Cluster::all_serve);
+        assert_eq!(cluster.status(3).term.0, 1);
+    }
+}
+
+#[test]
+fn writes_that_wait_for_disks_mute_nobody_and_show_as_a_stall() {
+    let mut cluster = settled(3);
+    let stalled = |cluster: &Cluster| [1, 2, 3].map(|id| cluster.status(id).stalled);
+    cluster.node(3).disk_stalled = true;
+    cluster.run(6 * SECOND);
+    assert_eq!(stalled(&cluster), [false, false, true]);
+
+    cluster.node(2).disk_stalled = true;
+    cluster.propose(2, "a");
+    cluster.run(6 * SECOND);
+    assert_eq!(stalled(&cluster), [true; 3]);
+    assert!(cluster.all_serve());
+    (2..=3).for_each(|id| cluster.node(id).disk_stalled = false);
+    cluster.within(SECOND, |cluster| stalled(cluster) == [false; 3]);
 }

@@ -353,6 +353,8 @@ fn a_removed_leader_stays_until_the_other_has_synced_the_removal() {
     let founders = cluster.membership.clone();
     cluster.core(1).propose_change(remove(1)).unwrap();
     cluster.within(SECOND, |cluster| cluster.membership.members.len() == 1);
+    // The first news is lost, and with it the handover, so node 2 has no new term to sync.
+    cluster.in_flight.clear();
     cluster.node(2).disk_stalled = true;
     cluster.run(3 * SECOND);
     assert_ne!(cluster.status(1).role, Role::Removed);

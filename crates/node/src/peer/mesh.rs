@@ -44,6 +44,7 @@ const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
 pub enum Event {
     Message(NodeId, Bytes),
     Trickle(NodeId),
+    DialFailed(NodeId),
     Source(NodeId),
     Occupied(NodeId, Occupant),
     Opened(Slot, Arc<Link>),
@@ -62,6 +63,8 @@ pub enum Arrival {
     Down(NodeId),
     /// A node has answered at one of the sources' URLs.
     Source,
+    /// The peer is up, and an attempt to dial it has failed.
+    Undialled(NodeId),
     /// Another node listens at this one's URL.
     Occupied(NodeId, Occupant),
 }
@@ -238,6 +241,7 @@ impl Mesh {
         match event {
             Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
             Event::Trickle(peer) => Some(Arrival::Trickle(peer)),
+            Event::DialFailed(peer) => self.is_up(peer).then_some(Arrival::Undialled(peer)),
             Event::Source(peer) => self.at_sources.insert(peer).then_some(Arrival::Source),
             Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {
@@ -343,6 +347,9 @@ impl Tasks {
                 Err(error) if lane == Lane::Control => {
                     if let Some(metrics) = &metrics {
                         metrics.sent_failures.inc();
+                    }
+                    if let Some(peer) = peer {
+                        let _ = self.events.send(Event::DialFailed(peer)).await;
                     }
                     let refusal = error
                         .get_ref()

@@ -98,6 +98,7 @@ impl ConsensusThread {
         match arrival {
             Arrival::Message(peer, bytes) => self.handle_message(peer, bytes),
             Arrival::Trickle(peer) => self.driver.core.handle_trickle(peer),
+            Arrival::Undialled(peer) => self.shared.note_undialled(peer),
             Arrival::Up(peer) => {
                 tracing::info!(%peer, "connected to a peer");
                 self.full_disks.linked.insert(peer);
@@ -274,6 +275,7 @@ impl ConsensusThread {
             role: status.role,
             recovering: status.recovering,
             badly_linked: status.badly_linked,
+            stalled: status.stalled,
             cut_off: status.cut_off,
             serving,
         });

@@ -20,6 +20,7 @@
 //! | history not yet on disk | set by storage | credit is cut; then apply waits |
 //! | messages from peers, and to each | 256, and 64 MiB | sockets are not read; dropped |
 
+mod addresses;
 mod apply;
 mod background;
 mod consensus;
@@ -105,6 +106,7 @@ pub struct Shared {
     complete_at_millis: AtomicU64,
     /// Set while this node is cut off because too many voters have empty disks.
     pub lost_disks: Mutex<Option<String>>,
+    undialled: Mutex<addresses::Undialled>,
     pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].
     pub quota_bytes: AtomicU64,

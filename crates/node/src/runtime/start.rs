@@ -160,6 +160,7 @@ fn start_once(
         round_trip_micros: 0.into(),
         complete_at_millis: 0.into(),
         lost_disks: Mutex::default(),
+        undialled: Mutex::default(),
         grant: Mutex::default(),
         front_end: Mutex::default(),
         is_crowded: false.into(),

@@ -377,3 +377,31 @@ async fn replicas_that_are_gone_are_forgotten() {
         eventually("one peer is left", || peers_in_metrics(node) == 1).await;
     }
 }
+
+#[tokio::test]
+async fn a_voter_is_not_moved_while_another_does_not_answer_at_its_url() {
+    let cluster = Cluster::start(3).await;
+    let (first, second, via) = (cluster.node(0).id(), cluster.node(1).id(), cluster.node(2));
+    let update = async |id, urls: Vec<String>| {
+        let started = Instant::now();
+        // A member may miss a roll call.
+        while let Err(error) = via.update_member(id, urls.clone()).await {
+            assert!(started.elapsed() < PATIENCE, "{error}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    update(first, vec![fresh_url()]).await;
+    eventually("it is reported", || via.status().undialled == [first]).await;
+    let refusal = via
+        .update_member(second, vec![fresh_url()])
+        .await
+        .unwrap_err();
+    assert!(
+        refusal.message.contains("too few voters would answer"),
+        "{refusal}"
+    );
+
+    update(first, cluster.members[0].urls()).await;
+    eventually("it is dialled", || via.status().undialled.is_empty()).await;
+    update(second, vec![fresh_url()]).await;
+}

@@ -114,8 +114,11 @@ fn problems(status: &NodeStatus, staleness: Option<Duration>) -> impl Iterator<I
         (status.values_damaged)
             .then(|| "tidewater: has damaged values, which wait for repair".into()),
         has_no_vote_yet.then(|| "tidewater: does not count towards a majority yet".into()),
+        (health.stalled).then(|| "tidewater: its log has stopped syncing or committing".into()),
     ];
-    problems.into_iter().flatten()
+    let undialled = (status.undialled.iter())
+        .map(|member| format!("tidewater: cannot dial member {member} at its peer URL"));
+    problems.into_iter().flatten().chain(undialled)
 }
 
 /// The name of the node that a replica copies from.

@@ -3,15 +3,20 @@
 //! They bring nothing of their own, and all get the same answer. So a round is one cell, and a read
 //! joins it by holding a reference.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use tidewater_wire::{Status, errors};
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::{
+    sync::{Notify, Semaphore, SetOnce},
+    time::{Instant, timeout_at},
+};
 
 use super::batcher::ROUNDS_OUT;
 
 /// Past this many, a read is refused.
 const MAX_WAITING: usize = 65_536;
+/// From a round's first read, so the wait for a turn counts too.
+const PATIENCE: Duration = Duration::from_secs(7);
 
 type Round = Rc<SetOnce<Result<(), Status>>>;
 
@@ -41,12 +46,17 @@ impl Confirmations {
         let slots = Arc::new(Semaphore::new(ROUNDS_OUT));
         loop {
             self.joined.notified().await;
+            let deadline = Instant::now() + PATIENCE;
+            // Those before it began sooner, and so are over by then.
             let slot = Arc::clone(&slots).acquire_owned().await;
             let round = self.next.take();
             if let reads @ 1.. = reads_in(&round) {
                 let outcome = confirm(reads);
                 tokio::task::spawn_local(async move {
-                    round.set(outcome.await).expect("a round has one answer");
+                    let outcome = timeout_at(deadline, outcome).await;
+                    round
+                        .set(outcome.unwrap_or(Err(errors::TIMED_OUT)))
+                        .expect("a round has one answer");
                     drop(slot);
                 });
             }
@@ -92,6 +102,25 @@ mod tests {
         assert_eq!(late.as_mut().now_or_never(), None);
         second.send(Err(errors::TIMED_OUT)).unwrap();
         assert_eq!(late.await, Err(errors::TIMED_OUT));
+    }
+
+    #[tokio::test(flavor = "local", start_paused = true)]
+    async fn a_read_that_waits_for_a_turn_times_out_no_later() {
+        let confirmations = Confirmations::default();
+        let running = confirmations.run(|_| async {
+            tokio::time::sleep(PATIENCE).await;
+            Err(errors::TIMED_OUT)
+        });
+        let reads = (0..4 * ROUNDS_OUT as u32).map(async |turn| {
+            tokio::time::sleep(Duration::from_millis(10) * turn).await;
+            let began = Instant::now();
+            assert_eq!(confirmations.wait().await, Err(errors::TIMED_OUT));
+            assert!(began.elapsed() <= PATIENCE);
+        });
+        tokio::select! {
+            () = running => unreachable!(),
+            _ = join_all(reads) => {}
+        }
     }
 
     #[test]

@@ -34,7 +34,8 @@ impl World {
         others.retain(|index| *index != leader);
         let for_ever = self.now + 1000 * SECOND;
         let ailments = &mut self.machines[leader].ailments;
-        match self.dice.below(3) {
+        let kind = self.dice.below(3);
+        match kind {
             0 => ailments.data_stalled_until = for_ever,
             1 => ailments.apply_stalled_until = for_ever,
             _ => self.narrow_links(leader, for_ever),
@@ -45,9 +46,12 @@ impl World {
         let since = self.now;
         self.demand("P8: a lame leader stopped the others", |world| {
             let has_written = |machine: &Machine| machine.retired || machine.wrote_at > since;
-            others
-                .iter()
-                .all(|index| has_written(&world.machines[*index]))
+            let mut others = others.iter().map(|index| &world.machines[*index]);
+            match kind {
+                0 | 1 => others.all(has_written),
+                // While a majority gets through, the leader stays, and the rest have a bad link.
+                _ => others.any(|machine| machine.wrote_at > since),
+            }
         });
         self.heal();
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail};
 use serde_json::{Value, json};
 use tidewater_client::{
-    Client,
+    Client, Error,
     wire::{Method, NodeId, pb},
 };
 
@@ -175,10 +175,16 @@ async fn move_leader(
     let endpoint = urls
         .find_map(|url| url.parse().ok())
         .context("no leader's client URL is known: see `tidewater status`")?;
-    let request = pb::MoveLeaderRequest { target_id };
-    Ok(client
-        .ask(&connect.secured(endpoint), Method::MoveLeader, &request)
-        .await?)
+    let (endpoint, request) = (
+        connect.secured(endpoint),
+        pb::MoveLeaderRequest { target_id },
+    );
+    // A leader that cannot be reached has certainly not been asked.
+    let _: pb::StatusResponse = client.ask(&endpoint, Method::Status, &()).await?;
+    match client.ask(&endpoint, Method::MoveLeader, &request).await {
+        Err(Error::Unavailable(status)) => Err(Error::OutcomeUnknown(status).into()),
+        moved => Ok(moved?),
+    }
 }
 
 fn print_settings(

@@ -238,3 +238,15 @@ async fn clients_learn_of_the_replicas_that_are_running_and_the_member_list_leav
     assert_eq!(member_id(&replica).await, members(&voter).await[0].id);
     eventually(async || learned(&voter).await.is_empty()).await;
 }
+
+#[tokio::test]
+async fn a_handover_that_times_out_is_not_reported_as_refused() {
+    let cluster = TestCluster::start(3).await;
+    cluster.pause(0).unwrap();
+    let others = cluster.client_of(&[1, 2]);
+    eventually(async || others.put("k", "v").await.is_ok()).await;
+    let (paused, endpoint) = (cluster.name(0), cluster.client_url(1));
+    // With no leader known, or a new one, it is refused instead.
+    let mut lead = tidewater(["member", "lead", &paused, "--endpoints", &endpoint]);
+    eventually(async || lead.output().unwrap().status.code() == Some(4)).await;
+}

@@ -9,7 +9,7 @@ use tidewater_wire::NodeId;
 
 use super::{Follower, OUTRUN_FACTOR};
 use crate::Core;
-use crate::core::headway::{BLOCKED_AFTER, STUCK_TIMEOUTS, WAIT_UNIT};
+use crate::core::headway::{BLOCKED_AFTER, STUCK_TIMEOUTS, UNHEARD_TIMEOUTS, WAIT_UNIT};
 use crate::membership::Condition;
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
@@ -48,19 +48,21 @@ impl Core {
 
     pub(super) fn note_standstills(&mut self) {
         let (now, committed) = (self.now, self.committed());
+        let unheard = Vec::from_iter(
+            self.members
+                .current
+                .voters()
+                .filter(|id| self.is_unheard(*id)),
+        );
         let leading = self.leading.as_mut().expect("this node leads");
         for (id, follower) in &mut leading.followers {
+            if unheard.contains(id) {
+                follower.unheard_until = now + self.config.election_timeout * UNHEARD_TIMEOUTS;
+            }
             let acknowledged = super::matched(&self.raft, *id);
             let still = follower.stands_at.filter(|(at, _)| *at == acknowledged);
             follower.stands_at =
                 still.or((acknowledged < committed).then_some((acknowledged, now)));
-        }
-    }
-
-    pub(in crate::core) fn note_forwarded(&mut self, from: NodeId) {
-        let now = self.now;
-        if let Some(follower) = self.follower_if_leading(from) {
-            follower.forwarded_at = now;
         }
     }
 
@@ -96,22 +98,21 @@ impl Core {
         self.fittest(ahead.map(|(id, _)| id))
     }
 
+    /// How long this leader's entries have waited without any being committed.
+    pub(in crate::core) fn commit_stall(&self) -> Duration {
+        (self.leading.as_ref()).map_or(Duration::ZERO, |leading| self.now - leading.last_commit_at)
+    }
+
     /// Whether only small messages pass on links that every majority needs, as when full-sized
     /// packets are dropped.
     pub(in crate::core) fn is_blocked(&self) -> bool {
-        let Some(leading) = &self.leading else {
-            return false;
-        };
         let patience = BLOCKED_AFTER.max(self.config.election_timeout * STUCK_TIMEOUTS);
-        let has_stalled = self.now >= leading.last_commit_at + patience;
-        // Before that, a follower sends no checks.
-        let is_checked = self.checks_batches() && self.now >= leading.elected_at + patience;
+        let has_stalled = self.commit_stall() >= patience;
         let (mut open, mut blocked) = (1, 0);
         for (id, follower) in self.heard_voters() {
-            let headway = follower.headway.unwrap_or_default();
+            let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
             let lacks_entries = has_stalled && self.acknowledged_by(id) < self.last_index();
-            let is_unheard = is_checked && self.now >= follower.forwarded_at + BLOCKED_AFTER;
-            match (headway.gets_nothing && lacks_entries) || (headway.awaits_commit && is_unheard) {
+            match (gets_nothing && lacks_entries) || self.now < follower.unheard_until {
                 true => blocked += 1,
                 false => open += 1,
             }

@@ -67,8 +67,8 @@ pub struct Follower {
     is_resting: bool,
     /// What it has acknowledged, and since when, while more than that is committed.
     stands_at: Option<(LogIndex, Duration)>,
-    /// When batches last came from it, or a check of them.
-    forwarded_at: Duration,
+    /// Its batches have lately not got through. Each new connection carries a few bytes.
+    unheard_until: Duration,
     /// The rest are as it last reported.
     pub headway: Option<Headway>,
     pub applied: LogIndex,

@@ -62,6 +62,7 @@ pub(super) struct Link {
     by_choice: bool,
     /// What it last said of itself.
     unready: bool,
+    hears_no_writes: bool,
     via: Vec<u64>,
     awaited: Option<Awaited>,
     /// The last entry that was awaited took too long, and the replica gained no ground meanwhile.
@@ -117,6 +118,7 @@ impl Link {
     pub fn hear(&mut self, feed: &proto::Feed, now: Duration) {
         (self.heard_at, self.doubted, self.unready) = (Some(now), false, feed.unready);
         self.via.clone_from(&feed.via);
+        self.hears_no_writes = feed.is_unheard;
         if !feed.entries.is_empty() {
             self.fed_at = now;
         }
@@ -207,6 +209,7 @@ impl Core {
         self.now >= heard_at.max(self.reads.confirmed_at) + silence
             || self.now >= useful_at + timeout * SOURCE_TIMEOUTS
             || self.is_dead_end(&link.via)
+            || link.hears_no_writes
     }
 
     /// Whether this replica's writes would never reach the leader through a source with this `via`.
@@ -286,6 +289,7 @@ impl Core {
             doubted: false,
             by_choice,
             unready: false,
+            hears_no_writes: false,
             via: Vec::new(),
             awaited: None,
             is_too_slow: false,
