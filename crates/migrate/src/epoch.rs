@@ -12,7 +12,7 @@ use crate::Error;
 
 /// An epoch older than this was probably left over from an earlier attempt.
 const EPOCH_LIFE: Duration = Duration::from_hours(6);
-const CLOCK_SKEW: Duration = Duration::from_mins(5);
+pub(crate) const CLOCK_SKEW: Duration = Duration::from_mins(5);
 
 /// The time that all members agree on: `given`, in seconds since 1970, or else a lone member's own.
 pub(crate) fn agreed(

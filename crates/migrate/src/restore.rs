@@ -49,6 +49,8 @@ pub struct RestoreOptions {
     pub hold_grants: Option<Duration>,
     /// Let the old holders renew their leases. Safe only if none of them takes locks.
     pub keep_lease_ids: bool,
+    /// The clock of the node that made the backup was ahead, and this machine's is right.
+    pub ignore_backup_date: bool,
 }
 
 /// A backup that was read to its end and found sound.
@@ -59,8 +61,10 @@ pub struct Verified {
 }
 
 /// Loads a backup just as [`restore`] would, and writes nothing.
-pub fn verify(path: &Path, progress: Progress) -> Result<Verified, Error> {
+pub fn verify(path: &Path, now: SystemTime, progress: Progress) -> Result<Verified, Error> {
     let backup = load(&open(path)?, progress)?;
+    let soon = since_1970(now) + epoch::CLOCK_SKEW;
+    check_is_later(soon, &backup.state, Some(backup.header))?;
     Ok(Verified {
         header: backup.header,
         contents: Contents::of(&backup.state),
@@ -86,13 +90,11 @@ pub fn restore(
     let founding = Founding::begin(config, lineage)?;
     let BackupContents { header, state } = load(&source, progress)?;
 
-    if jump <= state.revision() || epoch < since_1970(header.taken_at) {
-        return Err(Error::Unsafe(format!(
-            "the epoch {} is earlier than the backup, so revisions could be reused: \
-             check this machine's clock",
-            epoch.as_secs()
-        )));
-    }
+    check_is_later(
+        epoch,
+        &state,
+        (!options.ignore_backup_date).then_some(header),
+    )?;
     let mut builder = Builder::from(state.clone());
     let hold = options.hold(Duration::from_secs(builder.longest_ttl().unsigned_abs()))?;
     builder.advance_to(jump);
@@ -110,6 +112,26 @@ pub fn restore(
     let after = through.previous();
     founding.add_history(Gap { after, through }, &[])?;
     write_state(founding, builder, hold, progress)
+}
+
+/// Revisions go on from `epoch`, so it must be past all that the backup shows.
+fn check_is_later(
+    epoch: Duration,
+    state: &State,
+    dated: Option<BackupHeader>,
+) -> Result<(), Error> {
+    let cure = if revision_at(epoch) <= state.revision() {
+        ""
+    } else if dated.is_some_and(|header| epoch < since_1970(header.taken_at)) {
+        ". If it is right, the backup's node had a fast clock: restore with --ignore-backup-date"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Unsafe(format!(
+        "the epoch {} is earlier than the backup, so revisions could be reused: \
+         check this machine's clock{cure}",
+        epoch.as_secs()
+    )))
 }
 
 impl RestoreOptions {

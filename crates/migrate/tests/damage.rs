@@ -135,7 +135,7 @@ fn every_flipped_byte_of_a_backup_is_noticed() {
     let sound = backup(10);
     let attempt = Attempt::new(&sound);
     assert_eq!(
-        verify(&attempt.file, &|_, _, _| true)
+        verify(&attempt.file, at(NOW), &|_, _, _| true)
             .unwrap()
             .contents
             .keys,
@@ -146,7 +146,7 @@ fn every_flipped_byte_of_a_backup_is_noticed() {
         flipped[position] ^= 0x10;
         fs::write(&attempt.file, flipped).unwrap();
         assert!(
-            verify(&attempt.file, &|_, _, _| true).is_err(),
+            verify(&attempt.file, at(NOW), &|_, _, _| true).is_err(),
             "{position}"
         );
     }
@@ -268,6 +268,22 @@ fn a_restore_that_could_reuse_revisions_or_block_for_hours_is_refused() {
     let mut pair = short();
     pair.config.initial_cluster = vec![Default::default(); 2];
     refused(pair, None, NOW, "--epoch");
+}
+
+#[test]
+fn a_backup_from_a_fast_clock_fails_verify_and_restores_when_that_is_confirmed() {
+    let (attempt, now) = (Attempt::new(&backup(10)), NOW - 86_400);
+    let complaint = verify(&attempt.file, at(now), &|_, _, _| true).unwrap_err();
+    assert!(
+        complaint.to_string().contains("--ignore-backup-date"),
+        "{complaint}"
+    );
+    attempt.restore(RestoreOptions::default(), now).unwrap_err();
+    let options = RestoreOptions {
+        ignore_backup_date: true,
+        ..Default::default()
+    };
+    attempt.restore(options, now).unwrap();
 }
 
 proptest! {

@@ -100,10 +100,12 @@ impl Config {
         Self::from_sources(args, environment())
     }
 
-    /// Only who the node is and where its data goes, for commands that serve nothing.
-    pub fn load_node(args: &ServeArgs) -> Result<NodeConfig, ConfigError> {
+    /// Only who the node is and where its data goes, for commands that serve nothing; and the
+    /// notices about settings that are not in force.
+    pub fn load_node(args: &ServeArgs) -> Result<(NodeConfig, Vec<String>), ConfigError> {
         let settings = Settings::gather(args, environment())?;
-        node::read(&settings, &PeerUrls::read(&settings)?, &[])
+        let node = node::read(&settings, &PeerUrls::read(&settings)?, &[])?;
+        Ok((node, settings.notices))
     }
 
     /// As [`Config::load`], with the environment given.

@@ -171,10 +171,11 @@ impl Part {
 
 async fn verify(file: PathBuf, format: Format) -> anyhow::Result<ExitCode> {
     let name = file.display().to_string();
-    let Verified { header, contents } =
-        progress::run(move |progress| tidewater_migrate::verify(&file, progress))
-            .await
-            .with_context(|| format!("cannot verify {name}"))?;
+    let Verified { header, contents } = progress::run(move |progress| {
+        tidewater_migrate::verify(&file, std::time::SystemTime::now(), progress)
+    })
+    .await
+    .with_context(|| format!("cannot verify {name}"))?;
     format.print(
         || {
             format!(

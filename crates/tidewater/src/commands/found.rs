@@ -58,6 +58,9 @@ pub struct RestoreArgs {
     /// Let old clients go on renewing their leases. Unsafe if any of them takes locks
     #[arg(long)]
     keep_lease_ids: bool,
+    /// Restore a backup that is dated in the future. Safe only if this machine's clock is right
+    #[arg(long)]
+    ignore_backup_date: bool,
 }
 
 fn hide_unless_shown(arg: Arg) -> Arg {
@@ -79,6 +82,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
         epoch: args.found.epoch,
         hold_grants: args.hold_grants,
         keep_lease_ids: args.keep_lease_ids,
+        ignore_backup_date: args.ignore_backup_date,
     };
     let job = move |config: &_, progress: Progress| {
         tidewater_migrate::restore(&file, config, options, SystemTime::now(), progress)
@@ -94,7 +98,10 @@ impl FoundArgs {
         + Send
         + 'static,
     ) -> anyhow::Result<ExitCode> {
-        let config = Config::load_node(&self.member.flags)?;
+        let (config, notices) = Config::load_node(&self.member.flags)?;
+        for notice in notices {
+            eprintln!("warning: {notice}");
+        }
         let folder = config.data_dir.display().to_string();
         let founded = progress::run(move |progress| job(&config, progress))
             .await

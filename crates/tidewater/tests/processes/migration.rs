@@ -620,3 +620,14 @@ async fn a_time_before_a_restore_is_before_the_history() {
     };
     eventually(async || read().await.stdout == b"v").await;
 }
+
+#[test]
+fn a_restore_names_the_flags_that_a_configuration_file_overrides() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("node.yml");
+    std::fs::write(&file, format!("data-dir: {}/data", folder.path().display())).unwrap();
+    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup");
+    let mut restore = tidewater(["restore", backup, "--name=dropped", "--config-file"]);
+    let said = String::from_utf8(restore.arg(file).output().unwrap().stderr).unwrap();
+    assert!(said.contains("--name is ignored"), "{said}");
+}
