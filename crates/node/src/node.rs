@@ -10,7 +10,7 @@ use parking_lot::RwLockReadGuard;
 use prometheus_client::registry::Registry;
 use tidewater_consensus::{Core, MemberChange};
 use tidewater_flow::credit::Grant;
-use tidewater_state::{Auth, Proposal, Record, State};
+use tidewater_state::{Auth, Proposal, Record, State, Withdrawal};
 use tidewater_storage::History;
 use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
 use tokio::sync::{oneshot, watch};
@@ -427,6 +427,21 @@ impl Node {
         let threads = self.threads.clone();
         let stopping = tokio::task::spawn_blocking(move || threads.stop());
         stopping.await.expect("stopping does not panic");
+    }
+
+    /// Says whether the front end has yet to make `withdrawal`.
+    pub fn note_withdrawal(&self, withdrawal: &Withdrawal, is_pending: bool) {
+        self.shared.store.note_withdrawal(withdrawal, is_pending);
+    }
+
+    /// Leaves the pending withdrawals to a member and to the next start.
+    pub async fn leave_withdrawals(&self) {
+        let shared = Arc::clone(&self.shared);
+        let left =
+            tokio::task::spawn_blocking(move || shared.store.leave_withdrawals(&shared.peers));
+        if let Err(error) = left.await.expect("leaving them does not panic") {
+            tracing::warn!(%error, "the keys of Lock calls that this stop ended may stay in line");
+        }
     }
 
     /// Resolves if the node stops of its own accord. It answers nothing from then on.

@@ -121,7 +121,13 @@ impl State {
                 if caller == Caller::Server && plan.succeeded {
                     self.note_withdrawal(&txn);
                 }
-                return Ok(Writer::new(self, want_reply, changes, sweep).txn(&plan));
+                let may_take_over = !plan.succeeded && terms.rules >= Rules::Format3;
+                let takeover = may_take_over.then(|| self.takeover(&txn)).flatten();
+                let mut writer = Writer::new(self, want_reply, changes, sweep);
+                if let Some(put) = takeover {
+                    writer.put(put);
+                }
+                return Ok(writer.txn(&plan));
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
             Op::LeaseGrant(request) => body = Body::of(&self.grant(&caller, &request, terms)?),
@@ -241,7 +247,7 @@ impl State {
                 _ => continue,
             };
             let lease = LeaseId(put.lease);
-            let is_inherited = put.key.ends_with(format!("/{lease}").as_bytes())
+            let is_inherited = crate::queue::is_key_of(&put.key, lease)
                 && (self.get(&put.key)).is_some_and(|old| ![0, lease.0].contains(&old.lease().0));
             if self.lease_ttl(lease).is_some() {
                 require(!is_inherited, errors::refused(MAX_HOLD_HINT))?;

@@ -55,6 +55,7 @@ mod tenants;
 mod tree;
 mod txn;
 mod validate;
+mod withdrawal;
 mod write;
 mod zigzag;
 
@@ -78,3 +79,4 @@ pub use validate::{
     Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, may_grow, validate,
     validate_range, validate_txn,
 };
+pub use withdrawal::{Withdrawal, deletion, guarded, has};

@@ -4,11 +4,11 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_wire::{
-    KeyRange, Revision,
-    pb::{self, request_op::Request},
+    KeyRange, LeaseId, Revision,
+    pb::{self, compare::TargetUnion, request_op::Request},
 };
 
-use crate::{Record, State, tree::Summary, validate::requests};
+use crate::{Record, State, has, tree::Summary, validate::requests};
 
 /// How many withdrawals are remembered. A call that waits on the key looks within moments.
 const KEPT_WITHDRAWALS: usize = 4096;
@@ -16,6 +16,11 @@ const KEPT_WITHDRAWALS: usize = 4096;
 /// The create revisions of keys that several calls had put, and that a node took out of their line
 /// because one of those gave up. They are neither hashed nor saved, and no command depends on them.
 pub(crate) type Withdrawals = Arc<VecDeque<Revision>>;
+
+/// Whether `key` is named as a candidate with this lease names it.
+pub(crate) fn is_key_of(key: &[u8], lease: LeaseId) -> bool {
+    lease.0 != 0 && key.ends_with(format!("/{lease}").as_bytes())
+}
 
 impl State {
     /// The first key created under `prefix`: a lock's holder.
@@ -41,6 +46,28 @@ impl State {
                 .end;
         }
         false
+    }
+
+    /// The put of a transaction that, like etcd's `Mutex`, has found its key there and takes it for
+    /// its own, if a Lock call may have made that key and may yet withdraw it. Making the put all
+    /// the same disarms the withdrawal.
+    pub(crate) fn takeover<'a>(&self, txn: &'a pb::TxnRequest) -> Option<&'a pb::PutRequest> {
+        let ([is_absent], [first, reads @ ..]) = (&txn.compare[..], &txn.success[..]) else {
+            return None;
+        };
+        let Some(Request::RequestPut(put)) = &first.request else {
+            return None;
+        };
+        let is_mutex = *is_absent == has(put.key.clone(), TargetUnion::CreateRevision(0))
+            && put.value.is_empty()
+            && requests(reads)
+                .chain(requests(&txn.failure))
+                .all(|it| matches!(it, Request::RequestRange(_)));
+        let is_lock_calls = |old: &Record| {
+            (old.version(), old.value_len(), old.lease().0) == (1, 0, put.lease)
+                && is_key_of(&put.key, old.lease())
+        };
+        (is_mutex && self.get(&put.key).is_some_and(is_lock_calls)).then_some(put)
     }
 
     /// Whether a node, and no client, is known to have deleted the key that was created at `token`.

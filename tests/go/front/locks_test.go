@@ -2,12 +2,14 @@ package front
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
@@ -89,4 +91,30 @@ func TestCallEndsAtItsGRPCTimeout(t *testing.T) {
 	status, text := r.fetch(web, url, request, "Grpc-Timeout", "soon")
 	require.Equal(t, http.StatusBadRequest, status)
 	require.Contains(t, text, "grpc-timeout")
+}
+
+func TestWaiterLeavesTheLineWhenItsNodeIsRemoved(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	r.queueBehindHolder(followers[0])
+	status, err := followers[0].Status(r.ctx)
+	r.must(err)
+	client := r.client(leader)
+	r.await("the removal", func() bool {
+		_, err := client.MemberRemove(r.ctx, status.Header.MemberId)
+		return err == nil || errors.Is(err, rpctypes.ErrMemberNotFound)
+	})
+	r.awaitLine(client, 1)
+	r.await("the node to stop", func() bool { return followers[0].Crashed() != nil })
+	followers[0].Kill()
+}
+
+func TestWaiterLeavesTheLineThoughItsNodeWasTheLastToStop(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	r.queueBehindHolder(r.first)
+	cluster.Kill(cluster.Except(r.Nodes(), r.first)...)
+	r.must(r.first.Stop(r.ctx))
+	r.must(r.StartAll())
+	r.must(r.WaitReady(r.ctx))
+	r.awaitLine(r.client(r.first), 1)
 }

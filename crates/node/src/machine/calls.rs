@@ -31,7 +31,7 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18")]
     pub(super) question: Option<Question>,
 }
 
@@ -60,6 +60,9 @@ pub(super) enum Question {
     /// Answered with values for a [`Loader`](super::Loader).
     #[prost(message, tag = "17")]
     Values(WantedValues),
+    /// From a node that is stopping. Answered with nothing.
+    #[prost(message, tag = "18")]
+    Withdraw(super::withdrawals::List),
 }
 
 #[derive(Clone, prost::Message)]
@@ -211,6 +214,10 @@ impl Session {
             Question::Holdings(_) => Ok(Holdings::of(&store.history).encode().into()),
             Question::Entries(wanted) => store.offer_entries(&wanted),
             Question::Values(wanted) => store.offer_values(wanted),
+            Question::Withdraw(list) => {
+                store.inherit_withdrawals(list);
+                Ok(Bytes::new())
+            }
             Question::Hash(index) => {
                 let hash = store
                     .hash_at(LogIndex(index))

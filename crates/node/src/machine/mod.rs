@@ -49,6 +49,7 @@ mod shelf;
 mod stamp;
 mod store;
 mod waiters;
+mod withdrawals;
 mod writing;
 
 pub use announcer::{Announcer, Answers};

@@ -54,6 +54,7 @@ pub struct Store {
 /// Small facts, behind a lock that is never held for long.
 #[derive(Default)]
 pub(crate) struct Notes {
+    pub withdrawals: super::withdrawals::Withdrawals,
     pub applied: LogIndex,
     pub work: u64,
     /// The newest heard of, which may be ahead of what has been applied.

@@ -157,7 +157,8 @@ pub fn diagnose(shared: &Shared) -> Result<(), Fatal> {
     Ok(())
 }
 
-/// Proposes the node's own commands: its name and client URLs, and the leader's compactions.
+/// Proposes the node's own commands: its name and client URLs, the withdrawals that it has inherited,
+/// and the leader's compactions.
 pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     let (store, config) = (&shared.store, &shared.config);
     let own = pb::Member {
@@ -166,6 +167,9 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
         client_ur_ls: config.advertise_client_urls.clone(),
         ..pb::Member::default()
     };
+    if let Err(error) = store.load_withdrawals() {
+        tracing::warn!(%error, "the keys of Lock calls that the last stop ended may stay in line");
+    }
     let mut health = shared.health.subscribe();
     while !shared.is_stopping() {
         let current = *health.borrow_and_update();
@@ -175,6 +179,9 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
             && store.state().member(store.member) != Some(&own)
         {
             ops.push(Op::PublishMember(own.clone()));
+        }
+        if current.serving {
+            ops.extend(store.due_withdrawals());
         }
         if current.serving && current.role == Role::Leader {
             let due = compaction_due(store, config.retention)?;

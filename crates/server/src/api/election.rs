@@ -65,7 +65,7 @@ pub(super) async fn resign(
     request: electionpb::ResignRequest,
 ) -> Result<Answer, Status> {
     let leader = request.leader.ok_or(errors::ELECTION_MISSING_LEADER_KEY)?;
-    let delete = Request::RequestDeleteRange(queue::deletion(leader.key.clone()));
+    let delete = Request::RequestDeleteRange(tidewater_state::deletion(leader.key.clone()));
     let header = call.header(as_leader(call, leader, delete).await?.revision);
     Ok(electionpb::ResignResponse { header }.into())
 }
@@ -75,8 +75,8 @@ async fn as_leader(
     leader: electionpb::LeaderKey,
     request: Request,
 ) -> Result<Reply, Status> {
-    let leads = queue::has(leader.key, TargetUnion::CreateRevision(leader.rev));
-    let op = queue::guarded(vec![leads], request);
+    let leads = tidewater_state::has(leader.key, TargetUnion::CreateRevision(leader.rev));
+    let op = tidewater_state::guarded(vec![leads], request);
     Ok(call.write(op).await?.value)
 }
 

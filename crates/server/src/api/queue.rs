@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use tidewater_flow::credit;
 use tidewater_host::uptime;
-use tidewater_state::{Caller, Command, Op, Record, Reply, State};
+use tidewater_state::{
+    Caller, Command, Op, Record, Reply, State, Withdrawal, deletion, guarded, has,
+};
 use tidewater_wire::{
     Code, KeyRange, LeaseId, Revision, Status, errors, lockpb,
     pb::{
@@ -376,25 +378,27 @@ impl Line {
                 (applied_late.await.ok()).and_then(|reply| place(reply, false).ok())
             }
         };
-        if let Some(Place {
-            token, modified, ..
-        }) = abandoned
-        {
-            Box::pin(self.withdraw(&connection, token, modified)).await;
+        if let Some(place) = abandoned {
+            Box::pin(self.withdraw(&connection, place.modified)).await;
         }
     }
 
     /// Tries for as long as the key is there: the overload or outage that made the client give up
     /// is likely to fail a withdrawal too. The delete is guarded, and so safe to repeat.
-    async fn withdraw(&self, connection: &Connection, token: Revision, modified: Revision) {
+    async fn withdraw(self, connection: &Connection, modified: Revision) {
         let (shard, node) = (&connection.shard, connection.shard.node());
+        let withdrawal = Withdrawal {
+            prefix: self.prefix,
+            key: self.key,
+            modified: modified.0,
+        };
+        node.note_withdrawal(&withdrawal, true);
         loop {
             shard
                 .service_becomes(|service| service != Service::NotCurrent)
                 .await;
-            let withdrawal = node.read(|state| self.withdrawal(state, token, modified));
-            let Some(op) = withdrawal.await else {
-                return;
+            let Some(op) = node.read(|state| withdrawal.op(state)).await else {
+                return node.note_withdrawal(&withdrawal, false);
             };
             if let Err(error) = write_as_server(connection, op).await {
                 tracing::debug!(%error, "a candidate's withdrawal will be tried again");
@@ -402,24 +406,6 @@ impl Line {
                 tokio::time::sleep(pause).await;
             }
         }
-    }
-
-    /// What deletes the key that a call put at `modified`, unless it is gone or must stay.
-    fn withdrawal(&self, state: &State, token: Revision, modified: Revision) -> Option<Op> {
-        // A repeat of the call, perhaps on another node, puts the key again and keeps its place.
-        state
-            .get(&self.key)
-            .filter(|own| own.mod_revision() == modified)?;
-        let mut conditions = vec![has(self.key.clone(), TargetUnion::ModRevision(modified.0))];
-        if token != modified {
-            // This call is the repeat. Once nobody is ahead, the earlier one may have been told
-            // that it won, on a node that is further on, and must keep what it holds.
-            let ahead = state.newest_before(&self.prefix, token)?;
-            let still_there = TargetUnion::CreateRevision(ahead.create_revision().0);
-            conditions.push(has(Bytes::copy_from_slice(ahead.key()), still_there));
-        }
-        let delete = Request::RequestDeleteRange(deletion(self.key.clone()));
-        Some(guarded(conditions, delete))
     }
 }
 
@@ -465,36 +451,4 @@ async fn write_as_server(connection: &Connection, op: Op) -> Result<(), Status> 
 
 pub(super) fn prefix(name: &[u8]) -> Bytes {
     [name, b"/"].concat().into()
-}
-
-pub(super) fn deletion(key: Bytes) -> pb::DeleteRangeRequest {
-    pb::DeleteRangeRequest {
-        key,
-        ..Default::default()
-    }
-}
-
-/// The condition that one of the revisions of `key` is as `expected`.
-pub(super) fn has(key: Bytes, expected: TargetUnion) -> pb::Compare {
-    let target = match expected {
-        TargetUnion::CreateRevision(_) => pb::compare::CompareTarget::Create,
-        _ => pb::compare::CompareTarget::Mod,
-    };
-    pb::Compare {
-        target: target.into(),
-        key,
-        target_union: Some(expected),
-        ..Default::default()
-    }
-}
-
-/// A transaction that makes `request` only if all `conditions` hold.
-pub(super) fn guarded(conditions: Vec<pb::Compare>, request: Request) -> Op {
-    Op::Txn(pb::TxnRequest {
-        compare: conditions,
-        success: vec![pb::RequestOp {
-            request: Some(request),
-        }],
-        failure: Vec::new(),
-    })
 }

@@ -52,6 +52,8 @@ use crate::server::Server;
 
 /// How long a stopping node waits for its clients to finish their calls and hang up.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How much of that a stopping node tries its withdrawals alone.
+const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(300);
 
 /// The running front end. Dropping it closes the listeners.
 pub(crate) struct Front {
@@ -86,8 +88,17 @@ impl Front {
             self.server.connection_limit.all_free().await;
             self.server.stopping.closed().await;
         };
-        // Clients that are still there after this lose their connections with the process.
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, drained).await;
+        let mut drained = std::pin::pin!(drained);
+        // A key can be withdrawn by another node only until it reaches the head of its line.
+        if tokio::time::timeout(WITHDRAWAL_PATIENCE, &mut drained)
+            .await
+            .is_err()
+        {
+            // Clients that are still there after this lose their connections with the process.
+            let rest = tokio::time::timeout(DRAIN_TIMEOUT - WITHDRAWAL_PATIENCE, drained);
+            let _ = tokio::join!(rest, self.server.node.leave_withdrawals());
+        }
+        self.server.node.leave_withdrawals().await;
     }
 }
 

@@ -11,3 +11,4 @@ mod rebuilding;
 mod store;
 mod stubs;
 mod tenants;
+mod withdrawals;
