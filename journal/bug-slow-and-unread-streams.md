@@ -20,5 +20,5 @@ memory had been freed, and a RangeStream freed none of what it was judged by. An
 **Tests.** `TestUnreadStreamsAndRepliesHoldUpNothingBesideThem`, `TestStreamsThatFillTheirConnectionsShareAreEndedAndTheOthersGoOn`,
 and in `crates/flow`, `a_slow_reader_of_a_vast_reply_stays_and_a_stopped_one_makes_way` and
 `uploads_that_keep_arriving_finish_while_others_wait_and_stopped_ones_are_refused`.
-`TestEventsStayTimelyBesideAStormAndUnreadStreams` is back at 200 streams. `TestGrantThatWaitedForItsClientHasItsTTL` held its grant up
+`TestEventsStayTimelyBesideAStormAndUnreadStreams` is back at 200 streams. Their windows are now fixed: with gRPC's own they were not yet shut when the storm ended, and the client took 12 GB. `TestGrantThatWaitedForItsClientHasItsTTL` held its grant up
 by means of front-12, and now does so with the grant's own window.

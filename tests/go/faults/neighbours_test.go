@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"tidewater/tests/internal/check"
 	"tidewater/tests/internal/cluster"
@@ -32,7 +33,9 @@ const longestHold = 2 * time.Second
 // A fault would hide a watch that a node has forgotten, since the client then opens it again.
 func TestEventsStayTimelyBesideAStormAndUnreadStreams(t *testing.T) {
 	const wave, unreadPerNode = 5 * time.Second, 200
-	s := start(t, trial.Config{Direct: true, Voters: 3, Replicas: 1, PlainDisks: true})
+	// Left to itself, gRPC would widen each window to 16 MiB, and be reading 12 GB all through the storm.
+	windows := []grpc.DialOption{grpc.WithStaticStreamWindowSize(256 << 10), grpc.WithStaticConnWindowSize(16 << 20)}
+	s := start(t, trial.Config{Direct: true, Voters: 3, Replicas: 1, PlainDisks: true, DialOptions: windows})
 	// This client's connection also carries a session, and a watch that is read.
 	var watchers []*load.Follower
 	for _, node := range s.Members() {

@@ -34,6 +34,8 @@ var eagerRedial = grpc.ConnectParams{
 	MinConnectTimeout: CallTimeout,
 }
 
+const stockAttempts = 0
+
 var valuesMade atomic.Int64
 
 // Client is etcd's Go client, with methods that record what they ask and are told.
@@ -49,7 +51,6 @@ type Client struct {
 
 // Dial returns a recording client that repeats calls as the stock one does. It connects on first use.
 func Dial(recorder *history.Recorder, endpoints ...string) (*Client, error) {
-	const stockAttempts = 0
 	return dial(recorder, stockAttempts, endpoints)
 }
 
@@ -58,7 +59,7 @@ func DialOnce(recorder *history.Recorder, endpoint string) (*Client, error) {
 	return dial(recorder, 1, []string{endpoint})
 }
 
-func dial(recorder *history.Recorder, attempts uint, endpoints []string) (*Client, error) {
+func dial(recorder *history.Recorder, attempts uint, endpoints []string, options ...grpc.DialOption) (*Client, error) {
 	c := &Client{Timeout: CallTimeout, recorder: recorder}
 	if len(endpoints) == 1 {
 		c.node = endpoints[0]
@@ -71,9 +72,9 @@ func dial(recorder *history.Recorder, attempts uint, endpoints []string) (*Clien
 		Logger:               zap.NewNop(),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: CallTimeout,
-		DialOptions: []grpc.DialOption{
+		DialOptions: append(slices.Clip(options),
 			grpc.WithConnectParams(eagerRedial), grpc.WithChainStreamInterceptor(c.tapRenewals), grpc.WithChainUnaryInterceptor(c.tapHints),
-		},
+		),
 	})
 	return c, err
 }

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"tidewater/tests/internal/history"
 )
 
@@ -36,6 +38,7 @@ type Load struct {
 	work, life        context.Context
 	stopWork, stopAll context.CancelFunc
 	workers, watchers sync.WaitGroup
+	options           []grpc.DialOption
 
 	mu        sync.Mutex
 	clients   map[string]*pair
@@ -49,10 +52,11 @@ type Load struct {
 // pair holds the clients of one node: the tests' repeats calls, the workloads' does not.
 type pair struct{ stock, once *Client }
 
-// Start begins the log, from the cluster's present revision.
-func Start(ctx context.Context, endpoints []string) (*Load, error) {
+// Start begins the log, from the cluster's present revision. The options are for the clients that On returns.
+func Start(ctx context.Context, endpoints []string, options ...grpc.DialOption) (*Load, error) {
 	l := &Load{
 		Recorder:  history.NewRecorder(fmt.Sprintf("/fault-test/%06x/", rand.IntN(1<<24))),
+		options:   options,
 		clients:   map[string]*pair{},
 		following: map[*Follower]struct{}{},
 	}
@@ -100,7 +104,7 @@ func (l *Load) SetEndpoints(endpoints []string) error {
 	defer l.mu.Unlock()
 	for _, endpoint := range endpoints {
 		if l.clients[endpoint] == nil {
-			stock, stockErr := Dial(l.Recorder, endpoint)
+			stock, stockErr := dial(l.Recorder, stockAttempts, []string{endpoint}, l.options...)
 			once, onceErr := DialOnce(l.Recorder, endpoint)
 			if err := errors.Join(stockErr, onceErr); err != nil {
 				return err

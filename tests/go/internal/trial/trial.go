@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"tidewater/tests/internal/check"
 	"tidewater/tests/internal/cluster"
 	"tidewater/tests/internal/disk"
@@ -48,6 +50,8 @@ type Config struct {
 	TLS bool
 	// PlainDisks leaves out the faulty disks, whose journal slows large writes.
 	PlainDisks bool
+	// DialOptions are for the clients that On returns.
+	DialOptions []grpc.DialOption
 	// Seed fixes the choice of faults. Timing still differs between runs.
 	Seed uint64
 	// Logf reports each fault as it happens.
@@ -115,7 +119,7 @@ func (t *Trial) startReplicasAndLoad() error {
 	ctx, cancel := Deadline()
 	defer cancel()
 	var err error
-	if t.Load, err = load.Start(ctx, cluster.Endpoints(t.Members())); err != nil {
+	if t.Load, err = load.Start(ctx, cluster.Endpoints(t.Members()), t.config.DialOptions...); err != nil {
 		return err
 	}
 	if err = t.Load.Ballast(ctx, t.config.BallastMiB); err != nil {
