@@ -1,0 +1,28 @@
+"""A cluster grows from one node to three. Its founder is wiped, and starts while it is cut off.
+
+It must not serve without the others' write. With `rollback` it goes back to when it was alone
+instead. Control: its peers reach it.
+"""
+
+import sys
+
+from rig import CONTROL, Proxy, planned, verdict
+
+nodes = n1, n2, n3 = planned(3, proxied=True)
+n1.members, n2.members = nodes[:1], nodes[:2]
+image = n1.start().ready().image()
+n1.add_member(n2)
+n1.add_member(n3)
+n2.put("key")
+n1.stop()
+assert n2.commits()
+if "rollback" in sys.argv:
+    n1.roll_back(image)
+else:
+    n1.wipe()
+Proxy.cut_off = [] if CONTROL else [n1]
+is_wrong = n1.start().serves(20) and not n1.has("key")
+verdict(
+    is_wrong,
+    f"the founder {'served a store without the write' if is_wrong else 'gave no wrong answer'}",
+)

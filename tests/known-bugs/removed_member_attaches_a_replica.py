@@ -1,0 +1,37 @@
+"""A replica starts with a removed member's peer certificate, and should get no data.
+
+Control: its certificate is from another authority.
+"""
+
+from certificates import authority, issue
+from rig import CONTROL, Node, boot, planned, until, verdict
+
+
+def secure(node, certificate):
+    node.peer_url = node.listens_at = node.peer_url.replace("http:", "https:")
+    node.flags += [
+        f"--peer-cert-file={certificate}.pem",
+        f"--peer-key-file={certificate}.key",
+        "--peer-trusted-ca-file=ca.pem",
+    ]
+
+
+authority("ca")
+authority("other")
+nodes = n1, _, n3 = planned(3)
+for node in nodes:
+    issue(node.name, node.host)
+    secure(node, node.name)
+boot(nodes)
+assert until(lambda: n1.tool("member", "remove", n3.name, check=False).returncode == 0)
+n3.stop()
+assert n1.commits()
+n1.put("secret")
+replica = Node(4)
+replica.source, replica.peer_url = n1, n3.peer_url
+issue("stranger", n3.host, by="other")
+secure(replica, "stranger" if CONTROL else n3.name)
+copied = replica.start().serves(15) and replica.has("secret")
+verdict(
+    copied, f"the replica {'copied' if copied else 'did not get'} a value written after the removal"
+)
