@@ -1,7 +1,7 @@
 //! Who answers at a peer URL. It may be another incarnation than the caller wants, and while a
 //! member has a twin, it depends on the caller.
 
-use tidewater_consensus::Occupant;
+use tidewater_consensus::{Occupant, Role};
 use tidewater_node::machine::{Call, Description, describe};
 use tidewater_wire::NodeId;
 
@@ -83,6 +83,14 @@ impl World {
                     lineage: found.membership().lineage,
                 };
                 self.give(index, Input::Occupied(dialled, occupant));
+            }
+        }
+        if self.process(index).driver.core.status().role == Role::Foreign {
+            let diallers = self.diallers(index);
+            let mut claimants = diallers.iter().filter_map(|url| self.describe(index, url));
+            let lineage = store.membership().lineage;
+            if claimants.any(|peer| peer.identity.membership.is_foreign(lineage)) {
+                store.note_claim();
             }
         }
         self.wake(index, Task::Dial, self.now + 250 * MS);

@@ -85,3 +85,13 @@ fn a_second_damage_hides_no_lost_tail() {
     let report = run_seeds(4_112_664..4_112_665, 1);
     assert!(report.failures.is_empty(), "{report}");
 }
+
+/// Each once lost a write or left its cluster waiting. Any change may reshuffle them, so their cases
+/// are also in `crates/node/tests/cluster`.
+#[test]
+fn seeds_with_old_disks_that_once_failed_pass() {
+    for seed in [912_748, 7_002_805, 7_023_763] {
+        let report = run_seeds(seed..seed + 1, 1);
+        assert!(report.failures.is_empty(), "{report}");
+    }
+}

@@ -259,7 +259,7 @@ impl<W, R> Driver<W, R> {
         }
         let may_go = self.removed_at.is_some_and(|at| now > at + REMOVAL_GRACE);
         match role {
-            Role::Foreign => Err(Fatal::Foreign),
+            Role::Foreign if self.store.is_misplaced_among_strangers() => Err(Fatal::Foreign),
             Role::Diverged => Err(self.store.mark_diverged()),
             Role::Replaced if may_go => Err(Fatal::Replaced(self.store.member)),
             _ if may_go => Err(Fatal::Removed(self.store.member)),

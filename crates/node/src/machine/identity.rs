@@ -33,6 +33,9 @@ pub struct Identity {
     pub diverged: bool,
     /// Its log was new or damaged, and it has not caught up since.
     pub incomplete: bool,
+    /// The data folder was found empty beside a used log, so it may be a bare mount point. The log
+    /// is not trimmed against its checkpoints, which the real volume would hide.
+    pub provisional: bool,
 }
 
 #[derive(Message)]
@@ -53,6 +56,8 @@ struct Encoded {
     name: String,
     #[prost(bool, tag = "9")]
     incomplete: bool,
+    #[prost(bool, tag = "10")]
+    provisional: bool,
 }
 
 impl Identity {
@@ -118,6 +123,7 @@ impl Identity {
             replica: false,
             diverged: false,
             incomplete: false,
+            provisional: false,
         })
     }
 
@@ -148,6 +154,7 @@ impl Identity {
             replica,
             diverged: false,
             incomplete: false,
+            provisional: false,
             ..self
         })
     }
@@ -241,6 +248,7 @@ impl Identity {
             replica: self.replica,
             diverged: self.diverged,
             incomplete: self.incomplete,
+            provisional: self.provisional,
             name: self.name.clone(),
         };
         encoded.encode_to_vec()
@@ -257,6 +265,7 @@ impl Identity {
             replica: encoded.replica,
             diverged: encoded.diverged,
             incomplete: encoded.incomplete,
+            provisional: encoded.provisional,
             name: encoded.name,
         })
     }

@@ -7,7 +7,7 @@ use tidewater_consensus::{Core, Entry, HardState, Position, Write};
 use tidewater_storage::{self as storage, Log, LogReader, StorageError};
 use tidewater_wire::{LogIndex, Term};
 
-use super::{Store, stamp::POLLED_BYTES};
+use super::{Store, apart::Reach, stamp::POLLED_BYTES};
 
 /// How long after the last chunk of a snapshot its receiver may take to load it and come back.
 const SNAPSHOT_HOLD: Duration = Duration::from_secs(60);
@@ -54,7 +54,9 @@ impl Store {
             }
         }
         log.set_only_copy(self.notes().membership.voters().eq([self.id]));
-        log.sync()
+        log.sync()?;
+        self.notes().reach = Reach::of(log);
+        Ok(())
     }
 }
 
@@ -127,9 +129,10 @@ impl Trimmer {
             let oldest = self.hold.map_or(served, |(held, _)| held.min(served));
             self.hold = Some((oldest, now + SNAPSHOT_HOLD));
         }
-        let (covered, state_bytes) = (
+        let (covered, state_bytes, is_held) = (
             notes.checkpointed.min(notes.applied),
             notes.checkpoint_bytes,
+            notes.holds_log,
         );
         drop(notes);
 
@@ -146,6 +149,9 @@ impl Trimmer {
         let held = self.hold.map(|(index, _)| index);
         if let Some(needed) = needed_by_peers.into_iter().chain(held).min() {
             through = through.min(needed.max(keeping(8 * tuning.log_bytes + 2 * state_bytes)));
+        }
+        if is_held {
+            through = base;
         }
         through = through.max(log.damaged_through());
         if store.is_short_of_space() {

@@ -20,6 +20,7 @@
 //! | [`Session`] | answers one peer's calls | one for each caller |
 
 mod announcer;
+mod apart;
 mod apply;
 mod audit;
 mod backfill;

@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | A checkpoint and the log after it | Replays | Replays | `every_node_restarts_from_its_disk` |
 //! | An old image of that | Consensus notices, and it catches up | Cannot be known | `a_rolled_back_member_catches_up` |
+//! | A log that is older than the data folder has seen it | The same, and a bare majority will not do | Stops | `apart.rs` |
 //! | A torn last write | Drops it | Drops it | storage's own tests |
 //! | A checkpoint ahead of the log | Continues from the checkpoint | The same | the simulator |
 //! | No log | Becomes a new incarnation | Stops | `a_wiped_member_rejoins` |
@@ -229,14 +230,15 @@ fn open(
         short_of_space: false.into(),
     });
     let unloaded = is_deferred.then(|| Unloaded(store.clone()));
-    Ok((
-        Recovery {
-            store,
-            log,
-            recovered,
-        },
-        unloaded,
-    ))
+    let mut recovery = Recovery {
+        store,
+        log,
+        recovered,
+    };
+    if is_examined {
+        recovery.weigh_folders()?;
+    }
+    Ok((recovery, unloaded))
 }
 
 /// From the checkpoint on, or else all of it.

@@ -84,6 +84,12 @@ pub(crate) struct Notes {
     /// Whether a caller is fetching history.
     pub history_is_lent: bool,
     pub status: Option<tidewater_consensus::Status>,
+    /// As of the log's last sync.
+    pub reach: super::apart::Reach,
+    /// See [`Identity::provisional`].
+    pub holds_log: bool,
+    /// Another cluster has dialled this node as one of its members.
+    pub is_claimed: bool,
     /// Of a copied log that has kept its incarnation.
     pub stamp_once_sound: Option<super::stamp::Stamp>,
 }

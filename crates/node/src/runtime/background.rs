@@ -119,7 +119,7 @@ pub fn backfill(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
 }
 
 pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
-    let mut auditor = Auditor::default();
+    let mut auditor = Auditor::new(shared.config.separate_wal_dir().is_some());
     while shared.pause(AUDIT_INTERVAL) {
         if let Some(claimant) = shared.peers.describe_claimant() {
             shared.store.check_claim(&claimant, &shared.config)?;

@@ -1,7 +1,9 @@
 //! Founding, and folders that are not what they were.
 
+use std::time::Duration;
+
 use tidewater_node::{
-    Fatal, Founding, NodeConfig, StartError,
+    Fatal, Founding, NodeConfig, Role, StartError,
     machine::{Description, Disks, Enrolment, Heard, Identity, Step, Tuning, recover},
 };
 use tidewater_storage::{Entry, Log, MemDisk};
@@ -493,4 +495,32 @@ async fn a_log_of_another_cluster_or_member_is_refused_and_left_alone() {
         assert!(matches!(error, Some(StartError::Fatal(Fatal::ForeignLog(of))) if of == whose));
         assert_eq!(stranger.files(), before);
     }
+}
+
+#[tokio::test]
+async fn a_member_among_strangers_stops_only_once_they_claim_it() {
+    let mut ours = Cluster::start(3).await;
+    let mut theirs = Cluster {
+        members: ours.members.split_off(1),
+    };
+    for member in &mut theirs.members {
+        member.stop().await;
+        member.disk = MemDisk::new();
+        member.config.initial_cluster.remove(0);
+        member.config.cluster_token = "theirs".into();
+    }
+    ours.members[0].stop().await;
+    theirs.start_all();
+    theirs.converge().await;
+    ours.members[0].start();
+    let is_among_strangers = || ours.node(0).status().health.role == Role::Foreign;
+    eventually("it has met the strangers", is_among_strangers).await;
+    let stop = tokio::time::timeout(Duration::from_secs(1), ours.node(0).failed());
+    assert!(stop.await.is_err(), "its own voters may yet dial it");
+
+    let urls = ours.members[0].urls();
+    while theirs.node(0).members().len() < 3 {
+        let _ = theirs.node(0).add_member(urls.clone(), true).await;
+    }
+    assert!(matches!(*ours.members[0].failure().await, Fatal::Foreign));
 }

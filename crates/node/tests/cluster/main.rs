@@ -1,5 +1,6 @@
 //! Whole nodes, from the outside.
 
+mod apart;
 mod expiry;
 mod history;
 mod identity;

@@ -9,16 +9,9 @@ use tidewater_wire::LogIndex;
 
 use super::Fault;
 use super::limits::saved_identity;
-use crate::copies::checkpoint_index;
-use crate::machine::{Loss, Machine};
-use crate::volumes::{Part, Volumes};
+use crate::machine::Loss;
+use crate::volumes::Part;
 use crate::world::World;
-
-fn newest_checkpoint(volumes: &Volumes) -> LogIndex {
-    let files = volumes.files().into_iter();
-    let indexes = files.filter_map(|(_, path, _)| checkpoint_index(&path));
-    indexes.max().unwrap_or_default()
-}
 
 impl World {
     /// Returns whether it struck.
@@ -93,24 +86,6 @@ impl World {
             .members()
             .map(|(_, machine)| machine.volumes.log_notes.base);
         bases.max().unwrap_or_default()
-    }
-
-    /// Whether mounting its data volume would be one loss too many for an ordinary run: it has
-    /// trimmed its log against a checkpoint on the mount point, and nobody else could replace that.
-    pub(super) fn would_hide_the_last_state(&self, index: usize) -> bool {
-        let machine = &self.machines[index];
-        let Some((Part::Data, own)) = &machine.aside else {
-            return false;
-        };
-        let is_keeper = |(other, peer): (usize, &Machine)| {
-            peer.aside.is_none()
-                && newest_checkpoint(&peer.volumes) >= peer.volumes.log_notes.base
-                && self.can_rebuild_the_rest(other)
-        };
-        !self.nemesis.reckless
-            && !machine.stranger
-            && newest_checkpoint(own) < machine.volumes.log_notes.base
-            && !self.members().any(is_keeper)
     }
 
     /// Whether it is a voter that has synced everything that any member has trimmed.

@@ -102,10 +102,6 @@ impl World {
     }
 
     pub(super) fn mount(&mut self, index: usize) {
-        if self.would_hide_the_last_state(index) {
-            self.count("run: a late volume never came, since it would hide the last checkpoint");
-            self.machines[index].aside = None;
-        }
         if let Some((part, own)) = self.machines[index].aside.take() {
             tracing::info!(machine = index, ?part, "its own folders are back");
             self.taking_data(|world| {

@@ -248,13 +248,6 @@ impl World {
             }
             Move::Relieve if loss_is_hidden => {
                 self.nemesis.relieving = true;
-                // A sync that fails later would stop a voter whose answer must show the loss.
-                for machine in &self.machines {
-                    machine
-                        .volumes
-                        .each()
-                        .for_each(|disk| disk.spare_next_sync());
-                }
                 self.heal_all_but_a_few(6 * SECOND);
             }
             Move::Relieve => {}

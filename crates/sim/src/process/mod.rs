@@ -125,7 +125,7 @@ impl Process {
             offering: false,
             loader: Loader::default(),
             backfiller: Backfiller::default(),
-            auditor: Auditor::default(),
+            auditor: Auditor::new(settings.layout.separate_logs),
             announcer: Announcer::new(store.clone(), board.clone()),
             driver: Driver::new(core, store.clone(), board),
             slack: Slack::default(),

@@ -254,11 +254,6 @@ impl MemDisk {
         self.volume.lock().fail_next_sync = true;
     }
 
-    /// Takes that back.
-    pub fn spare_next_sync(&self) {
-        self.volume.lock().fail_next_sync = false;
-    }
-
     /// Makes writes fail that would take the files past this size in all.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.volume.lock().capacity = bytes;

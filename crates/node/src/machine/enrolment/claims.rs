@@ -69,9 +69,24 @@ impl Identity {
 }
 
 impl Store {
+    /// Another cluster has dialled this node as a member.
+    pub fn note_claim(&self) {
+        self.notes().is_claimed = true;
+    }
+
+    /// Whether strangers at most of its voters' URLs show that this node's folders are misplaced. A
+    /// member that they do not claim may only have been away while its own cluster left those URLs.
+    pub(in crate::machine) fn is_misplaced_among_strangers(&self) -> bool {
+        let notes = self.notes();
+        notes.is_claimed || !notes.membership.has_member(self.member)
+    }
+
     /// `claimant` is a node of another cluster that has dialled this one as a member.
     pub fn check_claim(&self, claimant: &Description, config: &NodeConfig) -> Result<(), Fatal> {
         let identity = self.identity();
+        if identity.is_foreign_to(&claimant.identity) {
+            self.note_claim();
+        }
         if identity.is_founded_again_beside(claimant, config) {
             tracing::error!(cluster = %claimant.identity.cluster, "this node began an empty store, but is a member of a running cluster");
             return Err(self.mark_diverged());

@@ -32,6 +32,8 @@ pub struct Enrolment {
     /// The default if the log has none.
     stamp: Stamp,
     copied: bool,
+    /// The data folder is empty, though a cluster has used the log.
+    is_bare: bool,
     /// See [`Description::run`].
     run: u64,
     /// See [`Description::founders_seen`].
@@ -148,6 +150,7 @@ impl Enrolment {
                 return Err(Fatal::ForeignLog("member").into());
             }
         }
+        let is_empty = saved.is_none() && !identity_damaged && !holds_data(&disks)?;
         let (goal, identity) = match saved {
             Some(saved) if saved.is_founded() => (Goal::Resume, saved),
             Some(restored) => {
@@ -155,7 +158,7 @@ impl Enrolment {
                 (founding::goal(&restored, true), restored)
             }
             None => {
-                let used = usage != Usage::Unused || identity_damaged || holds_data(&disks)?;
+                let used = usage != Usage::Unused || !is_empty;
                 let trace = find_trace(&disks, &stamp, logged)?;
                 let join = Goal::Join { trace };
                 match config.must_join() {
@@ -170,6 +173,7 @@ impl Enrolment {
         };
         let mut enrolment = Self {
             copied: names != Names::default() && stamp.is_copied(&disks.log)?,
+            is_bare: is_empty && usage == Usage::Used,
             run: entropy.max(1),
             founders_seen: None,
             config: config.clone(),
@@ -324,7 +328,8 @@ impl Enrolment {
                 self.lost_disks(heard, &best.identity).unwrap_or_default()
             ))));
         }
-        let identity = best.identity.clone().join(&self.config, entropy)?;
+        let mut identity = best.identity.clone().join(&self.config, entropy)?;
+        identity.provisional = self.is_bare && !identity.replica;
         let names = self.stamp.names;
         let is_another = names != Names::default() && names.member != identity.id;
         let tenure = match self.copied || is_another {

@@ -1,0 +1,120 @@
+//! A log and a data folder on different disks, of which one alone may go back in time.
+//!
+//! | What goes back | How | What is done about it |
+//! |---|---|---|
+//! | The log | Its disk is rolled back in place | The data folder notes how far the log has been synced, which shows it |
+//! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
+
+use bytes::Buf;
+use tidewater_storage::{Log, StorageError, read_small_file, write_small_file};
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+use super::{Recovery, Store};
+use crate::Fatal;
+
+const FILE: &str = "log-reach";
+/// A data folder that so much has been written beside is taken for the real one.
+const MOST_HELD_BYTES: u64 = 2 << 30;
+
+/// What a log never goes back on, unlike its uncommitted entries.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Reach {
+    term: Term,
+    committed: LogIndex,
+}
+
+impl Reach {
+    /// Keeps a log that was rolled back from passing for sound at a later start, half repaired.
+    const BEYOND_ANY: Self = Self {
+        term: Term(u64::MAX),
+        committed: LogIndex(u64::MAX),
+    };
+
+    pub(super) fn of(log: &Log) -> Self {
+        let state = log.hard_state();
+        Self {
+            term: state.term,
+            committed: state.commit.min(log.last().index),
+        }
+    }
+}
+
+impl Recovery {
+    /// Sets up what the table above needs. A log that was rolled back is as doubtful as a copy.
+    pub(super) fn weigh_folders(&mut self) -> Result<(), Fatal> {
+        let (store, identity) = (&self.store, self.store.identity());
+        store.notes().holds_log = identity.provisional;
+        let is_behind = |noted: Reach| {
+            self.log.hard_state().term < noted.term || self.log.last().index < noted.committed
+        };
+        if self.recovered.copied || identity.replica || !store.noted_reach()?.is_some_and(is_behind)
+        {
+            return Ok(());
+        }
+        let loss = "the log has gone back in time: the data folder has seen it longer";
+        if identity.is_alone() {
+            return Err(Fatal::NoPeerToRepair(loss.into()));
+        }
+        tracing::warn!("{loss}, so a bare majority's word will not do");
+        self.recovered.copied = true;
+        Ok(store.note_reach(Reach::BEYOND_ANY)?)
+    }
+}
+
+impl Store {
+    /// `None` unless the note is of this incarnation.
+    fn noted_reach(&self) -> Result<Option<Reach>, StorageError> {
+        let bytes = match read_small_file(&self.disks.data, FILE) {
+            Err(StorageError::Damaged { .. }) => return Ok(None),
+            read => read?.unwrap_or_default(),
+        };
+        let mut fields = &bytes[..];
+        let [id, term, committed] = [(); 3].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        Ok((NodeId(id) == self.id).then_some(Reach {
+            term: Term(term),
+            committed: LogIndex(committed),
+        }))
+    }
+
+    fn note_reach(&self, reach: Reach) -> Result<(), StorageError> {
+        let fields = [self.id.0, reach.term.0, reach.committed.0].map(u64::to_le_bytes);
+        write_small_file(&self.disks.data, FILE, fields.as_flattened())
+    }
+}
+
+/// Keeps the data folder's note of the log up to date, and ends a hold on the log.
+#[derive(Default)]
+pub(super) struct Notary {
+    /// Without `--wal-dir`, the log is seldom on a disk of its own, and each checkpoint is enough.
+    is_eager: bool,
+    noted: Reach,
+    checkpointed: LogIndex,
+}
+
+impl Notary {
+    pub fn new(has_wal_dir: bool) -> Self {
+        Self {
+            is_eager: has_wal_dir,
+            ..Self::default()
+        }
+    }
+
+    pub fn step(&mut self, store: &Store) -> Result<(), StorageError> {
+        let notes = store.notes();
+        let is_sound = notes.status.is_some_and(|status| !status.recovering);
+        let (reach, checkpointed, holds_log) = (notes.reach, notes.checkpointed, notes.holds_log);
+        drop(notes);
+        let is_due =
+            self.is_eager || self.noted == Reach::default() || checkpointed != self.checkpointed;
+        if is_sound && is_due && reach != self.noted {
+            store.note_reach(reach)?;
+            (self.noted, self.checkpointed) = (reach, checkpointed);
+        }
+        let held = store.log.bytes_after(store.log.base().index);
+        if holds_log && held > MOST_HELD_BYTES.min(store.disks.log.available_bytes()?) {
+            store.save_identity(|identity| identity.provisional = false)?;
+            store.notes().holds_log = false;
+        }
+        Ok(())
+    }
+}

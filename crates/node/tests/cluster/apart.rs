@@ -1,0 +1,120 @@
+//! A log and a data folder of which one alone goes back in time.
+
+use std::{io, time::Duration};
+
+use tidewater_consensus::Status;
+use tidewater_node::{
+    Fatal, NodeConfig, StartError,
+    machine::{Auditor, Call, Disks, Enrolment, Heard, Peers, Recovery, Step, Tuning, recover},
+};
+use tidewater_storage::{HardState, MemDisk};
+use tidewater_wire::{NodeId, Term};
+
+use crate::identity::{Founders, lone_config};
+use crate::support::*;
+
+struct Nobody;
+
+impl Peers for Nobody {
+    fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
+        Err(io::ErrorKind::NotConnected.into())
+    }
+}
+
+/// With the data folder of one disk, and the log of another.
+fn start(data: &MemDisk, log: &MemDisk, config: &NodeConfig) -> Result<Recovery, StartError> {
+    let disks = Disks {
+        data: data.disk(),
+        log: log.disk().folder("log")?,
+    };
+    let heard = Heard {
+        complete: true,
+        ..Heard::default()
+    };
+    let mut enrolment = Enrolment::open(disks.clone(), config, &Tuning::default(), 1)?;
+    let Step::Ready(enrolled) = enrolment.step(&heard, 2)? else {
+        panic!("it waits");
+    };
+    recover(disks, Tuning::default(), *enrolled)
+}
+
+/// Runs a sound node into a later term, and returns its disk as it was before.
+fn advance(disk: &MemDisk, config: &NodeConfig) -> MemDisk {
+    let Recovery { store, mut log, .. } = start(disk, disk, config).unwrap();
+    let before = disk.image();
+    log.set_hard_state(HardState {
+        term: Term(log.hard_state().term.0 + 4),
+        ..log.hard_state().clone()
+    });
+    store.sync_log(&mut log).unwrap();
+    store.note_status(Status {
+        recovering: false,
+        ..Status::default()
+    });
+    (Auditor::new(true).step(&store, &Nobody, Duration::ZERO)).unwrap();
+    before
+}
+
+#[test]
+fn a_log_that_alone_was_rolled_back_is_in_doubt_until_the_node_is_sound_again() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let (disk, config) = (&founders.disks[0], Founders::config(0));
+    let is_in_doubt = |data, log| start(data, log, &config).unwrap().recovered.copied;
+    let old = advance(disk, &config);
+    assert!(!is_in_doubt(disk, disk));
+    assert!(!is_in_doubt(&old, disk));
+    assert!(is_in_doubt(disk, &old));
+    assert!(
+        is_in_doubt(disk, disk),
+        "a log that has come as far may lack more"
+    );
+    advance(disk, &config);
+    assert!(!is_in_doubt(disk, disk));
+}
+
+#[test]
+fn a_lone_voter_whose_log_alone_was_rolled_back_stops() {
+    let disk = MemDisk::new();
+    let old = advance(&disk, &lone_config());
+    let error = start(&disk, &old, &lone_config()).err();
+    assert!(matches!(
+        error,
+        Some(StartError::Fatal(Fatal::NoPeerToRepair(_)))
+    ));
+    start(&disk, &disk, &lone_config()).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_on_what_may_be_a_bare_mount_point_keeps_the_log_that_its_volume_needs() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.fill("early", 1).await;
+    cluster.converge().await;
+    let late = &mut cluster.members[2];
+    late.stop().await;
+    for (path, _) in late.disk.files() {
+        if !path.starts_with("log/") {
+            late.disk.disk().remove(&path).unwrap();
+        }
+    }
+    // The second start finds a data folder that has been used.
+    for round in 0..2 {
+        cluster.members[2].start();
+        cluster.converge().await;
+        let trimmed = |number| cluster.node(number).status().trimmed;
+        let held = trimmed(2);
+        for _ in 0..3 {
+            let applied = cluster.node(2).status().applied;
+            while trimmed(0).min(trimmed(1)) <= applied {
+                let _ = (cluster
+                    .node(0)
+                    .write(proposal((0..5).map(|_| put_op("filler")))))
+                .await;
+                // One that falls behind is sent a snapshot, which replaces its log.
+                cluster.converge().await;
+            }
+        }
+        assert_eq!(trimmed(2), held, "in round {round}");
+        cluster.members[2].stop().await;
+    }
+}

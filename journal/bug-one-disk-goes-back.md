@@ -1,0 +1,27 @@
+# One of a node's two disks went back in time (members-8, K1, K20)
+
+**Found by** the simulator (seeds 7002805 and 912748), which then excused both, and by tests of membership and of the operator's tools on real processes (members-8, K20).
+
+## A log that is rolled back (K1)
+
+**How it showed.** A voter's log was rolled back in place, and it started beside a bare majority. After 3 s it voted, and a committed write was lost. In the seed its checkpoint was at term 4 and its log at term 0.
+
+**Cause.** A checkpoint may be ahead of a sound log, since apply does not wait for the node's own sync. So nothing that the data folder held was proof.
+
+**Fix.** The data folder notes the term and the committed entries that the log has synced, in `log-reach`: twice a second with `--wal-dir`, and otherwise at each start and checkpoint. A log never goes back on those. One that is behind the note gets no pass from a bare majority, at this start or a later one, until the node is sound again. A lone voter stops.
+
+**What cannot be fixed.** `k1-rollback-with-a-bare-majority` rolls back both folders. Call the voters a, b and c. In one run a write is on a and b, b is rolled back to before it, and b and c start while a is dark. In another no write was made, and the power was cut at the moment of b's image. In both, b and c hold the same bytes and hear the same silence, so they do the same. The second run must serve, since a majority is up (B20), so the first loses the write. Only a witness outside b's disks could tell them apart, and a is the only one. The 3 s pass therefore stays. The same goes for a log that is rolled back by less than the note's age.
+
+## A data volume that is mounted late (K20)
+
+**How it showed.** With `--wal-dir`, four of five nodes ran on bare mount points, and trimmed their logs against checkpoints there. The volumes were then mounted and hid those. No node could get from its old checkpoint to its log, and all waited.
+
+**Cause.** A new data folder was trusted at once to outlast the log.
+
+**Fix.** A member that finds its data folder empty beside a used log trims nothing, across restarts, until the log holds 2 GiB or more than its disk has free. So each real volume's checkpoint still meets its log.
+
+**What is left.** The node cannot tell a late volume from a new one, so the hold must end. After that much has been written on the mount points of most nodes, the cluster waits as before, and loses nothing: unmount the volumes again.
+
+**Cost.** The log grows to 2 GiB once after a data disk is replaced under a `--wal-dir`. With that flag, the data disk gets two small synced writes a second while the node is being written to.
+
+**Tests.** `node::apart`, and the seeds in `crates/sim/tests/seeds.rs`. The simulator deals both faults again.
