@@ -3,7 +3,7 @@
 use std::{
     convert::Infallible,
     io,
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -25,7 +25,7 @@ use super::{
 };
 use crate::metrics::PeerMetrics;
 
-const PING_INTERVAL: Duration = Duration::from_millis(500);
+pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// On a busy control link, a ping rides with the messages this often, to time the network.
 const TIMING_INTERVAL: Duration = Duration::from_millis(20);
 /// A host that loses power sends no reset. Counting pings rather than time keeps a pause of our
@@ -47,7 +47,11 @@ pub struct Link {
     /// Whether more than pings and pongs is queued.
     has_message: AtomicBool,
     silent_pings: AtomicU32,
-    opened: Instant,
+    pub(super) opened: Instant,
+    /// When bytes last came, in milliseconds since it opened.
+    heard_after: AtomicU64,
+    /// Its messages are dropped, since a clone of the peer is running.
+    pub(super) is_ignored: AtomicBool,
     /// A bulk link's pings wait behind its own entries, and say nothing of the network.
     times_network: bool,
     metrics: PeerMetrics,
@@ -62,6 +66,8 @@ impl Link {
             has_message: AtomicBool::new(false),
             silent_pings: AtomicU32::new(0),
             opened: Instant::now(),
+            heard_after: AtomicU64::new(0),
+            is_ignored: AtomicBool::new(false),
             times_network: lane == Lane::Control,
             metrics,
         }
@@ -78,6 +84,10 @@ impl Link {
             .fetch_or(matches!(kind, Kind::Message), Relaxed);
         frame::put(&mut queued, kind, write);
         self.wake_writer.notify_one();
+    }
+
+    pub fn heard_at(&self) -> Instant {
+        self.opened + Duration::from_millis(self.heard_after.load(Relaxed))
     }
 
     pub fn close(&self) {
@@ -157,9 +167,11 @@ impl Link {
                 }
                 // Any bytes count: on a slow link one large frame can outlast the timeout.
                 self.silent_pings.store(0, Relaxed);
+                (self.heard_after).store(self.opened.elapsed().as_millis() as u64, Relaxed);
                 self.metrics.received_bytes.inc_by(count as u64);
             }
             match frame::take(&mut input)? {
+                (Kind::Message, _) if self.is_ignored.load(Relaxed) => {}
                 (Kind::Message, body) => {
                     let event = Event::Message(peer, body);
                     events.send(event).await.map_err(io::Error::other)?;

@@ -27,7 +27,7 @@ use super::{
     Caller, Directory, Listener,
     frame::Kind,
     handshake::{Connection, Credentials, Lane, Refusal},
-    link::Link,
+    link::{Link, PING_INTERVAL},
 };
 use crate::metrics::Metrics;
 
@@ -98,7 +98,7 @@ struct Tasks {
     answer_calls: Box<dyn Fn(Connection) + Send + Sync>,
     last_complaint: Mutex<Option<Instant>>,
     /// The peer, and its run, at the other end of each open link.
-    boots: Mutex<Vec<(NodeId, u64)>>,
+    boots: Mutex<Vec<(NodeId, u64, Arc<Link>)>>,
 }
 
 impl Mesh {
@@ -386,7 +386,7 @@ impl Tasks {
             dialled,
         };
         let link = Arc::new(Link::new(lane, self.metrics.peer(member)));
-        self.boots.lock().push((peer, boot));
+        self.boots.lock().push((peer, boot, link.clone()));
         // Sending fails only when the node is stopping.
         let _ = self.events.send(Event::Opened(slot, link.clone())).await;
         let running = link.run(
@@ -398,7 +398,7 @@ impl Tasks {
         let error = tokio::select! {
             biased;
             error = running => error,
-            error = self.watch_for_clone(peer, boot) => error,
+            error = self.watch_for_clone(peer, boot, &link) => error,
             error = connection.standing.lost() => {
                 tracing::warn!(%peer, %error, "closed a link to a peer");
                 error
@@ -406,22 +406,29 @@ impl Tasks {
         };
         {
             let mut boots = self.boots.lock();
-            let at = boots.iter().position(|open| *open == (peer, boot));
+            let at = boots.iter().position(|open| Arc::ptr_eq(&open.2, &link));
             boots.swap_remove(at.expect("it was added above"));
         }
         tracing::debug!(%peer, ?lane, %error, "a peer link closed");
         let _ = self.events.send(Event::Closed(slot, link)).await;
     }
 
-    /// Never ends. Links to a peer's earlier run close within seconds, so one that lasts beside
-    /// this one leads to a clone of its disk.
-    async fn watch_for_clone(&self, peer: NodeId, boot: u64) -> io::Error {
-        let mut was_doubled = false;
+    /// Never ends. A peer's earlier run falls silent before its next one begins, so one that is heard
+    /// beside this link is on a clone of its disk. Each could complete another majority.
+    async fn watch_for_clone(&self, peer: NodeId, boot: u64, link: &Link) -> io::Error {
         loop {
-            tokio::time::sleep(COMPLAINT_INTERVAL / 2).await;
-            let doubled = (self.boots.lock().iter()).any(|open| open.0 == peer && open.1 != boot);
-            if std::mem::replace(&mut was_doubled, doubled) && doubled {
-                let error = io::Error::other("its disk has been cloned: stop one of them at once");
+            tokio::time::sleep(PING_INTERVAL).await;
+            let is_alive = |other: &Link| {
+                other.heard_at() > link.opened + PING_INTERVAL
+                    && other.heard_at().elapsed() < PING_INTERVAL * 3
+            };
+            let is_doubled = (self.boots.lock().iter())
+                .any(|(id, run, other)| *id == peer && *run != boot && is_alive(other));
+            link.is_ignored.store(is_doubled, Relaxed);
+            if is_doubled && is_alive(link) {
+                let error = io::Error::other(
+                    "its disk has been cloned, and both are ignored: stop one of them",
+                );
                 self.complain(
                     "two processes are running as one incarnation",
                     &peer,
@@ -443,5 +450,70 @@ impl Tasks {
             *last = Some(Instant::now());
             tracing::warn!(%address, %error, "{what}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::peer::new_runtime;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    fn start(id: u64, boot: u64, listeners: Vec<Listener>, sources: Vec<Url>) -> Mesh {
+        let caller = Caller::new(Credentials {
+            id: NodeId(id),
+            boot,
+            ..Credentials::default()
+        });
+        Mesh::start(&caller, listeners, sources, Arc::default(), drop).unwrap()
+    }
+
+    /// A run of node 2 that sends its number to node 1, until the result is dropped.
+    fn run_sender(boot: u8, url: Url) -> std::sync::mpsc::Sender<()> {
+        let (running, stopped) = std::sync::mpsc::channel();
+        let sending = async move {
+            let mut mesh = start(2, boot.into(), Vec::new(), vec![url]);
+            while stopped.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+                while mesh.try_next().is_some() {}
+                mesh.send(NodeId(1), Lane::Control, |out| out.put_u8(boot));
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        std::thread::spawn(|| new_runtime().unwrap().block_on(sending));
+        running
+    }
+
+    async fn next_sender(mesh: &mut Mesh) -> u8 {
+        loop {
+            if let Arrival::Message(_, body) = mesh.next().await {
+                return body[0];
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn two_runs_of_one_incarnation_are_both_ignored_until_one_stops() {
+        let mut url: Url = "http://127.0.0.1:0".parse().unwrap();
+        let listener = Listener::bind(&url, &Credentials::default()).unwrap();
+        url.port = listener.socket.local_addr().unwrap().port();
+        let mut mesh = start(1, 1, vec![listener], Vec::new());
+        let _original = run_sender(1, url.clone());
+        assert_eq!(timeout(PATIENCE, next_sender(&mut mesh)).await, Ok(1));
+
+        let clone = run_sender(2, url);
+        let silence = async {
+            while timeout(PING_INTERVAL * 4, next_sender(&mut mesh))
+                .await
+                .is_ok()
+            {}
+        };
+        timeout(PATIENCE, silence).await.expect("both are ignored");
+        drop(clone);
+        let heard_again = async { while next_sender(&mut mesh).await != 1 {} };
+        timeout(PATIENCE, heard_again).await.expect("one is heard");
     }
 }
