@@ -33,6 +33,8 @@ pub struct NodeConfig {
     pub initial_cluster: Vec<(String, Vec<String>)>,
     /// Join a running cluster after `member add`, and never found one.
     pub cluster_state_existing: bool,
+    /// The operator's word that a member which is not at its peer URLs is no clone.
+    pub has_moved: bool,
     /// Tells apart clusters that are founded on the same addresses.
     pub cluster_token: String,
     pub heartbeat: Duration,
@@ -64,6 +66,7 @@ impl Default for NodeConfig {
             advertise_client_urls: vec!["http://127.0.0.1:2379".into()],
             initial_cluster: Vec::new(),
             cluster_state_existing: false,
+            has_moved: false,
             cluster_token: "etcd-cluster".into(),
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),

@@ -273,6 +273,13 @@ fn a_voter_away_from_its_urls_needs_a_majority_without_it_or_an_update() {
         "its old URL leads to it"
     );
 
+    let vouched_for = NodeConfig {
+        has_moved: true,
+        ..moved.clone()
+    };
+    assert!(start(&disk.image(), &vouched_for, &from(&nodes[1..2])).is_some());
+    assert!(start(&disk.image(), &vouched_for, &from(&nodes)).is_none());
+
     let mut updated = nodes[1].clone();
     let membership = &mut updated.identity.membership;
     membership.version += 1;
@@ -373,4 +380,29 @@ fn a_change_of_members_is_in_the_identity_file_before_the_next_write_is_in_the_l
     disk.power_loss(1);
     let saved = Identity::load(&disk.disk()).unwrap().unwrap();
     assert_eq!(saved.membership, membership);
+}
+
+#[test]
+fn a_moved_voter_also_asks_where_its_flags_put_the_others() {
+    let (founders, _) = three_nodes();
+    let mut config = Founders::config(0);
+    config.advertise_peer_urls = elsewhere().advertise_peer_urls;
+    config.initial_cluster[1].1 = Founders::config(8).advertise_peer_urls;
+    let contacts = open(&founders.disks[0], &config).unwrap().contacts();
+    assert!(contacts.contains(&config.initial_cluster[1].1[0]));
+}
+
+#[test]
+fn a_copy_of_one_of_two_keeps_its_vote_if_it_lacks_one_change_that_left_the_voters_alone() {
+    for (changes, starts) in [(1, true), (2, false)] {
+        let (disk, own) = lone_node();
+        let mut other = grown(&own, &[1], false);
+        save_membership(&disk, &other.identity.membership);
+        other.identity.membership.version += changes;
+        let started = start(&disk.noticed_copy(), &lone_config(), &from(&[other]));
+        assert_eq!(
+            started.map(|store| store.id),
+            starts.then_some(own.incarnation)
+        );
+    }
 }

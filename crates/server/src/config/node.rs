@@ -104,6 +104,7 @@ pub fn read(
                 &[("new", false), ("existing", true)],
             )?
             .unwrap_or(false),
+        has_moved: settings.is_on("member-moved")?,
         cluster_token: settings
             .text("initial-cluster-token")
             .map_or(defaults.cluster_token.clone(), str::to_owned),

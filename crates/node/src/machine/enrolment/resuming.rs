@@ -73,7 +73,7 @@ impl Enrolment {
             let seats = identity.membership.incarnations(identity.id);
             urls.extend(seats.flat_map(|(_, seat)| seat.peer_urls.clone()));
         }
-        if has_few_voters(identity) || identity.may_have_taken_over_urls(config) {
+        if has_few_voters(identity) || !identity.is_at_home(config) {
             urls.extend(config.contact_urls());
         }
         urls.sort();
@@ -163,10 +163,11 @@ impl Enrolment {
             return Err("this folder is of format 1: waiting for a majority of the voters".into());
         }
         let is_at_home = identity.is_at_home(&self.config) || answers.has_reached_itself;
-        if !is_at_home && answered < majority.min(others) {
+        if !is_at_home && !self.config.has_moved && answered < majority.min(others) {
             return Err(
                 "this node is not at its member's peer URLs, so it may be a clone: waiting for a \
-                 majority without it, or for `member update`"
+                 majority without it. If its original runs nowhere, start it with --member-moved, \
+                 and then run `member update`"
                     .into(),
             );
         }
@@ -209,7 +210,9 @@ impl Enrolment {
         // original may have shared a write only with a voter that has left since the copy was made.
         let is_copy = |id: NodeId| answers.of(id).is_some_and(|peer| peer.copied);
         let copies = 1 + needed.iter().filter(|(id, _)| is_copy(**id)).count();
-        if self.identity.membership.version < newest.version && 2 * copies <= 1 + needed.len() {
+        if may_have_changed_voters(&self.identity.membership, newest)
+            && 2 * copies <= 1 + needed.len()
+        {
             return Err(
                 "this folder is a copy from before a change of members, and too few originals are \
                  left to do without it: put its original back, or make a new cluster from a survivor"
@@ -221,6 +224,12 @@ impl Enrolment {
 }
 
 const TWIN: &str = "another process runs on a copy or a clone of this log: stop one of the two";
+
+/// A voter can come and go in two changes, and leave no trace. A current copy is behind by one at
+/// most, if the cluster could not commit without it.
+fn may_have_changed_voters(known: &Membership, newest: &Membership) -> bool {
+    newest.version > known.version + 1 || !newest.voters().eq(known.voters())
+}
 
 /// Whether this voter needs the word of one other at most, so that two old disks would do.
 fn has_few_voters(identity: &Identity) -> bool {
