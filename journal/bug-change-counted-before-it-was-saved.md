@@ -16,6 +16,6 @@ Changes still take effect when committed. Taking them when logged would make mix
 
 **What is left.** If the leader of two voters is lost for good between committing a promotion and anyone hearing of it, the other still waits. Nothing has been acknowledged then and the third does not serve as a voter, so that is the loss of one of two.
 
-**Cost.** One more commit for a removal or a promotion, and one sync before a new voter serves.
+**Cost.** One more commit for a removal or a promotion, which is awaited for up to 21 s, and one sync before a new voter serves.
 
 **Tests.** `stories/members.rs`: `a_removed_leader_stays_until_the_other_has_synced_the_removal` and `the_leader_may_be_lost_as_soon_as_a_new_voter_serves`. `a_wiped_first_node_that_founded_again_unheard_stops_when_its_cluster_returns` no longer writes first to step around it.

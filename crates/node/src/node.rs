@@ -24,6 +24,9 @@ use crate::{
 /// How many election timeouts a handover of leadership may take.
 const HANDOVER_TIMEOUTS: u32 = 2;
 
+/// Saving a change takes several syncs, so on slow disks one write's time may not be enough.
+const WRITES_AFTER_A_CHANGE: usize = 3;
+
 const LOADING_POLL: Duration = Duration::from_millis(100);
 
 /// A thread with nothing else to do should sleep, and leave its core to apply.
@@ -377,12 +380,17 @@ impl Node {
     /// the old ones. Whoever syncs a later entry has. A removed node waits for the same before it stops.
     async fn await_saved_change(&self) -> Result<(), Status> {
         let mut health = self.health();
-        tokio::select! {
-            biased;
-            Ok(_) = health.wait_for(|health| health.role == Role::Removed) => Ok(()),
-            // The change was made, so no error may say that it was not.
-            written = self.shared.write_nothing() => written.map_err(|_| errors::TIMED_OUT),
+        for _ in 0..WRITES_AFTER_A_CHANGE {
+            tokio::select! {
+                biased;
+                Ok(_) = health.wait_for(|health| health.role == Role::Removed) => return Ok(()),
+                written = self.shared.write_nothing() => if written.is_ok() {
+                    return Ok(());
+                },
+            }
         }
+        // The change was made, so no error may say that it was not.
+        Err(errors::TIMED_OUT)
     }
 
     async fn change(&self, change: MemberChange) -> Result<(), Status> {
