@@ -7,6 +7,7 @@
 use std::fs;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use socket2::{Domain, Socket, Type};
 use crate::{Error, Spec, cannot};
 
 const FILE_NAME: &str = "addresses.json";
+/// Below those that the kernel offers, which a listener on every address could take meanwhile.
+const PRIVATE_PORTS: Range<u16> = 22_379..22_479;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct NodeAddresses {
@@ -93,18 +96,13 @@ fn numbered(first_port: u16, node: usize) -> Result<NodeAddresses, Error> {
 
 pub(crate) fn private() -> io::Result<NodeAddresses> {
     let octet = || rand::random_range(1..255);
-    let any_port = SocketAddr::from((Ipv4Addr::new(127, octet(), octet(), octet()), 0));
-    let (client, peer) = (reserve(any_port)?, reserve(any_port)?);
-    let bound = |socket: &Socket| {
-        io::Result::Ok(
-            socket
-                .local_addr()?
-                .as_socket()
-                .expect("it is an IPv4 socket"),
-        )
-    };
+    let host = Ipv4Addr::new(127, octet(), octet(), octet());
+    let mut free = PRIVATE_PORTS
+        .map(|port| SocketAddr::from((host, port)))
+        .filter(|address| reserve(*address).is_ok());
+    let mut next = || free.next().ok_or(io::ErrorKind::AddrInUse);
     Ok(NodeAddresses {
-        client: bound(&client)?,
-        peer: bound(&peer)?,
+        client: next()?,
+        peer: next()?,
     })
 }
