@@ -7,6 +7,8 @@ import io.etcd.jetcd.op.Op;
 import io.etcd.jetcd.options.GetOption;
 import io.etcd.jetcd.options.WatchOption;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,6 +26,7 @@ public final class Candidacy {
   private final String value;
   private volatile Grant first;
   private volatile Store.Refused refusal;
+  private String keyInLine;
 
   public Candidacy(Session session, String name, String value) {
     this.session = session;
@@ -65,44 +68,65 @@ public final class Candidacy {
   private void stand() throws InterruptedException {
     var lease = session.lease;
     var key = name + "/" + Long.toHexString(lease.id);
-    var reply = enter(lease, key);
-    var line = reply.getGetResponses().get(0).getKvs();
-    int place = line.stream().map(kv -> kv.getKey().toString(UTF_8)).toList().indexOf(key);
+    var answer = look(lease, key);
+    var line = answer.reply().getGetResponses().get(0).getKvs();
+    var keys = line.stream().map(kv -> kv.getKey().toString(UTF_8)).toList();
+    int place = keys.indexOf(key);
+    keyInLine = place < 0 ? null : key;
+    if (place < 0) {
+      end();
+      return;
+    }
     long token = line.get(place).getCreateRevision();
-    if (place > 0 || !lease.isSafe()) {
+    var plain = line.stream().limit(place + 1).filter(kv -> kv.getLease() == 0).findFirst();
+    refusal = plain.map(kv -> blockedBy(kv.getKey().toString(UTF_8))).orElse(null);
+    if (place > 0 || plain.isPresent() || !lease.isSafe()) {
       end();
-    } else if (first == null || first.token != token || !first.isHeld()) {
+    } else if (first != null && first.token == token && first.isHeld()) {
+      first.seenAt = answer.sentAt();
+    } else {
       end();
-      first = new Grant(key, token, lease);
+      first = new Grant(key, token, lease, answer.sentAt());
     }
     // The first in line watches its own key, and looks again often, to resume after doubt.
-    var awaited = line.get(Math.max(place - 1, 0)).getKey().toString(UTF_8);
-    var deletion = WatchOption.builder().withRevision(reply.getHeader().getRevision() + 1);
+    var awaited = keys.get(Math.max(place - 1, 0));
+    var deletion = WatchOption.builder().withRevision(answer.reply().getHeader().getRevision() + 1);
     var quiet = place > 0 ? Store.QUIET : Duration.ofSeconds(1);
-    var ending = session.store.watch(Map.of(awaited, deletion.withNoPut(true)), quiet,
-        (watched, response) -> response.getEvents().isEmpty());
-    if (ending == Store.WatchEnd.WANTED) {
+    if (session.store.watch(Map.of(awaited, deletion.withNoPut(true)), quiet,
+            notices -> notices.stream().allMatch(one -> one.response().getEvents().isEmpty()))) {
       end();
     }
   }
 
-  /** Safe to repeat: the key is put only if it is absent, and the line is read either way. */
-  private TxnResponse enter(Session.Lease lease, String key) throws InterruptedException {
-    var byAge = GetOption.builder().isPrefix(true).withKeysOnly(true);
+  /** Reads the line. Only one who is not in it writes, since a write may be held back. */
+  private Store.Answer<TxnResponse> look(Session.Lease lease, String key)
+      throws InterruptedException {
+    var byAge = GetOption.builder().isPrefix(true);
     byAge.withSortField(GetOption.SortTarget.CREATE).withSortOrder(GetOption.SortOrder.ASCEND);
     var look = Op.get(Store.bytes(name + "/"), byAge.build());
     var absent = new Cmp(Store.bytes(key), Cmp.Op.EQUAL, CmpTarget.createRevision(0));
+    boolean enters = !key.equals(keyInLine);
+    if (enters) {
+      end();
+    }
+    var timeout = Collections.min(List.of(Store.BRIEF, lease.ttl.dividedBy(2)));
     try {
-      var answer = session.store.call(Store.USUAL, client -> {
-        var txn = client.getKVClient().txn().If(absent);
-        return txn.Then(lease.put(key, value), look).Else(look).commit();
+      return session.store.call(timeout, client -> {
+        var txn = client.getKVClient().txn();
+        // Safe to repeat: the key is put only if it is absent.
+        return enters ? txn.If(absent).Then(lease.put(key, value), look).Else(look).commit()
+                      : txn.Then(look).commit();
       });
-      return answer.reply();
     } catch (Store.Refused refused) {
       end();
       refusal = refused.isLeaseGone() ? null : refused;
       throw refused;
     }
+  }
+
+  private static Store.Refused blockedBy(String key) {
+    var text = key + " has no lease, and blocks the line until it is deleted";
+    return new Store.Refused(new IllegalStateException(text));
   }
 
   private void end() {

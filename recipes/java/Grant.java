@@ -9,16 +9,19 @@ public final class Grant {
   private final String key;
   private final Session.Lease lease;
   private volatile boolean hasEnded;
+  /** When the last read that showed the key was sent. Renewals do not show that it is there. */
+  volatile long seenAt;
 
-  Grant(String key, long token, Session.Lease lease) {
+  Grant(String key, long token, Session.Lease lease, long seenAt) {
     this.key = key;
     this.token = token;
     this.lease = lease;
+    this.seenAt = seenAt;
   }
 
   /** Ask before each step of work. Once this is false, it stays so. */
   public boolean isHeld() {
-    if (!lease.isSafe()) {
+    if (!lease.isSafe() || System.nanoTime() - seenAt > 2 * lease.ttl.toNanos()) {
       end();
     }
     return !hasEnded;

@@ -1,7 +1,13 @@
+import io.etcd.jetcd.op.Cmp;
+import io.etcd.jetcd.op.CmpTarget;
 import io.etcd.jetcd.op.Op;
+import io.etcd.jetcd.options.GetOption;
 import io.etcd.jetcd.options.PutOption;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -13,6 +19,8 @@ public final class Session implements AutoCloseable {
     /** Counted from the send, since an answer may be delayed by any amount. */
     private volatile long renewedAt;
     private volatile boolean isGone;
+    /** The session's keys that it does not have yet. */
+    private final Set<String> unlisted = new HashSet<>();
 
     Lease(long id, Duration ttl, long renewedAt) {
       this.id = id;
@@ -36,6 +44,9 @@ public final class Session implements AutoCloseable {
   private final Map<String, String> keys;
   private final CopyOnWriteArrayList<Thread> threads = new CopyOnWriteArrayList<>();
   volatile Lease lease;
+  private long cluster;
+  private volatile long born;
+  private long roundTrip;
 
   /** Waits for the store until the thread is interrupted. */
   public Session(Store store, long ttlSeconds, Map<String, String> keys)
@@ -43,8 +54,19 @@ public final class Session implements AutoCloseable {
     this.store = store;
     this.ttlSeconds = ttlSeconds;
     this.keys = Map.copyOf(keys);
-    lease = open();
+    while (true) {
+      lease = grant();
+      try {
+        register(lease);
+        break;
+      } catch (Store.Refused refusal) {
+        refusal.throwUnlessLeaseGone();
+      }
+    }
     repeat(this::renew);
+    if (!keys.isEmpty()) {
+      repeat(this::keepListed);
+    }
   }
 
   /** Runs a step again and again until the session is closed. */
@@ -52,41 +74,74 @@ public final class Session implements AutoCloseable {
     threads.add(Store.repeat(step));
   }
 
-  private Lease open() throws InterruptedException {
-    while (true) {
-      // A grant whose answer is lost leaves an empty lease, which expires.
-      var answer = store.call(Store.USUAL, client -> client.getLeaseClient().grant(ttlSeconds));
-      var ttl = Duration.ofSeconds(answer.reply().getTTL());
-      var granted = new Lease(answer.reply().getID(), ttl, answer.sentAt());
-      var puts = keys.keySet().stream().map(key -> granted.put(key, keys.get(key)));
-      var all = puts.toArray(Op[] ::new);
-      try {
-        if (all.length > 0) {
-          store.call(Store.USUAL, client -> client.getKVClient().txn().Then(all).commit());
-        }
-        return granted;
-      } catch (Store.Refused refusal) {
-        if (!refusal.isLeaseGone()) {
-          throw refusal;
-        }
+  private Lease grant() throws InterruptedException {
+    // A grant whose answer is lost leaves an empty lease, which expires.
+    var answer = store.call(Store.USUAL, client -> client.getLeaseClient().grant(ttlSeconds));
+    var header = answer.reply().getHeader();
+    if (header.getClusterId() != cluster) {
+      cluster = header.getClusterId();
+      born = header.getRevision();
+    }
+    var ttl = Duration.ofSeconds(answer.reply().getTTL());
+    var granted = new Lease(answer.reply().getID(), ttl, answer.sentAt());
+    granted.unlisted.addAll(keys.keySet());
+    return granted;
+  }
+
+  private void register(Lease held) throws InterruptedException {
+    if (held.unlisted.size() > 1) {
+      put(held, List.copyOf(held.unlisted));
+    }
+    for (var key : List.copyOf(held.unlisted)) {
+      put(held, List.of(key));
+    }
+  }
+
+  /** Puts all or none. A key that was written since this session began is a newer one's. */
+  private void put(Lease held, List<String> names) throws InterruptedException {
+    var answer = store.call(Store.USUAL, client -> {
+      var txn = client.getKVClient().txn();
+      var older = CmpTarget.modRevision(born + 1);
+      names.forEach(key -> txn.If(new Cmp(Store.bytes(key), Cmp.Op.LESS, older)));
+      names.forEach(key -> txn.Then(held.put(key, keys.get(key))));
+      names.forEach(key -> txn.Else(Op.get(Store.bytes(key), GetOption.DEFAULT)));
+      return txn.commit();
+    });
+    for (int place = 0; place < names.size(); place++) {
+      // An attempt whose answer was lost may have put them.
+      if (answer.reply().isSucceeded()
+          || answer.reply().getGetResponses().get(place).getKvs().stream().anyMatch(
+              kv -> kv.getLease() == held.id)) {
+        held.unlisted.remove(names.get(place));
       }
+    }
+  }
+
+  private void keepListed() throws InterruptedException {
+    Store.pause(Store.PAUSE);
+    var held = lease;
+    register(held);
+    if (!held.unlisted.isEmpty()) {
+      Store.LOG.warning("another instance has " + held.unlisted);
+      Thread.sleep(held.ttl.toMillis() / 4);
     }
   }
 
   private void renew() throws InterruptedException {
     var held = lease;
-    TimeUnit.NANOSECONDS.sleep(held.renewedAt + held.ttl.toNanos() / 3 - System.nanoTime());
+    long ttl = held.ttl.toNanos();
+    TimeUnit.NANOSECONDS.sleep(held.renewedAt + ttl / 4 - System.nanoTime());
+    // The short timeout leaves time for two silent nodes, unless the link is slow.
+    var timeout = Duration.ofNanos(Math.min(Math.max(ttl / 8, roundTrip * 3 / 2), ttl / 5 * 2));
     try {
-      // The short timeout leaves time for two silent nodes.
-      var answer = store.call(
-          held.ttl.dividedBy(8), client -> client.getLeaseClient().keepAliveOnce(held.id));
+      var answer =
+          store.call(timeout, held.ttl, client -> client.getLeaseClient().keepAliveOnce(held.id));
+      roundTrip = System.nanoTime() - answer.sentAt();
       held.renewedAt = answer.sentAt();
     } catch (Store.Refused refusal) {
-      if (!refusal.isLeaseGone()) {
-        throw refusal;
-      }
+      refusal.throwUnlessLeaseGone();
       held.isGone = true;
-      lease = open();
+      lease = grant();
     }
   }
 
@@ -98,11 +153,9 @@ public final class Session implements AutoCloseable {
     held.isGone = true;
     var revoking = Store.repeat(() -> {
       try {
-        store.call(Duration.ofSeconds(2), client -> client.getLeaseClient().revoke(held.id));
+        store.call(Store.BRIEF, Store.BRIEF, client -> client.getLeaseClient().revoke(held.id));
       } catch (Store.Refused refusal) {
-        if (!refusal.isLeaseGone()) {
-          throw refusal;
-        }
+        refusal.throwUnlessLeaseGone();
       }
       throw new InterruptedException();
     });

@@ -5,9 +5,9 @@ import io.etcd.jetcd.ByteSequence;
 import io.etcd.jetcd.Client;
 import io.etcd.jetcd.ClientBuilder;
 import io.etcd.jetcd.Watch;
-import io.etcd.jetcd.common.exception.CompactedException;
 import io.etcd.jetcd.common.exception.EtcdException;
 import io.etcd.jetcd.options.WatchOption;
+import io.etcd.jetcd.support.Errors;
 import io.etcd.jetcd.watch.WatchResponse;
 import io.grpc.Status;
 import java.io.EOFException;
@@ -16,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,9 +25,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 
@@ -37,8 +38,12 @@ import javax.net.ssl.SSLException;
 public final class Store implements AutoCloseable {
   static final Duration USUAL = Duration.ofSeconds(5);
   /** A watch that has been quiet for so long is opened again, since its node may be dead. */
-  static final Duration QUIET = Duration.ofSeconds(10);
-  private static final Logger LOG = Logger.getLogger("tidewater");
+  static final Duration QUIET = Duration.ofSeconds(6);
+  /** The timeout of the read that follows. Together they leave a silent node within 10 s. */
+  static final Duration BRIEF = Duration.ofMillis(2500);
+  /** The longest pause between attempts, in milliseconds. */
+  static final long PAUSE = 500;
+  static final Logger LOG = Logger.getLogger("tidewater");
   private static final Set<String> FINAL = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "OUT_OF_RANGE",
       "PERMISSION_DENIED", "UNAUTHENTICATED", "FAILED_PRECONDITION");
 
@@ -53,18 +58,22 @@ public final class Store implements AutoCloseable {
     boolean isLeaseGone() {
       return codeOf(getCause()).equals("NOT_FOUND");
     }
+
+    void throwUnlessLeaseGone() {
+      if (!isLeaseGone()) {
+        throw this;
+      }
+    }
   }
 
   /** A reply, and the {@link System#nanoTime} at which its request was sent. */
   public record Answer<T>(T reply, long sentAt) {}
 
-  enum WatchEnd { WANTED, BROKEN, COMPACTED, REFUSED }
-
   interface Step {
     void run() throws InterruptedException;
   }
 
-  private record Notice(String name, WatchResponse response, Throwable error) {}
+  record Notice(String name, WatchResponse response, Throwable error) {}
 
   private final ClientBuilder settings;
   private final List<URI> nodes = new ArrayList<>();
@@ -81,6 +90,11 @@ public final class Store implements AutoCloseable {
     Collections.shuffle(nodes);
   }
 
+  /** The same nodes and settings, on a connection of its own. */
+  Store twin() {
+    return new Store(settings, nodes.stream().map(URI::toString).toList());
+  }
+
   /** Settings for mutual TLS, from PEM files. The key must be in PKCS #8. */
   public static ClientBuilder withTls(String ca, String cert, String key) throws SSLException {
     return Client.builder().sslContext(
@@ -94,6 +108,15 @@ public final class Store implements AutoCloseable {
   /** Repeats a call until it is answered, so it must be safe to apply twice. */
   public <T> Answer<T> call(Duration timeout, Function<Client, CompletableFuture<T>> call)
       throws InterruptedException {
+    return call(timeout, Duration.ofSeconds(30), call);
+  }
+
+  /** The link may be slow, so each timeout in a row makes the next longer, up to the longest. */
+  <T> Answer<T> call(Duration timeout, Duration longest,
+      Function<Client, CompletableFuture<T>> call) throws InterruptedException {
+    long began = System.nanoTime();
+    long shortest = timeout.toMillis();
+    long patience = shortest;
     while (true) {
       Client tried;
       CompletableFuture<T> reply;
@@ -104,58 +127,68 @@ public final class Store implements AutoCloseable {
         reply = call.apply(tried);
       }
       try {
-        return new Answer<>(reply.get(timeout.toMillis(), MILLISECONDS), sentAt);
+        return new Answer<>(reply.get(patience, MILLISECONDS), sentAt);
       } catch (ExecutionException failure) {
-        if (FINAL.contains(codeOf(failure.getCause()))) {
-          throw new Refused(failure.getCause());
+        var cause = failure.getCause();
+        // A token that has ended is no refusal: the next client logs in again.
+        if (FINAL.contains(codeOf(cause)) && !Errors.isInvalidTokenError(cause)) {
+          throw new Refused(cause);
         }
-        leave(tried, failure.getCause());
+        if (leave(tried, cause)) {
+          patience = shortest;
+        }
       } catch (TimeoutException silence) {
         leave(tried, silence);
+        patience = Math.max(shortest, Math.min(patience * 3 / 2, longest.toMillis()));
       } finally {
         reply.cancel(true);
       }
-      pause();
+      // A call with a short timeout is in a hurry, for a while.
+      boolean hurries = System.nanoTime() - began < 5 * timeout.toNanos();
+      pause(hurries ? Math.min(shortest / 4, PAUSE) : PAUSE);
     }
   }
 
-  /** Hands responses to the reader until it returns false, or the watches break or go quiet. */
-  WatchEnd watch(Map<String, WatchOption.Builder> watches, Duration quiet,
-      BiPredicate<String, WatchResponse> reader) throws InterruptedException {
+  /**
+   * Hands the reader all the responses that have come, again and again. Each watch gets a progress
+   * notice once it has caught up. Returns true when the reader returns false, and false when a
+   * watch fails or all go quiet. Follow it with a call, which leaves a silent node.
+   */
+  boolean watch(Map<String, WatchOption.Builder> watches, Duration quiet,
+      Predicate<List<Notice>> reader) throws InterruptedException {
     var notices = new LinkedBlockingQueue<Notice>();
-    var open = new ArrayList<Watch.Watcher>();
-    Client tried;
+    var open = new HashMap<String, Watch.Watcher>();
     synchronized (this) {
-      tried = client();
+      var client = client().getWatchClient();
       for (var name : watches.keySet()) {
         Consumer<Throwable> fail = error -> notices.add(new Notice(name, null, error));
         Consumer<WatchResponse> pass = response -> notices.add(new Notice(name, response, null));
         var listener = Watch.listener(pass, fail, () -> fail.accept(new EOFException()));
         var options = watches.get(name).withCreateNotify(true).build();
-        open.add(tried.getWatchClient().watch(bytes(name), options, listener));
+        open.put(name, client.watch(bytes(name), options, listener));
       }
     }
     try {
-      for (boolean wasAnswered = false;; wasAnswered = true) {
-        var notice = notices.poll(quiet.toMillis(), MILLISECONDS);
-        if (notice != null && notice.error instanceof CompactedException) {
-          return WatchEnd.COMPACTED;
-        }
-        if (notice == null || notice.error != null) {
-          if (!wasAnswered) {
-            leave(tried, notice == null ? new TimeoutException() : notice.error);
+      for (Notice next; (next = notices.poll(quiet.toMillis(), MILLISECONDS)) != null;) {
+        var batch = new ArrayList<>(List.of(next));
+        notices.drainTo(batch);
+        for (var notice : batch) {
+          if (notice.error != null) {
+            LOG.warning("watch on " + notice.name + ": " + notice.error);
+            pause(PAUSE);
+            return false;
           }
-          pause();
-          // jetcd gives this code to a watch that the node would not create, as past a limit.
-          boolean wasRefused = notice != null && codeOf(notice.error).equals("INTERNAL");
-          return wasRefused ? WatchEnd.REFUSED : WatchEnd.BROKEN;
+          if (notice.response.isCreatedNotify()) {
+            open.get(notice.name).requestProgress();
+          }
         }
-        if (!reader.test(notice.name, notice.response)) {
-          return WatchEnd.WANTED;
+        if (!reader.test(batch)) {
+          return true;
         }
       }
+      return false;
     } finally {
-      open.forEach(watcher -> watcher.close());
+      open.values().forEach(watcher -> watcher.close());
     }
   }
 
@@ -168,7 +201,7 @@ public final class Store implements AutoCloseable {
             step.run();
           } catch (RuntimeException error) {
             LOG.warning(error.toString());
-            pause();
+            pause(PAUSE);
           }
         }
       } catch (InterruptedException stop) {
@@ -188,30 +221,45 @@ public final class Store implements AutoCloseable {
     }
   }
 
-  private Client client() {
+  private Client client() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
     if (current == null) {
       var node = nodes.get(turn);
       var builder = settings.copy().endpoints(node).authority(node.getAuthority());
+      // However long an answer may take, a machine that is down gets 3 s.
+      builder.connectTimeout(Duration.ofSeconds(3)).maxInboundMessageSize(Integer.MAX_VALUE);
       current = builder.waitForReady(false).retryMaxAttempts(0).build();
     }
     return current;
   }
 
-  /** A client that was kept would wait up to two minutes before it dialled again. */
-  private synchronized void leave(Client tried, Throwable cause) {
-    if (tried == current) {
-      LOG.warning(nodes.get(turn) + ": " + cause);
-      close();
-      turn = (turn + 1) % nodes.size();
+  /**
+   * Returns false if another thread has left already. A client that was kept would wait up to two
+   * minutes before it dialled again.
+   */
+  private synchronized boolean leave(Client tried, Throwable cause) {
+    if (tried != current) {
+      return false;
     }
+    LOG.warning(nodes.get(turn) + ": " + cause);
+    close();
+    turn = (turn + 1) % nodes.size();
+    return true;
   }
 
-  private static void pause() throws InterruptedException {
-    Thread.sleep(ThreadLocalRandom.current().nextInt(100, 500));
+  static void pause(long longest) throws InterruptedException {
+    Thread.sleep(ThreadLocalRandom.current().nextLong(longest / 5, longest + 1));
   }
 
   private static String codeOf(Throwable error) {
+    var status = Status.fromThrowable(error);
+    // jetcd gives this code to every failure of a login, even to a broken connection.
+    if (status.getCode() == Status.Code.UNAUTHENTICATED && status.getCause() != null) {
+      return codeOf(status.getCause());
+    }
     return error instanceof EtcdException etcd ? etcd.getErrorCode().name()
-                                               : Status.fromThrowable(error).getCode().name();
+                                               : status.getCode().name();
   }
 }

@@ -5,8 +5,8 @@ import io.etcd.jetcd.op.Op;
 import io.etcd.jetcd.options.GetOption;
 import io.etcd.jetcd.options.WatchOption;
 import io.etcd.jetcd.watch.WatchEvent;
-import io.etcd.jetcd.watch.WatchResponse;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,20 +15,24 @@ import java.util.concurrent.CountDownLatch;
 
 /** Local copies of up to 128 ranges. A name that ends in a slash is a prefix, any other a key. */
 public final class Views implements AutoCloseable {
-  private record View(Map<String, String> entries, long revision) {}
+  private static final Duration ROUND = Duration.ofSeconds(5);
 
   private final Store store;
   private final List<String> names;
-  private final Map<String, View> views = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, String>> views = new ConcurrentHashMap<>();
+  private final Map<String, Long> revisions = new HashMap<>();
   private final CountDownLatch listed = new CountDownLatch(1);
   private final Thread follower;
   private volatile Store.Refused refusal;
-  private volatile long heardAt = System.nanoTime();
-  private boolean mustList = true;
+  private volatile long currentAt = System.nanoTime();
+  private long cluster;
+  /** A revision that was read from the store, since a watch may be silent. */
+  private Store.Answer<Long> goal;
 
   /** Lists in the background, so that a session can be opened meanwhile. */
   public Views(Store store, List<String> names) {
-    this.store = store;
+    // A long list must not hold up a session's renewals, or be cut off for them.
+    this.store = store.twin();
     this.names = List.copyOf(names);
     follower = Store.repeat(this::follow);
   }
@@ -39,38 +43,44 @@ public final class Views implements AutoCloseable {
     if (refusal != null) {
       throw refusal;
     }
-    return views.get(name).entries;
+    return Collections.unmodifiableMap(views.get(name));
   }
 
-  /** The time since a node last spoke of these views. Over 15 s means that they may be stale. */
+  /** The time since the views were known to be current. Over 15 s, they may be stale. */
   public Duration silence() {
-    return Duration.ofNanos(System.nanoTime() - heardAt);
+    return Duration.ofNanos(System.nanoTime() - currentAt);
   }
 
   @Override
   public void close() {
     follower.interrupt();
+    store.close();
   }
 
   private void list() throws InterruptedException {
+    goal = null;
     var reads = new Op[names.size()];
     for (int place = 0; place < reads.length; place++) {
       var name = names.get(place);
       var options = GetOption.builder().isPrefix(name.endsWith("/")).build();
       reads[place] = Op.get(Store.bytes(name), options);
     }
-    var answer = store.call(Store.USUAL, client -> client.getKVClient().txn().Then(reads).commit());
-    long revision = answer.reply().getHeader().getRevision();
+    var answer = store.call(Store.USUAL, Duration.ofHours(1),
+        client -> client.getKVClient().txn().Then(reads).commit());
+    var header = answer.reply().getHeader();
     for (int place = 0; place < reads.length; place++) {
       var entries = new HashMap<String, String>();
       answer.reply().getGetResponses().get(place).getKvs().forEach(kv -> put(entries, kv));
-      views.put(names.get(place), new View(Map.copyOf(entries), revision));
+      views.put(names.get(place), entries);
+      revisions.put(names.get(place), header.getRevision());
     }
-    heardAt = answer.sentAt();
+    cluster = header.getClusterId();
+    goal = new Store.Answer<>(header.getRevision(), answer.sentAt());
   }
 
+  /** One round. If the last missed its goal, history is compacted or the watch cannot bring it. */
   private void follow() throws InterruptedException {
-    if (mustList) {
+    if (names.isEmpty() || !checkGoal() || !setGoal()) {
       try {
         list();
         refusal = null;
@@ -79,35 +89,64 @@ public final class Views implements AutoCloseable {
         listed.countDown();
         throw refused;
       }
-      listed.countDown();
     }
+    checkGoal();
+    listed.countDown();
     var watches = new HashMap<String, WatchOption.Builder>();
-    views.forEach((name, view) -> {
+    revisions.forEach((name, revision) -> {
       var options = WatchOption.builder().isPrefix(name.endsWith("/"));
-      watches.put(name, options.withRevision(view.revision + 1));
+      watches.put(name, options.withRevision(revision + 1));
     });
-    mustList = store.watch(watches, Store.QUIET, this::apply) != Store.WatchEnd.BROKEN;
+    long began = System.nanoTime();
+    store.watch(watches, Store.QUIET,
+        notices -> apply(notices) && !(checkGoal() && System.nanoTime() - began > ROUND.toNanos()));
   }
 
   /** Returns false if the cluster has started again from nothing. */
-  private boolean apply(String name, WatchResponse response) {
-    var view = views.get(name);
-    long revision = view.revision;
-    if (response.getHeader().getRevision() < revision) {
+  private boolean setGoal() throws InterruptedException {
+    var key = Store.bytes(names.get(0));
+    var count = GetOption.builder().withCountOnly(true).build();
+    var answer = store.call(Store.BRIEF, client -> client.getKVClient().get(key, count));
+    var header = answer.reply().getHeader();
+    if (header.getClusterId() != cluster
+        || header.getRevision() < Collections.max(revisions.values())) {
       return false;
     }
-    var entries = new HashMap<>(view.entries);
-    for (var event : response.getEvents()) {
-      var kv = event.getKeyValue();
-      if (event.getEventType() == WatchEvent.EventType.DELETE) {
-        entries.remove(kv.getKey().toString(UTF_8));
-      } else {
-        put(entries, kv);
-      }
-      revision = kv.getModRevision();
+    goal = new Store.Answer<>(header.getRevision(), answer.sentAt());
+    return true;
+  }
+
+  private boolean checkGoal() {
+    if (goal == null || revisions.values().stream().anyMatch(reached -> reached < goal.reply())) {
+      return false;
     }
-    views.put(name, new View(Map.copyOf(entries), revision));
-    heardAt = System.nanoTime();
+    currentAt = goal.sentAt();
+    return true;
+  }
+
+  /** Copies a range once for all the notices. Returns false if they are another cluster's. */
+  private boolean apply(List<Store.Notice> notices) {
+    if (notices.stream().anyMatch(one -> one.response().getHeader().getClusterId() != cluster)) {
+      return false;
+    }
+    var changed = new HashMap<String, Map<String, String>>();
+    for (var notice : notices) {
+      if (notice.response().isProgressNotify()) {
+        revisions.merge(notice.name(), notice.response().getHeader().getRevision(), Math::max);
+      }
+      for (var event : notice.response().getEvents()) {
+        var entries =
+            changed.computeIfAbsent(notice.name(), name -> new HashMap<>(views.get(name)));
+        var kv = event.getKeyValue();
+        if (event.getEventType() == WatchEvent.EventType.DELETE) {
+          entries.remove(kv.getKey().toString(UTF_8));
+        } else {
+          put(entries, kv);
+        }
+        revisions.put(notice.name(), kv.getModRevision());
+      }
+    }
+    views.putAll(changed);
     return true;
   }
 

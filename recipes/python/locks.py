@@ -7,7 +7,21 @@ from threading import Event
 
 from etcd3gw.exceptions import Etcd3Exception
 from session import Lease, Session
-from store import QUIET, Json, Stopped, Store, encode, range_of, repeat
+from store import (
+    BRIEF,
+    EXHAUSTED,
+    LEASE_GONE,
+    QUIET,
+    Json,
+    Stopped,
+    Store,
+    code_of,
+    decode,
+    encode,
+    now,
+    range_of,
+    repeat,
+)
 
 
 @dataclass
@@ -16,11 +30,14 @@ class Grant:
     # Rises from holder to holder. Send it with every write.
     token: int
     lease: Lease
+    # When the last read that showed the key was sent. Renewals do not show that it is there.
+    seen_at: float
     has_ended: bool = False
 
     def is_held(self) -> bool:
         """Ask before each step of work. Once this is false, it stays so."""
-        self.has_ended = self.has_ended or not self.lease.is_safe()
+        if not self.lease.is_safe() or now() > self.seen_at + 2 * self.lease.ttl:
+            self.has_ended = True
         return not self.has_ended
 
     def fence(self) -> Json:
@@ -34,6 +51,7 @@ class Candidacy:
     def __init__(self, session: Session, name: str, value: str = "") -> None:
         self._session, self._name, self._value = session, name, value
         self._first: Grant | None = None
+        self._key_in_line = ""
         self._refusal: Etcd3Exception | None = None
         repeat(self._stand, session.closed)
 
@@ -42,8 +60,8 @@ class Candidacy:
         while not (stop.wait(0.02) or self._session.closed.is_set()):
             if (grant := self._first) and grant.is_held():
                 return grant
-            if self._refusal:
-                raise self._refusal
+            if refusal := self._refusal:
+                raise refusal
         raise Stopped
 
     def lead(self, work: Callable[[Grant], None], stop: Event) -> None:
@@ -55,39 +73,57 @@ class Candidacy:
             return
 
     def _stand(self) -> None:
-        session, lease = self._session, self._session.lease
+        lease = self._session.lease
         key = f"{self._name}/{lease.id:x}"
-        by_age = {"sort_target": "CREATE", "sort_order": "ASCEND", "keys_only": True}
-        look = {"request_range": range_of(f"{self._name}/") | by_age}
-        # Safe to repeat: the key is put only if it is absent, and the line is read either way.
-        request = {
-            "compare": [{"key": encode(key), "target": "CREATE", "create_revision": 0}],
-            "success": [lease.put(key, self._value), look],
-            "failure": [look],
-        }
-        try:
-            reply, _ = session.store.call("kv/txn", request, session.closed)
-        except Etcd3Exception as error:
+        reply, sent = self._look(lease, key)
+        line = reply["responses"][-1]["response_range"].get("kvs", [])
+        keys = [kv["key"] for kv in line]
+        if encode(key) not in keys:
             self._end()
-            self._refusal = None if "lease not found" in (error.detail_text or "") else error
-            raise
-        line = reply["responses"][-1]["response_range"]["kvs"]
-        place = [kv["key"] for kv in line].index(encode(key))
-        token = int(line[place]["create_revision"])
-        if place > 0 or not lease.is_safe():
+            self._key_in_line = ""
+            return
+        self._key_in_line, place = key, keys.index(encode(key))
+        if plain := [decode(kv["key"]) for kv in line[: place + 1] if not int(kv.get("lease", 0))]:
             self._end()
-        elif not (self._first and self._first.token == token and self._first.is_held()):
-            self._end()
-            self._first = Grant(key, token, lease)
+            text = f"{plain[0]} has no lease, and blocks the line until it is deleted"
+            self._refusal = Etcd3Exception(text, text)
+        else:
+            self._refusal, token = None, int(line[place]["create_revision"])
+            if place > 0 or not lease.is_safe():
+                self._end()
+            elif self._first and self._first.token == token and self._first.is_held():
+                self._first.seen_at = sent
+            else:
+                self._end()
+                self._first = Grant(key, token, lease, sent)
         # The first in line watches its own key, and looks again often, to resume after doubt.
-        awaited = line[max(place - 1, 0)]["key"]
         after = int(reply["header"]["revision"]) + 1
-        watch = {"key": awaited, "start_revision": after, "filters": ["NOPUT"]}
-        for response in session.store.watch([watch], QUIET if place else 1):
+        watch = {"key": keys[max(place - 1, 0)], "start_revision": after, "filters": ["NOPUT"]}
+        for response in self._session.store.watch([watch], QUIET if place else 1):
             if response.get("events"):
                 self._end()
-            if response.get("events") or response.get("canceled"):
                 return
+
+    def _look(self, lease: Lease, key: str) -> tuple[Json, float]:
+        """Reads the line. Only one who is not in it writes, since a write may be held back."""
+        by_age = {"sort_target": "CREATE", "sort_order": "ASCEND"}
+        look = {"request_range": range_of(f"{self._name}/") | by_age}
+        request: Json = {"success": [look]}
+        if key != self._key_in_line:
+            self._end()
+            # Safe to repeat: the key is put only if it is absent.
+            request = {
+                "compare": [{"key": encode(key), "target": "CREATE", "create_revision": 0}],
+                "success": [lease.put(key, self._value), look],
+                "failure": [look],
+            }
+        session, timeout = self._session, min(BRIEF, lease.ttl / 2)
+        try:
+            return session.store.call("kv/txn", request, session.closed, timeout)
+        except Etcd3Exception as error:
+            self._end()
+            self._refusal = None if code_of(error) in (LEASE_GONE, EXHAUSTED) else error
+            raise
 
     def _end(self) -> None:
         if self._first:

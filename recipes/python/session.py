@@ -7,7 +7,7 @@ from threading import Event, Timer
 from typing import Self
 
 from etcd3gw.exceptions import Etcd3Exception
-from store import Json, Stopped, Store, encode, now, repeat
+from store import LEASE_GONE, Json, Stopped, Store, code_of, encode, log, now, pause, repeat
 from views import Views
 
 
@@ -17,6 +17,8 @@ class Lease:
     ttl: int
     # Counted from the send, since an answer may be delayed by any amount.
     renewed_at: float
+    # The session's keys that it does not have yet.
+    unlisted: list[str]
     is_gone: bool = False
 
     def is_safe(self) -> bool:
@@ -35,35 +37,70 @@ class Session:
     ) -> None:
         self.store, self.closed = store, Event()
         self._ttl, self._keys = ttl, keys or {}
-        self.lease = self._open(stop)
-        repeat(self._renew, self.closed)
-
-    def _open(self, stop: Event) -> Lease:
+        self._cluster, self._born, self._round_trip = "", 0, 0.0
         while True:
-            # A grant whose answer is lost leaves an empty lease, which expires.
-            reply, sent = self.store.call("lease/grant", {"TTL": self._ttl}, stop)
-            lease = Lease(int(reply["ID"]), int(reply["TTL"]), sent)
-            puts = [lease.put(key, value) for key, value in self._keys.items()]
+            self.lease = self._grant(stop)
             try:
-                if puts:
-                    self.store.call("kv/txn", {"success": puts}, stop)
-                return lease
+                self._register(stop)
+                break
             except Etcd3Exception as error:
-                if "lease not found" not in (error.detail_text or ""):
+                if code_of(error) != LEASE_GONE:
                     raise
+        repeat(self._renew, self.closed)
+        if self._keys:
+            repeat(self._keep_listed, self.closed)
+
+    def _grant(self, stop: Event) -> Lease:
+        # A grant whose answer is lost leaves an empty lease, which expires.
+        reply, sent = self.store.call("lease/grant", {"TTL": self._ttl}, stop)
+        header = reply["header"]
+        if header["cluster_id"] != self._cluster:
+            self._cluster, self._born = header["cluster_id"], int(header["revision"])
+        return Lease(int(reply["ID"]), int(reply["TTL"]), sent, list(self._keys))
+
+    def _register(self, stop: Event) -> None:
+        lease = self.lease
+        if len(lease.unlisted) > 1 and self._put(lease, lease.unlisted, stop):
+            lease.unlisted = []
+        lease.unlisted = [key for key in lease.unlisted if not self._put(lease, [key], stop)]
+
+    def _put(self, lease: Lease, keys: list[str], stop: Event) -> bool:
+        """Puts all or none. A key that was written since this session began is a newer one's."""
+        older = {"target": "MOD", "result": "LESS", "mod_revision": self._born + 1}
+        request = {
+            "compare": [{"key": encode(key)} | older for key in keys],
+            "success": [lease.put(key, self._keys[key]) for key in keys],
+            "failure": [{"request_range": {"key": encode(key)}} for key in keys],
+        }
+        reply, _ = self.store.call("kv/txn", request, stop)
+        # An attempt whose answer was lost may have put them.
+        return bool(reply.get("succeeded")) or all(
+            int(read["response_range"].get("kvs", [{}])[0].get("lease", 0)) == lease.id
+            for read in reply["responses"]
+        )
+
+    def _keep_listed(self) -> None:
+        self.closed.wait(pause())
+        lease = self.lease
+        self._register(self.closed)
+        if lease.unlisted:
+            log.warning("another instance has %s", lease.unlisted)
+            self.closed.wait(lease.ttl / 4)
 
     def _renew(self) -> None:
         lease = self.lease
-        self.closed.wait(lease.renewed_at + lease.ttl / 3 - now())
-        # The short timeout leaves time for two silent nodes.
+        self.closed.wait(lease.renewed_at + lease.ttl / 4 - now())
+        # The short timeout leaves time for two silent nodes, unless the link is slow.
+        timeout = min(max(lease.ttl / 8, self._round_trip * 1.5), lease.ttl * 0.4)
         reply, sent = self.store.call(
-            "lease/keepalive", {"ID": lease.id}, self.closed, timeout=lease.ttl / 8
+            "lease/keepalive", {"ID": lease.id}, self.closed, timeout, longest=lease.ttl
         )
+        self._round_trip = now() - sent
         if int(reply["result"].get("TTL", 0)) > 0:
             lease.renewed_at = sent
         else:
             lease.is_gone = True
-            self.lease = self._open(self.closed)
+            self.lease = self._grant(self.closed)
 
     def close(self) -> None:
         """Removes the keys and passes every lock on, so stop the work first."""
@@ -73,7 +110,7 @@ class Session:
         timer = Timer(self.lease.ttl, expired.set)
         timer.start()
         with suppress(Stopped, Etcd3Exception):
-            self.store.call("lease/revoke", {"ID": self.lease.id}, expired, timeout=2)
+            self.store.call("lease/revoke", {"ID": self.lease.id}, expired, 2, longest=2)
         timer.cancel()
 
     def __enter__(self) -> Self:

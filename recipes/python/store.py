@@ -13,6 +13,7 @@ from urllib.parse import urlparse
 import requests
 from etcd3gw import exceptions
 from etcd3gw.client import Etcd3Client
+from etcd3gw.exceptions import Etcd3Exception
 
 Json = dict[str, Any]
 log = logging.getLogger("tidewater")
@@ -25,7 +26,11 @@ PASSING = (
     requests.RequestException,
 )
 # A watch that has been quiet for this many seconds is opened again, since its node may be dead.
-QUIET = 10.0
+QUIET = 6.0
+# The timeout of the read that follows. Together they leave a silent node within 10 s.
+BRIEF = 2.5
+# Codes of refusals. The second is for a limit, or for lack of space.
+LEASE_GONE, EXHAUSTED = 5, 8
 
 
 class Stopped(Exception):
@@ -47,8 +52,15 @@ def range_of(name: str) -> Json:
     return {"key": encode(name)}
 
 
-def pause() -> float:
-    return random.uniform(0.1, 0.5)
+def code_of(error: Etcd3Exception) -> int | None:
+    try:
+        return int(json.loads(error.detail_text or "")["code"])
+    except (ValueError, KeyError, TypeError):
+        return None
+
+
+def pause(longest: float = 0.5) -> float:
+    return random.uniform(longest / 5, longest)
 
 
 def repeat(step: Callable[[], None], stop: Event) -> None:
@@ -67,6 +79,12 @@ def repeat(step: Callable[[], None], stop: Event) -> None:
     Thread(target=run, daemon=True).start()
 
 
+def raise_for_proxy(reply: requests.Response, **_: object) -> None:
+    """A proxy's 502 says that it reached no node. etcd3gw would take it for a refusal."""
+    if reply.status_code == 502:
+        reply.raise_for_status()
+
+
 class Store:
     def __init__(
         self, endpoints: list[str], ca: str | None = None, cert: tuple[str, str] | None = None
@@ -81,23 +99,32 @@ class Store:
         # Otherwise REQUESTS_CA_BUNDLE would replace `ca`.
         self._http.trust_env = False
         self._http.verify, self._http.cert = ca or True, cert
+        self._http.hooks["response"].append(raise_for_proxy)
 
     def _client(self, turn: int, timeout: float) -> Etcd3Client:
         node = self._nodes[turn % len(self._nodes)]
         host, port = node.hostname or "", node.port or 0
+        # However long an answer may take, a machine that is down gets 3 s.
+        timeouts: Any = (min(timeout, 3), timeout)
         return Etcd3Client(
-            host, port, node.scheme, timeout=timeout, api_path="/v3/", session=self._http
+            host, port, node.scheme, timeout=timeouts, api_path="/v3/", session=self._http
         )
 
     def _leave(self, turn: int) -> None:
         """Threads that fail on the same node move on by one between them."""
         self._turn = max(self._turn, turn + 1)
 
-    def call(self, path: str, request: Json, stop: Event, timeout: float = 5) -> tuple[Json, float]:
-        """Repeats a call until it is answered. Returns the reply, and when its request was sent."""
+    def call(
+        self, path: str, request: Json, stop: Event, timeout: float = 5, longest: float = 30
+    ) -> tuple[Json, float]:
+        """Repeats a call until it is answered. Returns the reply, and when its request was sent.
+
+        The link may be slow, so each timeout in a row makes the next longer, up to `longest`.
+        """
+        began, patience = now(), timeout
         while not stop.is_set():
             turn, sent = self._turn, now()
-            client = self._client(turn, timeout)
+            client = self._client(turn, patience)
             try:
                 reply = client.post(client.get_url(path), json=request)
                 if "error" not in reply:
@@ -107,30 +134,36 @@ class Store:
                 problem = getattr(error, "detail_text", error)
             log.warning("%s on %s: %s", path, client.base_url, problem)
             self._leave(turn)
-            stop.wait(pause())
+            timed_out = now() >= sent + patience
+            patience = max(timeout, min(patience * 1.5, longest)) if timed_out else timeout
+            # A call with a short timeout is in a hurry, for a while.
+            stop.wait(pause(min(timeout / 4, 0.5)) if now() < began + 5 * timeout else pause())
         raise Stopped
 
     def watch(self, watches: list[Json], quiet: float = QUIET) -> Iterator[Json]:
-        """Yields the responses of one stream, until it breaks or goes quiet."""
-        turn = self._turn
-        url = self._client(turn, quiet).get_url("watch")
-        body = "\n".join(json.dumps({"create_request": watch}) for watch in watches)
-        was_answered = False
+        """Yields the responses of one stream, until it fails or goes quiet.
+
+        One with the watch id -1 says that all have reached the revision in its header. The stream
+        may fail without a sign, so follow it with a call, which leaves a silent node.
+        """
+        url, began = self._client(self._turn, quiet).get_url("watch"), now()
+        asks = [{"create_request": watch} for watch in watches] + [{"progress_request": {}}]
+        body = "\n".join(map(json.dumps, asks))
+        problem: object = "the stream ended"
         try:
             with self._http.post(url, body, stream=True, timeout=quiet) as reply:
                 reply.raise_for_status()
-                for line in reply.iter_lines(chunk_size=None):
-                    if line and (result := json.loads(line).get("result")):
-                        was_answered = True
-                        # Its caller asks again at once, and a limit would refuse that too.
-                        if result.get("canceled"):
-                            log.warning("watch on %s: %s", url, result)
-                            time.sleep(pause())
-                        yield result
+                for line in filter(None, reply.iter_lines(chunk_size=None)):
+                    result = json.loads(line).get("result")
+                    if not result or result.get("canceled"):
+                        problem = line
+                        break
+                    yield result
         except requests.RequestException as error:
-            if not was_answered:
-                log.warning("watch on %s: %s", url, error)
-                self._leave(turn)
+            if now() >= began + quiet:
+                return
+            problem = error
+        log.warning("watch on %s: %s", url, problem)
         time.sleep(pause())
 
 

@@ -56,9 +56,9 @@ func (s *ledgerSite) run(p program, first ...string) *process {
 	return s.start(s.command(p[0], slices.Concat(p[1:], first, rest)...))
 }
 
-func (s *ledgerSite) until(what string, holds func() bool) {
+func (r *rig) until(what string, holds func() bool) {
 	for !holds() {
-		require.NoError(s.t, s.ctx.Err(), what)
+		require.NoError(r.t, r.ctx.Err(), what)
 		time.Sleep(poll)
 	}
 }
@@ -206,7 +206,11 @@ func TestPythonRecipes(t *testing.T) {
 	testRecipes(t, program{python, "-B", "../../../recipes/python/service.py"}, program{python, "-B", "../../../recipes/python/report.py"})
 }
 
+func recipesPath() string {
+	return tool("recipes") + string(os.PathListSeparator) + tool("recipes/*")
+}
+
 func TestJavaRecipes(t *testing.T) {
-	path := tool("recipes") + string(os.PathListSeparator) + tool("recipes/*")
+	path := recipesPath()
 	testRecipes(t, program{"java", "--class-path", path, "Service"}, program{"java", "--class-path", path, "Report"})
 }

@@ -1,0 +1,145 @@
+//go:build thirdparty
+
+package compat
+
+import (
+	"bytes"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater/tests/internal/cluster"
+)
+
+// gate is a proxy for gRPC and JSON alike, at which a test meddles with calls. A call's kind is
+// "grant", "keepalive", "txn", "range", "watch" or "authenticate".
+type gate struct {
+	*httptest.Server
+
+	mu     sync.Mutex
+	node   *cluster.Node
+	faults map[string]fault
+	seen   map[string]int
+}
+
+// fault stands in for forward, which passes the call on and writes its answer.
+type fault func(w http.ResponseWriter, r *http.Request, forward http.Handler)
+
+// anyKind is for calls whose kind has no fault of its own.
+const anyKind = ""
+
+// gate allows the usual number of streams on a connection if streams is 0.
+func (r *rig) gate(streams int) *gate {
+	g := &gate{node: r.Nodes()[0], faults: map[string]fault{}, seen: map[string]int{}}
+	grpc, both := new(http.Protocols), new(http.Protocols)
+	grpc.SetUnencryptedHTTP2(true)
+	both.SetUnencryptedHTTP2(true)
+	both.SetHTTP1(true)
+	transports := map[int]*http.Transport{1: {}, 2: {Protocols: grpc}}
+	g.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, call *http.Request) {
+		node, meddle := g.arrive(strings.TrimPrefix(strings.ToLower(path.Base(call.URL.Path)), "lease"))
+		forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address(node.ClientURL)})
+		forward.Transport, forward.ErrorLog = transports[call.ProtoMajor], log.New(io.Discard, "", 0)
+		if call.ProtoMajor == 1 {
+			// Or the server would close it under the proxy when the answer begins.
+			body, _ := io.ReadAll(call.Body)
+			call.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		meddle(w, call, forward)
+	}))
+	g.Config.Protocols, g.Config.HTTP2 = both, &http.HTTP2Config{MaxConcurrentStreams: streams}
+	g.Start()
+	r.t.Cleanup(func() { g.Config.Close() })
+	return g
+}
+
+func (g *gate) arrive(kind string) (*cluster.Node, fault) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.seen[kind]++
+	for _, meddle := range []fault{g.faults[kind], g.faults[anyKind]} {
+		if meddle != nil {
+			return g.node, meddle
+		}
+	}
+	return g.node, passed
+}
+
+// set applies to calls that come from now on. A nil fault lets them pass.
+func (g *gate) set(kind string, meddle fault) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.faults[kind] = meddle
+}
+
+func (g *gate) leadTo(node *cluster.Node) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.node = node
+}
+
+func (g *gate) count(kind string) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.seen[kind]
+}
+
+func passed(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+	forward.ServeHTTP(w, r)
+}
+
+func unanswered(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+	<-r.Context().Done()
+}
+
+func badGateway(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	w.WriteHeader(http.StatusBadGateway)
+}
+
+// answeredAfter passes a call on at once, and holds its answer back.
+func answeredAfter(delay time.Duration) fault {
+	return func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+		late := *forward.(*httputil.ReverseProxy)
+		late.ModifyResponse = func(*http.Response) error {
+			time.Sleep(delay)
+			return nil
+		}
+		late.ServeHTTP(w, r)
+	}
+}
+
+// onlyCreated lets the first message of a stream through, and drops the rest.
+func onlyCreated(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+	forward.ServeHTTP(&firstMessage{ResponseWriter: w, isGRPC: r.ProtoMajor == 2}, r)
+}
+
+type firstMessage struct {
+	http.ResponseWriter
+	isGRPC, isSent bool
+	bytes          []byte
+}
+
+func (f *firstMessage) Write(more []byte) (int, error) {
+	if f.isSent {
+		return len(more), nil
+	}
+	f.bytes = append(f.bytes, more...)
+	length := bytes.IndexByte(f.bytes, '\n') + 1
+	if f.isGRPC {
+		// Its length takes five bytes, of which a short message needs only the last.
+		length = 5 + int(f.bytes[min(4, len(f.bytes)-1)])
+	}
+	if f.isSent = 0 < length && length <= len(f.bytes); f.isSent {
+		_, _ = f.ResponseWriter.Write(f.bytes[:length])
+	}
+	return len(more), nil
+}
+
+func (f *firstMessage) Unwrap() http.ResponseWriter { return f.ResponseWriter }
