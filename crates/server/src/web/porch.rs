@@ -6,6 +6,7 @@
 
 use std::{collections::VecDeque, convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use hyper::{body::Incoming, service::service_fn};
 use rustls::server::Acceptor;
 use tokio::{
@@ -20,7 +21,7 @@ use crate::front::Listener;
 
 /// Connections whose first bytes are awaited at once. More stay in the kernel's queue meanwhile.
 const MAX_UNSORTED: usize = 64;
-/// One that says nothing for this long is no probe.
+/// One that says nothing for this long waits with the others, and is looked at again this often.
 const FIRST_BYTES_TIMEOUT: Duration = Duration::from_millis(250);
 /// Enough for a TLS greeting with post-quantum keys.
 const PEEK_BYTES: usize = 4 << 10;
@@ -29,18 +30,44 @@ const PEEK_AGAIN: Duration = Duration::from_millis(5);
 
 type Client = (TcpStream, SocketAddr);
 
+/// A connection that is left for the front end.
+struct Waiting {
+    client: Client,
+    /// It has yet to show whether it is a probe.
+    is_unknown: bool,
+}
+
+impl Waiting {
+    fn may_be_sorted(&self) -> bool {
+        self.is_unknown && self.client.0.peek(&mut [0]).now_or_never().is_some()
+    }
+}
+
 /// Keeps a client port until `started` changes or closes. Of the connections that are no probes,
 /// it leaves the newest `room` with the listener.
 pub(crate) async fn keep(listener: &mut Listener, room: usize, mut started: watch::Receiver<()>) {
     let tls = listener.tls.as_ref().map(monitoring_port::for_http1);
     let probes = Arc::new(Semaphore::new(monitoring_port::MAX_CONNECTIONS));
-    let (mut unsorted, mut waiting) = (JoinSet::<Option<Client>>::new(), VecDeque::new());
+    let (mut unsorted, mut waiting) = (
+        JoinSet::<Option<Waiting>>::new(),
+        VecDeque::<Waiting>::new(),
+    );
+    let mut again = tokio::time::interval(FIRST_BYTES_TIMEOUT);
     loop {
         tokio::select! {
             _ = started.changed() => break,
             Some(sorted) = unsorted.join_next() => {
                 waiting.extend(sorted.ok().flatten());
                 waiting.drain(..waiting.len().saturating_sub(room));
+            }
+            _ = again.tick() => {
+                for it in std::mem::take(&mut waiting) {
+                    if unsorted.len() < MAX_UNSORTED && it.may_be_sorted() {
+                        unsorted.spawn(sort(it.client, tls.clone(), probes.clone(), started.clone()));
+                    } else {
+                        waiting.push_back(it);
+                    }
+                }
             }
             (stream, address) = listener.next(), if unsorted.len() < MAX_UNSORTED => {
                 if let Ok(stream) = TcpStream::from_std(stream) {
@@ -50,7 +77,7 @@ pub(crate) async fn keep(listener: &mut Listener, room: usize, mut started: watc
         }
     }
     waiting.extend(unsorted.join_all().await.into_iter().flatten());
-    let detach = |(stream, address): Client| Some((stream.into_std().ok()?, address));
+    let detach = |Waiting { client, .. }| Some((client.0.into_std().ok()?, client.1));
     listener.early = waiting.into_iter().filter_map(detach).collect();
 }
 
@@ -75,15 +102,23 @@ async fn sort(
     tls: Option<TlsAcceptor>,
     probes: Arc<Semaphore>,
     mut started: watch::Receiver<()>,
-) -> Option<Client> {
+) -> Option<Waiting> {
     let looking = tokio::time::timeout(FIRST_BYTES_TIMEOUT, speaks_http1(&client.0, tls.is_some()));
     let is_probe = tokio::select! {
         biased;
-        _ = started.changed() => false,
-        looked = looking => looked.unwrap_or(Some(false))?,
+        _ = started.changed() => None,
+        looked = looking => match looked {
+            Ok(is_probe) => Some(is_probe?),
+            Err(_) => None,
+        },
     };
-    let Some(place) = probes.try_acquire_owned().ok().filter(|_| is_probe) else {
-        return Some(client);
+    let Some(place) = probes
+        .try_acquire_owned()
+        .ok()
+        .filter(|_| is_probe == Some(true))
+    else {
+        let is_unknown = is_probe.is_none();
+        return Some(Waiting { client, is_unknown });
     };
     tokio::spawn(async move {
         answer(client.0, tls).await;

@@ -372,3 +372,24 @@ async fn a_node_that_waits_for_its_founders_is_alive_and_keeps_its_callers() {
     assert_eq!(settings[3], 4);
     eventually(async || get(monitoring, "/readyz").await.0 == 200).await;
 }
+
+#[tokio::test]
+async fn a_starting_node_answers_a_probe_that_is_slow_to_speak() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let mut cluster = TestCluster::stopped(spec(2));
+    cluster.restart(0).unwrap();
+    cluster
+        .wait_until_listening(crate::support::PATIENCE)
+        .unwrap();
+    let mut probe = tokio::net::TcpStream::connect(cluster.client_address(0))
+        .await
+        .unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let (request, mut page) = (b"GET /livez HTTP/1.1\r\nHost: node\r\n\r\n", String::new());
+    probe.write_all(request).await.unwrap();
+    crate::support::soon(probe.read_to_string(&mut page))
+        .await
+        .unwrap();
+    assert!(page.starts_with("HTTP/1.1 200"), "{page}");
+}
