@@ -1,6 +1,6 @@
 //! Faults under which a node goes on answering heartbeats. The others must commit all the same.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use crate::dice::SECOND;
 use crate::machine::Machine;
@@ -43,15 +43,15 @@ impl World {
         tracing::info!(leader, "the leader is lame");
         self.count("run: progress was demanded beside a lame leader");
         self.run_until(self.now + TIME_TO_BITE);
-        let since = self.now;
+        // A leader stays while a majority gets through its links. The rest must send clients away.
+        let (since, is_narrow, waiting) = (self.now, kind == 2, RefCell::new(others.clone()));
         self.demand("P8: a lame leader stopped the others", |world| {
-            let has_written = |machine: &Machine| machine.retired || machine.wrote_at > since;
-            let mut others = others.iter().map(|index| &world.machines[*index]);
-            match kind {
-                0 | 1 => others.all(has_written),
-                // While a majority gets through, the leader stays, and the rest have a bad link.
-                _ => others.any(|machine| machine.wrote_at > since),
-            }
+            let has_written = |index: &usize| world.machines[*index].wrote_at > since;
+            let is_excused =
+                |machine: &Machine| machine.retired || (is_narrow && !machine.is_serving());
+            let mut waiting = waiting.borrow_mut();
+            waiting.retain(|index| !has_written(index) && !is_excused(&world.machines[*index]));
+            waiting.is_empty() && others.iter().any(has_written)
         });
         self.heal();
     }
