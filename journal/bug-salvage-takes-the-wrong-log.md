@@ -13,10 +13,11 @@ In operator-23 the node itself started without that flag, served the past, and u
 hold a count of the log's moves (`log-moves`), and a log with a lower count than the data folder is
 refused as a loss. So is one named by `--wal-dir` when `log/` in the data folder went further.
 A log whose copy went on under the same incarnation counts as lost at a start: a sole voter stops, and any
-other member becomes a new incarnation. A folder
+other member becomes a new incarnation. The count comes with the incarnation, so that this also holds
+if an older build made the move (disks-24, found by the tester of the first fix). A folder
 that last ran with an older build has no count, so there a forgotten `--wal-dir` is still not noticed.
 
 **Cost.** Two small files, written when the log's folder changes.
 
 **Tests.** `a_backup_from_the_folder_applies_no_entry_that_a_snapshot_has_superseded`, and
-`a_log_that_the_node_has_left_behind_is_refused`.
+`a_log_that_the_node_has_left_behind_is_refused` with `a_log_that_an_older_build_left_behind_is_refused_too`.

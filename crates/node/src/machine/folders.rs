@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
+use tidewater_wire::NodeId;
 
 use super::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER, IDENTITY_FILE, shelf::DELTA_FOLDER};
 
@@ -22,6 +23,8 @@ struct Moves {
     birthmark: Birthmark,
     /// Logs with a lower count are superseded.
     least_count: u64,
+    /// The log's. Others that bear it are superseded too, whichever build made the move.
+    incarnation: u64,
 }
 
 impl Moves {
@@ -32,12 +35,13 @@ impl Moves {
             read => read?.unwrap_or_default(),
         };
         let mut fields = &bytes[..];
-        let [count, inode, born, least_count] =
-            [(); 4].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        let [count, inode, born, least_count, incarnation] =
+            [(); 5].map(|()| fields.try_get_u64_le().unwrap_or(0));
         Ok(Some(Self {
             count,
             birthmark: Birthmark { inode, born },
             least_count,
+            incarnation,
         }))
     }
 }
@@ -73,10 +77,12 @@ impl Disks {
 
     /// Notes that the node runs with this log from now on, which `supersedes` the others if it is a
     /// copy that keeps its incarnation.
-    pub(super) fn pair(&self, supersedes: bool) -> Result<(), StorageError> {
+    pub(super) fn pair(&self, incarnation: NodeId, supersedes: bool) -> Result<(), StorageError> {
         let [in_log, in_data] = [Moves::load(&self.log)?, Moves::load(&self.data)?];
         let birthmark = self.log.birthmark()?;
-        let has_stayed = in_log.is_some_and(|moves| moves.birthmark.matches(birthmark));
+        let has_stayed = in_log.is_some_and(|moves| {
+            moves.birthmark.matches(birthmark) && moves.incarnation == incarnation.0
+        });
         if in_log == in_data && has_stayed && !supersedes {
             return Ok(());
         }
@@ -87,7 +93,14 @@ impl Disks {
         } else {
             in_data.least_count
         };
-        let bytes = [count, birthmark.inode, birthmark.born, least_count].map(u64::to_le_bytes);
+        let bytes = [
+            count,
+            birthmark.inode,
+            birthmark.born,
+            least_count,
+            incarnation.0,
+        ]
+        .map(u64::to_le_bytes);
         // The log's first, so that a crash does not make it look left behind.
         let write = |disk| write_small_file(disk, MOVES_FILE, bytes.as_flattened());
         match [&self.log, &self.data].into_iter().try_for_each(write) {
@@ -101,8 +114,11 @@ impl Disks {
         self.is_log_before(|in_data| in_data.count)
     }
 
-    pub(super) fn is_log_superseded(&self) -> Result<bool, StorageError> {
-        self.is_log_before(|in_data| in_data.least_count)
+    pub(super) fn is_log_superseded(&self, incarnation: NodeId) -> Result<bool, StorageError> {
+        self.is_log_before(|in_data| match in_data.incarnation == incarnation.0 {
+            true => in_data.count,
+            false => in_data.least_count,
+        })
     }
 
     fn is_log_before(&self, count: impl Fn(Moves) -> u64) -> Result<bool, StorageError> {

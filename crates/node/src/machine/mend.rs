@@ -150,6 +150,9 @@ impl Mender {
         let needed = match gap {
             None if !tail_is_lost => None,
             _ if self.description.identity.replica || (tail_is_lost && self.is_led(peers)) => {
+                if self.log.read().has_healed()? {
+                    return Ok(Mending::Done);
+                }
                 tracing::warn!("setting the damaged log aside, to catch up from the leader");
                 self.log.write().give_up(self.checkpoint);
                 None
@@ -218,6 +221,18 @@ impl Mender {
         applied.sort_by_key(|position| position.index);
         let mut log = self.log.write();
         applied.into_iter().any(|applied| log.skip_to_peer(applied))
+    }
+}
+
+impl Enrolled {
+    /// Whether the node enrolled while it could read neither its stamp nor its log. It must enrol
+    /// again once the log is whole, or it would take an intact log for another incarnation's.
+    pub fn missed_log(&self, disks: &Disks, tuning: &Tuning) -> Result<bool, StorageError> {
+        if self.stamp.names != Names::default() {
+            return Ok(false);
+        }
+        let log = DamagedLog::open(disks.log.clone(), tuning.log)?;
+        Ok(log.damage().is_some() || Names::in_state(log.hard_state()).is_some())
     }
 }
 

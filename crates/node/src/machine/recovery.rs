@@ -170,7 +170,7 @@ fn open(
     if is_foreign {
         return Err(Fatal::ForeignLog("cluster").into());
     }
-    if is_examined && !is_blank && disks.is_log_superseded()? {
+    if is_examined && !is_blank && disks.is_log_superseded(enrolled.stamp.names.incarnation)? {
         tolerate(&identity, SUPERSEDED)?;
         (enrolled.tenure, identity.incomplete) = (Tenure::Ended, true);
     }
@@ -182,7 +182,7 @@ fn open(
     }
     let (id, stamp_once_sound) = stamp_log(&mut log, &disks, &identity, &enrolled)?;
     if is_examined {
-        disks.pair(stamp_once_sound.is_some())?;
+        disks.pair(id, stamp_once_sound.is_some())?;
     }
 
     let history = History::open(

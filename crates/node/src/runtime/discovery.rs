@@ -39,11 +39,15 @@ pub fn discover(
         let shown = shown.clone();
         move |request| shown.lock().answer(request)
     })?;
-    let (caller, started) = (Caller::new(credentials), Instant::now());
+    let (caller, started) = (Caller::new(credentials.clone()), Instant::now());
     let listening = listening_time(&enrolment, config)?;
     lobby.listen_for(listening);
     let mut next_reminder = listening + SLOWEST_REDIAL * 2;
     loop {
+        if let Some(enrolment) = enrolment.reopened(rand::random())? {
+            drop(lobby);
+            return discover(enrolment, config, credentials);
+        }
         // The flags may name only members that have since been replaced, or none at all. If this
         // is a wiped member, its peers are dialling it, and it must not found a second cluster.
         let diallers = lobby.diallers().into_iter().map(|dialler| dialler.url);

@@ -7,10 +7,12 @@ use std::{
 
 use tidewater_wire::Url;
 
-use super::discovery::{listen, parse_urls};
+use super::discovery::{discover, listen, parse_urls};
 use crate::{
     Fatal, NodeConfig, StartError,
-    machine::{self, Call, Disks, Enrolled, Mender, Mending, Recovery, Tuning, Unloaded},
+    machine::{
+        self, Call, Disks, Enrolled, Enrolment, Mender, Mending, Recovery, Tuning, Unloaded,
+    },
     peer::{Caller, Credentials, Lobby, SLOWEST_REDIAL},
 };
 
@@ -22,11 +24,17 @@ const REMINDER: Duration = Duration::from_secs(10);
 pub fn recover(
     disks: Disks,
     tuning: Tuning,
-    enrolled: Enrolled,
+    mut enrolled: Enrolled,
     config: &NodeConfig,
     credentials: Credentials,
     log_first: bool,
 ) -> Result<(Recovery, Option<Unloaded>), StartError> {
+    while enrolled.missed_log(&disks, &tuning)? {
+        let mender = Mender::open(&disks, &tuning, &enrolled)?;
+        mend(Arc::new(mender), config, credentials.clone())?;
+        let enrolment = Enrolment::open(disks.clone(), config, &tuning, rand::random())?;
+        enrolled = discover(enrolment, config, credentials.clone())?;
+    }
     let recover = || {
         let (disks, tuning, enrolled) = (disks.clone(), tuning.clone(), enrolled.clone());
         match log_first {

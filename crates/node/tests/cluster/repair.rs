@@ -395,3 +395,54 @@ async fn a_gap_is_closed_by_the_snapshot_of_a_peer_that_offers_no_entries() {
     let call = Box::new(OldCall(Session::new(peer.store)));
     assert!(is_mended(&mender, &mut [call]));
 }
+
+#[tokio::test]
+async fn volumes_that_cannot_be_read_at_a_start_cost_no_vote() {
+    let mut cluster = filled(3, keep_whole_log).await;
+    for volume in ["log/", ""] {
+        stop_all(&mut cluster).await;
+        let stamps: Vec<_> = cluster.members[..2].iter().map(stamp).collect();
+        let mut starts = Vec::new();
+        for member in &cluster.members {
+            let files = member.disk.files().into_iter();
+            for (path, size) in files.filter(|(path, _)| path.starts_with(volume)) {
+                let pages = (0..size).step_by(4096);
+                pages.for_each(|at| member.disk.make_unreadable(&path, at));
+            }
+            starts.push(member.begin());
+        }
+        for member in &cluster.members {
+            let address = member.urls()[0].replace("http://", "");
+            let listens = || std::net::TcpStream::connect(&address).is_ok();
+            eventually("it has given up on its disk, and asks its peers", listens).await;
+        }
+        (cluster.members.iter()).for_each(|member| member.disk.make_readable());
+        eventually("all start", || starts.iter().all(|it| it.is_finished())).await;
+        for (member, start) in cluster.members.iter_mut().zip(starts) {
+            member.node = Some(start.join().unwrap().unwrap());
+        }
+        cluster.assert_holds("key", KEYS).await;
+        // The last may have found a leader before its volume was back.
+        assert!(cluster.members[..2].iter().map(stamp).eq(stamps));
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_an_older_build_left_behind_is_refused_too() {
+    let mut cluster = filled(1, keep_whole_log).await;
+    let member = &mut cluster.members[0];
+    member.stop().await;
+    for path in ["log-moves", "log/log-moves"] {
+        member.disk.remove(path).unwrap();
+    }
+    let leftover = member.disk.image().folder("log").unwrap();
+    member.start();
+    put(member.node(), "later").await;
+    member.stop().await;
+    let disks = Disks {
+        data: member.disk.disk(),
+        log: leftover,
+    };
+    let started = Node::start_on(member.config.clone(), disks, member.tuning.clone());
+    assert!(started.err().unwrap().to_string().contains("--wal-dir"));
+}

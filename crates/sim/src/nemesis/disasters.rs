@@ -72,8 +72,13 @@ impl World {
                     Fault::AllCheckpointsLost => world.lose_checkpoints(index, removes_all),
                     Fault::AllLogsRot => world.rot(index, &mut gaps),
                     _ => {
-                        let volumes = &mut world.machines[index].volumes;
-                        *volumes = volumes.noticed_copy();
+                        let machine = &mut world.machines[index];
+                        machine.volumes = machine.volumes.noticed_copy();
+                        // If the copy keeps its incarnation, no earlier log may.
+                        let aside = machine.aside.as_mut().map(|(_, own)| own);
+                        for earlier in machine.old_volumes.iter_mut().chain(aside) {
+                            earlier.log_notes.incarnation = None;
+                        }
                     }
                 }
             }

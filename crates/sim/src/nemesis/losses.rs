@@ -136,11 +136,15 @@ impl World {
     fn go_back(&mut self, index: usize, part: Part, noticeably: bool) {
         let old = self.machines[index].old_volumes.as_ref();
         let old = old.expect("it was checked");
-        let volumes = match noticeably {
+        let mut volumes = match noticeably {
             true => old.noticed_copy(),
             false => old.image(),
         };
         volumes.power_loss(self.dice.number());
+        if part == Part::Log {
+            // The data folder may know that this log has been superseded.
+            volumes.log_notes.incarnation = None;
+        }
         self.put_in(index, part, volumes);
     }
 }

@@ -189,6 +189,19 @@ impl Enrolment {
         Ok(enrolment)
     }
 
+    /// Begins again, if an identity that could not be read at first can be now.
+    pub fn reopened(&self, entropy: u64) -> Result<Option<Self>, StartError> {
+        let is_searching = matches!(self.goal, Goal::Join { .. });
+        if !is_searching || !matches!(Identity::load(&self.disks.data), Ok(Some(_))) {
+            return Ok(None);
+        }
+        let tuning = Tuning {
+            log: self.log_options,
+            ..Tuning::default()
+        };
+        Self::open(self.disks.clone(), &self.config, &tuning, entropy).map(Some)
+    }
+
     /// The peer URLs to ask.
     pub fn contacts(&self) -> Vec<String> {
         match self.goal {
