@@ -6,7 +6,7 @@ instead. Control: its peers reach it.
 
 import sys
 
-from rig import CONTROL, Proxy, planned, verdict
+from rig import CONTROL, cut, planned, verdict
 
 nodes = n1, n2, n3 = planned(3, proxied=True)
 n1.members, n2.members = nodes[:1], nodes[:2]
@@ -20,7 +20,8 @@ if "rollback" in sys.argv:
     n1.roll_back(image)
 else:
     n1.wipe()
-Proxy.cut_off = [] if CONTROL else [n1]
+if not CONTROL:
+    cut([n1], [n2, n3])
 is_wrong = n1.start().serves(20) and not n1.has("key")
 verdict(
     is_wrong,

@@ -1,4 +1,4 @@
-"""`get --serializable` should work on a survivor, with passwords too. Control: no authentication."""
+"""`get --serializable` should work on a survivor, with passwords too. Control: without them."""
 
 import time
 

@@ -43,7 +43,7 @@ def read_list() -> list[Case]:
 
 
 def play(command: list[str], net: str, seconds: float) -> tuple[str, str]:
-    """Runs a script in a folder, addresses and process group of its own: its verdict and last line."""
+    """A script's verdict and last line. It has its own folder, addresses and process group."""
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
         tempfile.TemporaryFile("w+", errors="replace") as output,

@@ -1,0 +1,19 @@
+"""One call deletes 2,000,000 keys. Others' puts should not wait for it. Control: it deletes one."""
+
+import time
+
+from rig import CONTROL, b64, background, cluster, prefix, verdict
+
+[node] = cluster(1, "--max-txn-ops=10000")
+for batch in range(200):
+    puts = [{"request_put": {"key": b64(f"k/{batch}/{number}")}} for number in range(10000)]
+    node.must("kv/txn", {"success": puts})
+deletion = background(
+    node.must, "kv/deleterange", {"key": b64("k/0/0")} if CONTROL else prefix("k/")
+)
+longest = 0
+while deletion.is_alive():
+    began = time.monotonic()
+    node.put("bystander")
+    longest = max(longest, time.monotonic() - began)
+verdict(longest > 0.1, f"a bystander's put took {longest:.2f} s")
