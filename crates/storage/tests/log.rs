@@ -413,3 +413,23 @@ fn after_any_crash_the_log_is_the_last_synced_one_or_the_one_being_synced() {
         }
     }
 }
+
+#[test]
+fn the_log_leaves_a_checkpoint_its_room_and_can_still_be_trimmed() {
+    const CLAIMED: u64 = 20_000;
+    let (disk, _) = written(1, 100);
+    let mut log = open(&disk).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + 2 * CLAIMED));
+    log.reader().leave_free(CLAIMED);
+    let error = (2..).find_map(|index| {
+        drop(log.keeper().maintain());
+        log.append(entry(index, 1, 500));
+        log.sync().err()
+    });
+    assert!(matches!(error, Some(StorageError::Full(_))));
+    assert!(disk.available_bytes().unwrap() > CLAIMED - 1000);
+    log.trim(log.reader().last().index);
+    log.sync().unwrap();
+    log.keeper().maintain().unwrap();
+    assert!(disk.available_bytes().unwrap() > CLAIMED);
+}

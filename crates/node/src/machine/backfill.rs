@@ -13,6 +13,7 @@ use tidewater_wire::{NodeId, Revision};
 use super::{
     Call, Holdings, Peers, Store,
     calls::{Question, Span, ask},
+    compaction::Canvasser,
 };
 use crate::Fatal;
 
@@ -23,6 +24,7 @@ pub(super) const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Backfiller {
+    canvasser: Canvasser,
     round: Option<Round>,
     visit: Option<Visit>,
     rest_until: Duration,
@@ -55,11 +57,15 @@ impl Backfiller {
     /// Call it only while the node is serving. Until replay has caught up, history that was
     /// compacted after the checkpoint looks like a gap.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<bool, Fatal> {
+        self.canvasser.step(store, peers, now);
         if now < self.rest_until {
             return Ok(false);
         }
         if store.history.gaps().is_empty() {
-            *self = Self::default();
+            *self = Self {
+                canvasser: std::mem::take(&mut self.canvasser),
+                ..Self::default()
+            };
             return Ok(false);
         }
         self.news_at.get_or_insert(now);
@@ -197,6 +203,10 @@ impl Visit {
         if store.history.is_tight() {
             gaps.retain(|gap| gap.after > store.history.retained().after);
         }
+        let floor = store.history_floor().unwrap_or_default();
+        gaps.iter_mut()
+            .for_each(|gap| gap.after = gap.after.max(floor));
+        gaps.retain(|gap| gap.after < gap.through);
         let newest = common(&gaps, &self.offered).pop()?;
         let part = store.history.backfill_of(newest);
         let taken = [part.wanted()?];

@@ -1,22 +1,147 @@
 //! What a node can throw overboard when its disk is full: old history, and a ballast file.
 //!
 //! Deleted keys stay on the disk until a checkpoint without them is written. If something else has
-//! taken the last free byte, the ballast's room is all that there is to write it in.
+//! taken the last free byte, the ballast's room is all that there is to write it in. The node's own
+//! writes do not take that room: puts are refused, and then the log waits, while it still fits.
+
+use std::collections::BTreeMap;
 
 use tidewater_storage::{Disk, StorageError, write_small_file};
+
+use tidewater_wire::{NodeId, Revision};
 
 use super::Store;
 
 const NAME: &str = "ballast";
-/// Its part of the reserve.
+/// Its part of the reserve, unless an index is larger.
 const SIZE_DIVISOR: u64 = 8;
 /// It is made only while this many reserves are free.
 const ROOMY_RESERVES: u64 = 2;
 
+/// History grows only at the cost of its oldest part while fewer of its segments are free.
+const ROOMY_SEGMENTS: u64 = 2;
+
+/// What a node's jobs tell each other of room on disks.
+#[derive(Default)]
+pub(crate) struct Room {
+    /// Whether the last checkpoint did not fit.
+    pub is_cramped: bool,
+    pub is_log_waiting: bool,
+    /// As last seen.
+    live_bytes: u64,
+    history_bytes: u64,
+    /// History up to here was dropped for lack of room, and its last segment had this size.
+    dropped: Option<(Revision, u64)>,
+    /// The limit on history's size, while this node leads.
+    pub history_limit: Option<u64>,
+    /// What each other voter [can afford](Store::affordable_from), or `None` if it is too old to say.
+    pub affordable: BTreeMap<NodeId, Option<Revision>>,
+}
+
 impl Store {
+    /// The most that the next checkpoint's run should take.
+    pub(super) fn uncovered_value_bytes(&self) -> u64 {
+        let live_bytes = self.try_state().map(|state| state.live_bytes());
+        let mut notes = self.notes();
+        notes.room.live_bytes = live_bytes.unwrap_or(notes.room.live_bytes);
+        let (checkpointed, live_bytes) = (notes.checkpointed, notes.room.live_bytes);
+        drop(notes);
+        self.log.bytes_after(checkpointed).min(live_bytes)
+    }
+
+    /// Keeps the log off the next checkpoint's room. Returns the free space on the data folder's
+    /// disk below which puts must be refused.
+    pub(super) fn claim_room(&self) -> Result<u64, StorageError> {
+        let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
+        let (index, applied, is_cramped) = {
+            let notes = self.notes();
+            (
+                notes.contents.index_bytes,
+                notes.applied,
+                notes.room.is_cramped,
+            )
+        };
+        let (base, log) = (self.log.base().index, &self.log);
+        let freed = log
+            .bytes_after(base)
+            .saturating_sub(log.bytes_after(applied));
+        let is_of_use =
+            freed >= self.tuning.log.segment_bytes && !is_cramped && self.has_one_disk()?;
+        log.leave_free(if is_of_use {
+            index + values + reserve / 4
+        } else {
+            0
+        });
+        Ok(reserve.max(index + values + reserve / 2))
+    }
+
+    /// Call while a write to the log finds no room, and with `false` once it has.
+    pub fn relieve_log(&self, is_waiting: bool) -> Result<(), StorageError> {
+        self.notes().room.is_log_waiting = is_waiting;
+        match is_waiting && !self.log.is_leaving_free() {
+            true => self.history.evict_oldest(),
+            false => Ok(()),
+        }
+    }
+
+    fn has_one_disk(&self) -> Result<bool, StorageError> {
+        Ok(self.disks.data.capacity_bytes()? == self.disks.log.capacity_bytes()?)
+    }
+
+    /// The revision up to which history is not to be fetched again, since it would not fit.
+    pub(super) fn history_floor(&self) -> Option<Revision> {
+        self.notes().room.dropped.map(|(through, _)| through)
+    }
+
+    /// Drops what history this disk cannot afford until `bytes` are free. Returns whether they are.
+    pub(super) fn drop_history_for(&self, bytes: u64) -> Result<bool, StorageError> {
+        let is_free = || Ok(self.disks.data.available_bytes()? >= bytes);
+        self.drop_history_until(is_free)?;
+        is_free()
+    }
+
+    /// The leader compacts only by what a majority can afford, so a node with less must see to itself.
+    fn drop_history_until(
+        &self,
+        is_done: impl Fn() -> Result<bool, StorageError>,
+    ) -> Result<(), StorageError> {
+        while !is_done()?
+            && self.history.disk_bytes() > self.history_budget(u64::MAX)?
+            && !self.identity().is_alone()
+            && let Some(dropped) = self.history.evict()?
+        {
+            self.notes().room.dropped = Some(dropped);
+        }
+        Ok(())
+    }
+
+    /// Acts only as history grows, so that another program's passing use of the disk costs little.
+    fn contain_history(&self) -> Result<(), StorageError> {
+        let (history, roomy) = (
+            &self.history,
+            ROOMY_SEGMENTS * self.tuning.history.segment_bytes,
+        );
+        let (before, dropped) = {
+            let room = &self.notes().room;
+            (room.history_bytes, room.dropped)
+        };
+        if let Some((through, bytes)) = dropped
+            && (through < history.oldest()
+                || history.disk_bytes() + 2 * bytes < self.history_budget(u64::MAX)?)
+        {
+            self.notes().room.dropped = None;
+        }
+        self.drop_history_until(|| {
+            Ok(history.disk_bytes() <= before || self.disks.data.available_bytes()? >= roomy)
+        })?;
+        self.notes().room.history_bytes = history.disk_bytes();
+        Ok(())
+    }
+
     /// Call as often as history is maintained. Returns whether the store has outgrown a disk: it is
     /// full, mostly of the node's own files, and they hold no more history than one segment.
     pub fn relieve_disk(&self) -> Result<bool, StorageError> {
+        self.contain_history()?;
         if !self.is_short_of_space() {
             return Ok(false);
         }
@@ -31,7 +156,7 @@ impl Store {
             self.log.bytes_after(self.log.base().index),
         );
         let mut data_bytes = history_bytes + self.notes().checkpoint_bytes;
-        if data.capacity_bytes()? == log.capacity_bytes()? {
+        if self.has_one_disk()? {
             data_bytes += log_bytes;
         }
         if !is_filled_by(data, data_bytes)? {
@@ -57,16 +182,21 @@ impl Store {
         Ok((self.disks.data.available_bytes()?).saturating_add(self.ballast_bytes()?))
     }
 
-    /// Returns whether there is a ballast now.
-    pub(super) fn keep_ballast(&self) -> Result<bool, StorageError> {
+    /// Makes it, or makes it anew once the index has outgrown it.
+    pub(super) fn keep_ballast(&self) -> Result<(), StorageError> {
         let (data, reserve) = (&self.disks.data, self.tuning.reserve_bytes);
-        if self.ballast_bytes()? == 0 {
-            if data.available_bytes()? < ROOMY_RESERVES * reserve {
-                return Ok(false);
-            }
-            write_small_file(data, NAME, &vec![0; (reserve / SIZE_DIVISOR) as usize])?;
+        let (index, is_format_1) = {
+            let contents = &self.notes().contents;
+            (contents.index_bytes, contents.is_format_1)
+        };
+        let index = if is_format_1 { 0 } else { index };
+        let size = (reserve / SIZE_DIVISOR).max(index + index / 2);
+        if self.ballast_bytes()? <= index
+            && data.available_bytes()? >= ROOMY_RESERVES * reserve.max(size)
+        {
+            write_small_file(data, NAME, &vec![0; size as usize])?;
         }
-        Ok(true)
+        Ok(())
     }
 
     pub(super) fn drop_ballast(&self) -> Result<(), StorageError> {

@@ -31,7 +31,7 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25")]
     pub(super) question: Option<Question>,
 }
 
@@ -63,6 +63,9 @@ pub(super) enum Question {
     /// From a node that is stopping. Answered with nothing.
     #[prost(message, tag = "18")]
     Withdraw(super::withdrawals::List),
+    /// Answered with the oldest revision that the node can keep, under this limit on history's size.
+    #[prost(uint64, tag = "25")]
+    Affordable(u64),
 }
 
 #[derive(Clone, prost::Message)]
@@ -217,6 +220,10 @@ impl Session {
             Question::Withdraw(list) => {
                 store.inherit_withdrawals(list);
                 Ok(Bytes::new())
+            }
+            Question::Affordable(limit) => {
+                let from = store.affordable_from(limit).map_err(|it| it.to_string())?;
+                Ok(Bytes::copy_from_slice(&from.0.to_le_bytes()))
             }
             Question::Hash(index) => {
                 let hash = store

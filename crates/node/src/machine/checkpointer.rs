@@ -6,12 +6,12 @@
 //! every value instead.
 //!
 //! On a disk that is filling, one is also due when it would free room: by letting the log be
-//! trimmed, or by replacing a checkpoint of keys that have since been deleted. One is due at
+//! trimmed, or by finding the runs of keys that have since been deleted. One is due at
 //! once if the [scrubber](super::scrub) has found damage.
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_state::Chunk;
+use tidewater_state::{Chunk, Record, State};
 use tidewater_storage::{Io, Pace, Patience, StorageError};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
@@ -19,6 +19,7 @@ use super::{
     Call, Peers, Point, Store,
     cadence::Cadence,
     calls::{Question, ask},
+    compaction::DateKeeper,
     manifest::{NamedRun, Runs},
     merger::Merger,
     scrub::Scrubber,
@@ -38,6 +39,8 @@ const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 const LOG_ROOM_DIVISOR: u64 = 2;
 /// On a full disk, every value is written anew once this part of the data has been deleted.
 const SHRUNK_DIVISOR: u64 = 4;
+/// Less than this part of the reserve is not worth a checkpoint.
+const NOTABLE_DIVISOR: u64 = 8;
 
 pub struct Checkpointer {
     store: Arc<Store>,
@@ -51,6 +54,8 @@ pub struct Checkpointer {
     /// is pressing. Its run earns none: the next would only be larger by as much.
     rest_until: Duration,
     retry_at: Duration,
+    /// After a merge that did not fit.
+    shrink_at: Duration,
     merger: Option<Merger>,
     /// A merged run that the next index is to name.
     merged: Option<NamedRun>,
@@ -59,7 +64,9 @@ pub struct Checkpointer {
     is_untidy: bool,
     /// The live bytes in the last checkpoint, if that wrote every value.
     whole_live_bytes: Option<u64>,
-    has_ballast: bool,
+    /// The live bytes in the last checkpoint, if that was our own.
+    last_written: Option<u64>,
+    dates: DateKeeper,
     /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
     cramped: Option<Cramped>,
     scrubber: Scrubber,
@@ -123,6 +130,7 @@ enum Failure {
 impl Checkpointer {
     /// Make it before any entry is applied.
     pub fn new(store: Arc<Store>) -> Self {
+        let dates = DateKeeper::resume(&store);
         let work = store.notes().work;
         Self {
             store,
@@ -132,11 +140,13 @@ impl Checkpointer {
             cadence: Cadence::new(work),
             rest_until: Duration::ZERO,
             retry_at: Duration::ZERO,
+            shrink_at: Duration::ZERO,
             merger: None,
             merged: None,
             is_untidy: true,
             whole_live_bytes: None,
-            has_ballast: false,
+            last_written: None,
+            dates,
             cramped: None,
             scrubber: Scrubber::default(),
             patience: Patience::default(),
@@ -235,6 +245,7 @@ impl Checkpointer {
                 self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
                 if spent.is_some() && matches!(error, Failure::Disk(_)) {
                     self.cramped = Some(self.measure(now)?);
+                    self.store.notes().room.is_cramped = true;
                 }
                 Ok(Progress::Idle)
             }
@@ -260,7 +271,7 @@ impl Checkpointer {
         };
         // At the checkpoint's pace, or it would hold that up.
         let has_merged =
-            self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge(pace)?;
+            self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge(pace, now)?;
         let Some(job) = &mut self.job else {
             return Ok(
                 match self.between_checkpoints(is_due, is_pressing, now)? || has_merged {
@@ -295,6 +306,7 @@ impl Checkpointer {
         if self.is_untidy && !is_loading && self.store.notes().checkpointed > LogIndex(0) {
             self.remove_unneeded_runs()?;
         }
+        self.dates.step(&self.store, now)?;
         if now < self.retry_at || self.is_still_cramped(now)? {
             return Ok(false);
         }
@@ -305,27 +317,29 @@ impl Checkpointer {
             (notes.applied, notes.checkpointed)
         };
         let has_news = (is_due && applied > checkpointed) || self.merged.is_some();
-        let is_wanted =
-            (has_news && !is_resting) || self.would_repair()? || self.would_free_room()?;
+        let is_wanted = (has_news && !is_resting)
+            || self.would_repair()?
+            || self.would_free_room()?
+            || self.would_relieve(now)?;
         if is_wanted && applied >= checkpointed {
             self.job = Some(self.begin_own(now)?);
             return Ok(true);
         }
         if self.merger.is_some() {
-            return Ok(!is_resting && self.merge(Pace::Gentle)?);
+            return Ok(!is_resting && self.merge(Pace::Gentle, now)?);
         }
         if !is_loading && self.scrubber.step(&self.store, now)? {
             self.store.notes().checkpoint_is_damaged = true;
         }
-        self.has_ballast = self.has_ballast || self.store.keep_ballast()?;
+        self.store.keep_ballast()?;
         Ok(false)
     }
 
     /// Returns whether there was a merge to go on with.
-    fn merge(&mut self, pace: Pace) -> Result<bool, StorageError> {
+    fn merge(&mut self, pace: Pace, now: Duration) -> Result<bool, StorageError> {
         // It must not take the log's last room.
         let has_room = !self.store.is_short_of_space();
-        let Some(mut merger) = self.merger.take().filter(|_| has_room) else {
+        let Some(mut merger) = self.merger.take().filter(|it| has_room || it.is_shrinking) else {
             return Ok(false);
         };
         let stepped = match merger.step(pace) {
@@ -338,7 +352,10 @@ impl Checkpointer {
         };
         match stepped {
             // A checkpoint that is under way may still fit.
-            Err(StorageError::Full(_)) => Ok(false),
+            Err(StorageError::Full(_)) => {
+                self.shrink_at = now + CRAMPED_DELAY;
+                Ok(false)
+            }
             stepped => stepped.map(|()| true),
         }
     }
@@ -422,6 +439,74 @@ impl Checkpointer {
         Ok((is_log_crowding && (fits || has_runs)) || (fits && self.has_shrunk()))
     }
 
+    /// Whether a full disk calls for one: to let the log be trimmed, to count what deletions have
+    /// left of each run, or to have a run written anew.
+    fn would_relieve(&self, now: Duration) -> Result<bool, StorageError> {
+        let store = &self.store;
+        if !store.is_short_of_space() {
+            return Ok(false);
+        }
+        let (runs, checkpointed) = {
+            let notes = store.notes();
+            (notes.contents.runs.clone(), notes.checkpointed)
+        };
+        let has_log = store.log.bytes_after(checkpointed) >= store.tuning.log.segment_bytes;
+        Ok(
+            (store.applied() > checkpointed && (has_log || self.has_less(&runs)))
+                || (self.merger.is_none() && self.run_to_shrink(&runs, now)?.is_some()),
+        )
+    }
+
+    /// Whether much has been deleted since the last checkpoint, which has these runs.
+    fn has_less(&self, runs: &Runs) -> bool {
+        let counted = runs.all.iter().map(|run| run.live_bytes).sum();
+        let notable = self.store.tuning.reserve_bytes / NOTABLE_DIVISOR;
+        self.store.state().live_bytes() + notable < self.last_written.unwrap_or(counted)
+    }
+
+    fn run_to_shrink(&self, runs: &Runs, now: Duration) -> Result<Option<NamedRun>, StorageError> {
+        let store = &self.store;
+        // The index that names it must fit too, and a run takes a little more than its records.
+        let spared =
+            store.notes().contents.index_bytes + store.tuning.reserve_bytes / NOTABLE_DIVISOR;
+        let room = match store.is_short_of_space() {
+            true => store.utmost_room()?.saturating_sub(spared),
+            false => {
+                (store.disks.data.available_bytes()?).saturating_sub(store.tuning.reserve_bytes)
+            }
+        };
+        let is_possible = |_: &NamedRun| {
+            now >= self.shrink_at
+                && !store.history.values().is_loading()
+                && !store.history.borrows()
+        };
+        Ok(runs.most_wasteful(room).copied().filter(is_possible))
+    }
+
+    /// Begins a merge of the runs of `state`, which is the newest checkpoint's, if one is due.
+    fn begin_merge(
+        &mut self,
+        state: &State,
+        runs: &Runs,
+        now: Duration,
+    ) -> Result<(), StorageError> {
+        let (store, is_pressing) = (&self.store.clone(), runs.is_overgrown());
+        let parts = runs
+            .due_for_merge()
+            .filter(|_| is_pressing || !self.cadence.flooded);
+        if let Some(parts) = parts {
+            self.merger = Merger::begin(store, state, parts, is_pressing)?;
+        }
+        if self.merger.is_none()
+            && (parts.is_some() || store.is_short_of_space())
+            && let Some(run) = self.run_to_shrink(runs, now)?
+        {
+            self.make_room(run.live_bytes)?;
+            self.merger = Some(Merger::shrink(store, state, run.name())?);
+        }
+        Ok(())
+    }
+
     /// Whether the disk is full, and the live values would take much less than the runs do.
     fn has_shrunk(&self) -> bool {
         let live_bytes = self.store.state().live_bytes();
@@ -438,7 +523,6 @@ impl Checkpointer {
             self.store.ballast_bytes()?,
         );
         if free.abs_diff(bytes) < ballast {
-            self.has_ballast = false;
             self.store.drop_ballast()?;
         }
         Ok(())
@@ -494,7 +578,17 @@ impl Checkpointer {
         let is_whole = is_renewed || runs.through == 0;
         if is_whole {
             (runs, self.merger, self.merged) = (Runs::default(), None, None);
+        }
+        // There is only one ballast, so it is kept for when nothing else can free the disk.
+        let is_log_waiting = store.notes().room.is_log_waiting;
+        if is_whole {
             self.make_room(image.state.live_bytes())?;
+        } else if store.is_short_of_space() && (is_log_waiting || self.has_less(&runs)) {
+            let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
+            let new = image.state.records_from(0).filter(is_new);
+            let bytes: usize = new.map(Record::wire_len).sum();
+            let index_bytes = store.notes().contents.index_bytes;
+            self.make_room(index_bytes + bytes as u64)?;
         }
         self.merged
             .into_iter()
@@ -526,7 +620,10 @@ impl Checkpointer {
         match store.history.seal_at(pace, through) {
             // History may need the very room that this frees.
             Err(StorageError::Full(_))
-                if matches!(job.source, Source::Peer(_)) || self.would_free_room()? =>
+                if matches!(job.source, Source::Peer(_))
+                    || (job.names_merged && store.is_short_of_space())
+                    || self.would_free_room()?
+                    || self.would_relieve(now)? =>
             {
                 store.history.seal_when_it_fits(through);
             }
@@ -555,6 +652,7 @@ impl Checkpointer {
         };
         let mut notes = store.notes();
         notes.adopt(&job.point, contents);
+        notes.room.is_cramped = false;
         notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
         self.cadence.cover(job.stamp);
@@ -563,19 +661,15 @@ impl Checkpointer {
         self.remove_unneeded_runs()?;
 
         let Source::Own { walk, is_warm, .. } = job.source else {
-            self.whole_live_bytes = None;
+            (self.whole_live_bytes, self.last_written) = (None, None);
             return Ok(Progress::Fetched(job.point));
         };
         self.whole_live_bytes = is_whole.then(|| walk.state.live_bytes());
-        let is_pressing = runs.is_overgrown();
+        self.last_written = Some(walk.state.live_bytes());
         if let Some(merger) = &mut self.merger {
-            merger.is_pressing |= is_pressing;
-        } else if let Some(parts) = runs.due_for_merge()
-            && is_warm
-            && self.merged.is_none()
-            && (is_pressing || !self.cadence.flooded)
-        {
-            self.merger = Merger::begin(store, walk.state, parts, is_pressing)?;
+            merger.is_pressing |= runs.is_overgrown();
+        } else if is_warm && self.merged.is_none() {
+            self.begin_merge(&walk.state, &runs, now)?;
         }
         Ok(Progress::Written(took))
     }

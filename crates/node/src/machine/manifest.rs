@@ -15,6 +15,8 @@ use crate::Fatal;
 const TIER_RATIO: u64 = 2;
 /// All are merged when dead records add this part to the live ones.
 const DEAD_DIVISOR: u64 = 4;
+/// One run is written anew by itself if this part of it is dead.
+const WASTEFUL_DIVISOR: u64 = 8;
 /// With more files than this, merging comes before clients' latency.
 const MAX_RUNS: usize = 24;
 
@@ -111,6 +113,14 @@ impl Runs {
         // Ever smaller runs never reach the ratio.
         let crowded = (self.all.len() > MAX_RUNS).then_some(MAX_RUNS / 2);
         Some(&self.all[first.into_iter().chain(crowded).min()?..])
+    }
+
+    /// The run that it frees most to write anew, of those whose live part fits in `room`.
+    pub fn most_wasteful(&self, room: u64) -> Option<&NamedRun> {
+        let dead = |run: &&NamedRun| run.record_bytes.saturating_sub(run.live_bytes);
+        let is_worth_it = |run: &&NamedRun| dead(run) > run.record_bytes / WASTEFUL_DIVISOR;
+        let fitting = self.all.iter().filter(|run| run.live_bytes < room);
+        fitting.filter(is_worth_it).max_by_key(dead)
     }
 
     /// Whether merging has fallen so far behind that it must go on even in a flood of writes.

@@ -18,34 +18,52 @@ pub(super) struct Merger {
     walk: Walk,
     /// It goes on even in a flood of writes.
     pub is_pressing: bool,
+    /// It goes on even on a full disk.
+    pub is_shrinking: bool,
 }
 
 impl Merger {
-    /// Starts on `parts`, the newest runs of a checkpoint of `state`, if the disk has room.
+    /// Starts on the newest `parts` of a checkpoint of `state`, if the disk has room.
     pub fn begin(
         store: &Store,
-        state: State,
+        state: &State,
         parts: &[NamedRun],
         is_pressing: bool,
     ) -> Result<Option<Self>, StorageError> {
         let bytes: u64 = parts.iter().map(|part| part.live_bytes).sum();
-        let free = store.disks.data.available_bytes()?;
+        let needed = bytes + store.tuning.reserve_bytes;
         let Some(first) = parts.first() else {
             return Ok(None);
         };
-        if free.saturating_sub(store.tuning.reserve_bytes) < bytes {
+        if !store.drop_history_for(needed)? {
             return Ok(None);
         }
         let name = RunName {
             after: first.name().after,
             through: state.revision(),
         };
-        let run = NewRun::create(&store.shelf.checkpoints, name)?;
-        Ok(Some(Self {
-            run,
-            walk: Walk::new(state),
+        Self::of(store, state, name, is_pressing, false).map(Some)
+    }
+
+    /// Starts to write one run anew without its dead values, where all would not fit. It replaces
+    /// the old file at once, so history must not be borrowing.
+    pub fn shrink(store: &Store, state: &State, run: RunName) -> Result<Self, StorageError> {
+        Self::of(store, state, run, true, true)
+    }
+
+    fn of(
+        store: &Store,
+        state: &State,
+        name: RunName,
+        is_pressing: bool,
+        is_shrinking: bool,
+    ) -> Result<Self, StorageError> {
+        Ok(Self {
+            run: NewRun::create(&store.shelf.checkpoints, name)?,
+            walk: Walk::new(state.clone()),
             is_pressing,
-        }))
+            is_shrinking,
+        })
     }
 
     /// Writes a little. False once there is nothing left but to finish.

@@ -68,6 +68,7 @@ pub(crate) struct Notes {
     pub checkpoint_is_late: bool,
     pub(super) fleet_size: super::cadence::FleetSize,
     pub checkpoint_bytes: u64,
+    pub(super) room: super::ballast::Room,
     pub(super) contents: Contents,
     /// Until every value has been written anew.
     pub checkpoint_is_damaged: bool,
@@ -248,12 +249,9 @@ impl Store {
 
     /// Call a few times a second.
     pub fn measure_space(&self) -> Result<(), StorageError> {
-        let free = self
-            .disks
-            .data
-            .available_bytes()?
-            .min(self.disks.log.available_bytes()?);
-        let short = free < self.tuning.reserve_bytes;
+        let for_data = self.disks.data.available_bytes()?;
+        let free = for_data.min(self.disks.log.available_bytes()?);
+        let short = for_data < self.claim_room()? || free < self.tuning.reserve_bytes;
         match (self.short_of_space.swap(short, Relaxed), short) {
             (false, true) => tracing::error!(
                 free,

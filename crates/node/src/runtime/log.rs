@@ -29,24 +29,26 @@ pub struct Fetch {
 pub fn write(shared: &Shared, mut log: Log, jobs: Receiver<Job>) -> Result<(), Fatal> {
     while let Ok(first) = jobs.recv() {
         let mut last = None;
-        for job in [first].into_iter().chain(jobs.try_iter()) {
-            match job {
-                Job::Write(write) => {
-                    last = Some(write.id);
-                    machine::stage(&mut log, write);
-                }
-                Job::Trim(through) => log.trim(through),
-            }
-        }
-        let started = Instant::now();
+        let (mut first, started) = (Some(first), Instant::now());
         loop {
+            // Again after a full disk, or the trim that frees it would wait behind this write.
+            for job in first.take().into_iter().chain(jobs.try_iter()) {
+                match job {
+                    Job::Write(write) => {
+                        last = Some(write.id);
+                        machine::stage(&mut log, write);
+                    }
+                    Job::Trim(through) => log.trim(through),
+                }
+            }
             match shared.store.sync_log(&mut log) {
                 Err(StorageError::Full(_)) if shared.pause(FULL_DISK_RETRY) => {
-                    shared.store.history.evict_oldest()?;
+                    shared.store.relieve_log(true)?;
                 }
                 result => break result?,
             }
         }
+        shared.store.relieve_log(false)?;
         if let Some(id) = last {
             shared.send(Input::Synced(id));
             shared

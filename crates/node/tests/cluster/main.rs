@@ -5,6 +5,7 @@ mod expiry;
 mod history;
 mod identity;
 mod loading;
+mod manual;
 mod membership;
 mod recovery;
 mod repair;

@@ -2,12 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_node::{Node, machine::Tuning};
+use tidewater_node::{
+    Node, Retention,
+    machine::{Backfiller, Tuning, compaction_due},
+};
 use tidewater_state::Op;
 use tidewater_storage::{Disk, HistoryOptions, LogOptions};
 use tidewater_wire::{KeyRange, errors, pb};
 
-use crate::support::*;
+use crate::{manual::*, support::*};
 
 const SCALE: u64 = 256;
 const MIB: u64 = (1 << 20) / SCALE;
@@ -253,4 +256,154 @@ async fn a_node_that_is_stopped_on_a_full_disk_writes_the_history_that_it_cannot
     member.start();
     cluster.converge().await;
     assert!(whole.is_some() && history(cluster.node(0)) == whole);
+}
+
+impl Manual {
+    fn leave_free(&self, bytes: u64) {
+        self.disk.set_capacity(Some(self.disk.used_bytes() + bytes));
+    }
+
+    /// Does all the upkeep that is due. Returns whether the store has outgrown its disk.
+    fn tend(&mut self) -> bool {
+        let mut is_outgrown = false;
+        for _ in 0..4 {
+            for _ in 0..40 {
+                self.now += Duration::from_millis(20);
+                // A full disk is tried again.
+                let _ = self.store.history.maintain(self.now);
+                self.store.measure_space().unwrap();
+                is_outgrown = self.store.relieve_disk().unwrap();
+            }
+            self.checkpoint().unwrap();
+        }
+        is_outgrown
+    }
+
+    fn delete(&mut self, numbers: impl Iterator<Item = usize>) {
+        self.apply(numbers.map(|number| {
+            Op::DeleteRange(pb::DeleteRangeRequest {
+                key: key(number).into(),
+                ..Default::default()
+            })
+        }));
+    }
+
+    fn forget_history(&mut self) {
+        self.apply([put_op("last")]);
+        self.compact();
+    }
+}
+
+#[tokio::test]
+async fn history_is_compacted_only_by_what_a_majority_of_disks_can_afford() {
+    let mut leader = Manual::filled(3).await;
+    leader.overwrite(0..KEYS);
+    leader.tend();
+    let mut followers = leader.restarted(0);
+    followers.tend();
+    let retention = Retention {
+        age: None,
+        revisions: None,
+        disk_bytes: Some(1 << 30),
+    };
+    let is_due = |leader: &Manual| {
+        compaction_due(&leader.store, retention).unwrap();
+        (Backfiller::default().step(&leader.store, &followers.peer(), leader.now)).unwrap();
+        compaction_due(&leader.store, retention).unwrap().is_some()
+    };
+    leader.leave_free(0);
+    assert!(!is_due(&leader));
+    followers.leave_free(0);
+    assert!(is_due(&leader));
+    leader.disk.set_capacity(None);
+    assert!(is_due(&leader));
+}
+
+#[tokio::test]
+async fn a_small_disk_drops_its_own_history_and_goes_on_merging() {
+    let mut node = Manual::filled(3).await;
+    node.leave_free(2 << 20);
+    for round in 0..40 {
+        let numbers = (0..KEYS).filter(|number| number % 7 == round % 7);
+        node.apply(numbers.map(|number| put_value(number, round)));
+        assert!(!node.tend(), "round {round}");
+    }
+    let bytes: u64 = node.runs().iter().map(|(_, bytes)| bytes).sum();
+    assert!(bytes < 2 * node.store.state().live_bytes(), "{bytes}");
+    assert!(!node.store.history.gaps().is_empty());
+}
+
+#[tokio::test]
+async fn an_ordinary_checkpoint_gets_the_ballast() {
+    let mut node = Manual::filled(1).await;
+    node.forget_history();
+    node.tend();
+    node.leave_free(0);
+    node.store.measure_space().unwrap();
+    node.delete(0..50);
+    assert!(node.checkpoint().unwrap() > 0);
+    assert_eq!(node.restarted(0).store.applied(), node.store.applied());
+}
+
+#[tokio::test]
+async fn a_full_disk_gets_back_the_room_of_deleted_keys_one_run_at_a_time() {
+    const ALL: usize = KEYS * 3 / 2;
+    let mut node = Manual::filled(1).await;
+    node.apply((KEYS..ALL).map(|number| put_value(number, 0)));
+    node.forget_history();
+    node.tend();
+    node.leave_free(150 << 10);
+    node.delete((0..ALL).step_by(2));
+    node.forget_history();
+    node.store.measure_space().unwrap();
+    assert!(node.store.is_short_of_space());
+    node.tend();
+    assert!(!node.store.is_short_of_space());
+
+    let node = node.restarted(0);
+    node.store.load_all().unwrap();
+    for number in (1..ALL).step_by(2) {
+        assert!(node.record(number).value() == value(number, 0).as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn history_keeps_its_age_through_a_restart() {
+    const AGE: Duration = Duration::from_secs(100);
+    let mut node = Manual::filled(1).await;
+    node.overwrite(0..1);
+    let revision = node.store.state().revision();
+    for now in [Duration::ZERO, 2 * AGE] {
+        node.store.history.maintain(now).unwrap();
+    }
+    node.checkpoint().unwrap();
+    let mut node = node.restarted(0);
+    // As replay would, unless a checkpoint has it.
+    if node.store.state().revision() < revision {
+        node.overwrite(0..1);
+    }
+    node.store.history.maintain(Duration::ZERO).unwrap();
+    assert_eq!(node.store.history.revision_aged(AGE), Some(revision));
+}
+
+#[tokio::test]
+async fn half_of_a_retention_by_count_leaves_out_skipped_revisions() {
+    let node = Manual::filled(1).await;
+    let before = node.store.state().revision();
+    let mut entry = node.entry([]);
+    entry.seed = Some(tidewater_consensus::Seed {
+        secret: [0; 32],
+        time: Duration::from_secs(1000),
+    });
+    (node
+        .applier
+        .apply(entry, &mut Vec::new(), Duration::default, || ()))
+    .unwrap();
+    let retention = Retention {
+        age: None,
+        revisions: Some(100),
+        disk_bytes: None,
+    };
+    assert!(node.store.state().revision().0 > before.0 + 100);
+    assert!(node.store.half_retention(retention).unwrap() < before);
 }

@@ -2,7 +2,7 @@
 //!
 //! Age is counted on history's own clock, which only monotonic time advances: a wall clock that
 //! stepped forward would make fresh history look old enough to drop. The clock resumes from the
-//! newest segment's name, so time that a node spends stopped does not count, and history is kept
+//! newest segment's name, or from what was [saved](History::dates) if that is later, so time that a node spends stopped does not count, and history is kept
 //! that much longer.
 
 use std::{collections::VecDeque, time::Duration};
@@ -10,6 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use tidewater_wire::Revision;
 
 use super::{History, segment::Segment};
+use crate::codec::{Decoder, Encode};
 
 /// At one sample a second, the newest half hour or so is exact and older times ever coarser.
 const MAX_SAMPLES: usize = 4096;
@@ -78,6 +79,39 @@ impl History {
             .filter(|sample| sample.0 <= time)
             .map(|sample| sample.1);
         newest.max().map(|revision| revision.min(self.head()))
+    }
+
+    /// The clock, and the times of retained revisions that no segment's name tells, for the next
+    /// start. `None` if there are no such revisions.
+    pub fn dates(&self) -> Option<Vec<u8>> {
+        let (oldest, timeline) = (self.oldest(), self.timeline.lock());
+        let mut retained = timeline
+            .samples
+            .iter()
+            .filter(|it| it.1 > oldest)
+            .peekable();
+        retained.peek()?;
+        let mut out = Vec::new();
+        out.varint(timeline.now.as_millis() as u64);
+        for (time, revision) in retained {
+            out.varint(time.as_millis() as u64 + 1);
+            out.varint(revision.0.cast_unsigned());
+        }
+        Some(out)
+    }
+
+    /// Takes those of an earlier run with the same history. Call it before the first upkeep.
+    pub fn resume_dates(&self, dates: &[u8]) {
+        let (mut input, mut timeline) = (Decoder(dates), self.timeline.lock());
+        let saved_at = Duration::from_millis(input.varint().unwrap_or(0));
+        timeline.now = timeline.now.max(saved_at);
+        while let (Some(time), Some(revision)) = (input.varint(), input.varint()) {
+            let sample = (
+                Duration::from_millis(time),
+                Revision(revision.cast_signed()),
+            );
+            timeline.samples.push_back(sample);
+        }
     }
 
     /// How old `revision` is known to be.

@@ -89,16 +89,22 @@ impl History {
         if self.shelf.disk.available_bytes()? >= self.reserve_bytes() {
             return Ok(());
         }
+        self.evict().map(drop)
+    }
+
+    /// Makes a gap of the oldest segment. Returns its last revision and its size, if there is one.
+    pub fn evict(&self) -> Result<Option<(Revision, u64)>> {
         let _no_merge_meanwhile = self.upkeep.lock();
         let Some(&segment) = self.view.load().segments.first() else {
-            return Ok(());
+            return Ok(None);
         };
         let (first, last) = (segment.after.next(), segment.through);
-        tracing::warn!(%first, %last, "dropping the history of these revisions to make room for the log");
+        tracing::warn!(%first, %last, "dropping the history of these revisions from this node, to make room");
         self.skip_through(last);
         self.update(|view| view.segments = segments_after(&view.segments, last).into());
         self.shelf.close(&segment);
-        files::remove_gently(&*self.shelf.disk, &segment.name())
+        files::remove_gently(&*self.shelf.disk, &segment.name())?;
+        Ok(Some((last, segment.bytes)))
     }
 
     fn reserve_bytes(&self) -> u64 {

@@ -34,6 +34,8 @@ pub(super) struct Index {
     pub damaged_segment: u64,
     /// Segments with live entries that have no spans yet.
     pub older: Option<Older>,
+    /// See [`LogReader::leave_free`](super::LogReader::leave_free).
+    pub claimed_bytes: u64,
     spans: VecDeque<Span>,
     /// The first entry of each term.
     terms: Vec<Position>,

@@ -346,6 +346,16 @@ impl Log {
             }
         };
         let (bytes, len) = self.pending.encode_as_last(segment.id, *offset);
+        // A trim is what the room is kept for, and a vote must not wait for one.
+        if self.reader.is_leaving_free()
+            && self.reader.base() == self.pending.summary.base
+            && !self.pending.entries.is_empty()
+        {
+            let end = *offset + bytes.len() as u64;
+            if end > segment.file.size()? {
+                self.reader.require_room(0)?;
+            }
+        }
         segment.file.write(*offset, &bytes)?;
         segment.file.sync()?;
         let Frame {

@@ -70,6 +70,25 @@ impl LogReader {
         }
     }
 
+    /// Has the log stop growing while less than this is free, as if the disk were
+    /// full. It is the room for the checkpoint that lets the log be trimmed.
+    pub fn leave_free(&self, bytes: u64) {
+        self.index.write().claimed_bytes = bytes;
+    }
+
+    /// Whether it waits for that checkpoint, and not for room.
+    pub fn is_leaving_free(&self) -> bool {
+        self.index.read().claimed_bytes > 0
+    }
+
+    pub(super) fn require_room(&self, bytes: u64) -> Result<()> {
+        let claimed = self.index.read().claimed_bytes;
+        match self.disk.available_bytes()? < bytes.saturating_add(claimed) {
+            true => Err(StorageError::Full("the log".into())),
+            false => Ok(()),
+        }
+    }
+
     /// Entries up to here may be damaged, so the log should be trimmed past them.
     pub fn damaged_through(&self) -> LogIndex {
         self.index.read().damaged_through
