@@ -25,3 +25,11 @@
 **Left.** A process that began in the last 2 s, under a terminal or in a new group, escapes the double kill. One of another user cannot be signalled at all.
 
 **Tests.** `watch_leaves_nothing_running_of_a_revision_that_it_will_run_again` and `a_job_ends_even_if_holder_and_supervisor_are_both_killed` in `crates/tidewater/tests/processes/jobs.rs`.
+
+## Two regressions: progress-22 and progress-23
+
+A tester of that fix found both. `watch` adopted the daemon that a step had left, and reaped only between steps, so a script that
+killed the daemon and waited for it to go hung for good. `watch` now stops adopting before the step's supervisor exits. And after
+SIGINT the supervisor waited for children that ignore it; it now stops them once the first process has ended.
+
+Test: `jobs::watch_adopts_no_daemon_and_an_interrupt_ends_a_child_that_ignores_it`.

@@ -20,8 +20,8 @@ pub struct Descendant {
 }
 
 /// Orphans become our children instead of init's. So while any descendant lives, we have a child.
-pub fn adopt_orphans() -> io::Result<()> {
-    Ok(set_child_subreaper(true)?)
+pub fn adopt_orphans(adopts: bool) -> io::Result<()> {
+    Ok(set_child_subreaper(adopts)?)
 }
 
 /// Collects the children that have ended, and says whether any is left.

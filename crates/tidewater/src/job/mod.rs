@@ -117,7 +117,7 @@ impl Job {
             true => descendants::ids(),
             false => Vec::new(),
         };
-        descendants::adopt_orphans()?;
+        descendants::adopt_orphans(true)?;
         let (ours, theirs) = net::UnixStream::pair()?;
         fcntl_setfd(&theirs, FdFlags::empty())?;
         let supervisor = supervisor
@@ -157,6 +157,9 @@ impl Job {
 
     /// After a step's outcome: lets whatever is left run on.
     pub fn detach(mut self) -> io::Result<()> {
+        // As our children they would stay zombies when they end, and pass for alive.
+        descendants::adopt_orphans(false)?;
+        drop(self.channel);
         self.supervisor.wait().map(drop)
     }
 

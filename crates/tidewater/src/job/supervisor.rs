@@ -59,6 +59,10 @@ pub async fn run(args: SuperviseArgs) -> anyhow::Result<ExitCode> {
     };
     let outcome = supervise(&args, deadline, &mut channel).await?;
     channel.send(&outcome).await;
+    if args.step && matches!(outcome, Outcome::Exited(0)) {
+        // Until the holder hangs up, it would adopt what the step has left running.
+        while channel.receive::<Order>().await.is_some() {}
+    }
     Ok(ExitCode::SUCCESS)
 }
 
@@ -67,7 +71,7 @@ async fn supervise(
     mut deadline: Deadline,
     channel: &mut Channel,
 ) -> anyhow::Result<Outcome> {
-    descendants::adopt_orphans()?;
+    descendants::adopt_orphans(true)?;
     let mut child_changed = unix::signal(SignalKind::child())?;
     if uptime() >= deadline.terminate {
         return Ok(Outcome::Stopped);
@@ -105,9 +109,9 @@ async fn supervise(
             Some(Outcome::Exited(0)) if args.step && !is_interrupted => {
                 return Ok(Outcome::Exited(0));
             }
-            Some(failure) if args.step && !is_interrupted => {
+            Some(outcome) if args.step => {
                 stop_all(deadline.brought_forward(), &mut child_changed).await;
-                return Ok(failure);
+                return Ok(outcome);
             }
             _ => {}
         }

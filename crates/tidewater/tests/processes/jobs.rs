@@ -347,3 +347,27 @@ async fn watch_refuses_the_position_of_another_cluster() {
     let args = [&["watch"], &keys[..], &["--", "false"]].concat();
     assert!(fail(&mut second.tidewater(&args), 5).contains("replaced"));
 }
+
+#[tokio::test]
+async fn watch_adopts_no_daemon_and_an_interrupt_ends_a_child_that_ignores_it() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run(&["put", "k", "first"]);
+    cluster.run(&["put", "k", "second"]);
+    // A shell starts its background children with SIGINT ignored.
+    let script = "sleep 600 >/dev/null 2>&1 & echo $!; test $TIDEWATER_REVISION = 2 || wait";
+    let args = ["watch", "k", "--rev=2", "--", "sh", "-c", script];
+    let command = cluster.tidewater(&args);
+    let watch = Background::start(command);
+    let (daemon, child) = (watch.line(), watch.line());
+    let parent_of = |id: &str| {
+        let stat = fs::read_to_string(format!("/proc/{id}/stat")).unwrap();
+        stat.split(' ').nth(3).unwrap().to_owned()
+    };
+    let adopter = parent_of(&daemon);
+    kill(Pid::from_raw(daemon.parse().unwrap()), Signal::SIGKILL).unwrap();
+    // The child's shell, its supervisor, and `watch`.
+    assert_ne!(adopter, parent_of(&parent_of(&parent_of(&child))));
+    watch.signal(Signal::SIGINT);
+    ends(&child).await;
+    assert_eq!(watch.finish(), Some(0));
+}
