@@ -15,3 +15,14 @@ key, as the manual has always said.
 etcd's `Mutex.Unlock`.
 
 **Test:** `TestUnlockThatLandsLateSparesTheNextTenure`.
+
+## Its twins: front-22 and front-23
+
+A tester of that fix found two more. Resign had the same race, since a repeated Campaign keeps its key's create revision; it now
+shares Unlock's code. And a node that had not yet heard of its client's giving up tried the Unlock again, against the next tenure. It
+now tries again only in the call's first second, as does a Campaign that finds its value changed. Refusing every other tenure was not
+possible: a node that lags sees an earlier one, and would report a lock as released that was not.
+
+Cost: where a commit takes over a second, an Unlock on a node that lags times out, and must be repeated.
+
+**Test:** `TestReleaseThatLandsLateSparesTheNextTenureThoughItsCallIsOpen`.

@@ -12,3 +12,8 @@ Cost: a sleeping thread for each set of TLS files, which looks at them ten times
 
 **Tests:** `tls::trust::a_revocation_counts_however_its_issuers_name_is_written`,
 `the_last_good_value_is_kept_though_nobody_asked_for_it`, `a_certificate_of_version_1_signs_only_if_it_is_a_root`.
+
+## A regression: front-24
+
+At first a list's issuer could lack any attribute, so `/O=Acme/CN=ca` also revoked for `/O=Acme/OU=Payments/CN=ca`. It may now lack
+only those that Go has no field for. Test: `a_list_does_not_speak_for_an_authority_with_a_longer_name`.

@@ -21,3 +21,9 @@ Cost, with authentication on: a serializable read, a renewal, a Lock call and a 
 confirmation, which a shard's calls share. A stream of renewals under a `jwt` ends at the token's TTL, as with etcd.
 
 **Tests:** `tests/go/front/rights_test.go`. access-17 shares the mechanism that `TestEndedTokenOpensNoWatchAndRenewsNoLease` shows.
+
+## A regression: front-21
+
+Refusing only the new watch broke etcd's Go client, which keeps one stream for all its watches and logs in only for a new stream. One
+TTL after its first watch it could open no other, and wait for no `Mutex`. (etcd 3.7.5 does that too.) The stream now ends with
+Unavailable, so the client logs in and resumes. Test: `TestGoClientOpensWatchesAfterItsStreamsTokenHasEnded`.

@@ -3,6 +3,8 @@ package front
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -210,4 +212,39 @@ func (r *rig) deliver(node *cluster.Node) {
 		_, err := through.Put(r.ctx, "later", "")
 		return err == nil
 	})
+}
+
+func TestReleaseThatLandsLateSparesTheNextTenureThoughItsCallIsOpen(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3, Flags: []string{"--election-timeout=3000"}})
+	leader, followers := r.roles()
+	client, slow := r.client(leader), followers[0]
+	lease, conn := r.grant(client), r.connect(slow)
+	tenure := r.campaign(slow, lease, "first")
+	r.SetLinks(followers[:1], cluster.Except(r.Nodes(), slow), cluster.Link{Cut: true})
+	outcomes := make(chan error)
+	go func() {
+		_, err := v3electionpb.NewElectionClient(conn).Resign(r.ctx, &v3electionpb.ResignRequest{Leader: tenure})
+		outcomes <- err
+	}()
+	go func() {
+		_, err := v3lockpb.NewLockClient(conn).Unlock(r.ctx, &v3lockpb.UnlockRequest{Key: tenure.Key})
+		outcomes <- err
+	}()
+	r.await("both calls", func() bool { return r.started(slow, "Resign")+r.started(slow, "Unlock") == 2 })
+	time.Sleep(1500 * time.Millisecond) // Longer than a node goes on repeating a write.
+	r.campaign(leader, lease, "second")
+	r.Heal()
+	require.Error(t, <-outcomes)
+	require.Error(t, <-outcomes)
+	require.Equal(t, "second", string(r.entry(client, keyOf(lease)).Value))
+}
+
+// started returns how many calls of a method the node has begun.
+func (r *rig) started(node *cluster.Node, method string) (calls int) {
+	_, metrics := r.fetch(r.web(1), node.ClientURL+"/metrics", "")
+	series := regexp.MustCompile(`grpc_server_started_total\{.*grpc_method="` + method + `".*\} (\d+)`)
+	if found := series.FindStringSubmatch(metrics); found != nil {
+		calls, _ = strconv.Atoi(found[1])
+	}
+	return calls
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
@@ -229,4 +231,23 @@ func TestUserWithoutAPasswordIsNotToldThatItWasChanged(t *testing.T) {
 	s.must(err)
 	_, err = s.auth.UserChangePassword(s.root, &pb.AuthUserChangePasswordRequest{Name: "cert", Password: "secret"})
 	require.ErrorContains(t, err, "cannot be given one")
+}
+
+func TestGoClientOpensWatchesAfterItsStreamsTokenHasEnded(t *testing.T) {
+	s := newSecured(t, 1, "--auth-token=jwt,ttl=8s")
+	client, err := clientv3.New(clientv3.Config{Endpoints: s.Endpoints(), Username: "app", Password: "secret", Logger: zap.NewNop()})
+	s.must(err)
+	defer client.Close()
+	watch := func() {
+		reply := <-client.Watch(s.ctx, "line", clientv3.WithCreatedNotify())
+		s.must(reply.Err())
+		require.True(t, reply.Created)
+	}
+	watch()
+	later, kv := s.as("app"), pb.NewKVClient(s.connect(s.first))
+	s.await("a later token to end", func() bool {
+		_, err := kv.Range(later, &pb.RangeRequest{Key: []byte("line")})
+		return err != nil
+	})
+	watch()
 }

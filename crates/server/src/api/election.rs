@@ -1,7 +1,7 @@
 //! The Election service: a lock (see `queue`) whose holder publishes a value.
 
 use bytes::Bytes;
-use tidewater_state::{Body, Caller, Record, Reply, State};
+use tidewater_state::{Body, Caller, Record, State};
 use tidewater_watch::Output;
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, electionpb, errors,
@@ -52,7 +52,11 @@ pub(super) async fn proclaim(
         ignore_lease: leader.lease == 0,
         ..Default::default()
     });
-    let reply = as_leader(call, leader, put).await?;
+    let leads = tidewater_state::has(leader.key, TargetUnion::CreateRevision(leader.rev));
+    let reply = call
+        .write(tidewater_state::guarded(vec![leads], put))
+        .await?
+        .value;
     if !reply.succeeded() {
         return Err(errors::ELECTION_NOT_LEADER);
     }
@@ -65,19 +69,8 @@ pub(super) async fn resign(
     request: electionpb::ResignRequest,
 ) -> Result<Answer, Status> {
     let leader = request.leader.ok_or(errors::ELECTION_MISSING_LEADER_KEY)?;
-    let delete = Request::RequestDeleteRange(tidewater_state::deletion(leader.key.clone()));
-    let header = call.header(as_leader(call, leader, delete).await?.revision);
+    let header = call.header(queue::release(call, leader.key, Some(Revision(leader.rev))).await?);
     Ok(electionpb::ResignResponse { header }.into())
-}
-
-async fn as_leader(
-    call: &Call,
-    leader: electionpb::LeaderKey,
-    request: Request,
-) -> Result<Reply, Status> {
-    let leads = tidewater_state::has(leader.key, TargetUnion::CreateRevision(leader.rev));
-    let op = tidewater_state::guarded(vec![leads], request);
-    Ok(call.write(op).await?.value)
 }
 
 pub(super) async fn leader(

@@ -34,6 +34,7 @@ use crate::{
 const DEFAULT_TTL: i64 = 60;
 /// The pause before a withdrawal that failed is tried again.
 const WITHDRAWAL_RETRY_MS: Range<u64> = 100..1000;
+const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 /// What a grant takes besides its header, name and key, at the most.
 const GRANT_BYTES: usize = 48;
 
@@ -66,20 +67,48 @@ pub(super) async fn lock(
     outbound.send(response).await
 }
 
-/// Deletes the key only as this node has seen it during the call. A lease has the same key in every
-/// tenure, and a plain deletion that landed after its call had timed out would end the next one.
 pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Result<Answer, Status> {
-    let key = request.key;
+    let header = call.header(release(call, request.key, None).await?);
+    Ok(lockpb::UnlockResponse { header }.into())
+}
+
+/// Deletes the key, if it has `token`, and only as this node has seen it during the call. A lease has
+/// the same key in every tenure, and a plain deletion that landed late would end the next one.
+pub(super) async fn release(
+    call: &Call,
+    key: Bytes,
+    token: Option<Revision>,
+) -> Result<Revision, Status> {
+    let began = uptime();
     loop {
-        let is_as_seen =
-            TargetUnion::ModRevision(last_seen(call, &key).await.unwrap_or_default().0);
+        let seen = last_seen(call, &key).await.unwrap_or_default();
+        let is_tenure = token.map(|token| TargetUnion::CreateRevision(token.0));
+        let conditions = is_tenure
+            .into_iter()
+            .chain([TargetUnion::ModRevision(seen.0)]);
         let delete = Request::RequestDeleteRange(deletion(key.clone()));
-        let op = guarded(vec![has(key.clone(), is_as_seen)], delete);
+        let op = guarded(conditions.map(|it| has(key.clone(), it)).collect(), delete);
         let reply = call.write(op).await?.value;
         if reply.succeeded() {
-            let header = call.header(reply.revision);
-            return Ok(lockpb::UnlockResponse { header }.into());
+            return Ok(reply.revision);
         }
+        let created = call
+            .node()
+            .read(|state| state.get(&key).map(Record::create_revision))
+            .await;
+        if created.is_none() || token.is_some_and(|token| created != Some(token)) {
+            return Ok(reply.revision);
+        }
+        require_prompt(began)?;
+    }
+}
+
+/// A write that found its key changed is made again only soon after the call `began`. Later, the
+/// change may be the work of a client that has given up, though this node has yet to hear of that.
+fn require_prompt(began: Duration) -> Result<(), Status> {
+    match uptime() < began + REPEAT_WITHIN {
+        true => Ok(()),
+        false => Err(errors::TIMED_OUT),
     }
 }
 
@@ -224,6 +253,7 @@ impl Attendants {
         lease: LeaseId,
         value: Option<&Bytes>,
     ) -> Result<Place, Status> {
+        let began = uptime();
         loop {
             let seen = match value {
                 Some(_) => last_seen(call, &line.key).await,
@@ -242,8 +272,8 @@ impl Attendants {
             ));
             match place.await.unwrap_or(Err(errors::TIMED_OUT)) {
                 // The key changed or went while the put was on its way.
-                Ok(place) if value.is_some() && !place.has_value => {}
-                Err(status) if status.is(&errors::KEY_NOT_FOUND) => {}
+                Ok(place) if value.is_some() && !place.has_value => require_prompt(began)?,
+                Err(status) if status.is(&errors::KEY_NOT_FOUND) => require_prompt(began)?,
                 place => return place.inspect_err(|status| call.note_refusal(status)),
             }
         }

@@ -136,7 +136,7 @@ impl Stream<'_> {
         // Running watches outlive their token, but a new one needs it to be good.
         match self.call.caller_anew() {
             Ok(caller) => self.subscription.identify(caller),
-            Err(status) => return self.subscription.refuse(spec, &status, out),
+            Err(status) => return self.subscription.refuse_stranger(spec, status, out),
         }
         let head = self.subscription.catch_up();
         if spec.start.is_some_and(|start| start.previous() > head) {

@@ -77,8 +77,16 @@ impl Subscription {
         self.caller = Ok(caller);
     }
 
-    /// Answers a request for a watch with a refusal, and leaves the others running.
-    pub fn refuse(&mut self, spec: &WatchSpec, status: &Status, out: &mut Output) {
+    /// Answers a request for a watch whose caller cannot be identified. If it once could, its token
+    /// has ended, and so must the stream: etcd's Go client logs in again only for a new one.
+    pub fn refuse_stranger(&mut self, spec: &WatchSpec, status: Status, out: &mut Output) {
+        self.refuse(spec, &status, out);
+        if self.caller.is_ok() {
+            self.withdrawal = Some(status);
+        }
+    }
+
+    fn refuse(&mut self, spec: &WatchSpec, status: &Status, out: &mut Output) {
         note_denied_watch(
             &self.connection,
             self.caller.as_ref().ok(),

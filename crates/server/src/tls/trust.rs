@@ -203,10 +203,16 @@ impl Revocations {
                     .get(&parsed.serial.to_bytes_be())
                     .into_iter()
                     .flatten();
-                // Go writes a list's issuer without the attributes that it has no field for.
-                issuers.any(|issuer| issuer.is_subset(&name(parsed.issuer())))
+                issuers.any(|issuer| is_same(issuer, &name(parsed.issuer())))
             })
     }
+}
+
+/// Go writes a list's issuer without the attributes that it has no field for.
+fn is_same(listed: &Name, whole: &Name) -> bool {
+    // Under 2.5.4: common name, serial number, country, town, state, street, organisation, unit, postcode.
+    let has_field = |(kind, _): &(Vec<u8>, _)| matches!(kind[..], [0x55, 4, 3 | 5..=11 | 17]);
+    listed.is_subset(whole) && !whole.difference(listed).any(has_field)
 }
 
 fn name(name: &X509Name<'_>) -> Name {
@@ -266,6 +272,16 @@ mod tests {
     use rcgen::{CertificateParams, CertifiedIssuer, DnType, KeyPair};
 
     use super::*;
+
+    #[test]
+    fn a_list_does_not_speak_for_an_authority_with_a_longer_name() {
+        let name = |kinds: &[u8]| {
+            Name::from_iter(kinds.iter().map(|&it| (vec![0x55, 4, it], "acme".into())))
+        };
+        let (common_name, unit, title) = (3, 11, 12);
+        assert!(!is_same(&name(&[common_name]), &name(&[common_name, unit])));
+        assert!(is_same(&name(&[common_name]), &name(&[common_name, title])));
+    }
 
     #[test]
     fn a_certificate_of_version_1_signs_only_if_it_is_a_root() {
