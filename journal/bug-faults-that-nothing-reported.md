@@ -11,6 +11,8 @@
 | core-14 | Without a majority, reads waited 14 s | A round's 7 s began only when it got its turn | They begin with its first read |
 | core-15 | A member never got a snapshot from a leader that could not be dialled | It asked nobody else | [The voters take turns](bug-snapshot-from-a-stranger.md). If only that leader is left, the member still waits, and `status` says why |
 
+The first fix for core-13 waited a fixed 2 s, which with long timeouts is less than the gap between checks: one slow commit muted both followers and moved the leader (progress-21, found by the progress tester's script). The wait is now at least two election timeouts, and a node serves again as soon as the write that it waited for commits. With election timeouts of 1.5 s or more, writes that are lost on their way to the leader can therefore go unnoticed, as before.
+
 **Cost.** `member update` first dials the voters, for up to 3 s. Updating several members before restarting any is refused. core-13's fix needs format 3.
 
-**Tests.** `stories/headway.rs`: `a_node_whose_large_writes_are_lost_serves_nobody_while_they_are` and `writes_that_wait_for_disks_mute_nobody_and_show_as_a_stall`. `a_voter_is_not_moved_while_another_does_not_answer_at_its_url`, `a_handover_that_times_out_is_not_reported_as_refused` and `a_read_that_waits_for_a_turn_times_out_no_later`.
+**Tests.** `stories/headway.rs`: `with_long_timeouts_one_slow_commit_mutes_nobody`, `a_node_serves_again_once_the_write_that_it_waited_for_commits`, `a_node_whose_large_writes_are_lost_serves_nobody_while_they_are` and `writes_that_wait_for_disks_mute_nobody_and_show_as_a_stall`. `a_voter_is_not_moved_while_another_does_not_answer_at_its_url`, `a_handover_that_times_out_is_not_reported_as_refused` and `a_read_that_waits_for_a_turn_times_out_no_later`.

@@ -81,6 +81,10 @@ impl Pending {
             .map_or(Duration::ZERO, |(_, since)| now - *since)
     }
 
+    pub fn oldest(&self) -> Option<Seq> {
+        self.batches.front().map(|(batch, _)| Seq(batch.seq))
+    }
+
     pub fn in_flight(&self) -> bool {
         self.sent > 0
     }

@@ -205,6 +205,7 @@ impl Core {
         for batch in &entry.batches {
             if batch.origin == self.origin() {
                 self.upstream.pending.saw_committed(batch.seq, self.now);
+                self.note_own_commit(batch.seq);
             }
             if let Content::Membership(membership) = &batch.content {
                 self.adopt_logged_members(entry.position.index, membership.clone());

@@ -7,15 +7,15 @@ use std::time::Duration;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
-use crate::proto;
+use crate::{Seq, proto};
 
 /// For how many election timeouts apply must stand still for the node to be stuck.
-pub const STUCK_TIMEOUTS: u32 = 2;
+const STUCK_TIMEOUTS: u32 = 2;
 /// For how many a long wait is remembered.
 const MEMORY_TIMEOUTS: u32 = 30;
-/// A link that brings no byte of a message for this long is blocked, and not merely slow. It is less
-/// than it takes for a silent connection to be closed and dialled again.
-pub const BLOCKED_AFTER: Duration = Duration::from_secs(2);
+/// A link that brings no byte of a message for this long may be blocked, and not merely slow. It is
+/// less than it takes for a silent connection to be closed and dialled again.
+const BLOCKED_AFTER: Duration = Duration::from_secs(2);
 /// For how many election timeouts a node whose writes have not got through serves nobody.
 pub const UNHEARD_TIMEOUTS: u32 = 5;
 /// For how many a sync or a commit must be awaited before the node reports it as a problem.
@@ -35,8 +35,8 @@ pub struct Headway {
     fed_at: Duration,
     /// The nodes from which a byte of a batch or a check has lately come, and when.
     forwarded_at: BTreeMap<NodeId, Duration>,
-    /// The upstream that last said that this node's batches do not arrive, and when.
-    unheard_by: Option<(NodeId, Duration)>,
+    /// The upstream that last said that this node's batches do not arrive, when, and the oldest.
+    unheard_by: Option<(NodeId, Duration, Seq)>,
 }
 
 impl Core {
@@ -65,16 +65,21 @@ impl Core {
     }
 
     pub(super) fn note_unheard_by(&mut self, upstream: NodeId) {
+        // The news may have crossed the commit.
+        let oldest = self.upstream.pending.oldest();
+        let Some(oldest) = oldest.filter(|_| self.headway().awaits_commit) else {
+            return;
+        };
         if !self.is_muted() {
             tracing::warn!(peer = %upstream, "this node's writes do not get through: is its link dropping large packets?");
         }
-        self.headway.unheard_by = Some((upstream, self.now));
+        self.headway.unheard_by = Some((upstream, self.now, oldest));
     }
 
     /// Its renewals wait behind its writes, so its clients are better off anywhere else. A new leader
     /// may well hear it. A replica leaves each source that does not, so that proves nothing.
     pub(super) fn is_muted(&self) -> bool {
-        self.headway.unheard_by.is_some_and(|(by, at)| {
+        self.headway.unheard_by.is_some_and(|(by, at, _)| {
             self.now < at + self.config.election_timeout * UNHEARD_TIMEOUTS
                 && (self.config.replica || self.leader() == Some(by))
         })
@@ -84,6 +89,18 @@ impl Core {
     pub(super) fn is_stalled(&self) -> bool {
         let stall = self.durability.stall(self.now).max(self.commit_stall());
         stall >= self.config.election_timeout * STALLED_TIMEOUTS
+    }
+
+    /// Longer timeouts ask for patience with gaps, and space the checks of batches further apart.
+    pub(super) fn blocked_after(&self) -> Duration {
+        BLOCKED_AFTER.max(self.config.election_timeout * STUCK_TIMEOUTS)
+    }
+
+    /// If the very batch that did not get through has committed, it was only late.
+    pub(super) fn note_own_commit(&mut self, seq: Seq) {
+        self.headway
+            .unheard_by
+            .take_if(|(.., oldest)| *oldest == seq);
     }
 
     pub(super) fn note_fed(&mut self) {
@@ -97,8 +114,9 @@ impl Core {
             self.headway.applied_at = now;
         }
         let wait = self.apply_stall().max(self.grants.sealing.wait());
+        let blocked_after = self.blocked_after();
         let headway = &mut self.headway;
-        (headway.forwarded_at).retain(|_, at| now < *at + BLOCKED_AFTER);
+        (headway.forwarded_at).retain(|_, at| now < *at + blocked_after);
         if now >= headway.period_ends {
             headway.period_ends = now + self.config.election_timeout * MEMORY_TIMEOUTS / 2;
             headway.longest_waits = [Duration::ZERO, headway.longest_waits[0]];
@@ -123,8 +141,8 @@ impl Core {
         proto::Headway {
             is_stuck: self.is_stuck(),
             longest_wait: recent.max(earlier).div_duration_f64(WAIT_UNIT) as u32,
-            gets_nothing: self.now >= self.headway.fed_at + BLOCKED_AFTER,
-            awaits_commit: pending.stall(self.now) >= BLOCKED_AFTER,
+            gets_nothing: self.now >= self.headway.fed_at + self.blocked_after(),
+            awaits_commit: pending.stall(self.now) >= self.blocked_after(),
         }
     }
 }

@@ -65,6 +65,8 @@ impl Node {
 pub struct Cluster {
     pub now: Duration,
     pub limits: Limits,
+    /// For the nodes that start from now on. The election timeout is ten of them.
+    pub heartbeat: Duration,
     pub membership: Membership,
     pub nodes: BTreeMap<u64, Node>,
     pub disks: BTreeMap<u64, Disk>,
@@ -117,6 +119,7 @@ impl Cluster {
         Self {
             now: Duration::ZERO,
             limits: Limits::default(),
+            heartbeat: 100 * MS,
             membership: Membership {
                 members,
                 lineage: 1,
@@ -220,8 +223,8 @@ impl Cluster {
                 secret: [self.starts as u8; 32],
                 time: Duration::ZERO,
             },
-            heartbeat: 100 * MS,
-            election_timeout: SECOND,
+            heartbeat: self.heartbeat,
+            election_timeout: self.heartbeat * 10,
             replica: id >= REPLICA,
             limits: self.limits,
         };

@@ -254,3 +254,31 @@ fn writes_that_wait_for_disks_mute_nobody_and_show_as_a_stall() {
     (2..=3).for_each(|id| cluster.node(id).disk_stalled = false);
     cluster.within(SECOND, |cluster| stalled(cluster) == [false; 3]);
 }
+
+#[test]
+fn with_long_timeouts_one_slow_commit_mutes_nobody() {
+    let mut cluster = Cluster::stopped(3);
+    cluster.heartbeat = SECOND;
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.run(40 * SECOND);
+    (1..=3).for_each(|id| cluster.node(id).sync_time = 2800 * MS);
+    (2..=3).for_each(|id| _ = cluster.propose(id, "a"));
+    for _ in 0..80 {
+        cluster.run(100 * MS);
+        assert!(cluster.all_serve());
+    }
+    assert_eq!((cluster.leader(), cluster.status(2).term.0), (Some(1), 1));
+}
+
+#[test]
+fn a_node_serves_again_once_the_write_that_it_waited_for_commits() {
+    let mut cluster = settled(3);
+    let mut pipes = Pipes::new(|from, _| match from {
+        2 => Pipe::Narrow(1400),
+        _ => Pipe::Perfect,
+    });
+    cluster.propose(2, &"x".repeat(4000));
+    pipes.run(&mut cluster, 2500 * MS);
+    assert!(!cluster.status(2).serving);
+    cluster.within(SECOND, Cluster::all_serve);
+}

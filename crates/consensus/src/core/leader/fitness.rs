@@ -9,7 +9,7 @@ use tidewater_wire::NodeId;
 
 use super::{Follower, OUTRUN_FACTOR};
 use crate::Core;
-use crate::core::headway::{BLOCKED_AFTER, STUCK_TIMEOUTS, UNHEARD_TIMEOUTS, WAIT_UNIT};
+use crate::core::headway::{UNHEARD_TIMEOUTS, WAIT_UNIT};
 use crate::membership::Condition;
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
@@ -106,8 +106,7 @@ impl Core {
     /// Whether only small messages pass on links that every majority needs, as when full-sized
     /// packets are dropped.
     pub(in crate::core) fn is_blocked(&self) -> bool {
-        let patience = BLOCKED_AFTER.max(self.config.election_timeout * STUCK_TIMEOUTS);
-        let has_stalled = self.commit_stall() >= patience;
+        let has_stalled = self.commit_stall() >= self.blocked_after();
         let (mut open, mut blocked) = (1, 0);
         for (id, follower) in self.heard_voters() {
             let gets_nothing = follower.headway.is_some_and(|headway| headway.gets_nothing);
