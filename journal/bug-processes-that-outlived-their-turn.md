@@ -33,3 +33,10 @@ killed the daemon and waited for it to go hung for good. `watch` now stops adopt
 SIGINT the supervisor waited for children that ignore it; it now stops them once the first process has ended.
 
 Test: `jobs::watch_adopts_no_daemon_and_an_interrupt_ends_a_child_that_ignores_it`.
+
+## A third: progress-24
+
+Under `ulimit -n 256`, a job of 140 process groups had its supervisor spend every descriptor on tethers. It could then list no
+process, and the job ran on beside its successor. Tethers now take at most half of the descriptors.
+
+Test: `jobs::a_job_of_many_groups_is_stopped_under_a_low_limit_on_descriptors`.

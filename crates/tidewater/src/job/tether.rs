@@ -11,13 +11,14 @@ use std::{
 };
 
 use nix::{errno::Errno, libc, unistd::Pid};
+use rustix::process::{Resource, getrlimit};
 
 use super::descendants;
 
 /// Linux has it on every architecture, but the `libc` crate does not.
 const F_SETSIG: libc::c_int = 10;
 /// Each takes two descriptors.
-const MOST_TETHERS: usize = 128;
+const MOST_TETHERS: u64 = 128;
 
 /// A process id, or a group's id negated, as for `kill`.
 type Target = i32;
@@ -60,9 +61,12 @@ impl Tethers {
 
     fn hold(&mut self, targets: HashSet<Target>) {
         self.each.retain(|target, _| targets.contains(target));
+        // Half of the descriptors stay free, or the job could no longer be listed and signalled.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most = (descriptors / 4).min(MOST_TETHERS) as usize;
         for target in targets {
             // It may have ended since it was listed.
-            if self.each.len() < MOST_TETHERS
+            if self.each.len() < most
                 && !self.each.contains_key(&target)
                 && let Ok(tether) = Tether::to(target)
             {

@@ -371,3 +371,15 @@ async fn watch_adopts_no_daemon_and_an_interrupt_ends_a_child_that_ignores_it() 
     ends(&child).await;
     assert_eq!(watch.finish(), Some(0));
 }
+
+#[tokio::test]
+async fn a_job_of_many_groups_is_stopped_under_a_low_limit_on_descriptors() {
+    let cluster = TestCluster::start(1).await;
+    // The pause lets the supervisor take the groups in.
+    let job = "for n in $(seq 60); do setsid sleep 600 & done; sleep 3; echo $!; wait";
+    let lock = r#"ulimit -n 64; exec "$0" lock l -- sh -c "$1""#;
+    let holder = Background::start(wrapped(&cluster, &["sh", "-c", lock, BINARY, job]));
+    let last = holder.line();
+    holder.signal(Signal::SIGKILL);
+    ends(&last).await;
+}
