@@ -25,7 +25,6 @@ func (s scene) putBulk(via *cluster.Node, valueBytes int) {
 }
 
 func TestLeaderWhoseDataDiskHangsStopsNobody(t *testing.T) {
-	t.Parallel()
 	// More than a node can hold unsealed and unapplied.
 	const puts, valueBytes = 300, 1_000_000
 	s := start(t, trial.Config{Voters: 3})

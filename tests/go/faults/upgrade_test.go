@@ -92,17 +92,19 @@ func rollingUpgrade(t *testing.T, release string) {
 	s.deal(1, "blackout")
 }
 
-// The voters run this build, and a replica runs each release in turn. The release at index i has
-// format i+1.
+// The voters run this build, and two replicas run each release in turn, so that one always
+// speaks for it. The release at index i has format i+1.
 func TestTheFormatFollowsTheOldestBuild(t *testing.T) {
 	t.Parallel()
 	builds := append(releases(t), os.Getenv(cluster.BinaryEnv))
-	s := start(t, trial.Config{Command: cluster.Command(builds[0]), Replicas: 1})
+	s := start(t, trial.Config{Command: cluster.Command(builds[0]), Replicas: 2})
 	for _, voter := range s.Voters {
 		s.install(voter, builds[len(builds)-1])
 	}
 	for i, build := range builds {
-		s.install(s.Replicas[0], build)
+		for _, replica := range s.Replicas {
+			s.install(replica, build)
+		}
 		for _, voter := range s.Voters {
 			s.await(trial.Patience, "the format to rise", func() bool { return formatOf(s, voter) > i })
 		}

@@ -201,6 +201,7 @@ fn the_format_rises_only_when_every_member_has_shown_that_it_knows_it() {
     cluster.start(5);
     cluster.within(2 * SECOND, |cluster| cluster.votes(4));
     assert!(cluster.membership.is_past_format_1());
+    cluster.within(5 * SECOND, |cluster| cluster.membership.format == FORMAT);
 }
 
 /// Node 5 learns that its twin has its place, and is cut off before a majority has answered it.

@@ -105,7 +105,9 @@ async fn a_node_on_what_may_be_a_bare_mount_point_keeps_the_log_that_its_volume_
         let held = trimmed(2);
         for _ in 0..3 {
             let applied = cluster.node(2).status().applied;
+            let began = std::time::Instant::now();
             while trimmed(0).min(trimmed(1)) <= applied {
+                assert!(began.elapsed() < 3 * PATIENCE, "the others do not trim");
                 let _ = (cluster
                     .node(0)
                     .write(proposal((0..5).map(|_| put_op("filler")))))

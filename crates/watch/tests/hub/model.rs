@@ -55,6 +55,7 @@ fn every_watch_gets_each_change_once_and_in_order() {
 fn run(seed: u64, seen: &mut Seen) {
     let kept_bytes = [16 << 20, 16 << 10][seed as usize % 2];
     let (mut rig, mut rng) = (Rig::keeping(kept_bytes), StdRng::seed_from_u64(seed));
+    rig.long.changes = 2;
     // Values that fill a message soon, and those that are too long to copy.
     let long = [1, 8000, 9000][seed as usize % 3];
     let mut clients: Vec<_> = (0..4)

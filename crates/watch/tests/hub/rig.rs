@@ -17,7 +17,7 @@ pub struct Rig {
     live: BTreeMap<String, Record>,
     now: Duration,
     /// So short that many revisions from the disk are.
-    long: Long,
+    pub long: Long,
 }
 
 pub type StreamNumber = usize;
@@ -42,10 +42,7 @@ impl Rig {
             log: Vec::new(),
             live: BTreeMap::new(),
             now: Duration::from_secs(1),
-            long: Long {
-                changes: 2,
-                ..Long::USUAL
-            },
+            long: Long::USUAL,
         }
     }
 
