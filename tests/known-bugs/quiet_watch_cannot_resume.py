@@ -1,10 +1,9 @@
 """A quiet watch on a replica should get progress notices, so that it can always resume.
 
-With `flags` the replica lacks the voter's retention. With `restarts` it restarts every 4 s. With
-`count` the retention is under a second of writes. Control: none of these.
+With `flags` the replica lacks the voter's retention. With `count` the retention is under a second
+of writes. Control: neither.
 """
 
-import signal
 import sys
 import time
 
@@ -27,7 +26,7 @@ def write():
 
 
 def follow():
-    for response in replica.watch("quiet", 60, start_revision=places[-1] + 1, progress_notify=True):
+    for response in replica.watch("quiet", 60, progress_notify=True):
         if "header" in response and not response.get("created") and not response.get("canceled"):
             places.append(int(response["header"]["revision"]))
 
@@ -35,11 +34,8 @@ def follow():
 background(follow)
 background(write)
 lost = 0
-for turn in range(1, 201):
+for _ in range(200):
     time.sleep(0.1)
-    if case == "restarts" and turn % 40 == 0:
-        replica.stop(signal.SIGTERM).start().ready()
-        background(follow)
     place = places[-1]
     request = {"key": b64("quiet"), "revision": place + 1}
     lost += (

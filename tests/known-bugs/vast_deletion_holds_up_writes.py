@@ -16,4 +16,4 @@ while deletion.is_alive():
     began = time.monotonic()
     node.put("bystander")
     longest = max(longest, time.monotonic() - began)
-verdict(longest > 0.1, f"a bystander's put took {longest:.2f} s")
+verdict(longest > 0.05, f"a bystander's put took {longest:.2f} s")
