@@ -44,10 +44,6 @@ pub fn discover(
     lobby.listen_for(listening);
     let mut next_reminder = listening + SLOWEST_REDIAL * 2;
     loop {
-        if let Some(enrolment) = enrolment.reopened(rand::random())? {
-            drop(lobby);
-            return discover(enrolment, config, credentials);
-        }
         // The flags may name only members that have since been replaced, or none at all. If this
         // is a wiped member, its peers are dialling it, and it must not found a second cluster.
         let diallers = lobby.diallers().into_iter().map(|dialler| dialler.url);
@@ -73,6 +69,10 @@ pub fn discover(
             contacts: answers.into_iter().flatten().collect(),
             diallers: called_back.into_iter().flatten().collect(),
         };
+        if let Some(enrolment) = enrolment.reopened(rand::random())? {
+            drop(lobby);
+            return discover(enrolment, config, credentials);
+        }
         let step = enrolment.step(&heard, rand::random())?;
         *shown.lock() = enrolment.description();
         let waited = started.elapsed();

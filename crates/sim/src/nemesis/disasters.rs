@@ -74,11 +74,7 @@ impl World {
                     _ => {
                         let machine = &mut world.machines[index];
                         machine.volumes = machine.volumes.noticed_copy();
-                        // If the copy keeps its incarnation, no earlier log may.
-                        let aside = machine.aside.as_mut().map(|(_, own)| own);
-                        for earlier in machine.old_volumes.iter_mut().chain(aside) {
-                            earlier.log_notes.incarnation = None;
-                        }
+                        world.supersede_earlier_logs(index);
                     }
                 }
             }

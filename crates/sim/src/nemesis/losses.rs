@@ -136,15 +136,23 @@ impl World {
     fn go_back(&mut self, index: usize, part: Part, noticeably: bool) {
         let old = self.machines[index].old_volumes.as_ref();
         let old = old.expect("it was checked");
-        let mut volumes = match noticeably {
+        let volumes = match noticeably {
             true => old.noticed_copy(),
             false => old.image(),
         };
         volumes.power_loss(self.dice.number());
-        if part == Part::Log {
-            // The data folder may know that this log has been superseded.
-            volumes.log_notes.incarnation = None;
+        if noticeably {
+            self.supersede_earlier_logs(index);
         }
         self.put_in(index, part, volumes);
+    }
+
+    /// If a copy of a log keeps its incarnation, no earlier log may.
+    pub(super) fn supersede_earlier_logs(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let aside = machine.aside.as_mut().map(|(_, own)| own);
+        for earlier in machine.old_volumes.iter_mut().chain(aside) {
+            earlier.log_notes.incarnation = None;
+        }
     }
 }
