@@ -31,3 +31,6 @@ before its answer would prevent that. Revisions that are damaged in different it
 `history_is_compacted_only_by_what_a_majority_of_disks_can_afford`,
 `a_small_disk_drops_its_own_history_and_goes_on_merging`, `history_keeps_its_age_through_a_restart`, and
 `half_of_a_retention_by_count_leaves_out_skipped_revisions`.
+
+leases-6, where a node that had just restarted sent no progress notice, had storage-13's cause: history's age was lost at a restart.
+Its script passes with that fix, and it has no test of its own.
