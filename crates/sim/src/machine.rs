@@ -72,6 +72,8 @@ pub struct Machine {
     pub volumes: Volumes,
     /// What a rollback goes back to.
     pub old_volumes: Option<Volumes>,
+    /// Its folders have been exchanged since `old_volumes` was taken.
+    pub has_moved_since: bool,
     /// Its own folders, while others stand in for them.
     pub aside: Option<(Part, Volumes)>,
     /// Its folders hold another history than the oracle's, so it must never serve or lead.
@@ -132,6 +134,7 @@ impl Machine {
             tuning,
             volumes,
             old_volumes: None,
+            has_moved_since: false,
             aside: None,
             stranger: false,
             twin: None,

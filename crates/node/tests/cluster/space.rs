@@ -373,7 +373,7 @@ async fn history_keeps_its_age_through_a_restart() {
     let mut node = Manual::filled(1).await;
     node.overwrite(0..1);
     let revision = node.store.state().revision();
-    for now in [Duration::ZERO, 2 * AGE] {
+    for now in [Duration::ZERO, Duration::from_secs(1), 2 * AGE] {
         node.store.history.maintain(now).unwrap();
     }
     node.checkpoint().unwrap();

@@ -90,6 +90,7 @@ impl World {
 
     /// Returns the folders that were taken out.
     fn put_in(&mut self, index: usize, part: Part, mut volumes: Volumes) -> Volumes {
+        self.machines[index].has_moved_since = true;
         self.machines[index].volumes.exchange(part, &mut volumes);
         volumes
     }
@@ -130,17 +131,22 @@ impl World {
         let has_peers = machine.config.initial_cluster.len() > 2 && layout.first_voters() > 2;
         if (has_peers || machine.is_replica()) && machine.volumes.is_used() && !machine.stranger {
             machine.old_volumes = Some(machine.volumes.image());
+            machine.has_moved_since = false;
         }
     }
 
     fn go_back(&mut self, index: usize, part: Part, noticeably: bool) {
         let old = self.machines[index].old_volumes.as_ref();
         let old = old.expect("it was checked");
-        let volumes = match noticeably {
+        let mut volumes = match noticeably {
             true => old.noticed_copy(),
             false => old.image(),
         };
         volumes.power_loss(self.dice.number());
+        if part == Part::Log && self.machines[index].has_moved_since {
+            // The data folder notes each exchange, and takes a log from before one for superseded.
+            volumes.log_notes.incarnation = None;
+        }
         if noticeably {
             self.supersede_earlier_logs(index);
         }

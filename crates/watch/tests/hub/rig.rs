@@ -16,7 +16,7 @@ pub struct Rig {
     pub log: Vec<Change>,
     live: BTreeMap<String, Record>,
     now: Duration,
-    /// So short that many revisions from the disk are.
+    /// Which revisions from the disk count as long.
     pub long: Long,
 }
 
