@@ -21,6 +21,7 @@
 mod account;
 mod arrival;
 mod claim;
+mod line;
 mod stock;
 
 use std::{
@@ -36,6 +37,7 @@ pub use account::{Account, Held, Owed, Purse, Shared, Waiting};
 pub use arrival::Arrival;
 pub use claim::Claim;
 use claim::Seat;
+pub use line::{Claimant, Line, Pace};
 pub use stock::{Holding, Stock};
 
 /// What memory is held for.

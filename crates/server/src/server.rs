@@ -60,6 +60,7 @@ impl Server {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let shards = cores.min(MAX_SHARDS);
         let mut metrics = Metrics::new(&node);
+        let memory = Arc::new(Budget::new(Tuning::DEFAULT));
         Ok(Self {
             audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
             metrics,
@@ -68,10 +69,10 @@ impl Server {
             config,
             passwords: Passwords::start()?,
             token_uses: TokenUses::default(),
-            memory: Arc::new(Budget::new(Tuning::DEFAULT)),
             lists: ListCache::new(LIST_CACHE_BYTES),
             stock: Arc::default(),
-            long_revisions: LongRevisions::default(),
+            long_revisions: LongRevisions::new(&memory),
+            memory,
             connection_limit: ConnectionLimit::within_descriptor_limit(),
             load: Load::new(shards),
             questions: Questions::default(),

@@ -106,6 +106,45 @@ func TestLongRevisionIsCountedOnceAtItsTrueSize(t *testing.T) {
 	r.awaitNothingCounted()
 }
 
+// readSlowly takes 20 KB a second of the last call, until its connection ends.
+func (f *framer) readSlowly() {
+	go io.Copy(io.Discard, f.conn)
+	for f.WriteWindowUpdate(0, 2000) == nil && f.WriteWindowUpdate(f.stream, 2000) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestFastWatcherPassesSlowOnesThatHoldLargeRevisions(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	deletions := func(from, to string) *pb.WatchCreateRequest {
+		filters := []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}
+		return &pb.WatchCreateRequest{Key: []byte(from), RangeEnd: []byte(to), PrevKv: true, Filters: filters}
+	}
+	fast, _ := r.watchRaw(r.connect(r.first, anySize), deletions("list/", "list0"))
+	deleteBefore := func(end string) int64 {
+		deleted, err := client.Delete(r.ctx, "list/", clientv3.WithRange(end))
+		r.must(err)
+		reply, err := fast.Recv()
+		r.must(err)
+		require.Len(t, reply.Events, int(deleted.Deleted))
+		return deleted.Header.Revision
+	}
+	r.putList(client)
+	first := deleteBefore("list0")
+	r.putList(client)
+
+	// Each wants 5 MB of that revision, and no two the same.
+	for number := range 50 {
+		slow, request := r.shut(), deletions("list/", fmt.Sprintf("list/%04d", 1200+number))
+		request.StartRevision = first
+		slow.callGRPC("/etcdserverpb.Watch/Watch", &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+		go slow.readSlowly()
+	}
+	r.await("them to hold their room", func() bool { return r.counted() > 100<<20 })
+	deleteBefore("list/2000")
+}
+
 func TestListCountsTheValuesThatTheStoreHasReplaced(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 1})
 	client := r.client(r.first)

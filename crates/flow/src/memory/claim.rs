@@ -28,11 +28,15 @@ pub(super) struct Seat {
 
 impl Seat {
     pub fn take(budget: &Arc<Budget>, purpose: Use) -> Option<Self> {
+        Self::take_sparing(budget, purpose, 0)
+    }
+
+    fn take_sparing(budget: &Arc<Budget>, purpose: Use, spare: usize) -> Option<Self> {
         let most = match purpose {
             Use::Uploads => UPLOAD_SEATS,
             _ => SEATS,
         };
-        let one_more = |taken| (taken < most).then_some(taken + 1);
+        let one_more = |taken| (taken + spare < most).then_some(taken + 1);
         let seats = &budget.seats[purpose as usize];
         seats.fetch_update(Relaxed, Relaxed, one_more).ok()?;
         let budget = Arc::clone(budget);
@@ -72,17 +76,22 @@ impl Claim {
 
     /// False, with nothing changed, if there is no room. Its client has claimed `beside` more.
     pub fn try_resize(&mut self, bytes: usize, beside: usize) -> bool {
+        // One client does not get every seat.
+        let may_sit = beside <= self.budget.tuning.own_bytes();
+        self.try_resize_sparing(bytes, beside, if may_sit { 0 } else { SEATS })
+    }
+
+    /// The same, if it leaves `spare` bytes of its share, or else `seats`.
+    pub(super) fn try_resize_sparing(&mut self, bytes: usize, spare: usize, seats: usize) -> bool {
         let budget = Arc::clone(&self.budget);
         let _one_at_a_time = budget.claiming.lock().expect("nothing panics under it");
         let counted = if self.seat.is_some() { 0 } else { self.bytes };
         let share = (budget.free(self.purpose) + counted) / 2;
-        if bytes < budget.tuning.least_bytes || bytes + beside <= share {
+        if bytes < budget.tuning.least_bytes || bytes + spare <= share {
             self.resize(0);
             self.seat = None;
         } else if bytes > self.bytes && self.seat.is_none() {
-            // One client does not get every seat.
-            let may_sit = beside <= budget.tuning.own_bytes();
-            let Some(seat) = may_sit.then(|| Seat::take(&budget, self.purpose)).flatten() else {
+            let Some(seat) = Seat::take_sparing(&budget, self.purpose, seats) else {
                 return false;
             };
             self.resize(0);

@@ -1,4 +1,10 @@
-use std::{iter, rc::Rc, sync::Arc, time::Instant};
+use std::{
+    cell::RefCell,
+    iter,
+    rc::{Rc, Weak},
+    sync::Arc,
+    time::Instant,
+};
 
 use super::*;
 
@@ -177,4 +183,97 @@ fn uploads_that_keep_arriving_finish_while_others_wait_and_stopped_ones_are_refu
         uploads.len()
     };
     assert_eq!([100_000, 2000, 0].map(finishing), [35, 16, 0]);
+}
+
+const REVISION_BYTES: usize = 500_000;
+
+/// A watch's side of a [`Line`].
+struct Reader {
+    pace: Pace,
+    answer: RefCell<Option<Option<Claim>>>,
+}
+
+impl Claimant for Weak<Reader> {
+    fn pace(&self) -> Option<Pace> {
+        Some(self.upgrade()?.pace)
+    }
+
+    fn answer(self, claim: Option<Claim>) {
+        self.upgrade().unwrap().answer.replace(Some(claim));
+    }
+}
+
+impl Reader {
+    fn join(line: &mut Line<Weak<Self>>, pace: Pace, bytes: usize, now: Instant) -> Rc<Self> {
+        let answer = RefCell::default();
+        let reader = Rc::new(Self { pace, answer });
+        line.join(Rc::downgrade(&reader), bytes, now);
+        reader
+    }
+
+    /// `None` while it waits.
+    fn has_room(&self) -> Option<bool> {
+        self.answer.borrow().as_ref().map(Option::is_some)
+    }
+}
+
+fn crowd(line: &mut Line<Weak<Reader>>, pace: Pace, now: Instant) -> Vec<Rc<Reader>> {
+    let readers = [(); 900].map(|()| Reader::join(line, pace, REVISION_BYTES, now));
+    line.serve(now);
+    assert_eq!(readers[899].has_room(), None);
+    readers.into()
+}
+
+#[test]
+fn slow_readers_leave_room_to_newcomers_and_both_to_prompt_ones() {
+    let (budget, now) = (Arc::new(Budget::new(TUNING)), Instant::now());
+    let mut line = Line::new(&budget);
+    let crowds = [Pace::Slow, Pace::Unknown, Pace::Prompt].map(|it| crowd(&mut line, it, now));
+    assert!(crowds.iter().all(|it| it[30].has_room() == Some(true)));
+    assert!(budget.used(Use::Events) <= TUNING.own_bytes() + TUNING.common_bytes());
+    assert!(budget.is_awaited(Use::Events));
+    drop(crowds);
+    line.serve(now);
+    assert!(line.is_empty() && !budget.is_awaited(Use::Events));
+    assert_eq!(budget.used_in_all(), 0);
+}
+
+#[test]
+fn a_seat_is_left_for_a_prompt_reader_or_a_vast_revision_when_the_budget_is_overdrawn() {
+    let (client, now) = (clients(1).remove(0), Instant::now());
+    let _all = client.hold(Use::Events, TUNING.total_bytes);
+    let mut line = Line::new(client.budget());
+    let slow = crowd(&mut line, Pace::Slow, now);
+    assert_eq!(slow[0].has_room(), Some(true));
+    for (pace, bytes) in [(Pace::Prompt, REVISION_BYTES), (Pace::Slow, 1000 * MIB)] {
+        let reader = Reader::join(&mut line, pace, bytes, now);
+        line.serve(now);
+        assert_eq!(reader.has_room(), Some(true));
+    }
+}
+
+#[test]
+fn equals_are_served_in_order_and_refused_only_once_their_line_stands_still() {
+    let (budget, mut now) = (Arc::new(Budget::new(TUNING)), Instant::now());
+    let mut line = Line::new(&budget);
+    let mut readers = crowd(&mut line, Pace::Slow, now);
+    let served = readers.partition_point(|it| it.has_room().is_some());
+    for _ in 0..100 {
+        now += Duration::from_secs(10);
+        readers.remove(0);
+        readers.push(Reader::join(&mut line, Pace::Slow, REVISION_BYTES, now));
+        line.serve(now);
+        assert!(
+            readers[..served]
+                .iter()
+                .all(|it| it.has_room() == Some(true))
+        );
+        assert!(readers[served..].iter().all(|it| it.has_room().is_none()));
+    }
+    line.serve(now + Duration::from_secs(15));
+    assert!(
+        readers[served..]
+            .iter()
+            .all(|it| it.has_room() == Some(false))
+    );
 }

@@ -2,6 +2,7 @@
 //!
 //! A page is counted once it has been read, and is short while room is. A revision that is too long
 //! for a page is measured, claimed, and only then read, once for all the watches that want it.
+//! Claims are granted in the order of a [`Line`].
 
 use std::{
     collections::HashMap,
@@ -11,11 +12,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_flow::memory::{Account, Claim, Use};
-use tidewater_storage::{History, HistoryError, Long, Page, Query};
-use tidewater_watch::{Fetch, LongRevision, Selection};
+use tidewater_flow::memory::{Budget, Claim, Claimant, Line, Pace, Use};
+use tidewater_storage::{History, HistoryError, Long, Page};
+use tidewater_watch::{Fetch, LongRevision, Output, Selection};
 use tidewater_wire::{Code, Revision, Status};
-use tokio::{sync::SetOnce, task::spawn_local, time::sleep};
+use tokio::{
+    sync::{SetOnce, oneshot},
+    task::spawn_local,
+    time::sleep,
+};
 
 use super::{connection::Connection, shard::Shard, workers::Length};
 use crate::server::Server;
@@ -24,8 +29,6 @@ use crate::server::Server;
 /// client is sent to another node.
 const GAP_PATIENCE: Duration = Duration::from_secs(2);
 const GAP_RETRY: Duration = Duration::from_millis(100);
-/// The same for room. Readers that have stopped are cut off well within it.
-const ROOM_PATIENCE: Duration = Duration::from_secs(15);
 const ROOM_RETRY: Duration = Duration::from_millis(20);
 /// A page while room is short, and a revision that is then too long for one.
 const SHORT_PAGE_BYTES: usize = 8 << 10;
@@ -44,6 +47,47 @@ pub(super) enum Fetched {
     Long(Arc<SharedRevision>),
 }
 
+/// What the first look at history finds.
+enum Found {
+    Page(Page, Claim),
+    /// A revision of so many bytes that is long only because room is short.
+    Crowded(usize),
+    Long,
+}
+
+/// How one stream did with the last of these that it had to hold.
+#[derive(Clone, Default)]
+pub(super) struct Pacer(Arc<Mutex<Pace>>);
+
+impl Pacer {
+    pub fn pace(&self) -> Pace {
+        *self.0.lock()
+    }
+
+    /// Keeps what was fetched for as long as `out` needs it, and times that. A little leaves at
+    /// once however slow its reader.
+    pub fn keep(&self, fetched: impl Send + Sync + 'static, out: &mut Output) {
+        let is_telling = out.encoded().is_none() && out.len() > LONG_WHILE_SHORT.memory_bytes;
+        out.keep(Arc::new(Kept {
+            _fetched: fetched,
+            timing: is_telling.then(|| (self.clone(), out.len(), Instant::now())),
+        }));
+    }
+}
+
+struct Kept<T> {
+    _fetched: T,
+    timing: Option<(Pacer, usize, Instant)>,
+}
+
+impl<T> Drop for Kept<T> {
+    fn drop(&mut self) {
+        if let Some((pacer, bytes, since)) = &self.timing {
+            *pacer.0.lock() = Pace::of(*bytes, since.elapsed());
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(super) enum Failure {
     /// With the oldest start that is left.
@@ -52,12 +96,44 @@ pub(super) enum Failure {
 }
 
 /// The long revisions that some watch is waiting for, or being sent.
-#[derive(Default)]
-pub(crate) struct LongRevisions(Mutex<HashMap<Selection, Weak<SharedRevision>>>);
+pub(crate) struct LongRevisions {
+    known: Mutex<HashMap<Key, Weak<SharedRevision>>>,
+    line: Mutex<Line<Waiter>>,
+}
+
+impl LongRevisions {
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        Self {
+            known: Mutex::default(),
+            line: Mutex::new(Line::new(budget)),
+        }
+    }
+}
+
+/// A revision that is cheap to read again is shared only by readers of one pace. Otherwise slow ones
+/// would follow a prompt one into the room that is kept from them.
+type Key = (Selection, Option<Pace>);
+
+struct Waiter {
+    wanted: Weak<SharedRevision>,
+    claim: oneshot::Sender<Option<Claim>>,
+}
+
+impl Claimant for Waiter {
+    fn pace(&self) -> Option<Pace> {
+        Some(*self.wanted.upgrade()?.pace.lock())
+    }
+
+    fn answer(self, claim: Option<Claim>) {
+        drop(self.claim.send(claim));
+    }
+}
 
 pub(super) struct SharedRevision {
     server: Arc<Server>,
-    selection: Selection,
+    key: Key,
+    /// The best of those who want it.
+    pace: Mutex<Pace>,
     read: SetOnce<Result<(LongRevision, Claim), Failure>>,
 }
 
@@ -71,9 +147,9 @@ impl SharedRevision {
 
     /// Whoever wants it from now on reads it anew.
     fn withdraw(&self) {
-        let mut known = self.server.long_revisions.0.lock();
-        if (known.get(&self.selection)).is_some_and(|it| std::ptr::eq(it.as_ptr(), self)) {
-            known.remove(&self.selection);
+        let mut known = self.server.long_revisions.known.lock();
+        if (known.get(&self.key)).is_some_and(|it| std::ptr::eq(it.as_ptr(), self)) {
+            known.remove(&self.key);
         }
     }
 }
@@ -90,58 +166,82 @@ impl Drop for SharedRevision {
     }
 }
 
-pub(super) async fn read(connection: Rc<Connection>, fetch: Fetch) -> Result<Fetched, Failure> {
+pub(super) async fn read(
+    connection: Rc<Connection>,
+    fetch: Fetch,
+    pace: Pace,
+) -> Result<Fetched, Failure> {
     let shard = &connection.shard;
     let length = match fetch.first {
         true => Length::Unknown,
         false => Length::Long,
     };
-    let (query, budget) = (fetch.query.clone(), Arc::clone(&shard.server.memory));
-    let read_page = move |history: &History| {
-        let page = match budget.has_plenty(Use::Events) {
-            true => history.read_until(&query, Long::USUAL)?,
-            false => {
-                let max_bytes = query.max_bytes.min(SHORT_PAGE_BYTES);
-                let short = Query {
-                    max_bytes,
-                    ..query.clone()
-                };
-                history.read_until(&short, LONG_WHILE_SHORT)?
-            }
-        };
-        let mut claim = Claim::new(&budget, Use::Events);
-        claim.resize(page.memory_bytes());
-        Ok((page, claim))
+    let (selection, budget) = (fetch.first_revision(), Arc::clone(&shard.server.memory));
+    let look = move |history: &History| look(history, &fetch, &budget);
+    let bytes = match on_worker(shard, length, look).await? {
+        Found::Page(mut page, claim) => {
+            shard.hub.borrow_mut().share(&mut page);
+            return Ok(Fetched::Page(page, claim));
+        }
+        Found::Crowded(bytes) => Some(bytes),
+        Found::Long => None,
     };
-    let (mut page, claim) = on_worker(shard, length, read_page).await?;
-    if page.through > fetch.query.after || fetch.query.after >= fetch.query.through {
-        shard.hub.borrow_mut().share(&mut page);
-        return Ok(Fetched::Page(page, claim));
-    }
     // A stream that has no room stops polling this, and goes on holding the revision.
     let _owed = connection.memory.owe(Use::Events, 0);
-    let shared = join(shard, fetch.first_revision());
+    let shared = join(shard, selection, pace, bytes);
     match shared.read.wait().await {
         Ok(_) => Ok(Fetched::Long(Arc::clone(&shared))),
         Err(failure) => Err(failure.clone()),
     }
 }
 
-/// It is read by a task of its own, so that no watch depends on another's client.
-fn join(shard: &Rc<Shard>, selection: Selection) -> Arc<SharedRevision> {
-    let mut known = shard.server.long_revisions.0.lock();
-    if let Some(shared) = known.get(&selection).and_then(Weak::upgrade) {
-        return shared;
+fn look(history: &History, fetch: &Fetch, budget: &Arc<Budget>) -> Result<Found, HistoryError> {
+    let (mut query, mut long) = (fetch.query.clone(), Long::USUAL);
+    let is_short = !budget.has_plenty(Use::Events);
+    if is_short {
+        query.max_bytes = query.max_bytes.min(SHORT_PAGE_BYTES);
+        long = LONG_WHILE_SHORT;
+    }
+    let page = history.read_until(&query, long)?;
+    if page.through > query.after || query.after >= query.through {
+        let mut claim = Claim::new(budget, Use::Events);
+        claim.resize(page.memory_bytes());
+        return Ok(Found::Page(page, claim));
+    }
+    if is_short {
+        let usual = history.read_until(&fetch.first_revision().query(), Long::USUAL)?;
+        if usual.through > query.after {
+            return Ok(Found::Crowded(usual.memory_bytes()));
+        }
+    }
+    Ok(Found::Long)
+}
+
+/// It is read by a task of its own, so that no watch depends on another's client. `bytes` is known
+/// for one that is [crowded](Found::Crowded).
+fn join(
+    shard: &Rc<Shard>,
+    selection: Selection,
+    pace: Pace,
+    bytes: Option<usize>,
+) -> Arc<SharedRevision> {
+    let key = (selection.clone(), bytes.map(|_| pace));
+    let mut known = shard.server.long_revisions.known.lock();
+    if let Some(shared) = known.get(&key).and_then(Weak::upgrade) {
+        let mut best = shared.pace.lock();
+        *best = pace.min(*best);
+        return Arc::clone(&shared);
     }
     let shared = Arc::new(SharedRevision {
         server: Arc::clone(&shard.server),
-        selection: selection.clone(),
+        key: key.clone(),
+        pace: Mutex::new(pace),
         read: SetOnce::new(),
     });
     let (shard, wanted) = (Rc::clone(shard), Arc::downgrade(&shared));
-    known.insert(selection.clone(), wanted.clone());
+    known.insert(key, wanted.clone());
     spawn_local(async move {
-        let read = read_long(&shard, selection, &wanted).await;
+        let read = read_long(&shard, selection, bytes, wanted.clone()).await;
         if let Some(shared) = wanted.upgrade() {
             if read.is_err() {
                 shared.withdraw();
@@ -155,28 +255,51 @@ fn join(shard: &Rc<Shard>, selection: Selection) -> Arc<SharedRevision> {
 async fn read_long(
     shard: &Shard,
     selection: Selection,
-    wanted: &Weak<SharedRevision>,
+    bytes: Option<usize>,
+    wanted: Weak<SharedRevision>,
 ) -> Result<(LongRevision, Claim), Failure> {
     let query = selection.query();
-    let bytes = on_worker(shard, Length::Long, move |history| history.measure(&query)).await?;
-    let mut claim = Claim::new(&shard.server.memory, Use::Events);
-    let (started, mut waiting) = (Instant::now(), None);
-    loop {
-        if wanted.strong_count() == 0 || started.elapsed() >= ROOM_PATIENCE {
-            return Err(Failure::Other(NO_ROOM));
-        } else if claim.try_resize(bytes, 0) {
-            break;
-        }
-        waiting.get_or_insert_with(|| Account::new(&shard.purse).wait(Use::Events));
-        sleep(ROOM_RETRY).await;
-    }
-    drop(waiting);
+    let bytes = match bytes {
+        Some(bytes) => bytes,
+        None => on_worker(shard, Length::Long, move |history| history.measure(&query)).await?,
+    };
+    let claim = wait_for_room(&shard.server, bytes, wanted).await;
+    let claim = claim.ok_or(Failure::Other(NO_ROOM))?;
     let fragment_bytes = shard.fragment_bytes();
     let read = move |history: &History| {
         let page = history.read(&selection.query())?;
         Ok(LongRevision::new(&selection, page, fragment_bytes))
     };
     Ok((on_worker(shard, Length::Long, read).await?, claim))
+}
+
+async fn wait_for_room(
+    server: &Arc<Server>,
+    bytes: usize,
+    wanted: Weak<SharedRevision>,
+) -> Option<Claim> {
+    let (claim, answer) = oneshot::channel();
+    {
+        let mut line = server.long_revisions.line.lock();
+        let was_empty = line.is_empty();
+        line.join(Waiter { wanted, claim }, bytes, Instant::now());
+        if was_empty && !line.is_empty() {
+            spawn_local(serve_line(Arc::clone(server)));
+        }
+    }
+    answer.await.ok()?
+}
+
+/// Nothing announces that there is room again.
+async fn serve_line(server: Arc<Server>) {
+    loop {
+        sleep(ROOM_RETRY).await;
+        let mut line = server.long_revisions.line.lock();
+        line.serve(Instant::now());
+        if line.is_empty() {
+            return;
+        }
+    }
 }
 
 async fn on_worker<T: Send + 'static>(

@@ -3,7 +3,7 @@
 //! The Watch call, and the Lock and Election calls that wait for a change, all loop over
 //! [`Subscription::ready`] and [`Subscription::fill`].
 
-use std::{rc::Rc, sync::Arc};
+use std::rc::Rc;
 
 use futures_util::future::LocalBoxFuture;
 use tidewater_state::Caller;
@@ -12,7 +12,7 @@ use tidewater_wire::{Code, Revision, Status};
 
 use super::{
     connection::Connection,
-    history_reads::{self, Failure, Fetched},
+    history_reads::{self, Failure, Fetched, Pacer},
     outbox::Reader,
     outlet::{Outlet, RulesVersion, rules_version},
     scheduling::Due,
@@ -46,6 +46,7 @@ pub(crate) struct Subscription {
     fetching: Option<LocalBoxFuture<'static, Result<Fetched, Failure>>>,
     /// Or the oldest start that compaction has left.
     fetched: Option<Result<Fetched, Revision>>,
+    pacer: Pacer,
     /// This stream's part of its connection's count of watches.
     counted: usize,
 }
@@ -68,6 +69,7 @@ impl Subscription {
             more: false,
             fetching: None,
             fetched: None,
+            pacer: Pacer::default(),
             counted: 0,
         }
     }
@@ -238,11 +240,11 @@ impl Subscription {
         match self.fetched.take() {
             Some(Ok(Fetched::Page(page, claim))) => {
                 hub.fetched(self.id, Ok(page), out);
-                out.keep(Arc::new(claim));
+                self.pacer.keep(claim, out);
             }
             Some(Ok(Fetched::Long(shared))) => {
                 hub.fetched_long(self.id, shared.events(), out);
-                out.keep(shared);
+                self.pacer.keep(shared, out);
             }
             Some(Err(oldest)) => hub.fetched(self.id, Err(oldest), out),
             None => {}
@@ -252,6 +254,7 @@ impl Subscription {
             self.fetching = Some(Box::pin(history_reads::read(
                 Rc::clone(&self.connection),
                 fetch,
+                self.pacer.pace(),
             )));
         }
         drop(hub);

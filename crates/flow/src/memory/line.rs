@@ -1,0 +1,148 @@
+//! The order in which watches get a [`Claim`] for a revision, when there is not room for all.
+//!
+//! A reader holds its claim for as long as it takes to read, so slow ones would come to hold all the
+//! room. They must leave some to newcomers, and both must leave some to those who have lately given
+//! theirs back promptly. Among equals the first to come is the first served.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use super::{Budget, Claim, Use};
+
+/// How long one waits while none who came before it is served. Readers that have stopped are cut
+/// off well within it.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// A prompt reader takes no longer than this, and a microsecond for each byte.
+const PROMPT: Duration = Duration::from_millis(250);
+/// A reader that is not prompt needs a longer claim than this to take the last seat.
+const VAST_BYTES: usize = 4 << 20;
+
+/// How a reader did with its last claim. The better comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Pace {
+    Prompt,
+    #[default]
+    Unknown,
+    Slow,
+}
+
+impl Pace {
+    pub fn of(bytes: usize, held: Duration) -> Self {
+        match held <= PROMPT + Duration::from_micros(bytes as u64) {
+            true => Self::Prompt,
+            false => Self::Slow,
+        }
+    }
+
+    /// Of all the room that events could have.
+    fn eighths_left_to_others(self) -> usize {
+        match self {
+            Self::Prompt => 0,
+            Self::Unknown => 1,
+            Self::Slow => 2,
+        }
+    }
+}
+
+pub trait Claimant {
+    /// `None` if it no longer wants room.
+    fn pace(&self) -> Option<Pace>;
+    /// `None` if it has waited too long.
+    fn answer(self, claim: Option<Claim>);
+}
+
+pub struct Line<T> {
+    budget: Arc<Budget>,
+    places: Vec<Place<T>>,
+    arrivals: u64,
+}
+
+struct Place<T> {
+    claimant: T,
+    bytes: usize,
+    pace: Pace,
+    arrival: u64,
+    moved_at: Instant,
+}
+
+impl<T: Claimant> Line<T> {
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        Self {
+            budget: Arc::clone(budget),
+            places: Vec::new(),
+            arrivals: 0,
+        }
+    }
+
+    /// Call [`Line::serve`] often until it is.
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn join(&mut self, claimant: T, bytes: usize, now: Instant) {
+        let Some(pace) = claimant.pace() else {
+            return;
+        };
+        if (pace == Pace::Prompt || self.is_empty())
+            && let Some(claim) = self.try_claim(bytes, pace)
+        {
+            return claimant.answer(Some(claim));
+        }
+        self.note_waiting(1);
+        self.arrivals += 1;
+        self.places.push(Place {
+            claimant,
+            bytes,
+            pace,
+            arrival: self.arrivals,
+            moved_at: now,
+        });
+    }
+
+    /// One that does not fit holds up none behind it.
+    pub fn serve(&mut self, now: Instant) {
+        let mut places = std::mem::take(&mut self.places);
+        let before = places.len();
+        places.retain_mut(|it| it.claimant.pace().map(|pace| it.pace = pace).is_some());
+        places.sort_by_key(|it| (it.pace, it.arrival));
+        let (mut first_served, mut least_refused) = (u64::MAX, usize::MAX);
+        let mut left = Vec::with_capacity(places.len());
+        for place in places {
+            let may_fit = place.bytes < least_refused || place.bytes > VAST_BYTES;
+            match may_fit.then(|| self.try_claim(place.bytes, place.pace)) {
+                Some(Some(claim)) => {
+                    first_served = first_served.min(place.arrival);
+                    place.claimant.answer(Some(claim));
+                }
+                _ => {
+                    least_refused = least_refused.min(place.bytes);
+                    left.push(place);
+                }
+            }
+        }
+        for mut place in left {
+            if first_served < place.arrival {
+                place.moved_at = now;
+            }
+            match now.saturating_duration_since(place.moved_at) < PATIENCE {
+                true => self.places.push(place),
+                false => place.claimant.answer(None),
+            }
+        }
+        self.note_waiting(self.places.len().cast_signed() - before.cast_signed());
+    }
+
+    fn try_claim(&self, bytes: usize, pace: Pace) -> Option<Claim> {
+        let room = self.budget.free(Use::Events) + self.budget.used(Use::Events);
+        let left_to_others = room / 8 * pace.eighths_left_to_others();
+        let spare_seats = usize::from(pace != Pace::Prompt && bytes <= VAST_BYTES);
+        let mut claim = Claim::new(&self.budget, Use::Events);
+        (claim.try_resize_sparing(bytes, left_to_others / 2, spare_seats)).then_some(claim)
+    }
+
+    fn note_waiting(&self, more: isize) {
+        self.budget.waiting[Use::Events as usize].fetch_add(more, Relaxed);
+    }
+}
