@@ -5,10 +5,12 @@
 //! files count, since an operator or a peer may yet get the write out of them.
 //!
 //! Only a fault may take a last copy. So the copies are listed after each fault that loses data,
-//! and must all still exist before the next one and at the end.
+//! and must all still exist before the next one and at the end. A write may commit after the fault
+//! that took its copies, on acknowledgements that were on their way.
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use memchr::memmem;
 use tidewater_storage::{Disk, MemDisk};
 use tidewater_wire::LogIndex;
@@ -21,6 +23,26 @@ const SECTOR_BYTES: usize = 512;
 #[derive(Default)]
 pub struct Copies {
     taken: BTreeSet<LogIndex>,
+    /// What had committed by the last fault.
+    listed_through: LogIndex,
+    /// What the machines held before and after each fault.
+    faults: Vec<[Holdings; 2]>,
+}
+
+/// The files of all the machines.
+#[derive(Default)]
+struct Holdings {
+    checkpointed: LogIndex,
+    /// Each log file, with the entry after which it counts.
+    logs: Vec<(LogIndex, Vec<u8>)>,
+}
+
+impl Holdings {
+    fn has(&self, index: LogIndex, payload: &[u8]) -> bool {
+        let finder = memmem::Finder::new(payload);
+        index <= self.checkpointed
+            || (self.logs.iter()).any(|(base, bytes)| *base < index && finder.find(bytes).is_some())
+    }
 }
 
 /// What can be read of a file, with zeroes for the rest.
@@ -43,46 +65,65 @@ fn checkpoint_index(path: &str) -> Option<LogIndex> {
 impl World {
     /// Runs a fault that may take data away.
     pub fn taking_data(&mut self, fault: impl FnOnce(&mut Self)) {
-        self.check_copies();
+        let before = self.holdings();
+        self.check_holdings(&before);
         fault(self);
-        self.copies.taken = self.entries_without_a_copy();
+        let after = self.holdings();
+        self.copies.taken = self.missing_from(&after).map(|(index, _)| index).collect();
+        self.copies.listed_through = self.oracle.committed();
+        self.copies.faults.push([before, after]);
         if !self.copies.taken.is_empty() {
             self.count("run: a fault took the last copy of a write");
         }
     }
 
-    pub fn check_copies(&mut self) {
-        let missing = self.entries_without_a_copy();
-        if let Some(index) = missing.difference(&self.copies.taken).next() {
-            panic!("P9: a node destroyed the only copy of entry {index}");
+    pub fn check_copies(&self) {
+        self.check_holdings(&self.holdings());
+    }
+
+    /// Call when a log has been opened. What it turns out to hold is no longer excused.
+    pub fn relist_copies(&mut self) {
+        if !self.copies.taken.is_empty() {
+            let holdings = self.holdings();
+            let missing = BTreeSet::from_iter(self.missing_from(&holdings).map(|(index, _)| index));
+            self.copies.taken.retain(|index| missing.contains(index));
         }
     }
 
-    fn entries_without_a_copy(&self) -> BTreeSet<LogIndex> {
-        let mut covered = LogIndex(0);
-        let mut logs = Vec::new();
+    fn check_holdings(&self, holdings: &Holdings) {
+        let copies = &self.copies;
+        for (index, payload) in self.missing_from(holdings) {
+            let took_it = |[before, after]: &[Holdings; 2]| {
+                before.has(index, payload) && !after.has(index, payload)
+            };
+            assert!(
+                copies.taken.contains(&index)
+                    || (index > copies.listed_through && copies.faults.iter().any(took_it)),
+                "P9: a node destroyed the only copy of entry {index}"
+            );
+        }
+    }
+
+    fn holdings(&self) -> Holdings {
+        let mut holdings = Holdings::default();
         for machine in self.machines.iter().filter(|machine| !machine.stranger) {
             for (disk, path, size) in machine.volumes.files() {
-                covered = covered.max(checkpoint_index(&path).unwrap_or_default());
+                let covered = checkpoint_index(&path).unwrap_or_default();
+                holdings.checkpointed = holdings.checkpointed.max(covered);
                 // What a log has let go of lingers in its files, but nothing can find it there.
                 if path.ends_with(".log") {
-                    logs.push((
-                        machine.volumes.log_notes.gone_through(),
-                        content(&disk, &path, size),
-                    ));
+                    let base = machine.volumes.log_notes.gone_through();
+                    holdings.logs.push((base, content(&disk, &path, size)));
                 } else if path.contains(".log.") && !path.ends_with(".tmp") {
-                    logs.push((LogIndex(0), content(&disk, &path, size)));
+                    (holdings.logs).push((LogIndex(0), content(&disk, &path, size)));
                 }
             }
         }
-        let is_logged = |index, payload: &[u8]| {
-            let finder = memmem::Finder::new(payload);
-            (logs.iter()).any(|(base, bytes)| *base < index && finder.find(bytes).is_some())
-        };
-        let writes = self.oracle.payloads_after(covered);
-        writes
-            .filter(|(index, payload)| !is_logged(*index, payload))
-            .map(|(index, _)| index)
-            .collect()
+        holdings
+    }
+
+    fn missing_from(&self, holdings: &Holdings) -> impl Iterator<Item = (LogIndex, &Bytes)> {
+        let writes = self.oracle.payloads_after(holdings.checkpointed);
+        writes.filter(|(index, payload)| !holdings.has(*index, payload))
     }
 }

@@ -13,8 +13,6 @@ use tidewater_wire::NodeId;
 use super::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER, IDENTITY_FILE, shelf::DELTA_FOLDER};
 
 const MOVES_FILE: &str = "log-moves";
-/// A sync of a file that needs none still waits for the device, and those waits overlap.
-const SYNC_THREADS: usize = 32;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Moves {
@@ -49,7 +47,7 @@ impl Moves {
 impl Disks {
     /// Call before the node takes part. What a start finds need not be on the device: it may have
     /// just been copied there, and the node is about to build on it.
-    pub fn make_durable(&self) -> Result<(), StorageError> {
+    pub fn make_durable(&self, threads: usize) -> Result<(), StorageError> {
         let mut folders = vec![self.log.clone()];
         for name in [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER] {
             folders.push(self.data.folder(name)?);
@@ -68,7 +66,7 @@ impl Disks {
             None => folder.sync_folder(),
         };
         std::thread::scope(|scope| {
-            let shares = items.chunks(items.len().div_ceil(SYNC_THREADS));
+            let shares = items.chunks(items.len().div_ceil(threads));
             let syncing = shares.map(|share| scope.spawn(|| share.iter().try_for_each(sync)));
             let mut threads = Vec::from_iter(syncing).into_iter();
             threads.try_for_each(|thread| thread.join().expect("a sync does not panic"))

@@ -110,6 +110,8 @@ pub struct Tuning {
     /// Leases and keys whose end may be in the log at once. The default is about 35 ms of a quick core.
     pub expiry_window: usize,
     pub load_threads: usize,
+    /// For the syncs at a start, which a slow device can serve together.
+    pub sync_threads: usize,
     pub log: LogOptions,
     pub history: HistoryOptions,
 }
@@ -124,6 +126,7 @@ impl Default for Tuning {
             expiry_window: 32_768,
             load_threads: std::thread::available_parallelism()
                 .map_or(1, |cores| cores.get().min(8)),
+            sync_threads: 32,
             log: LogOptions::default(),
             history: HistoryOptions::default(),
         }

@@ -59,7 +59,7 @@ pub fn start(
     tuning: Tuning,
 ) -> Result<(Arc<Shared>, Threads), StartError> {
     let locks = Arc::new([disks.data.lock()?, disks.log.lock()?]);
-    disks.make_durable()?;
+    disks.make_durable(tuning.sync_threads)?;
     let attempt = |log_first| {
         let locks: FolderLock = Box::new(locks.clone());
         start_once(
