@@ -4,13 +4,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use strum::VariantArray;
+use tidewater_consensus::Role;
 use tidewater_node::machine::{
     Call, Description, Enrolled, Enrolment, Heard, Mender, Mending, Recovery, Request, Response,
-    Step, recover,
+    Step, Unloaded, recover, recover_log_first,
 };
 use tidewater_node::{Fatal, StartError};
+use tidewater_storage::StorageError;
 
-use crate::dice::MS;
+use crate::dice::{MS, SECOND};
 use crate::machine::Task;
 use crate::process::Process;
 use crate::world::World;
@@ -21,7 +24,8 @@ const LISTENING_TIME: Duration = Duration::from_millis(500);
 /// A node that answers its peers, but has yet to start.
 pub enum Lobby {
     Enrolling(Box<Enrolment>, Duration),
-    Mending(Arc<Mender>, Box<Enrolled>),
+    /// With who it is, unless it must enrol again once its log is whole.
+    Mending(Arc<Mender>, Option<Box<Enrolled>>),
 }
 
 enum LobbyCall {
@@ -48,15 +52,21 @@ impl Call for LobbyCall {
 }
 
 impl World {
-    pub fn start(&mut self, index: usize) -> Result<(), Fatal> {
+    /// The power fails after `ambush` disk operations, not counting the first syncs.
+    pub fn start(&mut self, index: usize, ambush: Option<u64>) -> Result<(), Fatal> {
+        let machine = &self.machines[index];
+        if machine.lobby.is_none() && !machine.loads_first {
+            (machine.volumes.disks()?).make_durable(machine.tuning.sync_threads)?;
+        }
+        machine.volumes.crash_after(ambush);
         match self.prepare(index) {
-            Ok(Some(recovery)) => self.launch(index, recovery),
+            Ok(Some((recovery, unloaded))) => self.launch(index, recovery, unloaded),
             // The peer that it asked may not have heard of it yet.
             Ok(None) | Err(StartError::NotAMember { .. }) => {
                 self.wake_within(index, Task::Start, 200 * MS)
             }
             Err(StartError::Fatal(fatal)) => return Err(fatal),
-            Err(StartError::Config(_)) if self.may_seem_foreign(index) => {
+            Err(StartError::Config(_)) if self.machines[index].stranger => {
                 return Err(Fatal::Foreign);
             }
             Err(error) => panic!("machine {index} cannot start: {error}"),
@@ -65,27 +75,46 @@ impl World {
     }
 
     /// One round of asking.
-    fn prepare(&mut self, index: usize) -> Result<Option<Recovery>, StartError> {
+    fn prepare(
+        &mut self,
+        index: usize,
+    ) -> Result<Option<(Recovery, Option<Unloaded>)>, StartError> {
         let machine = &mut self.machines[index];
         let (disks, tuning) = (machine.volumes.disks()?, machine.tuning.clone());
-        let enrolled = match machine.lobby.take() {
-            Some(Lobby::Mending(mender, enrolled)) => self.mend(index, mender, enrolled)?,
-            Some(Lobby::Enrolling(enrolment, since)) => self.enrol(index, enrolment, since)?,
+        // The oracle begins from the first node's state.
+        let log_first = !machine.loads_first && self.oracle.is_founded();
+        let mut enrolled = match machine.lobby.take() {
+            Some(Lobby::Mending(mender, enrolled)) => {
+                let contacts = mender.contacts();
+                self.mend(index, mender, enrolled, &contacts)?
+            }
+            Some(Lobby::Enrolling(enrolment, since)) => {
+                match enrolment.reopened(self.dice.number())? {
+                    Some(reopened) => self.enrol(index, reopened.into(), self.now)?,
+                    None => self.enrol(index, enrolment, since)?,
+                }
+            }
             None => {
                 let entropy = self.dice.number();
                 let enrolment = Enrolment::open(disks.clone(), &machine.config, &tuning, entropy)?;
                 self.enrol(index, enrolment.into(), self.now)?
             }
         };
-        let Some(enrolled) = enrolled else {
-            return Ok(None);
-        };
-        match recover(disks.clone(), tuning.clone(), (*enrolled).clone()) {
-            Err(StartError::Fatal(Fatal::DamagedLog(_))) => {}
-            recovered => return recovered.map(Some),
+        while let Some(known) = enrolled {
+            let has_missed_log = known.missed_log(&disks, &tuning)?;
+            if !has_missed_log {
+                let (disks, tuning, known) = (disks.clone(), tuning.clone(), (*known).clone());
+                let recovered = match log_first {
+                    true => recover_log_first(disks, tuning, known),
+                    false => recover(disks, tuning, known).map(|recovery| (recovery, None)),
+                };
+                if !matches!(recovered, Err(StartError::Fatal(Fatal::DamagedLog(_)))) {
+                    return recovered.map(Some);
+                }
+            }
+            let mender = Mender::open(&disks, &tuning, &known)?;
+            enrolled = self.mend(index, mender.into(), (!has_missed_log).then_some(known), &[])?;
         }
-        let mender = Mender::open(&disks, &tuning, &enrolled)?;
-        self.machines[index].lobby = Some(Lobby::Mending(mender.into(), enrolled));
         Ok(None)
     }
 
@@ -117,16 +146,16 @@ impl World {
         &mut self,
         index: usize,
         mender: Arc<Mender>,
-        enrolled: Box<Enrolled>,
+        enrolled: Option<Box<Enrolled>>,
+        contacts: &[String],
     ) -> Result<Option<Box<Enrolled>>, StartError> {
-        let contacts = mender.contacts();
         let mut peers: Vec<_> = (contacts.iter())
             .filter_map(|url| self.call(index, url))
             .collect();
         match mender.step(&mut peers)? {
             Mending::Done => {
                 self.count("node: mended its log");
-                return Ok(Some(enrolled));
+                return Ok(enrolled);
             }
             Mending::Busy => self.count("node: narrowed a gap with a peer's help"),
             Mending::Waiting(reason) => tracing::debug!(reason),
@@ -150,7 +179,7 @@ impl World {
         }
     }
 
-    fn launch(&mut self, index: usize, recovery: Recovery) {
+    fn launch(&mut self, index: usize, recovery: Recovery, unloaded: Option<Unloaded>) {
         let (machine, store) = (&mut self.machines[index], recovery.store.clone());
         tracing::info!(id = %store.id, state = ?recovery.recovered.state, base = ?recovery.recovered.base, applied = ?recovery.recovered.applied, terms = ?recovery.recovered.terms, "started");
         // Replacing the node would otherwise hide a bug that spoils its own files.
@@ -171,20 +200,57 @@ impl World {
         let seen = self.oracle.seen();
         let mut process = Process::new(recovery, &self.settings, boot, now, seen);
         (process.driver.core).set_profile(machine.config.profile(store.member));
+        process.unloaded = unloaded;
         machine.process = Some(process);
         if machine.old_volumes.is_none() && self.dice.one_in(2) {
             self.copy_disk(index);
         }
-        self.network.0.lock().listen(index, store);
-        for task in [
-            Task::Consensus,
-            Task::Dial,
-            Task::Checkpoint,
-            Task::Load,
-            Task::History,
-            Task::Chores,
-        ] {
-            self.wake_within(index, task, MS);
+        self.relist_copies();
+        self.network.0.lock().listen(index, store.id);
+        self.wake_within(index, Task::Consensus, MS);
+        self.wake_within(index, Task::Dial, MS);
+        if self.machines[index].loaded().is_some() {
+            return self.start_using_the_state(index);
+        }
+        // Now and then, long enough to be elected and to commit.
+        let longest = self.dice.pick(&[20 * MS, 20 * MS, 400 * MS, 2 * SECOND]);
+        self.wake_within(index, Task::Open, longest);
+    }
+
+    /// Reads the checkpoint of a node that is already voting.
+    pub fn step_open(&mut self, index: usize) -> Result<(), Fatal> {
+        let process = self.process(index);
+        let Some(unloaded) = process.unloaded.take() else {
+            return Ok(());
+        };
+        let leads = process.driver.core.status().role == Role::Leader;
+        self.coverage.add("node: led before loading", leads.into());
+        match unloaded.load() {
+            Err(Fatal::Storage(StorageError::Damaged { .. } | StorageError::NotFound(_)))
+                if self.machines[index].damaged || self.machines[index].loss.is_some() =>
+            {
+                self.count("node: started again on finding its checkpoint damaged");
+                self.crash(index, false, Duration::ZERO);
+                self.machines[index].loads_first = true;
+            }
+            loaded => {
+                loaded?;
+                self.start_using_the_state(index);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_using_the_state(&mut self, index: usize) {
+        let process = self.process(index);
+        process.note_loaded();
+        let store = process.store.clone();
+        if !self.machines[index].stranger {
+            self.oracle.check_state(&store);
+        }
+        self.network.0.lock().take_calls(index, store);
+        for task in Task::VARIANTS.iter().filter(|task| task.needs_state()) {
+            self.wake_within(index, *task, MS);
         }
     }
 }

@@ -24,6 +24,8 @@ pub const MAX_MACHINES: usize = 5 + 2 + crate::edge::MAX_EDGE + 3 + MAX_TWINS;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Task {
     Start,
+    /// Reads the checkpoint, if consensus has started without it.
+    Open,
     Consensus,
     Dial,
     Log,
@@ -38,6 +40,11 @@ pub enum Task {
 impl Task {
     fn uses_disk(self) -> bool {
         !matches!(self, Self::Consensus | Self::Dial | Self::Apply)
+    }
+
+    pub fn needs_state(self) -> bool {
+        use Task::*;
+        matches!(self, Apply | Checkpoint | Load | History | Chores)
     }
 }
 
@@ -82,6 +89,8 @@ pub struct Machine {
     pub twin: Option<usize>,
     pub found_by: [bool; MAX_MACHINES],
     pub lobby: Option<Lobby>,
+    /// It is starting for the second time, since its checkpoint proved damaged.
+    pub loads_first: bool,
     pub process: Option<Process>,
     /// How often the node has stopped itself.
     pub stops: u32,
@@ -114,6 +123,7 @@ impl Machine {
             reserve_bytes: 1000,
             expiry_window: dice.size(2..=32) as usize,
             load_threads: 1,
+            sync_threads: 1,
             log: LogOptions {
                 segment_bytes: dice.size(4096..=65_536),
                 salt: dice.number(),
@@ -140,6 +150,7 @@ impl Machine {
             twin: None,
             found_by: [true; MAX_MACHINES],
             lobby: None,
+            loads_first: false,
             process: None,
             stops: 0,
             id: None,
@@ -167,20 +178,24 @@ impl Machine {
         !self.config.replica_of.is_empty()
     }
 
+    /// Its process, once that has read its checkpoint. Until then it answers no client and no call.
+    pub fn loaded(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|it| it.unloaded.is_none())
+    }
+
     pub fn is_serving(&self) -> bool {
-        self.process
-            .as_ref()
+        self.loaded()
             .is_some_and(|process| process.driver.core.status().serving)
     }
 
     pub fn is_cut_off(&self) -> bool {
-        let status = self.process.as_ref().map(|it| it.driver.core.status());
+        let status = self.loaded().map(|it| it.driver.core.status());
         status.is_some_and(|status| status.cut_off)
     }
 
     /// Whether it serves, may vote freely, and has its values and all the retained history through `revision`.
     pub fn is_whole_at(&self, revision: Revision) -> bool {
-        self.process.as_ref().is_some_and(|process| {
+        self.loaded().is_some_and(|process| {
             let (status, history) = (process.driver.core.status(), &process.store.history);
             status.serving
                 && !status.recovering
@@ -215,6 +230,7 @@ impl World {
             .is_none()
             || machine.departed
             || machine.process.is_some() == (task == Task::Start)
+            || (task.needs_state() && machine.loaded().is_none())
         {
             return;
         }
@@ -238,10 +254,10 @@ impl World {
             .ambush
             .filter(|(target, _)| *target == task)
             .map(|(_, steps)| steps);
-        machine.volumes.crash_after(ambush);
         let result = if task == Task::Start {
-            self.start(index)
+            self.start(index, ambush)
         } else {
+            machine.volumes.crash_after(ambush);
             self.step(index, task)
         };
         self.machines[index].volumes.crash_after(None);
@@ -256,7 +272,6 @@ impl World {
     /// A node may stop itself only for a reason that the nemesis has given it.
     fn die(&mut self, index: usize, task: Task, ambushed: bool, fatal: Fatal) {
         tracing::info!(%fatal, ?task, "the node stopped");
-        let may_seem_foreign = self.may_seem_foreign(index);
         let machine = &mut self.machines[index];
         let mut power_fails = false;
         machine.stops += 1;
@@ -279,7 +294,7 @@ impl World {
             Fatal::Replaced(_) if machine.id.is_some_and(|id| self.oracle.has_retired(id)) => {
                 self.count("node: stopped once replaced");
             }
-            Fatal::Foreign | Fatal::ForeignLog(_) if may_seem_foreign => {
+            Fatal::Foreign | Fatal::ForeignLog(_) if machine.stranger => {
                 self.count("node: refused another cluster's folder");
             }
             Fatal::Diverged if machine.stranger => self.count("node: stopped as diverged"),
@@ -297,14 +312,6 @@ impl World {
         self.crash(index, power_fails, down_for);
     }
 
-    /// Repeated damage can take all that says whose a folder is. And a restored cluster that lost
-    /// folders before its founding may have one voter, whose URL a stranger can take.
-    pub fn may_seem_foreign(&self, index: usize) -> bool {
-        let machine = &self.machines[index];
-        let is_frail = machine.damaged || self.settings.layout.restored > 0;
-        machine.stranger || (is_frail && self.nemesis.reckless)
-    }
-
     pub fn dialler(&self, machine: usize) -> Dialler {
         let host = &self.machines[machine];
         let member = host.process.as_ref().filter(|_| !host.is_replica());
@@ -319,7 +326,7 @@ impl World {
     pub fn stop(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         machine.volumes.crash_after(Some(0));
-        machine.lobby = None;
+        (machine.lobby, machine.loads_first) = (None, false);
         self.network.0.lock().hang_up(index);
         if let Some(process) = machine.process.take() {
             let is_loading = process.store.history.values().is_loading();

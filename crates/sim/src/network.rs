@@ -44,14 +44,18 @@ pub struct Wires {
     /// Until when messages are lost, repeated and reordered, and one in how many.
     pub chaos: (Duration, usize),
     pub paused_until: [Duration; MAX_MACHINES],
-    listeners: BTreeMap<NodeId, (usize, Arc<Store>)>,
+    listeners: BTreeMap<NodeId, (usize, Option<Arc<Store>>)>,
     sessions: BTreeMap<u64, (usize, Session)>,
     calls_opened: u64,
 }
 
 impl Wires {
-    pub fn listen(&mut self, machine: usize, store: Arc<Store>) {
-        self.listeners.insert(store.id, (machine, store));
+    pub fn listen(&mut self, machine: usize, id: NodeId) {
+        self.listeners.insert(id, (machine, None));
+    }
+
+    pub fn take_calls(&mut self, machine: usize, store: Arc<Store>) {
+        self.listeners.insert(store.id, (machine, Some(store)));
     }
 
     pub fn hang_up(&mut self, machine: usize) {
@@ -146,6 +150,7 @@ impl Dialler {
             .cloned()
             .ok_or(io::ErrorKind::ConnectionRefused)?;
         wires.check_connected(self.machine, callee)?;
+        let store = store.ok_or(io::ErrorKind::ConnectionReset)?;
         wires.calls_opened += 1;
         let session = wires.calls_opened;
         wires

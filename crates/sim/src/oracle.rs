@@ -147,7 +147,6 @@ impl Oracle {
         );
         // A write that the crash cut short may have reached the disk all the same.
         self.note_synced(recovery.store.id, recovery.recovered.terms.clone());
-        self.check_state(&recovery.store);
     }
 
     pub fn note_synced(&mut self, node: NodeId, entries: Vec<Position>) {

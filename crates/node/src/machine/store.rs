@@ -110,7 +110,7 @@ pub struct Tuning {
     /// Leases and keys whose end may be in the log at once. The default is about 35 ms of a quick core.
     pub expiry_window: usize,
     pub load_threads: usize,
-    /// For the syncs at a start, which a slow device can serve together.
+    /// At a start. A sync of a file that needs none still waits for the device, and those waits overlap.
     pub sync_threads: usize,
     pub log: LogOptions,
     pub history: HistoryOptions,

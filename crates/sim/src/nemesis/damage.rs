@@ -113,7 +113,7 @@ impl World {
     pub(super) fn go_back_to_format_1(&mut self, index: usize, down_for: Duration) -> bool {
         let machine = &self.machines[index];
         let write = || {
-            let store = &machine.process.as_ref()?.store;
+            let store = &machine.loaded()?.store;
             let Image { point, state } = store.capture_whole()?;
             let (data, at) = (machine.volumes.disks().ok()?.data, point.position.index);
             store.history.seal_through(state.revision()).ok()?;

@@ -8,7 +8,6 @@ use std::time::Duration;
 use tidewater_wire::LogIndex;
 
 use super::Fault;
-use super::limits::saved_identity;
 use crate::machine::Loss;
 use crate::volumes::Part;
 use crate::world::World;
@@ -23,14 +22,7 @@ impl World {
         };
         let mut victims: Vec<_> = self.members().map(|(index, _)| index).collect();
         victims.retain(|index| is_plain(self, *index));
-        let membership = &self.oracle.membership;
-        let is_informed = |(_, machine)| {
-            saved_identity(machine)
-                .is_some_and(|saved| saved.membership.version == membership.version)
-        };
-        let is_ready = membership.voters().count() > 1
-            && self.is_at_full_strength()
-            && self.members().all(is_informed);
+        let is_ready = self.oracle.membership.voters().count() > 1 && self.is_at_full_strength();
         if !reckless && !is_ready {
             return false;
         }

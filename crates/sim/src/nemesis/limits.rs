@@ -7,8 +7,6 @@
 //! | Of those, silent rollbacks | A minority, and other faults ease in time | None |
 //! | Founders that look new | All but one | All but one, since nothing else tells it from a first start |
 
-use tidewater_node::machine::Identity;
-
 use crate::machine::{Loss, Machine};
 use crate::volumes::Part;
 use crate::world::World;
@@ -85,9 +83,4 @@ impl World {
             .filter(|(_, peer)| named.contains(&peer.url()));
         peers.count() > usize::from(self.operator.is_changing())
     }
-}
-
-/// A node saves a change of membership with its next write after it hears of the commit.
-pub(super) fn saved_identity(machine: &Machine) -> Option<Identity> {
-    Identity::load(&machine.volumes.disks().ok()?.data).ok()?
 }

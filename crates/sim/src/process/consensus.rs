@@ -137,7 +137,7 @@ impl World {
                 self.wake_within(machine, Task::Fetch, 2 * MS);
             }
             Effect::FetchSnapshot(from, at_least) => {
-                process.checkpointer.want_snapshot(from, at_least)
+                process.wanted_snapshot = Some((from, at_least))
             }
             Effect::Peers(_) => {}
             Effect::Status(status) => {

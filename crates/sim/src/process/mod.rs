@@ -15,7 +15,7 @@ use tidewater_flow::freshness::Slack;
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
     Announcer, Answers, Applier, Auditor, Backfiller, Board, Checkpointer, Driver, Loader, Point,
-    Progress, Recovery, Store, compaction_due, stage,
+    Progress, Recovery, Store, Unloaded, compaction_due, stage,
 };
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
@@ -60,6 +60,8 @@ pub struct Process {
     pub driver: Driver<Option<Request>, Read>,
     pub slack: Slack,
     pub store: Arc<Store>,
+    pub unloaded: Option<Unloaded>,
+    board: Arc<Board<Option<Request>, Read>>,
     pub hub: Hub<()>,
     /// The highest revision that any client had seen when the process started.
     pub seen_at_start: Revision,
@@ -74,6 +76,7 @@ pub struct Process {
     announcer: Announcer<Option<Request>, Read>,
     apply_jobs: VecDeque<ApplyJob>,
     pub checkpointer: Checkpointer,
+    wanted_snapshot: Option<(NodeId, LogIndex)>,
     /// A fetched snapshot is neither installed nor declined yet.
     offering: bool,
     loader: Loader,
@@ -109,8 +112,8 @@ impl Process {
         };
         let core = Core::new(config, recovered, now);
         let board = Arc::new(Board::new(store.applied()));
-        board.note_loaded(store.state().needs_ticks());
         Self {
+            unloaded: None,
             hub: Hub::new(store.history.head()),
             seen_at_start: seen,
             voted_in: Term(0),
@@ -122,15 +125,24 @@ impl Process {
             applier: Applier::new(store.clone(), core.origin()),
             apply_jobs: VecDeque::new(),
             checkpointer: Checkpointer::new(store.clone()),
+            wanted_snapshot: None,
             offering: false,
             loader: Loader::default(),
             backfiller: Backfiller::default(),
             auditor: Auditor::new(settings.layout.separate_logs),
             announcer: Announcer::new(store.clone(), board.clone()),
-            driver: Driver::new(core, store.clone(), board),
+            driver: Driver::new(core, store.clone(), board.clone()),
             slack: Slack::default(),
+            board,
             store,
         }
+    }
+
+    /// Makes what the real node makes only once it has its state.
+    pub fn note_loaded(&mut self) {
+        self.board.note_loaded(self.store.state().needs_ticks());
+        self.checkpointer = Checkpointer::new(self.store.clone());
+        self.hub = Hub::new(self.store.history.head());
     }
 }
 
@@ -153,6 +165,7 @@ impl World {
     pub fn step(&mut self, machine: usize, task: Task) -> Result<(), Fatal> {
         let result = match task {
             Task::Start => unreachable!("a running node is not started"),
+            Task::Open => self.step_open(machine),
             Task::Consensus => self.step_consensus(machine),
             Task::Dial => {
                 self.step_dial(machine);
@@ -311,6 +324,9 @@ impl World {
         let progress = if process.offering {
             Progress::Idle
         } else {
+            if let Some((from, at_least)) = process.wanted_snapshot.take() {
+                process.checkpointer.want_snapshot(from, at_least);
+            }
             process.checkpointer.step(&peers, now)?
         };
         let idle = matches!(progress, Progress::Idle);
