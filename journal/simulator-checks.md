@@ -8,6 +8,8 @@ then. At first it excused every rollback of the log alone, which a reviewer foun
 the log alone to before the node's folders were exchanged, or a log from before a copy.
 
 **"A node destroyed the only copy"** (seed 30003150). Two of three voters acknowledged an entry and crashed, and came back with their
-volumes not yet mounted. The leader, whose disk had stalled, then counted it committed. The check looks only at mounted volumes, and
-the seed passes if it also looks at those that are set aside. But it then no longer catches the planted bug `ErasedLog`, so the check
-is unchanged, and that seed still fails.
+volumes not yet mounted. The leader, whose disk had stalled, then counted it committed. The product was right: a majority had synced
+the entry, and both copies were intact. The check listed what a fault had taken only among the entries that had committed by then.
+Counting unmounted volumes passes the seed, but no longer catches the planted bug `ErasedLog`. So an entry that commits after the
+last fault is now excused only if some fault found a copy of it and left none. The check is also stricter in one way: an entry that a
+start finds in a log after all is no longer excused.

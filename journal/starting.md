@@ -54,7 +54,7 @@ A vote rests on the log. So consensus starts with an empty state and no apply th
 would be. Until then the node trims nothing and takes no peer's call, which would otherwise get a snapshot of nothing.
 A damaged index is found only after the node has voted. Teaching every job to cope with that would have been a second
 recovery, so the node stops its threads and starts again in the old order. The gain is the index's time, 0.4 s for 2,000,000 keys, with a machine dark,
-and the election's 0.04 s otherwise. The simulator starts nodes in the old order, and `nodes_vote_while_their_checkpoints_load` covers this one.
+and the election's 0.04 s otherwise. The simulator starts nodes in this order too, and `nodes_vote_while_their_checkpoints_load` covers it.
 
 ## Probes
 Nothing answered until the node had started, which for a founder can be never. The front end needs a node, so a small acceptor

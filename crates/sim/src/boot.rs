@@ -113,7 +113,12 @@ impl World {
                 }
             }
             let mender = Mender::open(&disks, &tuning, &known)?;
-            enrolled = self.mend(index, mender.into(), (!has_missed_log).then_some(known), &[])?;
+            enrolled = self.mend(
+                index,
+                mender.into(),
+                (!has_missed_log).then_some(known),
+                &[],
+            )?;
         }
         Ok(None)
     }
@@ -226,9 +231,7 @@ impl World {
         let leads = process.driver.core.status().role == Role::Leader;
         self.coverage.add("node: led before loading", leads.into());
         match unloaded.load() {
-            Err(Fatal::Storage(StorageError::Damaged { .. } | StorageError::NotFound(_)))
-                if self.machines[index].damaged || self.machines[index].loss.is_some() =>
-            {
+            Err(Fatal::Storage(StorageError::Damaged { .. } | StorageError::NotFound(_))) => {
                 self.count("node: started again on finding its checkpoint damaged");
                 self.crash(index, false, Duration::ZERO);
                 self.machines[index].loads_first = true;

@@ -3,7 +3,7 @@
 use tidewater_sim::{run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
-const RARE_PATHS: [&str; 53] = [
+const RARE_PATHS: [&str; 55] = [
     "client: fenced write turned away",
     "client: outcome unknown",
     "client: write refused",
@@ -39,10 +39,12 @@ const RARE_PATHS: [&str; 53] = [
     "fault: RestoreAgain",
     "node: disk full in Log",
     "node: history fetched from a peer",
+    "node: led before loading",
     "node: narrowed a gap with a peer's help",
     "node: power failed inside Checkpoint",
     "node: power failed inside History",
     "node: refused another cluster's folder",
+    "node: started again on finding its checkpoint damaged",
     "node: stopped after a failed sync",
     "node: stopped as diverged",
     "node: stopped once replaced",

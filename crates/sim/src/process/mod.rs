@@ -370,6 +370,7 @@ impl World {
         );
         let process = self.process(machine);
         process.store.history.maintain(now)?;
+        process.store.relieve_disk()?;
         let fetched = process.driver.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;
         self.coverage
