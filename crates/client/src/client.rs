@@ -16,7 +16,7 @@ use crate::{
     link::LinkId,
     retry::{Backoff, Failure},
     route::{Route, Router},
-    transport::{Endpoint, Options, Receiver, decode},
+    transport::{Endpoint, Options, Receiver, decode, is_reply_too_long},
     trunk::Trunks,
 };
 
@@ -314,6 +314,12 @@ impl Client {
                     });
                 }
             };
+            if is_reply_too_long(&failure) {
+                attempts.any_unanswered = true;
+                if repeat == Repeat::OnlyIfRefused {
+                    return Err(Error::OutcomeUnknown(failure));
+                }
+            }
             backoff.failed(self, Some(&route), &failure)?;
             if Failure::of(&failure) == Failure::Broken {
                 attempts.any_unanswered = true;

@@ -120,7 +120,13 @@ fn doubtful_answers() -> [Answer; 5] {
 
 #[tokio::test]
 async fn a_write_of_unknown_outcome_is_sent_once() {
-    let others = [Answer::Silence, Answer::RefuseStream];
+    let others = [
+        Answer::Silence,
+        Answer::RefuseStream,
+        Answer::Fail(errors::APPLIED_BUT_TOO_LONG),
+        // The start of a reply of 3 GiB.
+        Answer::Stream(Bytes::from_static(&[0, 0xc0, 0, 0, 0])),
+    ];
     for answer in doubtful_answers().into_iter().chain(others) {
         let (config, script) = nodes(2, [answer]).await;
         let client = Client::new(config).unwrap();

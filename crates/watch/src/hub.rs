@@ -20,7 +20,7 @@ pub use marking::Lane;
 pub use tally::Tally;
 
 use crate::{
-    Output, Resumption, WatchSpec,
+    Output, WatchSpec,
     groups::{GroupId, Groups},
     large_records::LargeRecords,
     output::NO_WATCH,
@@ -209,11 +209,7 @@ impl<T> Hub<T> {
             Err(reason) => return self.refuse(reason, out),
         };
         let sent = spec.start.map_or(self.head, Revision::previous);
-        let stamp = match spec.options.resumption {
-            Resumption::Never => self.head,
-            Resumption::Unknown | Resumption::Unprompted => sent.clamp(Revision(0), self.head),
-        };
-        out.created(id, stamp);
+        out.created(id, spec.stamp(self.head));
         if sent < Revision(0) || sent.next() < oldest {
             return out.compacted(id, self.head, oldest.max(Revision(1)));
         }

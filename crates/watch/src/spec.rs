@@ -27,6 +27,8 @@ pub enum Resumption {
     /// It does not resume, and reads the header of "created" as the store's revision: if that is
     /// before its start, it gives the watch up.
     Never,
+    /// A proxy has replaced its name, so only the request can tell.
+    Hidden,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +78,26 @@ impl WatchSpec {
     pub fn for_client(mut self, resumption: Resumption) -> Self {
         self.options.resumption = resumption;
         self
+    }
+
+    /// The revision in the header of "created".
+    pub(crate) fn stamp(&self, head: Revision) -> Revision {
+        let Options {
+            puts,
+            deletes,
+            prev_kv,
+            fragment,
+            progress_notify,
+            ..
+        } = self.options;
+        let is_as_cpp_asks = puts && deletes && prev_kv && !fragment && !progress_notify;
+        let stamp = match (self.start, self.options.resumption) {
+            (None, _) | (_, Resumption::Never) => head,
+            // Of the libraries that can ask so, none resumes from after it.
+            (Some(start), Resumption::Hidden) if is_as_cpp_asks => start,
+            (Some(start), _) => start.previous(),
+        };
+        stamp.clamp(Revision(0), head)
     }
 
     pub fn wants_progress(&self) -> bool {

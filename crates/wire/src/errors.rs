@@ -81,6 +81,12 @@ pub const SESSION_EXPIRED: Status = Status::constant(Code::Unknown, "mutex: sess
 /// etcd's Go client repeats a write, so it must never be used once a write may have been proposed.
 pub const REFUSED: Status = Status::constant(Code::Unavailable, "there is no connection available");
 
+/// The only answer with this code that follows a write.
+pub const APPLIED_BUT_TOO_LONG: Status = Status::constant(
+    Code::OutOfRange,
+    "tidewater: the request was applied, but its reply exceeds gRPC's 4 GiB limit; do not repeat it",
+);
+
 /// What the logs and `tidewater status` advise when a majority will not come back.
 pub const LOST_MAJORITY_CURE: &str = "stop the survivors, run `tidewater backup FILE \
     --from-data-dir DIR` on each, and `tidewater restore` the one with the highest term (see \

@@ -3,8 +3,11 @@ package conn
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -18,6 +21,8 @@ const (
 	// limitedTrailer marks a hint that is about a tenant's rate, and not the node's load.
 	limitedTrailer = "tidewater-limited"
 	longestHint    = time.Minute
+	// maxReplyBytes is gRPC's own ceiling.
+	maxReplyBytes = math.MaxInt32
 )
 
 // errRefused is the text after which etcd's clients know that a write was not applied.
@@ -54,16 +59,32 @@ type failure struct {
 	// hint is how long the node wants to be left alone, or zero.
 	hint   time.Duration
 	unsent bool
+	// replyTooLong means that the request was carried out, though the failure is final.
+	replyTooLong bool
 	// token is the login that the attempt used.
 	token *token
 }
 
 func (f *failure) Error() string { return f.err.Error() }
 
-func (f *failure) mayBeApplied() bool { return (f.kind == broken || f.kind == unanswered) && !f.unsent }
+func (f *failure) mayBeApplied() bool {
+	return f.replyTooLong || (f.kind == broken || f.kind == unanswered) && !f.unsent
+}
+
+// isReplyTooLong is true if the reply was too long for the node, or for this client.
+func isReplyTooLong(err error) bool {
+	text := rpctypes.ErrorDesc(err)
+	switch status.Code(err) {
+	case codes.OutOfRange:
+		return strings.HasPrefix(text, "tidewater: the request was applied")
+	case codes.ResourceExhausted:
+		return strings.HasSuffix(text, fmt.Sprintf(" vs. %d)", maxReplyBytes))
+	}
+	return false
+}
 
 func classify(err error, trailer metadata.MD) *failure {
-	f := &failure{err: rpctypes.Error(err), unsent: errors.Is(err, errDraining)}
+	f := &failure{err: rpctypes.Error(err), unsent: errors.Is(err, errDraining), replyTooLong: isReplyTooLong(err)}
 	if hints := trailer.Get(hintTrailer); len(hints) > 0 {
 		millis, _ := strconv.ParseUint(hints[0], 10, 32)
 		f.hint = min(time.Duration(millis)*time.Millisecond, longestHint)

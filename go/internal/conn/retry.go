@@ -123,7 +123,7 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 
 // leaveAfter takes a broken call for a broken node, unless the cause is one that all nodes share.
 func (l *Link) leaveAfter(f *failure) {
-	if !errors.Is(f.err, rpctypes.ErrLeaderChanged) {
+	if !f.replyTooLong && !errors.Is(f.err, rpctypes.ErrLeaderChanged) {
 		l.leave(f.err)
 	}
 }

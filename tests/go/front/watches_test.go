@@ -2,7 +2,9 @@ package front
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater/tests/internal/cluster"
 )
@@ -130,4 +133,32 @@ func TestCppClientsLoopSeesEveryChange(t *testing.T) {
 	// jetcd and npm's etcd3 resume from that same header.
 	_, created := r.watchRaw(r.connect(r.first), &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 5})
 	require.EqualValues(t, 4, created.Header.Revision)
+}
+
+func TestCppClientKeepsItsWatchBehindAProxyThatRenamesIt(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	start := r.put(client, "key", "")
+	r.put(client, "key", "")
+	stamp := func(request *pb.WatchCreateRequest) int64 {
+		request.Key, request.StartRevision = []byte("key"), start
+		message, err := proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+		r.must(err)
+		framed := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+		body := r.send(r.web(2), r.first.ClientURL+"/etcdserverpb.Watch/Watch", string(framed), "Content-Type", "application/grpc", "User-Agent", "proxy").Body
+		_, err = io.ReadFull(body, framed[:5])
+		r.must(err)
+		message = make([]byte, binary.BigEndian.Uint32(framed[1:]))
+		_, err = io.ReadFull(body, message)
+		r.must(err)
+		var created pb.WatchResponse
+		r.must(proto.Unmarshal(message, &created))
+		require.True(t, created.Created)
+		return created.Header.Revision
+	}
+	// jetcd resumes from that revision itself, and so loses nothing either.
+	require.Equal(t, start, stamp(&pb.WatchCreateRequest{PrevKv: true}))
+	// npm's etcd3 resumes from the next, and always asks for notices.
+	require.Equal(t, start-1, stamp(&pb.WatchCreateRequest{PrevKv: true, ProgressNotify: true}))
+	require.Equal(t, start-1, stamp(&pb.WatchCreateRequest{}))
 }

@@ -52,6 +52,25 @@ func TestAnAppliedWriteDoesNotTakeOnTheCauseOfItsContext(t *testing.T) {
 	}
 }
 
+func TestAWriteWhoseReplyIsTooLongIsNeverDenied(t *testing.T) {
+	s := start(t, 1)
+	failures := make(chan error, 1)
+	p := s.proxy(func(*proxy, call) error { return <-failures })
+	client := s.client(through(p))
+	put := func(code codes.Code, text string) error {
+		failures <- status.Error(code, text)
+		_, err := client.Put(s.ctx, "key", "value")
+		return err
+	}
+	requireUnknown(t, put(codes.OutOfRange, "tidewater: the request was applied, but its reply exceeds gRPC's 4 GiB limit; do not repeat it"))
+	// gRPC has the same words for a reply that the client refuses, and a request that the node does.
+	requireUnknown(t, put(codes.ResourceExhausted, "grpc: received message larger than max (3000000000 vs. 2147483647)"))
+	err := put(codes.ResourceExhausted, "grpc: received message larger than max (3000000 vs. 2097152)")
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	require.NotErrorIs(t, err, tidewater.ErrOutcomeUnknown)
+	require.Equal(t, 3, p.count("Put"))
+}
+
 func TestAReleaseThatWentUnansweredIsNeverDenied(t *testing.T) {
 	s := start(t, 1)
 	ctx, cancel := context.WithCancel(s.ctx)

@@ -38,7 +38,7 @@ pub use endpoint::{Endpoint, InvalidEndpoint};
 pub use liveness::Keepalive;
 use liveness::{Liveness, OpenCall};
 pub use stream::{Receiver, Sender};
-pub(crate) use stream::{SILENT_STREAM, decode};
+pub(crate) use stream::{SILENT_STREAM, decode, is_reply_too_long};
 pub use tls::{TlsError, TlsFiles};
 
 /// The largest window that HTTP/2 allows. Each stream has its own limit, and a shared one would

@@ -22,6 +22,15 @@ use super::liveness::OpenCall;
 /// gRPC's own ceiling. A list of a large prefix is one message.
 const MAX_REPLY_BYTES: usize = i32::MAX as usize;
 
+/// Whether a request was carried out, and only its reply was too long: for the node, or for this client.
+pub(crate) fn is_reply_too_long(status: &Status) -> bool {
+    status.is(&errors::APPLIED_BUT_TOO_LONG)
+        || status.code == Code::ResourceExhausted
+            && status
+                .message
+                .ends_with(&format!(" vs. {MAX_REPLY_BYTES})"))
+}
+
 /// It says nothing of the connection's other calls, which a proxy may have sent to other nodes.
 pub(crate) const SILENT_STREAM: Status =
     Status::constant(Code::Unavailable, "nothing came back for the call");

@@ -47,7 +47,7 @@ fn parse_timeout(text: &[u8]) -> Option<Duration> {
 
 /// Stock libraries read the same watch replies in ways that no one reply can satisfy, and only
 /// the name of their gRPC library tells them apart. See `journal/watch-positions.md`.
-pub(super) fn resumption(headers: &HeaderMap) -> Resumption {
+pub(super) fn resumption(headers: &HeaderMap, on_gateway: bool) -> Resumption {
     let agent = headers
         .get(USER_AGENT)
         .and_then(|agent| agent.to_str().ok());
@@ -56,6 +56,8 @@ pub(super) fn resumption(headers: &HeaderMap) -> Resumption {
         Resumption::Never
     } else if names("grpc-go/") || names("grpc-java") {
         Resumption::Unprompted
+    } else if agent.is_some() && !on_gateway && !names("grpc") && !names("tonic") {
+        Resumption::Hidden
     } else {
         Resumption::Unknown
     }

@@ -81,7 +81,7 @@ impl Call {
             require_leader: require_leader.is_some_and(|value| value == "true"),
             deadline,
             resumption: match method {
-                Method::Watch => metadata::resumption(headers),
+                Method::Watch => metadata::resumption(headers, names.are_gateways),
                 _ => Resumption::Unknown,
             },
             is_movable: method == Method::LeaseKeepAlive
@@ -230,7 +230,7 @@ impl Call {
     /// The status for a reply that cannot be sent. A refusal would claim that nothing was applied.
     pub fn never_denying_a_write(&self, status: Status) -> Status {
         match self.has_proposed.get() {
-            true if status == outbound::TOO_LONG => outbound::APPLIED_BUT_TOO_LONG,
+            true if status == outbound::TOO_LONG => errors::APPLIED_BUT_TOO_LONG,
             true => errors::TIMED_OUT,
             false => status,
         }

@@ -44,11 +44,6 @@ pub(super) const TOO_LONG: Status = Status::constant(
     "tidewater: the reply exceeds gRPC's 4 GiB limit; read it in pages or with RangeStream",
 );
 
-pub(super) const APPLIED_BUT_TOO_LONG: Status = Status::constant(
-    Code::OutOfRange,
-    "tidewater: the request was applied, but its reply exceeds gRPC's 4 GiB limit; do not repeat it",
-);
-
 /// One response message. Its body is encoded only as it is sent.
 #[derive(Debug)]
 pub(crate) struct Answer {
