@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -117,4 +119,28 @@ func TestWaiterLeavesTheLineThoughItsNodeWasTheLastToStop(t *testing.T) {
 	r.must(r.StartAll())
 	r.must(r.WaitReady(r.ctx))
 	r.awaitLine(r.client(r.first), 1)
+}
+
+func TestJSONWaiterLeavesTheLineWhateverFollowedItsRequest(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	r.must(r.lock(r.ctx, r.first)())
+	request := fmt.Sprintf(`{"name":%q,"lease":"%d"}`, encoded("line"), r.grant(client))
+	chunked := fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", len(request), request)
+	sized := fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(request), request)
+	for _, parts := range [][2]string{
+		{chunked + "1\r\n\n\r\n0\r\n\r\n", ""},
+		{chunked + "1\r\n!\r\n1\r\n!\r\n", "0\r\n\r\n"},
+		{sized + "\r\n", ""},
+		{sized + "\r\n", "GET /health HTTP/1.1\r\nHost: node\r\n\r\n"},
+	} {
+		conn, err := net.Dial("tcp", cluster.Address(r.first.ClientURL))
+		r.must(err)
+		_, err = io.WriteString(conn, "POST /v3/lock/lock HTTP/1.1\r\nHost: node\r\n"+parts[0])
+		r.must(err)
+		r.awaitLine(client, 2)
+		_, err = io.WriteString(conn, parts[1])
+		r.must(errors.Join(err, conn.Close()))
+		r.awaitLine(client, 1)
+	}
 }

@@ -58,6 +58,8 @@ pub(crate) struct Connection {
     pub start: Start,
     pub intake: Intake,
     pub(super) read_in_turn: Cell<usize>,
+    /// Its driver has asked to read in this turn, and will be woken for it.
+    pub(super) awaits_read: Cell<bool>,
     pub writes: Flow,
     pub backlogs: Backlogs,
     pub heavy_reads: Semaphore,
@@ -112,6 +114,7 @@ impl Connection {
             intake: Intake::new(Rc::clone(&memory), Rc::clone(&shard.calls_in_progress)),
             start,
             read_in_turn: Cell::new(0),
+            awaits_read: Cell::new(false),
             writes: Flow::default(),
             backlogs: Backlogs::new(&memory),
             heavy_reads: Semaphore::new(HEAVY_READS),
@@ -145,6 +148,10 @@ impl Connection {
         let streams = self.max_streams() as usize;
         (self.lasting_calls.get() < streams - streams / 4 && self.may_keep_more())
             .then(|| Counted::among(&self.lasting_calls))
+    }
+
+    pub(super) fn has_lasting_calls(&self) -> bool {
+        self.lasting_calls.get() > 0
     }
 
     /// Whether the node has room for another watch or lasting call of this connection's.

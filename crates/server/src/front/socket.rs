@@ -5,7 +5,7 @@ use std::{
     pin::Pin,
     rc::Rc,
     task::{Context, Poll, ready},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
@@ -14,12 +14,16 @@ use futures_util::{
     future::{LocalBoxFuture, MaybeDone, maybe_done},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
+    time::{Sleep, sleep},
 };
 use tokio_rustls::server::TlsStream;
 
 use super::{connection::Connection, read_line::Place};
+
+/// Nothing announces a hang-up that comes behind unread bytes.
+const HANG_UP_CHECK: Duration = Duration::from_millis(50);
 
 /// A plain or TLS stream.
 pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {
@@ -103,6 +107,8 @@ pub(crate) struct Socket {
     place: Place,
     /// The client has hung up, and the connection waits for its turn to hear of it.
     leaving: Option<MaybeDone<LocalBoxFuture<'static, io::Result<()>>>>,
+    /// Only for HTTP/1: when to look again for a hang-up.
+    hang_up_check: Option<Pin<Box<Sleep>>>,
     connection: Rc<Connection>,
 }
 
@@ -113,8 +119,32 @@ impl Socket {
             start,
             place: Place::default(),
             leaving: None,
+            hang_up_check: None,
             connection,
         }
+    }
+
+    /// hyper does not read, and so does not see the socket's end, while it holds any byte beyond the
+    /// request that is being answered. But it flushes whenever it is polled, so from now on that
+    /// fails once the client has left a call that would otherwise last.
+    pub fn report_hang_ups(&mut self) {
+        self.hang_up_check = Some(Box::pin(sleep(Duration::ZERO)));
+    }
+
+    fn is_abandoned(&mut self, cx: &mut Context<'_>) -> bool {
+        let (Some(check), tcp) = (&mut self.hang_up_check, self.io.tcp()) else {
+            return false;
+        };
+        if self.connection.awaits_read.get() || tcp.poll_read_ready(cx).is_pending() {
+            return false;
+        }
+        if check.as_mut().poll(cx).is_ready() {
+            check.set(sleep(HANG_UP_CHECK));
+            _ = check.as_mut().poll(cx);
+        }
+        let ready = tcp.ready(Interest::READABLE).now_or_never();
+        matches!(ready, Some(Ok(ready)) if ready.is_read_closed())
+            && self.connection.has_lasting_calls()
     }
 
     /// Ready unless the client has hung up and the connection's turn to end is still to come.
@@ -131,12 +161,25 @@ impl Connection {
     /// own turns would take in a flood's whole backlog before any of it was counted.
     pub fn begin_turn(&self) {
         self.read_in_turn.set(0);
+        self.awaits_read.set(false);
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = self.poll_read_in_turn(cx, buf);
+        self.connection.awaits_read.set(read.is_pending());
+        read
+    }
+}
+
+impl Socket {
+    fn poll_read_in_turn(
+        &mut self,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
@@ -176,7 +219,7 @@ impl AsyncRead for Socket {
                 outcome
             };
             self.leaving = Some(maybe_done(leaving.boxed_local()));
-            return self.poll_read(cx, buf);
+            return self.poll_read_in_turn(cx, buf);
         }
         outcome?;
         self.connection.read_in_turn.set(read_in_turn + read);
@@ -216,6 +259,9 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.is_abandoned(cx) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         Pin::new(&mut self.io).poll_flush(cx)
     }
 

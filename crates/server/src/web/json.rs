@@ -93,13 +93,10 @@ pub fn method_at(path: &str) -> Option<Method> {
 pub fn request_from_json(method: Method, json: &[u8]) -> Result<Bytes, Status> {
     let options = DeserializeOptions::new().deny_unknown_fields(false);
     let kind = METHODS[method as usize].input();
-    let mut parser = serde_json::Deserializer::from_slice(json);
-    let request = DynamicMessage::deserialize_with_options(kind.clone(), &mut parser, &options)
-        // Few requests need this slower way.
-        .or_else(|_| {
-            let mut value = serde_json::from_slice(json)?;
-            spelling::normalize(&kind, &mut value);
-            DynamicMessage::deserialize_with_options(kind, value, &options)
+    let request = spelling::normalize(kind.clone(), json)
+        .and_then(|json| {
+            let mut parser = serde_json::Deserializer::from_slice(&json);
+            DynamicMessage::deserialize_with_options(kind, &mut parser, &options)
         })
         .map_err(|error| {
             Status::new(Code::InvalidArgument, format!("bad JSON request: {error}"))

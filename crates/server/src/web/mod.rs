@@ -42,7 +42,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 type Body = Pin<Box<dyn hyper::body::Body<Data = Text, Error = io::Error>>>;
 
-pub(crate) async fn serve(connection: Rc<Connection>, socket: Socket) {
+pub(crate) async fn serve(connection: Rc<Connection>, mut socket: Socket) {
+    socket.report_hang_ups();
     let upgrade = Cell::new(None);
     let service = service_fn(|request: Request<Incoming>| async {
         let request = request.map(|body| {

@@ -1,35 +1,193 @@
-//! Spellings that protobuf's JSON mapping allows in Go, and so in etcd, but prost-reflect refuses.
+//! Where Go's reading of protobuf's JSON mapping, and so etcd's, differs from prost-reflect's.
+//!
+//! That refuses some spellings, rounds a large number that is written as a float, and takes the last
+//! of a field that is given twice.
+
+use std::{borrow::Cow, cell::RefCell, fmt};
 
 use prost_reflect::{Kind, MessageDescriptor};
-use serde_json::Value;
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::{Value, value::RawValue};
+use smallvec::SmallVec;
 
-/// Past this, a float cannot tell one whole number from the next.
-const MAX_EXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+/// No 64-bit number has more.
+const MAX_DIGITS: usize = 20;
 
-/// Takes line breaks out of base64, and writes a number such as `"6e1"` in digits.
-pub(super) fn normalize(message: &MessageDescriptor, value: &mut Value) {
-    for (name, value) in value.as_object_mut().into_iter().flatten() {
-        let field = message.get_field_by_json_name(name);
-        if let Some(field) = field.or_else(|| message.get_field_by_name(name)) {
-            normalize_field(&field.kind(), value);
+/// Takes line breaks out of base64, and writes a number such as `6e1` in digits.
+pub(super) fn normalize(kind: MessageDescriptor, json: &[u8]) -> serde_json::Result<Cow<'_, [u8]>> {
+    let respelt = RefCell::default();
+    let walk = Walk {
+        kind: Kind::Message(kind),
+        is_list: false,
+        respelt: &respelt,
+    };
+    walk.deserialize(&mut serde_json::Deserializer::from_slice(json))?;
+    let respelt = respelt.into_inner();
+    if respelt.is_empty() {
+        return Ok(json.into());
+    }
+    let (mut normal, mut copied) = (Vec::with_capacity(json.len()), 0);
+    for (old, new) in respelt {
+        let start = old.as_ptr().addr() - json.as_ptr().addr();
+        normal.extend(&json[copied..start]);
+        normal.extend(Value::String(new).to_string().as_bytes());
+        copied = start + old.len();
+    }
+    normal.extend(&json[copied..]);
+    Ok(normal.into())
+}
+
+/// Goes through one value, and notes the parts of the text that a string must replace.
+#[derive(Clone)]
+struct Walk<'a, 'json> {
+    kind: Kind,
+    is_list: bool,
+    respelt: &'a RefCell<Vec<(&'json str, String)>>,
+}
+
+impl<'json> DeserializeSeed<'json> for Walk<'_, 'json> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'json>>(self, json: D) -> Result<(), D::Error> {
+        if self.is_list || matches!(self.kind, Kind::Message(_)) {
+            return json.deserialize_any(self);
         }
+        let old = <&RawValue as serde::Deserialize>::deserialize(json)?.get();
+        let string = || serde_json::from_str::<String>(old).ok();
+        let new = match self.kind {
+            Kind::Bytes if old.contains('\\') => string().map(|it| it.replace(['\r', '\n'], "")),
+            Kind::Int64 | Kind::Uint64 if !is_plain_number(old) && old != "null" => {
+                let text = string().unwrap_or_else(|| old.to_owned());
+                Some(in_digits(&text).unwrap_or(text))
+            }
+            _ => None,
+        };
+        self.respelt.borrow_mut().extend(new.map(|new| (old, new)));
+        Ok(())
     }
 }
 
-fn normalize_field(kind: &Kind, value: &mut Value) {
-    match (kind, value) {
-        (_, Value::Array(items)) => items.iter_mut().for_each(|it| normalize_field(kind, it)),
-        (Kind::Message(inner), value) => normalize(inner, value),
-        (Kind::Bytes, Value::String(text)) => text.retain(|it| !matches!(it, '\r' | '\n')),
-        (Kind::Int64 | Kind::Uint64, Value::String(text)) => {
-            *text = in_digits(text).unwrap_or_else(|| std::mem::take(text));
+impl<'json> Visitor<'json> for Walk<'_, 'json> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(if self.is_list { "a list" } else { "a map" })
+    }
+
+    fn visit_unit<E>(self) -> Result<(), E> {
+        Ok(())
+    }
+
+    fn visit_seq<A: SeqAccess<'json>>(mut self, mut items: A) -> Result<(), A::Error> {
+        self.is_list = false;
+        while items.next_element_seed(self.clone())?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'json>>(self, mut fields: A) -> Result<(), A::Error> {
+        let mut seen = SmallVec::<[u32; 16]>::new();
+        while let Some(name) = fields.next_key::<String>()? {
+            let field = self.kind.as_message().and_then(|message| {
+                (message.get_field_by_json_name(&name)).or_else(|| message.get_field_by_name(&name))
+            });
+            let Some(field) = field else {
+                fields.next_value::<IgnoredAny>()?;
+                continue;
+            };
+            if seen.contains(&field.number()) {
+                return Err(Error::custom(format!("duplicate field {name:?}")));
+            }
+            seen.push(field.number());
+            fields.next_value_seed(Self {
+                kind: field.kind(),
+                is_list: field.is_list(),
+                ..self
+            })?;
         }
-        _ => {}
+        Ok(())
     }
 }
 
-/// A whole number that may be written as a float, in digits. `None` if that could round it.
+/// Whether it is digits, in quotes or too few to overflow.
+fn is_plain_number(json: &str) -> bool {
+    let digits = json.trim_matches('"');
+    digits.bytes().all(|it| it.is_ascii_digit()) && (digits != json || json.len() < MAX_DIGITS)
+}
+
+/// A whole number that may be written as a float, in digits and exactly. `None` if it is no such
+/// number, or too long for 64 bits.
 pub(crate) fn in_digits(text: &str) -> Option<String> {
-    let number: f64 = text.parse().ok()?;
-    (number.fract() == 0.0 && number.abs() < MAX_EXACT).then(|| format!("{number:.0}"))
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (sign, mantissa) = match mantissa.strip_prefix('-') {
+        Some(rest) => ("-", rest),
+        None => ("", mantissa.strip_prefix('+').unwrap_or(mantissa)),
+    };
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let (all, exponent) = ([whole, fraction].concat(), exponent.parse::<i32>().ok()?);
+    if all.is_empty() || !all.bytes().all(|it| it.is_ascii_digit()) {
+        return None;
+    }
+    let digits = all.trim_matches('0');
+    if digits.is_empty() {
+        return Some("0".to_owned());
+    }
+    let trailing = all.len() - all.trim_end_matches('0').len();
+    let zeros = (trailing.checked_add_signed(exponent as isize)?).checked_sub(fraction.len())?;
+    (digits.len() + zeros <= MAX_DIGITS).then(|| [sign, digits, &"0".repeat(zeros)].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use tidewater_wire::{Method, pb};
+
+    use crate::web::json::request_from_json;
+
+    #[test]
+    fn a_whole_number_is_read_exactly_however_it_is_written_and_no_other_is_rounded() {
+        let id = |number: &str| {
+            let json = format!(r#"{{"ID": {number}, "TTL": 6e1}}"#);
+            let request = request_from_json(Method::LeaseGrant, json.as_bytes()).ok()?;
+            let request = pb::LeaseGrantRequest::decode(request).unwrap();
+            assert_eq!(request.ttl, 60);
+            Some(request.id)
+        };
+        for (number, expected) in [
+            ("9007199254740995.0", Some(9_007_199_254_740_995)),
+            ("\"9.007199254740995E+15\"", Some(9_007_199_254_740_995)),
+            ("-9223372036854775808.00", Some(i64::MIN)),
+            ("9223372036854775807", Some(i64::MAX)),
+            ("1200e-2", Some(12)),
+            ("0.0e7", Some(0)),
+            ("null", Some(0)),
+            ("9007199254740995.5", None),
+            ("1.00000000000000000001", None),
+            ("9223372036854775808.0", None),
+            ("-9223372036854775809", None),
+            ("1e2000000000", None),
+            ("\"\"", None),
+            ("true", None),
+        ] {
+            assert_eq!(id(number), expected, "{number}");
+        }
+    }
+
+    #[test]
+    fn a_field_that_is_given_twice_is_refused_at_any_depth_and_by_either_name() {
+        let txn = |fields: &str| {
+            let delete = format!(r#"{{"request_delete_range": {{{fields}}}}}"#);
+            let json = format!(r#"{{"compare": null, "success": [{delete}, {delete}]}}"#);
+            request_from_json(Method::Txn, json.as_bytes())
+        };
+        assert_eq!(
+            txn(r#""key": "Y\r\nQ==", "other": 1, "other": 2"#).unwrap(),
+            txn(r#""key": "YQ==""#).unwrap()
+        );
+        for twice in [
+            r#""key": "YQ==", "key": "Yg==""#,
+            r#""range_end": "YQ==", "rangeEnd": "AA==""#,
+        ] {
+            assert!(txn(twice).unwrap_err().message.contains("duplicate field"));
+        }
+    }
 }
