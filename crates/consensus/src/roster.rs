@@ -54,6 +54,9 @@ pub struct Listing {
     /// A replica that has just lagged, if only for a moment, or too far to serve.
     #[prost(bool, tag = "20")]
     pub is_strained: bool,
+    /// A voter that sends its sessions elsewhere, since its links are much worse than another's.
+    #[prost(bool, tag = "21")]
+    pub is_badly_linked: bool,
 }
 
 impl Listing {

@@ -156,6 +156,10 @@ impl<C: Clone, D> Scheduler<C, D> {
 
     /// When a new client that checks health as it waits should come back, if it had better leave.
     pub fn retry_after(&mut self, now: Instant) -> Option<Duration> {
+        // It will go to another node, so a place in this one's timetable would only keep it idle.
+        if self.starts.is_outdone() {
+            return Some(self.tuning.patience);
+        }
         let is_worth_leaving = self.starts.is_worth_leaving(now);
         let pace = self.tuning.memory.div_f64(self.starts.recent().max(1.0));
         self.retries.spacing = pace.min(self.tuning.retry_spacing);
@@ -213,6 +217,20 @@ mod tests {
             now += requests;
         }
         (longest, half / passes)
+    }
+
+    #[test]
+    fn a_late_node_sends_new_clients_to_better_ones_without_a_long_wait() {
+        let hints = |is_badly_linked, link_ms: u32| {
+            let mut scheduler = Scheduler::<(), ()>::new(Tuning::DEFAULT, Instant::now());
+            scheduler.starts.is_badly_linked = is_badly_linked;
+            let (now, none) = (scheduler.tick_due(), Duration::ZERO);
+            scheduler.tick(now, link_ms * 1000 * MICROS, none, none, |()| false);
+            [(); 1000].map(|()| scheduler.retry_after(now))
+        };
+        assert_eq!(hints(true, 850), [Some(Tuning::DEFAULT.patience); 1000]);
+        assert_eq!(hints(true, 0), [None; 1000]);
+        assert_eq!(hints(false, 850), [None; 1000]);
     }
 
     #[test]

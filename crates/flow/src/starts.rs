@@ -122,6 +122,12 @@ impl<T: Clone> Starts<T> {
             && self.delays.link.max(self.delays.apply) > self.tuning.tolerated
     }
 
+    /// Whether calls that wait here had better be made on another node. The window of a node that
+    /// is this late starts only a few clients a second, however little it has to do.
+    pub fn is_outdone(&self) -> bool {
+        self.is_badly_linked && self.delays.link.max(self.delays.apply) > self.tuning.patience / 4
+    }
+
     pub(crate) fn recent(&self) -> f64 {
         self.recent
     }

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,6 +101,43 @@ func TestNodeWithABadLinkSendsItsSessionsAway(t *testing.T) {
 	}
 	time.Sleep(sessionTTL + time.Second)
 	require.Empty(t, check.SessionsSurvive(&history.Record{Ops: s.Load.Ops()}))
+}
+
+// Such a node starts only a few clients a second. It refuses calls that wait in its line, so that etcd's
+// client makes them on its next endpoint. Clients that know no other get through by repeating them.
+func TestNodeWithABadLinkKeepsNoCallWaiting(t *testing.T) {
+	t.Parallel()
+	const clients = 160
+	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
+	_, followers := s.roles()
+	node := followers[0]
+	s.narrow(node)
+	var refusals atomic.Int64
+	for end := time.Now().Add(trial.Patience); refusals.Load() == 0; {
+		require.True(t, time.Now().Before(end), "every call waited out the line")
+		// A link that has only ever been timed with the delay takes it for distance.
+		s.Delay(0, node)
+		time.Sleep(time.Second)
+		s.Delay(200*time.Millisecond, node)
+		s.must(each(clients, clients, func(i int) error {
+			c, err := load.DialOnce(s.Load.Recorder, node.ClientURL)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			c.Timeout = trial.Patience
+			ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
+			defer cancel()
+			_, err = load.Insist(ctx, func() history.Op {
+				put := c.Put(ctx, s.Load.Key("waiting/%d", i), 0, 0)
+				if put.Outcome == history.Refused && time.Duration(put.Return-put.Call) >= time.Second {
+					refusals.Add(1)
+				}
+				return put
+			})
+			return err
+		}))
+	}
 }
 
 // Where no voter is better placed, an election would only add a pause.

@@ -36,6 +36,8 @@ pub struct Election {
     under_way: bool,
     /// The term that its leader has asked this node to end, and until when that holds.
     taking_over: Option<(Term, Duration)>,
+    /// Until it has stood for that: the end of the leader's log, and until when to wait for it.
+    awaited: Option<(LogIndex, Duration)>,
 }
 
 impl Core {
@@ -43,6 +45,7 @@ impl Core {
         self.election = Election {
             heard_leader_at: self.now,
             taking_over: self.election.taking_over,
+            awaited: self.election.awaited,
             ..Election::default()
         };
         // In case a message of a later term makes this node forget its leader.
@@ -90,6 +93,7 @@ impl Core {
         if self.leading.is_some() || !self.may_take_part() {
             return;
         }
+        self.poll_take_over();
         if let Some(leader) = self.leader() {
             if !self.is_due(self.leader_times_out_at()) {
                 return;
@@ -149,9 +153,25 @@ impl Core {
     }
 
     /// The leader hands over. Even this goes through a pre-vote, which recovery relies on.
-    pub(super) fn take_over(&mut self, term: Term) {
-        if term == self.term() && self.raft.state == StateRole::Follower && self.may_stand() {
+    pub(super) fn take_over(&mut self, term: Term, last: LogIndex) {
+        if term == self.term() && self.raft.state == StateRole::Follower {
             self.election.taking_over = Some((term, self.now + self.config.election_timeout));
+            self.election.awaited = Some((last, self.now + self.config.heartbeat));
+            self.poll_take_over();
+        }
+    }
+
+    /// A leader that gives way asks only once, while its last entries may be on their way or unsynced.
+    fn poll_take_over(&mut self) {
+        let Some((last, waits_until)) = self.election.awaited else {
+            return;
+        };
+        if !self.is_taking_over(self.term()) || self.raft.state != StateRole::Follower {
+            self.election.awaited = None;
+        } else if (self.raft.raft_log.last_index() >= last.0 || self.is_due(waits_until))
+            && self.may_stand()
+        {
+            self.election.awaited = None;
             self.stand();
         }
     }

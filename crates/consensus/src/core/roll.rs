@@ -120,6 +120,7 @@ impl Core {
             place: None,
             is_serving: self.status.serving,
             is_slow: self.config.replica && self.loads.is_slow(self.now),
+            is_badly_linked: self.links.are_bad,
             sessions: self.roll.sessions,
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica

@@ -113,7 +113,9 @@ impl Core {
                     self.handle_vote_request(message);
                 }
             }
-            MessageType::MsgTimeoutNow => self.take_over(Term(message.term)),
+            MessageType::MsgTimeoutNow => {
+                self.take_over(Term(message.term), LogIndex(message.index));
+            }
             _ => self.handle_vote(message),
         }
     }
@@ -147,6 +149,7 @@ impl Core {
                     continue;
                 }
                 MessageType::MsgAppend => self.note_append_sent(&message),
+                MessageType::MsgTimeoutNow => message.index = self.raft.raft_log.last_index(),
                 MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                     self.mark_if_taking_over(&mut message);
                 }

@@ -21,6 +21,8 @@ const FAULTS: [Fault; 2] = [Fault::Delay(Duration::from_millis(850)), Fault::Los
 
 struct Network {
     fault: Fault,
+    /// What a delay adds for entries.
+    bulk_delay: Duration,
     rng: Xoshiro256PlusPlus,
     /// When each connection's last message arrives.
     busy_until: BTreeMap<(u64, u64, Lane), Duration>,
@@ -31,6 +33,7 @@ impl Network {
     fn new(fault: Fault, seed: u64) -> Self {
         Self {
             fault,
+            bulk_delay: Duration::ZERO,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             busy_until: BTreeMap::new(),
             on_the_way: BTreeMap::new(),
@@ -56,6 +59,7 @@ impl Network {
                 let mut arrives = now;
                 match self.fault {
                     _ if !is_bad(cluster, from) => {}
+                    Fault::Delay(delay) if lane == Lane::Bulk => arrives += delay + self.bulk_delay,
                     Fault::Delay(delay) => arrives += delay,
                     // It shares the packet that is being sent again.
                     Fault::Loss(_) if now < *busy_until => {}
@@ -99,6 +103,32 @@ fn a_leader_whose_link_alone_is_bad_gives_way_for_good() {
         assert_eq!((cluster.leader(), cluster.status(3).term), (leader, term));
         assert!((2..=voters).all(|id| cluster.status(id).serving));
     }
+}
+
+/// The request to take over finds the successor syncing, or overtakes the leader's last entries.
+#[test]
+fn a_busy_successor_takes_over_without_waiting_for_an_election_timeout() {
+    let delay = 850 * MS;
+    for (sync_time, bulk_delay) in [(30 * MS, Duration::ZERO), (Duration::ZERO, 30 * MS)] {
+        let (mut cluster, mut network) = (settled(5), Network::new(Fault::Delay(delay), 0));
+        network.bulk_delay = bulk_delay;
+        (1..=5).for_each(|id| cluster.node(id).sync_time = sync_time);
+        while times_given_way(&cluster) == 0 && cluster.now < 10 * SECOND {
+            network.run(&mut cluster, MS, |_, from| from == 1);
+        }
+        network.run(&mut cluster, delay + 400 * MS, |_, from| from == 1);
+        assert!(cluster.leader() > Some(1), "{sync_time:?}, {bulk_delay:?}");
+    }
+}
+
+#[test]
+fn a_badly_linked_voter_is_listed_as_such() {
+    let (mut cluster, mut network) = (Cluster::with_edge(0), Network::new(FAULTS[0], 0));
+    cluster.run(4 * SECOND);
+    network.run(&mut cluster, 6 * SECOND, |_, from| from == 4);
+    let roster = cluster.core(2).roster();
+    let bad = roster.iter().filter(|listing| listing.is_badly_linked);
+    assert_eq!(Vec::from_iter(bad.map(|listing| listing.id)), [4]);
 }
 
 #[test]

@@ -148,7 +148,11 @@ fn may_read_stale(call: &Call) -> bool {
 
 async fn wait_for_admission(call: &Call) -> Result<(), Status> {
     let (connection, asks_for_lease) = (&call.connection, call.method == Method::LeaseGrant);
-    let turn = connection.start.turn_for_call(asks_for_lease).await;
+    let turn = tokio::select! {
+        biased;
+        turn = connection.start.turn_for_call(asks_for_lease) => turn,
+        () = connection.start.outwait_patience() => return Err(errors::REFUSED),
+    };
     turn.map_err(|come_back_in| {
         connection.wind_down();
         errors::refused(come_back_in)

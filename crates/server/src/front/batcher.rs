@@ -6,7 +6,10 @@
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use tidewater_wire::{Status, errors};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::{
+    sync::{Notify, Semaphore, oneshot},
+    time::timeout,
+};
 
 /// Consensus gathers rounds too. A request that also waited here would take two of its trips.
 pub(super) const ROUNDS_OUT: usize = 8;
@@ -64,9 +67,12 @@ impl<I, O: 'static> Batcher<I, O> {
         let slots = Arc::new(Semaphore::new(ROUNDS_OUT));
         loop {
             self.filled.notified().await;
-            let slot = Arc::clone(&slots).acquire_owned().await;
+            // When commits turn slow, the slots fill at once. A request that waited for one would take
+            // two slow trips, so rounds then only leave further apart. Each ends by its own time limit.
+            let slow_spacing = self.limits.spacing * ROUNDS_OUT as u32;
+            let slot = timeout(slow_spacing, Arc::clone(&slots).acquire_owned()).await;
             launch(self.waiting.take(), &round, || drop(slot));
-            let _ = tokio::time::timeout(self.limits.spacing, self.hurried.notified()).await;
+            let _ = timeout(self.limits.spacing, self.hurried.notified()).await;
         }
     }
 }
@@ -122,5 +128,31 @@ mod tests {
             }
             () = running => unreachable!("it runs for ever"),
         }
+    }
+
+    #[tokio::test(flavor = "local", start_paused = true)]
+    async fn a_request_does_not_wait_out_slow_rounds_before_its_own() {
+        let (spacing, trip) = (Duration::from_millis(30), Duration::from_secs(2));
+        let batcher = Batcher::new(Limits {
+            spacing,
+            waiting: 1000,
+        });
+        let rounds = std::cell::Cell::new(0);
+        let running = batcher.run(|items: Vec<()>| {
+            rounds.update(|count| count + 1);
+            tokio::time::sleep(trip).map(move |()| Ok(items.into_iter().map(Ok)))
+        });
+        let request = async |number: u32| {
+            tokio::time::sleep(spacing * number).await;
+            let sent = tokio::time::Instant::now();
+            batcher.submit(()).await.unwrap();
+            sent.elapsed()
+        };
+        let waits = tokio::select! {
+            waits = futures_util::future::join_all((0..100).map(request)) => waits,
+            () = running => unreachable!("it runs for ever"),
+        };
+        assert!(waits.iter().all(|&wait| wait < trip * 5 / 4), "{waits:?}");
+        assert!(rounds.get() < 40, "{rounds:?}");
     }
 }

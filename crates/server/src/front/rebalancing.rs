@@ -79,7 +79,7 @@ pub(super) async fn run(server: Arc<Server>) {
 /// Replicas are compared with replicas and members with members, since a fleet is given one or the other.
 /// This node's count is taken from the roster too, or it would be newer than the rest.
 fn standing(roster: &[Listing], member: NodeId) -> Option<Standing> {
-    let fit = || roster.iter().filter(|listing| listing.is_fit());
+    let fit = || (roster.iter()).filter(|listing| listing.is_fit() && !listing.is_badly_linked);
     let own = fit().find(|listing| listing.profile.member == member.0)?;
     let alike = || fit().filter(|other| other.is_replica == own.is_replica);
     Some(Standing {
@@ -87,4 +87,25 @@ fn standing(roster: &[Listing], member: NodeId) -> Option<Standing> {
         all_sessions: alike().map(|node| u64::from(node.sessions)).sum(),
         nodes: alike().count() as u32,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voter_that_sends_its_sessions_away_has_no_share_to_be_sent_back() {
+        let roster = [(1, 1000), (2, 1000), (3, 0)].map(|(member, sessions)| {
+            let mut listing = Listing {
+                is_serving: true,
+                is_badly_linked: sessions == 0,
+                sessions,
+                ..Listing::default()
+            };
+            listing.profile.member = member;
+            listing
+        });
+        let own = standing(&roster, NodeId(1)).unwrap();
+        assert_eq!((own.all_sessions, own.nodes), (2000, 2));
+    }
 }

@@ -90,6 +90,17 @@ impl Start {
         }
     }
 
+    /// Returns when a call that waits for its turn had better be refused, so that its client tries
+    /// another node. One that knows no other comes back to its place.
+    pub async fn outwait_patience(&self) {
+        loop {
+            tokio::time::sleep(Tuning::DEFAULT.patience).await;
+            if self.scheduling.flow().starts.is_outdone() {
+                return;
+            }
+        }
+    }
+
     /// A client with a session is not new, whatever its connection is. It resumes its watches and
     /// its renewals together and either may arrive first, so calls that already wait move up too.
     pub fn note_renewal(&self) {
