@@ -43,7 +43,7 @@ The price: a lock that was held in the backup is free after the hold plus its TT
 | From after it | Matches nothing, and is below every new one | The same, if its TTL is within the hold |
 | From before, asking again before it has heard | | etcd's `Mutex` puts its key if absent and otherwise reads it, so it would find the restored key and take it for a grant, in the hold. That transaction is refused with "lease not found" |
 
-One case is left. An etcd `Mutex` waiter whose one read is in flight across the whole restore finds nobody with a lower create revision, and decides by itself that it has won. Its session has ended and its fenced writes fail.
+An etcd `Mutex` waiter whose one read is in flight across the whole restore would find nobody with a lower create revision, and decide by itself that it has won. [That read is refused](bug-restore-and-import-tokens.md).
 
 ## How far should an import jump?
 
@@ -68,7 +68,7 @@ Several members that imported again without `--epoch`, or restored again with an
 |---|---|
 | A random revision | No reuse, but tokens could go backwards. |
 | The leader's clock | One clock that is a day fast puts the revision beyond the next restore's epoch, which is then refused. |
-| **Halfway from the revision to that clock** | Chosen. It gains 500,000 revisions for each second between two starts. After a plain import the clock would have to be 57 years fast to pass a true epoch. After an epoch, a clock over 12 hours on is ignored, so a wrong one puts the revision at most 6 hours ahead. |
+| **Halfway from the revision to that clock** | Chosen. It gains 500,000 revisions for each second between two starts. After a plain import the clock would have to be 57 years fast to pass a true epoch. After an epoch, a clock over 12 hours on counts for less and less, so a wrong one puts the revision under 12 hours ahead. |
 
 The price is in that last figure: after a start under a clock that is hours fast, a further restore within half as many hours is refused, or from an older backup goes on from a lower revision.
 
@@ -78,7 +78,7 @@ The price is in that last figure: after a start under a clock that is hours fast
 |---|---|
 | A write to etcd after its snapshot is lost, and a lock taken or released by it is not reported to its session | The file does not hold it. Ending all sessions would tell them, and is what an import exists to avoid. |
 | Two restores with one epoch give the restored keys the same revisions | Folders made apart from the same file and flags must be equal. Nobody holds a lock by such a key, unless `--keep-lease-ids` was given. |
-| Two clusters from one file and the same flags can share revisions if their first leaders' clocks are wrong, or if both start over 12 hours after their epoch | Nothing else survives from one to the other. |
+| Two clusters from one file and the same flags can share revisions if their first leaders' clocks are wrong, or if both start weeks after their epoch | Nothing else survives from one to the other. |
 | A lease longer than the hold, granted after the backup, can overlap a new holder in work that is not fenced | Nothing in the backup knows of it. A hold for the longest possible TTL would last 285 years, and capping TTLs would refuse what etcd grants. |
 | A survivor may lack the last writes | With a majority of disks gone they may be on none that is left. One that knows it has lost entries is refused. |
 | Any holder of a peer certificate can attach a replica and read everything | That certificate is the credential. Listing replicas in the log would add no check that revocation and `--peer-cert-allowed-cn` do not give, and would make each replica's start a write. |

@@ -37,7 +37,7 @@ A review listed every caveat in the manual that amounts to a wrong result, a los
 |---|---|
 | With no flags, any local user can use the client port | That is the quick start, and what every etcd client expects. Passwords or certificates close it, and nothing then leads round them. |
 | With certificates and authentication off, each certificate may do anything | Kubernetes runs etcd so. The operator chose the authority, and can list names. |
-| Any user may renew or revoke a lease that has no keys | A lease has no owner in etcd's model, and programs hand leases from one user to another. One without keys guards nothing, and its holder is told that it has ended. |
+| [Some users](bug-leases-of-other-users.md) may renew or revoke another's lease that has no keys | A lease has no owner in etcd's model, and programs hand leases from one user to another. One without keys guards nothing, and its holder is told that it has ended. |
 | `/metrics` needs no login | It holds no key, value or user name, and Prometheus cannot log in |
 | A peer certificate reads everything, a removed member's too, and replicas are in no list | A list would put a hundred replicas that come and go through the log, and an id proves nothing that the certificate does not. Certificates are often shared, so removing a member cannot revoke one. The remedy is revocation or a list of names, and both now hold in both directions; revocation also cuts open links. |
 | An unreadable revocation list leaves the old one in use | A file that is half written looks the same, and refusing everyone would turn each rotation into an outage. It is logged. |

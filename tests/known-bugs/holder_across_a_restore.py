@@ -1,4 +1,4 @@
-"""A lock is taken after the backup, under a lease that outlasts the restore's default hold.
+"""The first lock ever under a lease that outlasts the default hold is taken after the backup.
 
 Nobody else should get it within that lease's TTL. Control: it is taken before the backup.
 """

@@ -1,4 +1,4 @@
-"""A lease with an id of the client's choice is revoked, and a late copy of its grant arrives.
+"""A lease with an id of the client's choice is revoked, and then a copy of its grant reaches a node.
 
 The lease should stay gone. Control: no copy arrives.
 """

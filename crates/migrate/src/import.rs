@@ -28,7 +28,7 @@ use tidewater_storage::Gap;
 use tidewater_wire::{LeaseId, Revision, authpb};
 
 use crate::{
-    Error, Founded,
+    Error, Founded, METHOD,
     bolt::{Database, Entry},
     derive_number,
     epoch::{self, revision_at},
@@ -67,7 +67,7 @@ pub fn import(
         ));
     }
     let by_clock = revision_at(epoch::agreed(epoch, config, now)?);
-    let recipe = [&source.checksum[..], &by_clock.0.to_le_bytes()];
+    let recipe = [&source.checksum[..], &by_clock.0.to_le_bytes(), METHOD];
     let founding = Founding::begin(config, derive_number("import", recipe))?;
     let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
     let after = builder.revision();

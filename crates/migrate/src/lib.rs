@@ -28,6 +28,10 @@ pub use progress::{Progress, Stage};
 pub use restore::{RestoreOptions, Verified, restore, verify};
 pub use source::check_download;
 
+/// Part of the cluster's id. Change it whenever one file and the same options give another state,
+/// so that members which different builds made refuse each other.
+const METHOD: &[u8] = b"3";
+
 /// What a new data folder holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Founded {

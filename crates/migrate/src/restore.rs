@@ -27,7 +27,7 @@ use tidewater_storage::Gap;
 use tidewater_wire::{KeyRange, LeaseId};
 
 use crate::{
-    Contents, Error, Founded, derive_number,
+    Contents, Error, Founded, METHOD, derive_number,
     epoch::{self, revision_at, since_1970},
     progress::{Progress, Stage},
     source::{Kind, Source},
@@ -45,7 +45,8 @@ const LONGEST_UNASKED_HOLD: Duration = Duration::from_mins(10);
 pub struct RestoreOptions {
     /// When the restore began, in seconds since 1970. A cluster of one may leave it out.
     pub epoch: Option<u64>,
-    /// How long to grant nothing. By default the backup's longest TTL, and at least a minute.
+    /// How long to grant nothing. By default the longest TTL that the backup knows of, and at
+    /// least a minute.
     pub hold_grants: Option<Duration>,
     /// Let the old holders renew their leases. Safe only if none of them takes locks.
     pub keep_lease_ids: bool,
@@ -86,7 +87,7 @@ pub fn restore(
         "{jump} {:?} {}",
         options.hold_grants, options.keep_lease_ids
     );
-    let lineage = derive_number("restore", [&source.checksum, recipe.as_bytes()]);
+    let lineage = derive_number("restore", [&source.checksum, recipe.as_bytes(), METHOD]);
     let founding = Founding::begin(config, lineage)?;
     let BackupContents { header, state } = load(&source, progress)?;
 
@@ -97,7 +98,7 @@ pub fn restore(
     )?;
     let mut builder = Builder::from(state.clone());
     let hold = options.hold(Duration::from_secs(builder.longest_ttl().unsigned_abs()))?;
-    builder.advance_to(jump);
+    builder.begin_epoch(jump);
     if options.keep_lease_ids {
         recreate_leased_keys(&state, &mut builder, |id| id);
     } else {
@@ -180,6 +181,7 @@ fn recreate_leased_keys(
         for &(record, ttl) in together {
             let (key, value, id) = (record.key(), record.value(), new_id(record.lease()));
             builder.replay(Record::new(key, value, revision, revision, 1, id));
+            builder.note_former_id(id, record.lease());
             leases.insert(id, ttl);
         }
     }

@@ -8,8 +8,8 @@ use tidewater_wire::{
 };
 
 use crate::{
-    AuthOp, Body, Caller, Cause, Change, Command, Effort, MAX_TTL, Op, Reply, Rules, State, Sweep,
-    Terms,
+    AuthOp, Body, Caller, Cause, Change, Command, Effort, GRANT_LAPSED, MAX_TTL, Op, Reply, Rules,
+    State, Sweep, Terms,
     deletions::Deletions,
     validate::{alarm_of, requests, require},
     write::Writer,
@@ -93,13 +93,15 @@ impl State {
         if !matches!(op, Op::Alarm(_) | Op::Auth(_) | Op::PublishMember(_)) {
             require(!self.alarmed(AlarmType::Corrupt), errors::CORRUPT)?;
         }
-        let mut body = Body::default();
+        let (mut body, bytes_before) = (Body::default(), self.live_bytes());
         match op {
             Op::Put(put) => {
                 self.authorize_put(&caller, &put)?;
                 self.check_put(&put)?;
                 self.admit_puts(&caller, &[&put], &Deletions::default(), terms)?;
-                return Ok(Writer::new(self, want_reply, changes, sweep).put(&put));
+                let reply = Writer::new(self, want_reply, changes, sweep).put(&put);
+                self.note_use_of_leases(&caller, &[&put], bytes_before, terms);
+                return Ok(reply);
             }
             Op::DeleteRange(delete) => {
                 self.authorize_delete(&caller, &delete)?;
@@ -114,12 +116,16 @@ impl State {
                     Rules::Original => Deletions::default(),
                     Rules::Format3 => Deletions::of(plan.deleted_ranges()),
                 };
-                let admitted = self.admit_puts(&caller, &plan.puts(), &deletions, terms);
+                let puts = plan.puts();
+                let admitted = self.admit_puts(&caller, &puts, &deletions, terms);
                 self.effort.keys += deletions.looked_at.get();
                 admitted?;
                 self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
                 if caller == Caller::Server && plan.succeeded {
                     self.note_withdrawal(&txn);
+                }
+                if !txn.compare.is_empty() {
+                    self.note_lock_ttls(&puts);
                 }
                 let may_take_over = !plan.succeeded && terms.rules >= Rules::Format3;
                 let takeover = may_take_over.then(|| self.takeover(&txn)).flatten();
@@ -127,10 +133,21 @@ impl State {
                 if let Some(put) = takeover {
                     writer.put(put);
                 }
-                return Ok(writer.txn(&plan));
+                let reply = writer.txn(&plan);
+                self.note_use_of_leases(&caller, &puts, bytes_before, terms);
+                return Ok(reply);
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
-            Op::LeaseGrant(request) => body = Body::of(&self.grant(&caller, &request, terms)?),
+            Op::LeaseGrant(request) => {
+                self.check_grant(&caller, &request)?;
+                body = Body::of(&self.grant(&caller, &request, terms)?);
+            }
+            Op::ChosenGrant(grant) => {
+                self.check_grant(&caller, &grant.request)?;
+                require(!self.chosen.has_lapsed(&grant), GRANT_LAPSED)?;
+                body = Body::of(&self.grant(&caller, &grant.request, terms)?);
+                self.chosen.note(LeaseId(grant.request.id));
+            }
             Op::LeaseRevoke(request) => {
                 let id = LeaseId(request.id);
                 self.may_renew(&caller, id)?;
@@ -153,6 +170,7 @@ impl State {
                 self.auth.apply(&caller, op, terms.rules)?;
                 if let Some(user) = deleted {
                     self.effort.keys += self.leases.owners.forget_user(&user);
+                    self.effort.keys += self.leases.grantees.forget_user(&user);
                 }
                 self.effort.keys += KEYS_PER_RULE * (users + self.auth.limits().all().len());
                 self.count_usage();
@@ -171,21 +189,24 @@ impl State {
         Ok(())
     }
 
+    fn check_grant(&self, caller: &Caller, request: &pb::LeaseGrantRequest) -> Result<(), Status> {
+        self.auth.require_user(caller)?;
+        require(request.ttl <= MAX_TTL, errors::LEASE_TTL_TOO_LARGE)?;
+        require(
+            self.lease_ttl(LeaseId(request.id)).is_none(),
+            errors::LEASE_EXISTS,
+        )
+    }
+
     fn grant(
         &mut self,
         caller: &Caller,
         request: &pb::LeaseGrantRequest,
         terms: Terms,
     ) -> Result<pb::LeaseGrantResponse, Status> {
-        self.auth.require_user(caller)?;
-        require(request.ttl <= MAX_TTL, errors::LEASE_TTL_TOO_LARGE)?;
-        require(
-            self.lease_ttl(LeaseId(request.id)).is_none(),
-            errors::LEASE_EXISTS,
-        )?;
         self.check_hold()?;
         let owner = self.check_limits_for_lease(caller)?;
-        self.check_room_for_lease(request.ttl, terms)?;
+        self.check_room_for_lease(caller, request.ttl, terms)?;
         let id = match request.id {
             0 => self.leases.pick_id(),
             id => LeaseId(id),
@@ -193,9 +214,12 @@ impl State {
         if let Some(user) = owner {
             self.leases.owners.note(id, user);
         }
+        let bytes_before = self.live_bytes();
+        let ttl = self.leases.grant(id, request.ttl, terms.slack);
+        self.note_grantee(caller, (id, request.id != 0), bytes_before, terms);
         Ok(pb::LeaseGrantResponse {
             id: id.0,
-            ttl: self.leases.grant(id, request.ttl, terms.slack),
+            ttl,
             ..Default::default()
         })
     }
@@ -218,7 +242,7 @@ impl State {
             require(!puts.iter().any(creates_leased), held)?;
         }
         self.check_limits_for_puts(caller, puts, deletions, terms.rules)?;
-        self.check_room_for_puts(puts, deletions, terms)
+        self.check_room_for_puts(caller, puts, deletions, terms)
     }
 
     fn check_hold(&self) -> Result<(), Status> {

@@ -8,7 +8,7 @@ use crate::{
     Auth, Change, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
     lease::{Leases, millis_up},
-    tenants::Owners,
+    tenants::{Grantees, Owners},
 };
 
 /// The first state of a new cluster. It has no members and no alarms, and every lease has its
@@ -18,7 +18,11 @@ pub struct Builder {
     /// Without leases, which join their keys at the end.
     state: State,
     ttls: BTreeMap<LeaseId, i64>,
+    /// Both by the leases' former ids.
     owners: Owners,
+    grantees: Grantees,
+    /// By new id, of the leases that have been renamed.
+    former_ids: BTreeMap<LeaseId, LeaseId>,
 }
 
 impl From<State> for Builder {
@@ -32,11 +36,14 @@ impl From<State> for Builder {
                 .map(|(id, lease)| (id, lease.ttl))
                 .collect(),
             owners: old.leases.owners,
+            grantees: old.leases.grantees,
+            former_ids: BTreeMap::new(),
             state: State {
                 keys: old.keys,
                 auth: old.auth,
                 revision: old.revision,
                 compacted: old.compacted,
+                longest_lock_ttl: old.longest_lock_ttl,
                 ..State::default()
             },
         }
@@ -48,9 +55,9 @@ impl Builder {
         self.state.revision
     }
 
-    /// The longest TTL among the leases, in seconds, or 0 without any.
+    /// The longest TTL among the leases and the locks that were ever taken, in seconds, or 0.
     pub fn longest_ttl(&self) -> i64 {
-        self.ttls.values().copied().max().unwrap_or(0)
+        (self.ttls.values().copied()).fold(self.state.longest_lock_ttl, i64::max)
     }
 
     /// Replays a put or a tombstone with its original numbers. One key's versions must come in
@@ -70,6 +77,12 @@ impl Builder {
         self.state.revision = self.state.revision.max(revision);
     }
 
+    /// Raises the revision to the time of an import or a restore, and notes where that was.
+    pub fn begin_epoch(&mut self, revision: Revision) {
+        self.advance_to(revision);
+        self.state.epoch = revision;
+    }
+
     /// Marks everything before `revision` compacted, raising the store's revision to it if it is
     /// lower. This is a restore's jump.
     pub fn compact_to(&mut self, revision: Revision) {
@@ -81,12 +94,17 @@ impl Builder {
     /// is an import's jump.
     pub fn skip_to(&mut self, revision: Revision) {
         self.state.skipped = self.state.revision.next()..revision;
-        self.advance_to(revision);
+        self.begin_epoch(revision);
     }
 
     /// Replaces all leases with these ids and TTLs in seconds.
     pub fn set_leases(&mut self, leases: impl IntoIterator<Item = (LeaseId, i64)>) {
         self.ttls = leases.into_iter().filter(|(id, _)| id.0 != 0).collect();
+    }
+
+    /// The lease `id` belongs to the user who had the lease `former`.
+    pub fn note_former_id(&mut self, id: LeaseId, former: LeaseId) {
+        self.former_ids.insert(id, former);
     }
 
     /// Replaces the access rules with etcd's.
@@ -130,8 +148,12 @@ impl Builder {
         let mut leases = Leases::default();
         for (id, ttl) in self.ttls {
             leases.grant(id, ttl, self.state.grants_held());
-            if let Some(user) = self.owners.of(id) {
+            let former = *self.former_ids.get(&id).unwrap_or(&id);
+            if let Some(user) = self.owners.of(former) {
                 leases.owners.note(id, user);
+            }
+            if let Some(grantee) = self.grantees.of(former) {
+                leases.grantees.set(id, grantee.clone());
             }
         }
         for record in self.state.keys.tree.iter() {

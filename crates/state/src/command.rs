@@ -103,9 +103,16 @@ pub enum Op {
     /// Records a node's name and client URLs. Who is a member is for consensus to say.
     #[prost(message, tag = "9")]
     PublishMember(pb::Member),
+    /// Build with [`crate::State::chosen_grant`]. A node of an older format than 3 cannot read it.
+    #[prost(message, tag = "19")]
+    ChosenGrant(crate::ChosenGrant),
 }
 
 impl Op {
+    pub fn is_grant(&self) -> bool {
+        matches!(self, Self::LeaseGrant(_) | Self::ChosenGrant(_))
+    }
+
     pub fn auth(op: AuthOp) -> Self {
         Self::Auth(AuthChange { op: Some(op) })
     }
@@ -202,6 +209,8 @@ const CALLER_SERVER: u32 = 16;
 const RESERVE_BYTES: u32 = 17;
 /// Later rules must take another field, so that a node that lacks them stops.
 const RULES_OF_FORMAT_3: u32 = 18;
+/// A variant of `Op` too.
+const CHOSEN_GRANT: u32 = 19;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -264,7 +273,7 @@ impl Proposal {
             let (field, kind) = encoding::decode_key(input)?;
             let context = DecodeContext::default();
             match field {
-                1..=LAST_OP => {
+                1..=LAST_OP | CHOSEN_GRANT => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
                     match op {

@@ -11,7 +11,12 @@ use tidewater_wire::LeaseId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::wheel::{Item, Wheel};
-use crate::{Record, lease_map::LeaseMap, tenants::Owners, tree::Tree};
+use crate::{
+    Record,
+    lease_map::LeaseMap,
+    tenants::{Grantees, Owners},
+    tree::Tree,
+};
 
 /// Shorter TTLs are raised to this many seconds, as etcd does at its default election timeout.
 pub const MIN_TTL: i64 = 2;
@@ -30,6 +35,7 @@ pub(crate) struct Leases {
     /// The sum of every lease's digest.
     digest: u64,
     pub owners: Owners,
+    pub grantees: Grantees,
     pub clock_ms: u64,
     pub last_picked: LeaseId,
 }
@@ -49,6 +55,7 @@ impl Default for Leases {
             by_deadline: Wheel::default(),
             digest: 0,
             owners: Owners::default(),
+            grantees: Grantees::default(),
             clock_ms: 0,
             last_picked: LeaseId(FIRST_PICKED_ID),
         }
@@ -61,7 +68,7 @@ impl Leases {
     }
 
     pub fn digest(&self) -> u64 {
-        self.digest.wrapping_add(self.owners.digest())
+        (self.digest.wrapping_add(self.owners.digest())).wrapping_add(self.grantees.digest())
     }
 
     pub fn get(&self, id: LeaseId) -> Option<&Lease> {
@@ -146,6 +153,7 @@ impl Leases {
             .remove((lease.deadline_ms, id), is_live(&self.by_id));
         self.digest = self.digest.wrapping_sub(lease.digest(id));
         self.owners.forget(id);
+        self.grantees.forget(id);
         self.keys.remove(id)
     }
 

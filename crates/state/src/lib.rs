@@ -30,6 +30,7 @@ mod auth;
 mod body;
 mod builder;
 mod checkpoint;
+mod chosen;
 mod chronicle;
 mod command;
 mod deletions;
@@ -63,6 +64,7 @@ pub use auth::Auth;
 pub use body::Body;
 pub use builder::Builder;
 pub use checkpoint::{CheckpointError, Chunk, IndexEncoder};
+pub use chosen::{ChosenGrant, GRANT_LAPSED};
 pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Rules, Terms,

@@ -4,11 +4,18 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_wire::{
-    KeyRange, LeaseId, Revision,
-    pb::{self, compare::TargetUnion, request_op::Request},
+    KeyRange, LeaseId, Revision, Status, errors,
+    pb::{
+        self,
+        compare::TargetUnion,
+        range_request::{SortOrder, SortTarget},
+        request_op::Request,
+    },
 };
 
-use crate::{Record, State, has, tree::Summary, validate::requests};
+use crate::{
+    Record, State, has, quota::SESSION_TTL, range::key_range, tree::Summary, validate::requests,
+};
 
 /// How many withdrawals are remembered. A call that waits on the key looks within moments.
 const KEPT_WITHDRAWALS: usize = 4096;
@@ -68,6 +75,42 @@ impl State {
                 && is_key_of(&put.key, old.lease())
         };
         (is_mutex && self.get(&put.key).is_some_and(is_lock_calls)).then_some(put)
+    }
+
+    /// A waiter of etcd's clients reads the last key that was created before its own, and has won
+    /// if there is none. That must fail if its own was created in a history that is lost.
+    pub(crate) fn check_waiter_is_not_lost(&self, read: &pb::RangeRequest) -> Result<(), Status> {
+        let ahead = Revision(read.max_create_revision);
+        let is_waiters = ahead.0 > 0
+            && (read.limit, read.min_create_revision) == (1, 0)
+            && (read.sort_target(), read.sort_order()) == (SortTarget::Create, SortOrder::Descend);
+        let is_lost = || {
+            let is_restored = self.grants_from_ms > 0;
+            (is_restored && ahead < self.epoch)
+                || (ahead < self.revision && self.skipped.contains(&ahead.next()))
+        };
+        if is_waiters && is_lost() {
+            let tree = &self.keys.tree;
+            let span = tree.span(&key_range(&read.key, &read.range_end));
+            let queue = tree.summarize(span.clone(), &(Revision(0)..=ahead));
+            if tree.created_at(span, queue.newest).is_none() {
+                return Err(errors::compacted(self.skipped.end.max(self.compacted)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it before a transaction with a condition makes `puts`. A lock is such a put of a new key.
+    pub(crate) fn note_lock_ttls(&mut self, puts: &[&pb::PutRequest]) {
+        for put in puts.iter().filter(|put| put.lease != 0) {
+            let ttl = self
+                .lease_ttl(LeaseId(put.lease))
+                .unwrap_or(0)
+                .min(SESSION_TTL);
+            if ttl > self.longest_lock_ttl && self.get(&put.key).is_none() {
+                self.longest_lock_ttl = ttl;
+            }
+        }
     }
 
     /// Whether a node, and no client, is known to have deleted the key that was created at `token`.

@@ -5,7 +5,8 @@
 //! as soon as deletes or expiry have made room.
 //!
 //! A filler that takes a short lease for every few small keys looks just like a fleet, and can use
-//! up the reserve too. Only a limit on its leases tells the two apart.
+//! up the reserve too. So other users' sessions may go on into a second reserve of the same size,
+//! each until it has taken as much as is left. One user alone never gets past the first.
 
 use std::collections::BTreeMap;
 
@@ -15,30 +16,37 @@ use tidewater_wire::{
 };
 
 use crate::{
-    Rules, State, Terms, deletions::Deletions, keys::cost, state::LEASE_BYTES, validate::require,
+    Caller, Rules, State, Terms, deletions::Deletions, keys::cost, state::LEASE_BYTES, tree::Tree,
+    validate::require,
 };
 
 /// The longest TTL of a session, in seconds. Longer leases are how data is given an expiry date.
-const SESSION_TTL: i64 = 600;
+pub(crate) const SESSION_TTL: i64 = 600;
 /// The most keys that a session has.
 const SESSION_KEYS: usize = 64;
 /// The most that one of them takes, with its value.
 const SESSION_KEY_BYTES: usize = 4 << 10;
 
 impl State {
-    pub(crate) fn check_room_for_lease(&self, ttl: i64, terms: Terms) -> Result<(), Status> {
-        let fits = self.has_room_for(LEASE_BYTES, terms, || ttl <= SESSION_TTL);
+    pub(crate) fn check_room_for_lease(
+        &self,
+        caller: &Caller,
+        ttl: i64,
+        terms: Terms,
+    ) -> Result<(), Status> {
+        let fits = self.has_room_for(caller, LEASE_BYTES, terms, || ttl <= SESSION_TTL);
         require(fits && !self.alarmed(AlarmType::Nospace), errors::NO_SPACE)
     }
 
     pub(crate) fn check_room_for_puts(
         &self,
+        caller: &Caller,
         puts: &[&pb::PutRequest],
         deletions: &Deletions,
         terms: Terms,
     ) -> Result<(), Status> {
         let added = puts.iter().map(|put| cost(&put.key, put.value.len())).sum();
-        if self.has_room_for(added, terms, || false) {
+        if self.has_room_for(caller, added, terms, || false) {
             return Ok(());
         }
         let mut growth = added.saturating_sub(puts.iter().map(|put| self.freed_by(put)).sum());
@@ -50,7 +58,7 @@ impl State {
         }
         let are_sessions = || self.are_sessions(puts, terms.rules);
         require(
-            growth == 0 || self.has_room_for(growth, terms, are_sessions),
+            growth == 0 || self.has_room_for(caller, growth, terms, are_sessions),
             errors::NO_SPACE,
         )
     }
@@ -90,8 +98,35 @@ impl State {
             && joining.into_iter().all(is_session)
     }
 
-    fn has_room_for(&self, bytes: u64, terms: Terms, is_sessions: impl Fn() -> bool) -> bool {
+    /// What a session counts against the quota.
+    pub(crate) fn session_bytes(&self, lease: LeaseId) -> u64 {
+        let keys = self.leases.keys(lease).into_iter().flat_map(Tree::iter);
+        let costs = (keys.take(SESSION_KEYS)).map(|record| cost(record.key(), record.value_len()));
+        LEASE_BYTES + costs.sum::<u64>()
+    }
+
+    /// What has been added beyond the quota since the live bytes were `before`.
+    pub(crate) fn taken_of_reserve(&self, before: u64, terms: Terms) -> u64 {
+        match terms.quota_bytes {
+            0 => 0,
+            quota => self.live_bytes().saturating_sub(before.max(quota)),
+        }
+    }
+
+    fn has_room_for(
+        &self,
+        caller: &Caller,
+        bytes: u64,
+        terms: Terms,
+        is_sessions: impl Fn() -> bool,
+    ) -> bool {
         let excess = (self.live_bytes() + bytes).saturating_sub(terms.quota_bytes);
-        terms.quota_bytes == 0 || excess == 0 || (excess <= terms.reserve_bytes && is_sessions())
+        let fits_a_reserve = || {
+            let left = terms.reserve_bytes.saturating_mul(2).saturating_sub(excess);
+            excess <= terms.reserve_bytes
+                || (self.reserved_by(caller, terms))
+                    .is_some_and(|own| own.saturating_add(bytes) <= left)
+        };
+        terms.quota_bytes == 0 || excess == 0 || (fits_a_reserve() && is_sessions())
     }
 }

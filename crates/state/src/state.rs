@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::{
     Auth, Body, Caller, Chronicle, ListCache, Past, Record, Reply,
     auth::Access,
+    chosen::ChosenIds,
     keys::Keys,
     lease::Leases,
     range::{self, Budget, key_range},
@@ -37,6 +38,12 @@ pub struct State {
     /// The revisions that an import or a restore passed over. Another cluster may have used them for
     /// changes that are lost, so whoever names one must start afresh.
     pub(crate) skipped: Range<Revision>,
+    /// The revision to which an import or a restore jumped. Zero if it did so before format 3.
+    pub(crate) epoch: Revision,
+    /// The longest TTL under which a lock may ever have been taken, up to that of a session, for a
+    /// restore to wait out. It is saved but not hashed, and no command depends on it.
+    pub(crate) longest_lock_ttl: i64,
+    pub(crate) chosen: ChosenIds,
     /// Until the lease clock reaches this, no lease or lock is granted. Only a restore sets it.
     pub(crate) grants_from_ms: u64,
     /// Sorted by id.
@@ -67,6 +74,9 @@ impl Default for State {
             revision: Revision(1),
             compacted: Revision(-1),
             skipped: Range::default(),
+            epoch: Revision(0),
+            longest_lock_ttl: 0,
+            chosen: ChosenIds::default(),
             grants_from_ms: 0,
             members: Arc::default(),
             alarms: Arc::default(),
@@ -115,17 +125,23 @@ impl State {
     /// beyond all that the earlier one reached. Going only halfway keeps it below the next
     /// restore's epoch, though this clock be fast. See `journal/import-and-restore.md`.
     pub fn skip_towards(&mut self, time: std::time::Duration) -> bool {
-        /// An epoch was checked against the clock, so a clock much further on is not believed.
+        /// An epoch was checked against the clock, so a clock much further on is hardly believed.
         const LONGEST_WAIT: i64 = 12 * 3600 * 1_000_000;
         let lag = i64::try_from(time.as_micros()).map_or(0, |time| time - self.revision.0);
         let is_new = self.revision == Revision(1);
-        if is_new || lag < 4 || (self.revision.0 >= EARLIEST_EPOCH && lag > LONGEST_WAIT) {
+        let is_late = self.revision.0 >= EARLIEST_EPOCH && lag > LONGEST_WAIT;
+        if is_new || lag < 4 || (is_late && self.epoch.0 == 0) {
             return false;
         }
+        let step = match is_late {
+            // A later start still goes further, but no clock can take it as far as `LONGEST_WAIT`.
+            true => LONGEST_WAIT - (i128::from(LONGEST_WAIT).pow(2) / 2 / i128::from(lag)) as i64,
+            false => lag / 2,
+        };
         if self.skipped.is_empty() {
             self.skipped.start = self.revision.next();
         }
-        self.revision.0 += lag / 2;
+        self.revision.0 += step;
         self.skipped.end = self.revision;
         true
     }
@@ -278,7 +294,8 @@ impl State {
             let range = key_range(&request.key, &request.range_end);
             self.auth.may_read(caller, &range)?;
         }
-        self.check_readable(request.revision)
+        self.check_readable(request.revision)?;
+        self.check_waiter_is_not_lost(request)
     }
 
     /// Zero and less mean the present.
@@ -305,13 +322,21 @@ impl State {
         Some(std::time::Duration::from_millis(left_ms))
     }
 
-    /// Renewing a lease, revoking it or adding a key to it takes write access to all its keys.
+    /// Renewing a lease, revoking it or adding a key to it takes write access to all its keys. One
+    /// that has none is guarded by whom it was granted to.
     pub fn may_renew(&self, caller: &Caller, id: LeaseId) -> Result<(), Status> {
         if !self.auth.enabled() {
             return Ok(());
         }
-        self.auth
-            .may_each(caller, Access::Write, self.leases.keys(id).into_iter())
+        match self.leases.keys(id) {
+            Some(keys) if keys.len() > 0 => {
+                (self.auth).may_each(caller, Access::Write, [keys].into_iter())
+            }
+            _ => self
+                .auth
+                .require_user(caller)
+                .and_then(|()| self.may_use_bare(caller, id)),
+        }
     }
 
     pub fn time_to_live(
@@ -375,6 +400,10 @@ impl State {
             hasher.update(&self.skipped.start.0.to_le_bytes());
             hasher.update(&self.skipped.end.0.to_le_bytes());
         }
+        if self.needs_format_3() {
+            hasher.update(&self.epoch.0.to_le_bytes());
+            hasher.update(&self.chosen.digest().to_le_bytes());
+        }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());
         }
@@ -382,6 +411,11 @@ impl State {
             hasher.update(&alarm.encode_length_delimited_to_vec());
         }
         hasher.digest()
+    }
+
+    /// Whether it holds anything that older formats do not hash.
+    pub(crate) fn needs_format_3(&self) -> bool {
+        self.epoch.0 != 0 || !self.chosen.is_empty() || !self.leases.grantees.is_empty()
     }
 
     /// A hash of the keys as of `revision`, or of the present ones for 0. An old revision reads

@@ -147,6 +147,10 @@ impl Shared {
         self.submit(proposal, None)
     }
 
+    pub fn rules(&self) -> Rules {
+        Rules::of_format(self.format.load(Relaxed))
+    }
+
     pub fn submit(
         &self,
         mut proposal: Proposal,
@@ -181,7 +185,7 @@ impl Shared {
         } else {
             proposal.quota_bytes = self.quota_bytes.load(Relaxed);
             proposal.reserve_bytes = self.reserve_bytes.load(Relaxed);
-            proposal.rules = Rules::of_format(self.format.load(Relaxed));
+            proposal.rules = self.rules();
             self.queue(&proposal, answer, late);
         }
         let failed = self.metrics.proposals_failed.clone();
@@ -287,5 +291,12 @@ impl Shared {
             self.stop_signal.wait_for(&mut stopping, duration);
         }
         !*stopping
+    }
+}
+
+impl crate::Node {
+    /// The newest rules that every member and connected replica knows. They never go back.
+    pub fn rules(&self) -> Rules {
+        self.shared.rules()
     }
 }

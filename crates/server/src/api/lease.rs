@@ -13,7 +13,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
 use tidewater_flow::memory::Use;
-use tidewater_state::{Caller, Op, State};
+use tidewater_state::{Caller, GRANT_LAPSED, Op, Reply, Rules, State};
 use tidewater_wire::{Code, LeaseId, Revision, Status, errors, frame, pb};
 
 use crate::{
@@ -48,7 +48,7 @@ pub(super) async fn grant(
     let Fresh {
         value: reply,
         mut window,
-    } = call.write(Op::LeaseGrant(request)).await?;
+    } = commit_grant(call, request).await?;
     let header = call.header(reply.revision);
     let granted: pb::LeaseGrantResponse = call.body(reply).await?.decode()?;
     call.connection.usage.note_lease(LeaseId(granted.id));
@@ -66,6 +66,21 @@ pub(super) async fn grant(
             .window;
     }
     Ok(pb::LeaseGrantResponse { header, ..granted }.into())
+}
+
+/// A grant of an id that the client chose must not land after the client has given up, asked
+/// elsewhere, and seen that lease end.
+async fn commit_grant(call: &Call, request: pb::LeaseGrantRequest) -> Result<Fresh<Reply>, Status> {
+    if request.id == 0 || call.node().rules() < Rules::Format3 {
+        return call.write(Op::LeaseGrant(request)).await;
+    }
+    loop {
+        let grant = call.node().read(|state| state.chosen_grant(request)).await;
+        match call.write(grant).await {
+            Err(status) if status.is(&GRANT_LAPSED) && !call.is_overdue() => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 pub(super) async fn revoke(call: &Call, request: pb::LeaseRevokeRequest) -> Result<Answer, Status> {

@@ -10,7 +10,7 @@ use tidewater_flow::{
 };
 use tidewater_host::uptime;
 use tidewater_node::Node;
-use tidewater_state::{Command, Op, Proposal, Reply};
+use tidewater_state::{Command, Proposal, Reply};
 use tidewater_wire::{LeaseId, Status, errors};
 use tokio::{sync::oneshot, task::spawn_local};
 
@@ -148,7 +148,7 @@ impl Rounds {
     > + use<> {
         let window = self.begin_round();
         let (commands, late): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
-        let grants = (commands.iter()).any(|command| matches!(command.op, Op::LeaseGrant(_)));
+        let grants = (commands.iter()).any(|command| command.op.is_grant());
         let proposal = Proposal {
             slack: window.slack,
             commands,

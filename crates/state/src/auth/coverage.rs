@@ -56,6 +56,23 @@ impl Coverage {
     }
 }
 
+/// Whether the roles cover any key.
+pub(super) fn covers_any<'a>(mut roles: impl Iterator<Item = &'a Coverage>) -> bool {
+    roles.any(|role| !role.0.is_empty())
+}
+
+/// Whether some key is covered by a role of each side.
+pub(super) fn meet<'a, Roles>(ours: Roles, theirs: Roles) -> bool
+where
+    Roles: Iterator<Item = &'a Coverage> + Clone,
+{
+    let starts_within = |one: &Roles, other: &Roles| {
+        let mut intervals = one.clone().flat_map(|role| &role.0);
+        intervals.any(|(start, _)| other.clone().any(|role| role.reach_from(start).is_some()))
+    };
+    starts_within(&ours, &theirs) || starts_within(&theirs, &ours)
+}
+
 /// Whether the roles together cover all of `range`. An empty range is judged by its start.
 pub(super) fn covers<'a>(
     roles: impl Iterator<Item = &'a Coverage> + Clone,

@@ -27,7 +27,7 @@ impl Auth {
             Op::DeleteRange(delete) => self.authorize_delete(caller, delete),
             Op::Txn(txn) => self.authorize_txn(caller, txn, lease),
             Op::LeaseRevoke(request) => lease(LeaseId(request.id)),
-            Op::LeaseGrant(_) => Ok(()),
+            Op::LeaseGrant(_) | Op::ChosenGrant(_) => Ok(()),
             Op::Alarm(request) if request.action() == AlarmAction::Get => Ok(()),
             Op::Alarm(_) | Op::Compact(_) | Op::Auth(_) | Op::PublishMember(_) => {
                 self.require_root(caller)

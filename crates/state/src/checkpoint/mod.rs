@@ -26,12 +26,14 @@ pub use self::index::IndexEncoder;
 use crate::{
     MAX_TTL, MIN_TTL, Record, State,
     auth::{AuthSettings, User},
-    chronicle,
+    chosen, chronicle,
     keys::Totals,
+    tenants::Grantee,
     tree::{Child, Tree},
 };
 
-const FORMAT_VERSION: u32 = 1;
+/// Builds before format 3 read only version 1, which a state keeps for as long as it can.
+const FORMAT_VERSION: u32 = 2;
 /// A chunk of records ends with the one that passes this size.
 const CHUNK_BYTES: usize = 1 << 20;
 const LEASES_PER_CHUNK: usize = 32 << 10;
@@ -56,7 +58,7 @@ enum Decoded {
 pub enum CheckpointError {
     #[error("checkpoint is malformed: {0}")]
     Malformed(&'static str),
-    #[error("checkpoint has state format {0}, and this version reads only {FORMAT_VERSION}")]
+    #[error("checkpoint has state format {0}, and this version reads up to {FORMAT_VERSION}")]
     UnknownVersion(u32),
     #[error("checkpoint does not match the hash of the state that it was taken from")]
     HashMismatch,
@@ -95,6 +97,12 @@ struct Head {
     skipped_from: i64,
     #[prost(int64, tag = "14")]
     skipped_to: i64,
+    #[prost(int64, tag = "15")]
+    epoch: i64,
+    #[prost(int64, tag = "16")]
+    longest_lock_ttl: i64,
+    #[prost(message, optional, tag = "17")]
+    chosen: Option<chosen::Saved>,
     #[prost(message, repeated, tag = "30")]
     limits: Vec<Limit>,
     #[prost(message, required, tag = "20")]
@@ -117,6 +125,8 @@ struct SavedLease {
     deadline_ms: u64,
     #[prost(string, optional, tag = "4")]
     owner: Option<String>,
+    #[prost(message, optional, tag = "5")]
+    grantee: Option<Grantee>,
 }
 
 /// Adjacent records.
@@ -184,6 +194,7 @@ impl State {
                     ttl: lease.ttl,
                     deadline_ms: lease.deadline_ms,
                     owner: leases.owners.of(id).map(ToString::to_string),
+                    grantee: leases.grantees.of(id).cloned(),
                 });
             let list = LeaseList {
                 leases: saved.collect(),
@@ -245,6 +256,7 @@ impl State {
                         ttl,
                         deadline_ms,
                         owner,
+                        grantee,
                     } in list.leases
                     {
                         let fresh = id != 0 && state.leases.get(LeaseId(id)).is_none();
@@ -254,6 +266,9 @@ impl State {
                         state.leases.insert(LeaseId(id), ttl, deadline_ms);
                         if let Some(user) = owner {
                             state.leases.owners.note(LeaseId(id), &user);
+                        }
+                        if let Some(grantee) = grantee {
+                            state.leases.grantees.set(LeaseId(id), grantee);
                         }
                     }
                 }
@@ -281,7 +296,14 @@ impl State {
 
     fn head(&self) -> Head {
         Head {
-            version: FORMAT_VERSION,
+            version: if self.needs_format_3() {
+                FORMAT_VERSION
+            } else {
+                1
+            },
+            epoch: self.epoch.0,
+            longest_lock_ttl: self.longest_lock_ttl,
+            chosen: self.chosen.save(),
             hash: self.hash(),
             revision: self.revision.0,
             compacted: self.compacted.0,
@@ -305,6 +327,9 @@ impl State {
             revision: Revision(head.revision),
             compacted: Revision(head.compacted),
             skipped: Revision(head.skipped_from)..Revision(head.skipped_to),
+            epoch: Revision(head.epoch),
+            longest_lock_ttl: head.longest_lock_ttl,
+            chosen: head.chosen.map(Into::into).unwrap_or_default(),
             grants_from_ms: head.grants_from_ms,
             members: Arc::new(head.members),
             alarms: Arc::new(head.alarms),
@@ -351,7 +376,7 @@ impl Chunk {
         let decoded = match chunk {
             [HEAD, rest @ ..] => {
                 let head = Head::decode(rest).map_err(|_| Malformed("unreadable head"))?;
-                if head.version != FORMAT_VERSION {
+                if !(1..=FORMAT_VERSION).contains(&head.version) {
                     return Err(CheckpointError::UnknownVersion(head.version));
                 }
                 Decoded::Head(Box::new(head))

@@ -11,6 +11,7 @@
 //!
 //! A limit on a prefix binds every caller. A limit on a user binds that user alone.
 
+mod grantees;
 mod index;
 mod owners;
 mod usage;
@@ -26,7 +27,11 @@ use tidewater_wire::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::index::Index;
-pub(crate) use self::{owners::Owners, usage::Usage};
+pub(crate) use self::{
+    grantees::{Grantee, Grantees},
+    owners::Owners,
+    usage::Usage,
+};
 use crate::{Caller, validate::require};
 
 /// Each is a row in a list and three series in the metrics.

@@ -1,6 +1,6 @@
 //! Permissions on every path to a key.
 
-use tidewater_state::{AuthOp, Caller, Credentials, Op};
+use tidewater_state::{AuthOp, Caller, Credentials, Op, Rules};
 use tidewater_wire::{
     KeyRange, LeaseId,
     authpb::{Permission, permission::Type},
@@ -270,4 +270,61 @@ fn an_empty_transaction_needs_no_login() {
             .unwrap()
             .succeeded()
     );
+}
+
+/// Adds a user who may write `[from, to)`, or nothing.
+pub fn add_user(
+    store: &mut Store,
+    name: &str,
+    writes: Option<(&'static str, &'static str)>,
+) -> Caller {
+    let add_role = AuthOp::RoleAdd(pb::AuthRoleAddRequest { name: name.into() });
+    let ops = [
+        AuthOp::UserAdd(credentials(name)),
+        add_role,
+        grant_role(name, name),
+    ];
+    let permission = writes.map(|(from, to)| permit(name, Type::Write, from, to));
+    for op in ops.into_iter().chain(permission) {
+        store.apply(Op::auth(op)).unwrap();
+    }
+    Caller::Certificate { user: name.into() }
+}
+
+#[test]
+fn a_lease_without_keys_is_guarded_by_its_user() {
+    for (rules, id) in [
+        (Rules::Format3, 0),
+        (Rules::Format3, 9),
+        (Rules::Original, 0),
+    ] {
+        let is_open = (rules, id) != (Rules::Format3, 0);
+        let (mut store, ann) = secured();
+        store.terms.rules = rules;
+        let colleague = add_user(&mut store, "colleague", Some(("b", "e")));
+        let stranger = add_user(&mut store, "stranger", Some(("c", "w")));
+        let reader = add_user(&mut store, "reader", None);
+        let root = Caller::Certificate {
+            user: "root".into(),
+        };
+        let granted = store.apply_as(&ann, Op::LeaseGrant(pb::LeaseGrantRequest { id, ttl: 60 }));
+        let id = store.decode::<pb::LeaseGrantResponse>(granted.unwrap()).id;
+        let who_may = |store: &Store| {
+            [&ann, &root, &colleague, &stranger, &reader]
+                .map(|caller| reload(&store.state).may_renew(caller, LeaseId(id)).is_ok())
+        };
+        // She may have taken it for anyone who can put a key under it.
+        assert_eq!(who_may(&store), [true, true, true, true, is_open]);
+
+        store.apply_as(&ann, Op::Put(put("a", "", id))).unwrap();
+        store
+            .apply_as(&ann, Op::DeleteRange(delete("a", "")))
+            .unwrap();
+        assert_eq!(who_may(&store), [true, true, true, is_open, is_open]);
+        let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id });
+        for op in [Op::Put(put("s", "", id)), revoke] {
+            let refusal = store.apply_as(&stranger, op).err();
+            assert_eq!(refusal, (!is_open).then_some(errors::PERMISSION_DENIED));
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_state::{Caller, Command, MAX_TTL, Op, State, Sweep};
+use tidewater_state::{Caller, Command, GRANT_LAPSED, MAX_TTL, Op, Proposal, State, Sweep};
 use tidewater_wire::{LeaseId, Revision, errors, pb};
 
 use crate::store::{Store, put, range, reload};
@@ -203,4 +203,49 @@ fn a_long_shuffled_queue_is_searched_without_a_snapshot() {
             (before.key(), WAITERS, place > 1)
         );
     }
+}
+
+/// The grant of `id` as a node with this state proposes it, after its way through the log.
+fn chosen(store: &Store, id: i64) -> Op {
+    let grant = (store.state).chosen_grant(pb::LeaseGrantRequest { id, ttl: 5 });
+    let encoded = Proposal::of(Caller::Server, [grant]).encode();
+    Proposal::decode(encoded).unwrap().commands.remove(0).op
+}
+
+#[test]
+fn a_late_grant_does_not_bring_an_ended_lease_back() {
+    let revoke = Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 7 });
+    for expires in [false, true] {
+        let mut store = Store::default();
+        let (early, unrelated) = (chosen(&store, 7), chosen(&store, 8));
+        store.apply(chosen(&store, 7)).unwrap();
+        let late = [early, chosen(&store, 7)];
+        for grant in late.clone() {
+            assert_eq!(store.apply(grant).unwrap_err(), errors::LEASE_EXISTS);
+        }
+        match expires {
+            true => assert_eq!(store.pass(6000), 1),
+            false => drop(store.apply(revoke.clone()).unwrap()),
+        }
+        store.state = reload(&store.state);
+        for grant in late {
+            assert_eq!(store.apply(grant).unwrap_err(), GRANT_LAPSED);
+        }
+        store.apply(unrelated).unwrap();
+        // As in etcd, a client may ask for an id that has ended.
+        store.apply(chosen(&store, 7)).unwrap();
+    }
+}
+
+#[test]
+fn a_grant_that_is_older_than_all_that_are_remembered_lapses() {
+    let mut store = Store::default();
+    let late = chosen(&store, 1);
+    for id in 1..20_000 {
+        store.apply(chosen(&store, id)).unwrap();
+    }
+    store.pass(6000);
+    store.state = reload(&store.state);
+    assert_eq!(store.apply(late).unwrap_err(), GRANT_LAPSED);
+    store.apply(chosen(&store, 1)).unwrap();
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_state::{AuthOp, Builder, Caller, Chunk, MIN_TTL, Op, Record, Rules, State};
+use tidewater_state::{AuthOp, Builder, Caller, Chunk, MIN_TTL, Op, Record, Rules, State, has};
 use tidewater_wire::{LeaseId, Revision, authpb, errors, pb};
 
 use crate::{
     access::secured,
-    store::{Store, put, range, reload},
+    store::{Store, put, range, reload, txn},
 };
 
 #[test]
@@ -234,4 +234,78 @@ fn lowering_a_permission_that_an_import_repeated_lowers_every_copy() {
         store.apply_as(&app, Op::Put(put("k", "", 0))).is_ok()
     });
     assert_eq!(may_write_afterwards, [true, false]);
+}
+
+const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+const JUMP: Revision = Revision(EPOCH.as_micros() as i64);
+
+/// What a waiter of etcd's clients with this token finds ahead of it.
+fn ahead_of(state: &State, token: i64) -> Result<usize, tidewater_wire::Status> {
+    let read = pb::RangeRequest {
+        max_create_revision: token - 1,
+        sort_target: pb::range_request::SortTarget::Create.into(),
+        sort_order: pb::range_request::SortOrder::Descend.into(),
+        limit: 1,
+        ..range("lock/", "lock0")
+    };
+    let reply = reload(state).range(&Caller::Anonymous, &read)?;
+    Ok((Store::default().decode::<pb::RangeResponse>(reply))
+        .kvs
+        .len())
+}
+
+#[test]
+fn a_waiter_from_a_lost_history_is_not_told_that_nobody_is_ahead() {
+    let mut restore = Builder::default();
+    restore.begin_epoch(JUMP);
+    restore.compact_to(JUMP.next());
+    restore.hold_grants(Duration::from_secs(60));
+    let mut import = Builder::default();
+    import.advance_to(Revision(9));
+    import.skip_to(JUMP);
+    assert_eq!(ahead_of(&import.clone().finish(), 9), Ok(0));
+    for mut state in [restore, import].map(Builder::finish) {
+        assert!(state.skip_towards(EPOCH + Duration::from_secs(2)));
+        // The last is from another cluster that began from the same file and epoch.
+        for token in [10, JUMP.0, JUMP.0 + 5] {
+            let refusal = ahead_of(&state, token).unwrap_err();
+            assert!(refusal.is(&errors::COMPACTED), "{refusal}");
+        }
+        assert_eq!(ahead_of(&state, state.revision().0 + 1), Ok(0));
+    }
+}
+
+#[test]
+fn a_backup_remembers_the_ttl_of_a_lock_that_was_released() {
+    let mut store = Store::default();
+    for (lease, ttl, is_lock, longest) in
+        [(1, 90, true, 90), (2, 500, false, 90), (3, 9000, true, 600)]
+    {
+        store.grant(lease, ttl).unwrap();
+        let mut write = txn(
+            [pb::request_op::Request::RequestPut(put("k", "", lease))],
+            [],
+        );
+        let is_absent = has("k".into(), pb::compare::TargetUnion::CreateRevision(0));
+        write.compare.extend(is_lock.then_some(is_absent));
+        store.apply(Op::Txn(write)).unwrap();
+        assert_eq!(store.pass(10_000_000), 1);
+        assert_eq!(Builder::from(reload(&store.state)).longest_ttl(), longest);
+    }
+}
+
+#[test]
+fn a_later_first_start_goes_further_however_late_it_is() {
+    let mut builder = Builder::default();
+    builder.begin_epoch(JUMP);
+    let restored = reload(&builder.finish());
+    let steps = [0, 1, 11, 12, 13, 24, 25, 24 * 30, 24 * 365 * 100].map(|hours| {
+        let mut state = restored.clone();
+        state.skip_towards(EPOCH + Duration::from_hours(hours));
+        Duration::from_micros((state.revision().0 - JUMP.0) as u64)
+    });
+    let is_well_beyond = |a: &Duration, b: &Duration| *b > *a + Duration::from_secs(100);
+    assert!(steps.is_sorted_by(is_well_beyond), "{steps:?}");
+    assert_eq!(steps[3], Duration::from_hours(6));
+    assert!(steps[8] < Duration::from_hours(12));
 }

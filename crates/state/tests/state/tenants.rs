@@ -15,7 +15,7 @@ use tidewater_wire::{
 };
 
 use crate::{
-    access::secured,
+    access::{add_user, secured},
     store::{Store, delete, put, reload, txn},
 };
 
@@ -343,4 +343,32 @@ fn a_new_user_is_not_charged_for_the_leases_of_a_deleted_one() {
         used(&reload(&store.state))
     });
     assert_eq!(used_afterwards, [[1], [0]]);
+}
+
+#[test]
+fn one_users_sessions_leave_room_for_anothers() {
+    let (mut store, _) = secured();
+    let [batch, app, third] =
+        ["batch", "app", "third"].map(|name| add_user(&mut store, name, Some(("s", "t"))));
+    store.terms.quota_bytes = store.state.live_bytes();
+    store.terms.reserve_bytes = 100_000;
+    store.terms.rules = Rules::Format3;
+    let mut ids = 10..;
+    // Returns how many sessions of 1,000 bytes start.
+    let mut fill = |store: &mut Store, user: &Caller| {
+        store.state = reload(&store.state);
+        let starts = |id: &i64| {
+            let key = write(&format!("s{id:04}"), 675, *id);
+            (store.apply_as(user, grant(*id, 10))).is_ok() && store.apply_as(user, key).is_ok()
+        };
+        ids.by_ref().take_while(starts).count()
+    };
+    assert_eq!(fill(&mut store, &batch), 100);
+    assert_eq!(fill(&mut store, &app), 50);
+    assert_eq!(fill(&mut store, &batch), 0);
+    assert_eq!(fill(&mut store, &third), 25);
+
+    store.pass(11_000);
+    assert_eq!(fill(&mut store, &app), 100);
+    assert_eq!(fill(&mut store, &batch), 50);
 }

@@ -52,7 +52,7 @@ struct Member {
 pub struct RestoreArgs {
     #[command(flatten)]
     found: FoundArgs,
-    /// Grant no lease or lock for this long [default: the backup's longest TTL, at least 60s]
+    /// Grant no lease or lock for this long [default: the longest TTL that the backup knows of, at least 60s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     hold_grants: Option<Duration>,
     /// Let old clients go on renewing their leases. Unsafe if any of them takes locks

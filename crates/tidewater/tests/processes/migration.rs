@@ -321,6 +321,20 @@ async fn a_restore_revives_no_token_and_keeps_each_queue_in_order() {
             let refusal = client.txn(lock_again).await.unwrap_err();
             assert!(refusal.is(&errors::LEASE_NOT_FOUND), "{refusal}");
         }
+        // As its waiters ask, who have won if nobody is ahead.
+        let ahead = pb::RangeRequest {
+            key: "l/".into(),
+            range_end: "l0".into(),
+            limit: 1,
+            sort_target: pb::range_request::SortTarget::Create.into(),
+            sort_order: pb::range_request::SortOrder::Descend.into(),
+            max_create_revision: fence.token.0,
+            ..Default::default()
+        };
+        let read = client
+            .read::<pb::RangeResponse>(Method::Range, &ahead)
+            .await;
+        assert!(matches!(read, Err(Error::Compacted { .. })), "{read:?}");
     }
 }
 
@@ -407,6 +421,28 @@ async fn a_backup_needs_root_and_carries_users_and_leases() {
         session.id().0
     );
     assert_eq!(granted_ttl(&root, session.id().0).await, 120);
+}
+
+#[tokio::test]
+async fn a_restored_lease_counts_against_the_limit_of_its_user() {
+    let cluster = TestCluster::start(1).await;
+    let root = logged_in(&cluster, "root", "secret");
+    enable_auth(&root).await;
+    let login = "--user=root:secret";
+    cluster.run(&["limit", "set", "--for-user=root", "--leases=1", login]);
+    let session = root.session(LONG_TTL).await.unwrap();
+    session.put("leased", "v").await.unwrap();
+    let file = cluster.dir().join("backup").display().to_string();
+    cluster.run(&["backup", &file, login]);
+
+    let mut restored = TestCluster::stopped(spec(1));
+    found(&restored, &["restore", &file, "--hold-grants=0s"]);
+    restored.start_all().await;
+    let second = logged_in(&restored, "root", "secret")
+        .session(LONG_TTL)
+        .await;
+    let refusal = second.expect_err("it is over the limit").to_string();
+    assert!(refusal.contains("over the limit of 1 lease"), "{refusal}");
 }
 
 #[tokio::test]

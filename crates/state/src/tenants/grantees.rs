@@ -1,0 +1,170 @@
+//! The user to whom each lease was granted, noted from format 3 on while authentication is on.
+//!
+//! It guards a lease that has no keys to guard it, and tells whose sessions fill the
+//! [reserve](crate::quota).
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use prost::Message;
+use tidewater_wire::{LeaseId, Status, pb};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::user_of;
+use crate::{Caller, Rules, State, Terms};
+
+#[derive(Clone, Default)]
+pub(crate) struct Grantees {
+    by_lease: OrdMap<LeaseId, Grantee>,
+    /// The sum of each user's [`Grantee::reserved`]. Never zero.
+    reserved: OrdMap<String, u64>,
+    /// The sum of each pair's digest.
+    digest: u64,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Grantee {
+    #[prost(string, tag = "1")]
+    user: String,
+    /// The client chose the id, which several users may have agreed on.
+    #[prost(bool, tag = "2")]
+    is_chosen: bool,
+    /// The user has put a key under the lease, and so did not take it for somebody else.
+    #[prost(bool, tag = "3")]
+    has_used_it: bool,
+    /// The bytes that the lease and its keys have added beyond the quota.
+    #[prost(uint64, tag = "4")]
+    reserved: u64,
+}
+
+impl Grantees {
+    pub fn of(&self, lease: LeaseId) -> Option<&Grantee> {
+        self.by_lease.get(&lease)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_lease.is_empty()
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn set(&mut self, lease: LeaseId, grantee: Grantee) {
+        self.forget(lease);
+        self.digest = self.digest.wrapping_add(grantee.digest(lease));
+        if grantee.reserved > 0 {
+            let sum = self.reserved.entry(grantee.user.clone()).or_default();
+            *sum = sum.wrapping_add(grantee.reserved);
+        }
+        self.by_lease.insert(lease, grantee);
+    }
+
+    /// Returns how many leases it looked at.
+    pub fn forget_user(&mut self, user: &str) -> usize {
+        let before = self.by_lease.clone();
+        let own = before.iter().filter(|(_, grantee)| grantee.user == user);
+        own.for_each(|(lease, _)| self.forget(*lease));
+        before.len()
+    }
+
+    #[inline]
+    pub fn forget(&mut self, lease: LeaseId) {
+        if !self.is_empty()
+            && let Some(grantee) = self.by_lease.remove(&lease)
+        {
+            self.digest = self.digest.wrapping_sub(grantee.digest(lease));
+            match self.reserved.get_mut(&grantee.user) {
+                Some(sum) if *sum > grantee.reserved => *sum -= grantee.reserved,
+                Some(_) => drop(self.reserved.remove(&grantee.user)),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Grantee {
+    fn digest(&self, lease: LeaseId) -> u64 {
+        xxh3_64_with_seed(&self.encode_to_vec(), !lease.0.cast_unsigned())
+    }
+}
+
+impl State {
+    /// The user as whom `caller` is granted leases, if they are noted.
+    fn noted_user<'a>(&self, caller: &'a Caller, terms: Terms) -> Option<&'a Arc<str>> {
+        user_of(caller).filter(|_| self.auth.enabled() && terms.rules >= Rules::Format3)
+    }
+
+    /// How much of the reserve the sessions of `caller` have taken, if that is known.
+    pub(crate) fn reserved_by(&self, caller: &Caller, terms: Terms) -> Option<u64> {
+        let user = self.noted_user(caller, terms)?;
+        let reserved = self.leases.grantees.reserved.get(&**user);
+        Some(reserved.copied().unwrap_or(0))
+    }
+
+    /// For a lease that has no keys.
+    pub(crate) fn may_use_bare(&self, caller: &Caller, lease: LeaseId) -> Result<(), Status> {
+        match self.leases.grantees.of(lease) {
+            Some(grantee) if !grantee.is_chosen => {
+                (self.auth).may_act_for(caller, &grantee.user, grantee.has_used_it)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Call it after a grant, with the live bytes before.
+    pub(crate) fn note_grantee(
+        &mut self,
+        caller: &Caller,
+        (lease, is_chosen): (LeaseId, bool),
+        bytes_before: u64,
+        terms: Terms,
+    ) {
+        if let Some(user) = self.noted_user(caller, terms) {
+            let grantee = Grantee {
+                user: user.to_string(),
+                is_chosen,
+                has_used_it: false,
+                reserved: self.taken_of_reserve(bytes_before, terms),
+            };
+            self.leases.grantees.set(lease, grantee);
+        }
+    }
+
+    /// Call it after a request has made `puts`, with the live bytes before.
+    #[inline]
+    pub(crate) fn note_use_of_leases(
+        &mut self,
+        caller: &Caller,
+        puts: &[&pb::PutRequest],
+        bytes_before: u64,
+        terms: Terms,
+    ) {
+        let Some(user) = self.noted_user(caller, terms) else {
+            return;
+        };
+        let mut taken = self.taken_of_reserve(bytes_before, terms);
+        for put in puts {
+            let lease = self.lease_after(put);
+            let Some(old) = self.leases.grantees.of(lease) else {
+                continue;
+            };
+            let has_used_it = old.has_used_it || old.user == **user;
+            if taken == 0 && has_used_it == old.has_used_it {
+                continue;
+            }
+            // Deletions are not followed, so a session that puts and deletes stops at its size.
+            let reserved = match taken {
+                0 => old.reserved,
+                _ => (old.reserved.saturating_add(taken)).min(self.session_bytes(lease)),
+            };
+            taken -= reserved.saturating_sub(old.reserved);
+            let grantee = Grantee {
+                has_used_it,
+                reserved,
+                ..old.clone()
+            };
+            self.leases.grantees.set(lease, grantee);
+        }
+    }
+}

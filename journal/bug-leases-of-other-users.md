@@ -1,0 +1,26 @@
+# One user could end or keep out another's sessions
+
+**Found by** reading the journal (K39), and shown by the check of access.
+
+**How it showed.** A user with no role revoked another's lease that had no key. On a full quota, one user's short leases filled the
+sessions' reserve, and no other user's instance could start.
+
+**Cause.** A lease was guarded only by its keys, and the reserve was first come, first served. The state did not know whose a lease was.
+
+**Fix.** From format 3 on, with authentication on, it notes each lease's user.
+
+- A lease without keys is for that user, root, and whoever could have a key on it. At first that is anyone who may write some key,
+  since programs take a lease as one user and hand it to another. Once its user has put a key under it, it takes a key that both may
+  write. An id that the client chose may be agreed between users, and stays open.
+- Each lease is charged what it adds beyond the quota. Past the reserve, a user may go on into a second one until it has taken as
+  much as is left. So one user still gets the whole first reserve and no more, the next gets half as much, and so on.
+
+**Cost.** About 100 bytes a lease, and the user's name in each checkpoint. With several users, live data can pass the quota by
+nearly an eighth. Two ways to hand over a lease without keys are now denied: to a user who can never put a key under it, and, after
+using it, to a user who shares no key with its own.
+
+**What cannot be fixed.** A user who may write something can still take another's lease that has never had a key: that is just
+what the receiver of a lease does, and the documented rights allow it. A filler that shares its user with the fleet, or runs with
+authentication off, looks like the fleet.
+
+**Tests:** `a_lease_without_keys_is_guarded_by_its_user`, `one_users_sessions_leave_room_for_anothers`.
