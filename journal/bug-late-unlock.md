@@ -26,3 +26,18 @@ possible: a node that lags sees an earlier one, and would report a lock as relea
 Cost: where a commit takes over a second, an Unlock on a node that lags times out, and must be repeated.
 
 **Test:** `TestReleaseThatLandsLateSparesTheNextTenureThoughItsCallIsOpen`.
+
+## That fix failed a healthy Campaign: core-43
+
+**Found by** the recorded check of the core. A Campaign was given up and repeated under one lease during a failover. Both puts
+landed after the election, so the repeat found its key changed, more than a second after it began, and timed out while its key led.
+
+The limit of a second is there so that a call whose client has gone cannot replace a later value. It was applied to two cases that
+replace nothing. A key that already has the call's value now counts as put, and a key that has gone is created at any time.
+The tester proposed to go on whenever the key's last write is the call's own. That is unsafe, since a late put rewrites the key
+too, and would then replace a Proclaim.
+
+Cost: the reply to such a put carries the key's value. **Left:** a Campaign that is over a second late and finds *another* value
+times out, and must be repeated. It cannot tell an earlier call's value from a later one's.
+
+**Test:** `TestCampaignThatLandsLateWinsIfItUndoesNothing`.

@@ -239,6 +239,37 @@ func TestReleaseThatLandsLateSparesTheNextTenureThoughItsCallIsOpen(t *testing.T
 	require.Equal(t, "second", string(r.entry(client, keyOf(lease)).Value))
 }
 
+func TestCampaignThatLandsLateWinsIfItUndoesNothing(t *testing.T) {
+	for name, resigns := range map[string]bool{"same value": false, "key gone": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, cluster.Config{Size: 3, Flags: []string{"--election-timeout=3000"}})
+			leader, followers := r.roles()
+			client, slow := r.client(leader), followers[0]
+			lease, election := r.grant(client), v3electionpb.NewElectionClient(r.connect(slow))
+			request := &v3electionpb.CampaignRequest{Name: []byte("line"), Lease: lease, Value: []byte("mine")}
+			earlier, err := election.Campaign(r.ctx, request)
+			r.must(err)
+			r.SetLinks(followers[:1], cluster.Except(r.Nodes(), slow), cluster.Link{Cut: true})
+			outcome := make(chan error)
+			go func() {
+				_, err := election.Campaign(r.ctx, request)
+				outcome <- err
+			}()
+			r.await("the repeat", func() bool { return r.started(slow, "Campaign") == 2 })
+			time.Sleep(1200 * time.Millisecond) // Longer than a node goes on replacing a value.
+			if resigns {
+				_, err = client.Delete(r.ctx, string(earlier.Leader.Key))
+				r.must(err)
+			} else {
+				r.campaign(leader, lease, "mine")
+			}
+			r.Heal()
+			r.must(<-outcome)
+			require.Equal(t, "mine", string(r.entry(client, keyOf(lease)).Value))
+		})
+	}
+}
+
 // started returns how many calls of a method the node has begun.
 func (r *rig) started(node *cluster.Node, method string) (calls int) {
 	_, metrics := r.fetch(r.web(1), node.ClientURL+"/metrics", "")

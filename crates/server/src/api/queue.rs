@@ -99,17 +99,16 @@ pub(super) async fn release(
         if created.is_none() || token.is_some_and(|token| created != Some(token)) {
             return Ok(reply.revision);
         }
-        require_prompt(began)?;
+        if !is_prompt(began) {
+            return Err(errors::TIMED_OUT);
+        }
     }
 }
 
 /// A write that found its key changed is made again only soon after the call `began`. Later, the
 /// change may be the work of a client that has given up, though this node has yet to hear of that.
-fn require_prompt(began: Duration) -> Result<(), Status> {
-    match uptime() < began + REPEAT_WITHIN {
-        true => Ok(()),
-        false => Err(errors::TIMED_OUT),
-    }
+fn is_prompt(began: Duration) -> bool {
+    uptime() < began + REPEAT_WITHIN
 }
 
 /// The key's mod revision on this node.
@@ -253,11 +252,11 @@ impl Attendants {
         lease: LeaseId,
         value: Option<&Bytes>,
     ) -> Result<Place, Status> {
-        let began = uptime();
+        let (began, mut may_replace) = (uptime(), value.is_some());
         loop {
-            let seen = match value {
-                Some(_) => last_seen(call, &line.key).await,
-                None => None,
+            let seen = match may_replace {
+                true => last_seen(call, &line.key).await,
+                false => None,
             };
             let op = line.entry(lease, value.cloned().unwrap_or_default(), seen);
             let caller = call.admit_write(&op).await?;
@@ -270,11 +269,22 @@ impl Attendants {
                 joined,
                 self.hire(),
             ));
-            match place.await.unwrap_or(Err(errors::TIMED_OUT)) {
+            let joined = place.await.unwrap_or(Err(errors::TIMED_OUT));
+            may_replace &= is_prompt(began);
+            match joined {
+                Ok((place, kept))
+                    if value.is_none() || kept.is_none() || kept.as_ref() == value =>
+                {
+                    return Ok(place);
+                }
                 // The key changed or went while the put was on its way.
-                Ok(place) if value.is_some() && !place.has_value => require_prompt(began)?,
-                Err(status) if status.is(&errors::KEY_NOT_FOUND) => require_prompt(began)?,
-                place => return place.inspect_err(|status| call.note_refusal(status)),
+                Ok(_) if may_replace => {}
+                Ok(_) => return Err(errors::TIMED_OUT),
+                Err(status) if status.is(&errors::KEY_NOT_FOUND) => {}
+                Err(status) => {
+                    call.note_refusal(&status);
+                    return Err(status);
+                }
             }
         }
     }
@@ -285,7 +295,6 @@ impl Attendants {
 struct Place {
     token: Revision,
     modified: Revision,
-    has_value: bool,
     /// The put is recent enough to show the node current.
     is_fresh: bool,
 }
@@ -346,7 +355,7 @@ impl Line {
             };
             let read = pb::RangeRequest {
                 key: self.key.clone(),
-                keys_only: true,
+                keys_only: !ignore_value,
                 ..Default::default()
             };
             let requests = [Request::RequestPut(put), Request::RequestRange(read)];
@@ -365,12 +374,14 @@ impl Line {
     /// Puts the key, and takes it away again if the call ends without a grant. Otherwise a client
     /// that gave up would block the line for as long as its session lives. This is a task of its
     /// own because the call may be cancelled while the put is on its way.
+    ///
+    /// `joined` is also told the value that the key kept, if the put did not replace it.
     async fn attend(
         self,
         connection: Rc<Connection>,
         (entry, weight): (Command, u64),
         audited: Option<Box<AuditedWrite>>,
-        joined: oneshot::Sender<Result<Place, Status>>,
+        joined: oneshot::Sender<Result<(Place, Option<Bytes>), Status>>,
         granted: oneshot::Receiver<()>,
     ) {
         let shard = &connection.shard;
@@ -384,12 +395,13 @@ impl Line {
             else {
                 return Err(errors::TIMED_OUT);
             };
-            Ok(Place {
-                token: Revision(read.kvs.pop().ok_or(errors::TIMED_OUT)?.create_revision),
+            let own = read.kvs.pop().ok_or(errors::TIMED_OUT)?;
+            let place = Place {
+                token: Revision(own.create_revision),
                 modified,
-                has_value,
                 is_fresh,
-            })
+            };
+            Ok((place, (!has_value).then_some(own.value)))
         };
         let reply = shard
             .rounds
@@ -399,17 +411,19 @@ impl Line {
         let abandoned = match reply {
             Ok(reply) => {
                 let place = place(reply.value, shard.rounds.is_fresh(reply.window));
-                drop(joined.send(place.clone()));
-                granted.await.err().and(place.ok())
+                let modified = place.as_ref().ok().map(|(place, _)| place.modified);
+                drop(joined.send(place));
+                granted.await.err().and(modified)
             }
             // A put that timed out may still land. Only its reply tells it from a repeat's.
             Err(status) => {
                 drop(joined.send(Err(status)));
-                (applied_late.await.ok()).and_then(|reply| place(reply, false).ok())
+                (applied_late.await.ok())
+                    .and_then(|reply| Some(place(reply, false).ok()?.0.modified))
             }
         };
-        if let Some(place) = abandoned {
-            Box::pin(self.withdraw(&connection, place.modified)).await;
+        if let Some(modified) = abandoned {
+            Box::pin(self.withdraw(&connection, modified)).await;
         }
     }
 
