@@ -109,6 +109,20 @@ fn disks_that_are_all_slow_cause_no_election() {
 }
 
 #[test]
+fn a_leader_whose_log_begins_a_segment_on_a_disk_like_the_others_stays() {
+    let sync_time = 200 * MS;
+    let mut cluster = busy_on_slow_disks(sync_time);
+    cluster.node(1).disk_stalled = true;
+    for n in 0..6 {
+        cluster.propose(3, &n.to_string());
+        cluster.run(sync_time);
+    }
+    assert!(!cluster.saw(1, Event::DiskStalled));
+    cluster.propose(3, "more");
+    cluster.within(2 * SECOND, |cluster| cluster.saw(1, Event::DiskStalled));
+}
+
+#[test]
 fn a_leader_whose_disk_alone_is_slow_gives_way() {
     let mut cluster = Cluster::new(5);
     cluster.node(1).sync_time = 1200 * MS;

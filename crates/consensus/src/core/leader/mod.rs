@@ -29,6 +29,9 @@ use crate::{Event, TransferError};
 
 /// Equal disks differ by up to 2, since a write may wait out the sync before its own.
 const OUTRUN_FACTOR: u32 = 4;
+/// But one write can take seven syncs: the one before it, one to end a segment, two for which the
+/// log's keeper is making a spare, two to make its own, and its frame's.
+const LOG_OUTRUN_FACTOR: u32 = 8;
 
 /// What a leader knows for one term.
 pub struct Leading {
@@ -273,7 +276,7 @@ impl Core {
         let stall = self.durability.stall(self.now);
         stall >= self.config.election_timeout
             && self.committed() > self.synced()
-            && self.lead().commit_time * OUTRUN_FACTOR <= stall
+            && self.lead().commit_time * LOG_OUTRUN_FACTOR <= stall
     }
 
     /// With the voter to give way to.
