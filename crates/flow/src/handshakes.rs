@@ -4,6 +4,7 @@
 //! a handshake, and in a long line the first is always about to, so serving each in turn would serve
 //! nobody. Once the first has run out of patience, the newest goes ahead. That starves the oldest, who
 //! may be bringing a session from a failed node, so a line that is on its way there gets twice the turns.
+//! And a line in which many have lately brought sessions is no flood: it stays in order twice as long.
 
 use std::{
     collections::BTreeMap,
@@ -16,6 +17,9 @@ use crate::{
     line::{self, Line, Tickets},
 };
 
+/// Sessions are on the move while one handshake in this many brings one.
+const MOVING_ONE_IN: f64 = 4.0;
+
 #[derive(Debug)]
 pub struct Handshakes<T> {
     tuning: Tuning,
@@ -24,6 +28,10 @@ pub struct Handshakes<T> {
     /// Each address's place in `addresses`, and its clients. It has at least one.
     clients: BTreeMap<IpAddr, (Ticket, Line<T>)>,
     waiting: usize,
+    /// Handshakes, and connections that turned out to be an instance's that began elsewhere. Each
+    /// fades away over [`Tuning::memory`].
+    recent: f64,
+    recent_begun: f64,
 }
 
 impl<T> Handshakes<T> {
@@ -34,6 +42,8 @@ impl<T> Handshakes<T> {
             addresses: Line::new(),
             clients: BTreeMap::new(),
             waiting: 0,
+            recent: 0.0,
+            recent_begun: 0.0,
         }
     }
 
@@ -63,13 +73,20 @@ impl<T> Handshakes<T> {
         self.waiting
     }
 
+    pub(crate) fn tick(&mut self, passed: Duration, begun: u32) {
+        let fading = self.tuning.fading(passed);
+        self.recent *= fading;
+        self.recent_begun = self.recent_begun * fading + f64::from(begun);
+    }
+
     /// Gives one pass's turns, and no two to one address.
     pub(crate) fn serve(&mut self, now: Instant, mut give: impl FnMut(T)) {
-        let patience = self.tuning.patience;
+        let are_moving = self.recent_begun * MOVING_ONE_IN > self.recent.max(MOVING_ONE_IN);
+        let patience = self.tuning.patience * (1 + u32::from(are_moving));
+        let late = self.tuning.patience / 8..patience;
         let oldest = (self.addresses.values().next())
             .and_then(|address| line::first(&self.clients[address].1));
-        let is_late =
-            oldest.is_some_and(|oldest| (patience / 8..patience).contains(&oldest.age(now)));
+        let is_late = oldest.is_some_and(|oldest| late.contains(&oldest.age(now)));
         let turns = self.tuning.handshake_turns << usize::from(is_late);
         let chosen = std::iter::from_fn(|| {
             self.addresses
@@ -80,6 +97,7 @@ impl<T> Handshakes<T> {
             *place = self.tickets.issue(now);
             self.addresses.insert(*place, address);
             let ticket = next(clients, patience, now).expect("it has a client");
+            self.recent += 1.0;
             give(self.leave(address, ticket).expect("it was in line"));
         }
     }
@@ -125,6 +143,22 @@ mod tests {
             served(&mut handshakes, now + TUNING.patience),
             [99, 98, 97, 96, 95, 94]
         );
+    }
+
+    #[test]
+    fn the_oldest_is_not_passed_over_so_soon_while_sessions_move_here() {
+        let first_served = |begun, wait: Duration| {
+            let (mut handshakes, now) = (Handshakes::new(TUNING), Instant::now());
+            for number in 0..200 {
+                handshakes.join(host(number), number, now);
+            }
+            (0..10).for_each(|_| drop(served(&mut handshakes, now)));
+            handshakes.tick(TUNING.tick, begun);
+            served(&mut handshakes, now + wait)[0]
+        };
+        assert_eq!(first_served(30, TUNING.patience * 3 / 2), 60);
+        assert_eq!(first_served(30, TUNING.patience * 2), 199);
+        assert_eq!(first_served(3, TUNING.patience * 3 / 2), 199);
     }
 
     #[test]

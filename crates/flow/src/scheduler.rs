@@ -115,6 +115,7 @@ impl<C: Clone, D> Scheduler<C, D> {
         };
         let passed = now - std::mem::replace(&mut self.ticked, now);
         self.starts.tick(now, passed, delays, is_busy);
+        (self.handshakes).tick(passed, std::mem::take(&mut self.starts.begun));
         let fading = self.tuning.fading(passed);
         let busy = busy.div_duration_f64(passed).min(1.0);
         self.busy = self.busy * fading + busy * (1.0 - fading);

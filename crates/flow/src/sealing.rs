@@ -87,13 +87,19 @@ impl Sealing {
     /// Each with whether its cause is a busy node, and not a faulty one.
     fn rates(&self) -> [(Option<u64>, bool); 2] {
         let Self { history, log } = self;
+        // Room that a flood takes during the first cannot be had back, since writes never stop.
+        let checkpoint_time = match log.recent_seal.is_zero() {
+            true => log.seal_time().max(LONGEST_HEALTHY_CHECKPOINT),
+            false => log.seal_time(),
+        };
         [
             (
-                history.rate(SEALS_OF_ROOM),
+                history.rate(history.seal_time().max(SAMPLE_INTERVAL) * SEALS_OF_ROOM),
                 history.seal_time() <= LONGEST_HEALTHY_SEAL,
             ),
             (
-                log.rate(1).map(|rate| rate.max(LEAST_RATE_FOR_CHECKPOINTS)),
+                (log.rate(checkpoint_time.max(SAMPLE_INTERVAL)))
+                    .map(|rate| rate.max(LEAST_RATE_FOR_CHECKPOINTS)),
                 log.seal_time() <= LONGEST_HEALTHY_CHECKPOINT,
             ),
         ]
@@ -115,9 +121,8 @@ impl Arrears {
         }
     }
 
-    /// At which the room lasts for so many seals.
-    fn rate(&self, seals: u32) -> Option<u64> {
-        let lasts = self.seal_time().max(SAMPLE_INTERVAL) * seals;
+    /// At which the room `lasts` that long.
+    fn rate(&self, lasts: Duration) -> Option<u64> {
         Some((self.unsealed.room? as f64 / lasts.as_secs_f64()) as u64)
     }
 
@@ -166,12 +171,7 @@ mod tests {
             let (longest, rate) = flood(checkpoint_ms, Sealing::asked_rate);
             // A start may have to replay what was written during two checkpoints.
             let most = LIMIT * 1000 / (2 * checkpoint_ms);
-            // A slow voter may not ask for less than the least rate.
-            let beyond = match checkpoint_ms {
-                ..=2000 => LIMIT / 10,
-                _ => 2 * LEAST_ASKED_RATE * checkpoint_ms / 1000,
-            };
-            assert!(longest <= LIMIT + beyond, "{checkpoint_ms} ms: {longest}");
+            assert!(longest <= LIMIT * 11 / 10, "{checkpoint_ms} ms: {longest}");
             assert!(
                 rate >= most * 7 / 10,
                 "{checkpoint_ms} ms: {rate} of {most}"

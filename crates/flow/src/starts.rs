@@ -63,6 +63,8 @@ pub struct Starts<T> {
     mean_delay: Duration,
     /// Admissions, each fading away over [`Tuning::memory`].
     recent: f64,
+    /// How many have joined as [`Waiting::Begun`] since this was last taken.
+    pub(crate) begun: u32,
 }
 
 #[derive(Debug)]
@@ -87,6 +89,7 @@ impl<T: Clone> Starts<T> {
             delays: Delays::default(),
             mean_delay: Duration::ZERO,
             recent: 0.0,
+            begun: 0,
         }
     }
 
@@ -97,6 +100,8 @@ impl<T: Clone> Starts<T> {
 
     /// Puts a connection in line, or moves it to another.
     pub fn join(&mut self, ticket: Ticket, waiting: Waiting, client: T) {
+        let is_new = !self.lines[waiting as usize].contains_key(&ticket);
+        self.begun += u32::from(waiting == Waiting::Begun && is_new);
         self.leave(ticket);
         self.lines[waiting as usize].insert(ticket, client);
     }

@@ -153,6 +153,9 @@ impl World {
             Act::Dial(endpoint) => self.dial(id, endpoint),
             Act::DialTimeout(connection) => {
                 if (instance.endpoint(connection)).is_some_and(|(_, it)| !it.is_usable) {
+                    let has_session = instance.session_ends.is_some();
+                    self.outcome.passed_over +=
+                        usize::from(has_session && !self.is_silent(connection));
                     self.close(connection, Duration::ZERO, None);
                 }
             }

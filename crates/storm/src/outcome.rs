@@ -16,6 +16,8 @@ pub struct Outcome {
     pub renewal_p99: Duration,
     /// Clients that left a live node because it did not answer a health check.
     pub walked_out: usize,
+    /// Dials that timed out at a live node, by clients with a session.
+    pub passed_over: usize,
     /// Until the watches of a dead node's last client are resumed.
     pub longest_move: Duration,
     pub oldest_event: Duration,
@@ -52,8 +54,12 @@ impl fmt::Display for Outcome {
         }
         write!(
             f,
-            "{} timed out, {} walked out, {} sessions lost, {} never ready",
-            self.calls_timed_out, self.walked_out, self.sessions_lost, self.never_ready
+            "{} timed out, {} walked out, {} passed over, {} sessions lost, {} never ready",
+            self.calls_timed_out,
+            self.walked_out,
+            self.passed_over,
+            self.sessions_lost,
+            self.never_ready
         )
     }
 }

@@ -5,17 +5,25 @@ use std::time::Duration;
 use rayon::prelude::*;
 use tidewater_storm::{
     Policy, Setting, play,
-    scenarios::{self, BLIP, SINGLE_BLIP, SLOW_COMMITS, SLOW_NODE},
+    scenarios::{
+        self, BLIP, SINGLE_BLIP, SLOW_COMMITS, SLOW_NODE, Scenario, TWO_CUT_OFF, TWO_CUT_OFF_LATE,
+    },
     variants::{self, Variant},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Constants with less room than a factor of two. `journal/ablation.md` says why.
-const NARROW: [&str; 3] = [
-    "with handshake_turns halved",
-    "with crowded halved",
-    "with longest_greeting doubled",
+type Change = fn(&mut Policy);
+
+/// Constants with less room than a factor of two, and the change that each must bear instead.
+/// `journal/ablation.md` says why.
+const NARROW: [(&str, Change); 2] = [
+    ("with crowded halved", |it| {
+        it.flow.crowded = Policy::SHIPPING.flow.crowded * 9 / 10
+    }),
+    ("with longest_greeting doubled", |it| {
+        it.flow.longest_greeting = Policy::SHIPPING.flow.longest_greeting * 3 / 2
+    }),
 ];
 
 /// Describes each variant that meets its scenario, or each that does not.
@@ -49,6 +57,31 @@ fn the_shipping_policies_meet_every_scenario() {
 }
 
 #[test]
+fn two_nodes_cut_off_in_a_blip_cost_no_session_with_any_seed() {
+    let runs = [TWO_CUT_OFF, TWO_CUT_OFF_LATE].into_par_iter();
+    let runs = runs.flat_map(|it| (1..=32_u64).into_par_iter().map(move |seed| (it, seed)));
+    runs.for_each(|(Scenario { name, setting, .. }, seed)| {
+        let it = play(Setting { seed, ..setting }, Policy::SHIPPING);
+        let failures = [it.sessions_lost, it.never_ready, it.walked_out];
+        assert_eq!(failures, [0; 3], "{name}, seed {seed}: {it}");
+    });
+}
+
+/// So late in a blip, the sessions that move make the lines of handshakes over a second long.
+#[test]
+fn sessions_that_move_are_not_passed_over_in_the_line_of_handshakes() {
+    (1..=4_u64).into_par_iter().for_each(|seed| {
+        let setting = Setting {
+            seed,
+            two_cut_off: Some(25 * SECOND),
+            ..TWO_CUT_OFF_LATE.setting
+        };
+        let outcome = play(setting, Policy::SHIPPING);
+        assert_eq!(outcome.passed_over, 0, "seed {seed}: {outcome}");
+    });
+}
+
+#[test]
 fn a_slow_node_costs_little_more_than_a_dead_one() {
     let without = Setting {
         node_dies: Some(Duration::ZERO),
@@ -69,7 +102,10 @@ fn each_mechanism_fails_a_scenario_when_taken_out() {
 #[test]
 fn constants_pass_at_half_and_at_double() {
     let mut perturbations = variants::perturbations();
-    perturbations.retain(|variant| !NARROW.contains(&variant.name));
+    for (name, change) in NARROW {
+        let variant = perturbations.iter_mut().find(|it| it.name == name);
+        change(&mut variant.expect("it is perturbed").policy);
+    }
     assert_eq!(those_that(false, perturbations), [""; 0]);
 }
 

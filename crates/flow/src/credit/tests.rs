@@ -210,7 +210,14 @@ fn a_narrow_log_shrinks_the_window_and_stays_full() {
         },
         |outcome, tuning| {
             let whole_shares = (5 * tuning.largest_share).min(tuning.budget);
-            outcome.mean_queue.as_secs_f64() < 0.6 * whole_shares as f64 / log_rate as f64
+            // Half as many parts make the least window four times as large.
+            let longest = if tuning.parts < Tuning::DEFAULT.parts {
+                1100
+            } else {
+                900
+            };
+            outcome.longest_queue < longest * MS
+                && outcome.mean_queue.as_secs_f64() < 0.6 * whole_shares as f64 / log_rate as f64
                 && outcome.rate > log_rate * 9 / 10
         },
     );
