@@ -23,9 +23,7 @@ the names of segments. `half_retention` counted the revisions that an import had
 compaction by size comes up to half a second later. A node with less history than the others says so in
 `status`, and watches that need the rest must go to another node. A sole voter's disk still decides alone.
 
-**Left (K7).** History is still lost where no member holds a revision whole. A crash on a full disk and the
-loss of checkpoints take what was only in memory; `full-disks.md` has why only sealing every revision
-before its answer would prevent that. Revisions that are damaged in different items on each node are not pieced together.
+K7 has [its own entry](bug-history-that-could-be-kept.md).
 
 **Tests.** In `crates/node/tests/cluster/space.rs`:
 `history_is_compacted_only_by_what_a_majority_of_disks_can_afford`,

@@ -46,7 +46,7 @@ Seed 100064 on `6fb46fa` lost a revision's history: a lone voter finished a chec
 
 The first exception was too wide: any revision up to the newest that any node had ever left unsealed, even if it was sealed a moment later. And the old check was weaker than it looked, since a loss showed only when it was the newest revision. Any other was compacted past, which the oracle followed. Now each retained revision that is given up must lie in a span that some process still had unsealed when it last ran. My first try left out "retained", and failed 4 seeds in about 2,000: a node fresh from a snapshot gives up what the others have just compacted, which loses nothing.
 
-Seed 4059966 showed a second cause, with no full disk in it. One voter of three had just taken a snapshot and had yet to fetch the history that it skipped. The other two had that history only in memory, and lost their checkpoints. Their logs held the entries, but no state was left to replay them on. Only sealing every revision before it is answered would prevent that, and P5 allows "compacted". So the check also excuses a revision that, at that very fault, the one lacked and none of the others had sealed.
+Seed 4059966 showed a second cause, with no full disk in it. One voter of three had just taken a snapshot and had yet to fetch the history that it skipped. The other two had that history only in memory, and lost their checkpoints. Their logs held the entries, but no state was left to replay them on. The sender of a snapshot [now seals that history first](bug-history-that-could-be-kept.md).
 
 ## What is left
 

@@ -116,6 +116,11 @@ impl Node {
         Err(errors::STOPPED)
     }
 
+    /// Whether this member is still fetching the history that it found missing at its start.
+    pub fn awaits_history(&self) -> bool {
+        self.shared.store.awaits_history()
+    }
+
     /// Whether the state may hold records whose values are still on disk.
     pub fn is_loading(&self) -> bool {
         self.history().values().is_loading()

@@ -175,31 +175,15 @@ impl World {
                 self.may_have_lost(lost),
                 "P5: the history of revision {lost} was given up, though it is retained from {compacted}"
             );
-            let is_ordinary = !self.nemesis.reckless && !self.stranded_history.contains(&lost);
+            let is_ordinary = !self.nemesis.reckless;
             (self.coverage).add("node: history lost on a full disk", is_ordinary.into());
         }
     }
 
-    /// Call before the `victims` lose their checkpoints. They cannot replay what none of them has
-    /// sealed, so whatever of that the `keeper` has yet to fetch is then nowhere.
-    pub fn note_stranded_history(&mut self, keeper: usize, victims: &[usize]) {
-        let history = |index: usize| Some(&self.machines[index].process.as_ref()?.store.history);
-        let histories: Option<Vec<_>> = victims.iter().map(|index| history(*index)).collect();
-        let (Some(keeper), Some(victims)) = (history(keeper), histories) else {
-            return;
-        };
-        let missing = (keeper.gaps().into_iter()).flat_map(|gap| gap.after.0 + 1..=gap.through.0);
-        let is_unsealed = |at: &Revision| victims.iter().all(|it| !it.is_sealed_through(*at));
-        (self.stranded_history).extend(missing.map(Revision).filter(is_unsealed));
-    }
-
-    /// Within the limit, the last copy of a revision's history goes only with a stop on a full
-    /// disk, or with the checkpoints from which it could have been replayed.
+    /// Within the limit, the last copy of a revision's history goes only with a stop on a full disk.
     fn may_have_lost(&self, revision: Revision) -> bool {
         let mut spans = self.overdue_history.values();
-        self.nemesis.reckless
-            || self.stranded_history.contains(&revision)
-            || spans.any(|span| span.after < revision && revision <= span.through)
+        self.nemesis.reckless || spans.any(|span| span.after < revision && revision <= span.through)
     }
 
     fn open_stream(&mut self, index: usize, out: &mut Output) -> Option<Stream> {

@@ -8,13 +8,13 @@
 //! 4. A minority stays overloaded, and a lease must expire within the stated bound all the same.
 //! 5. Sometimes, the cluster silently abandons some writes that one node still holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{Limits, Origin};
 use tidewater_storage::Gap;
-use tidewater_wire::{NodeId, Revision};
+use tidewater_wire::NodeId;
 
 use crate::clients::Clients;
 use crate::copies::Copies;
@@ -91,8 +91,6 @@ pub struct World {
     /// For each process, what a checkpoint has covered while a full disk kept it out of history.
     /// Sealing removes the entry, so one that stays shows what its process lost by stopping.
     pub overdue_history: BTreeMap<Origin, Gap>,
-    /// What only the memory of members held, when a fault took all their checkpoints.
-    pub stranded_history: BTreeSet<Revision>,
     pub oracle: Oracle,
     pub copies: Copies,
     pub coverage: Coverage,
@@ -143,7 +141,6 @@ impl World {
             operator: Operator::default(),
             clients: Clients::default(),
             overdue_history: BTreeMap::new(),
-            stranded_history: BTreeSet::new(),
             watchers: (0..WATCHERS).map(|_| Watcher::new(&mut dice)).collect(),
             oracle: Oracle::default(),
             copies: Copies::default(),

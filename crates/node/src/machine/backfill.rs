@@ -1,9 +1,10 @@
 //! Fetches retained history that a snapshot skipped or a disk lost.
 //!
 //! A *round* visits each other member in turn, asks what it holds, and fetches whatever of that is
-//! missing here. If every member has answered that it lacks a revision, waiting would be for ever:
-//! the revision is given up, and the leader compacts past it. One that does not answer may hold
-//! the only copy, so nothing is given up until it is back or removed.
+//! missing here. A revision that they all lack is pieced together from what damage has left of it.
+//! If that fails too, waiting would be for ever: the revision is given up, and the leader compacts
+//! past it. One that does not answer may hold the only copy, so nothing is given up until it is
+//! back or removed.
 
 use std::{io, time::Duration};
 
@@ -12,8 +13,10 @@ use tidewater_wire::{NodeId, Revision};
 
 use super::{
     Call, Holdings, Peers, Store,
+    arrival::Usher,
     calls::{Question, Span, ask},
     compaction::Canvasser,
+    piecing::gather_remains,
 };
 use crate::Fatal;
 
@@ -25,6 +28,7 @@ pub(super) const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Backfiller {
     canvasser: Canvasser,
+    usher: Usher,
     round: Option<Round>,
     visit: Option<Visit>,
     rest_until: Duration,
@@ -32,12 +36,15 @@ pub struct Backfiller {
     news_at: Option<Duration>,
     /// Why a fetch last failed, if one has since the last warning.
     last_error: Option<String>,
+    /// Revisions that these members' remains did not make whole.
+    beyond_repair: Option<(Gap, Vec<NodeId>)>,
 }
 
 struct Round {
     membership_version: u64,
     /// The next is last.
     unvisited: Vec<NodeId>,
+    answered: Vec<NodeId>,
     silent: Vec<NodeId>,
     /// What this node and all who have answered lack, and none of them has compacted.
     lacking: Vec<Gap>,
@@ -52,7 +59,7 @@ struct Visit {
 }
 
 impl Backfiller {
-    /// Asks one question, at most, and says whether to call again at once.
+    /// Asks little of any one peer, and says whether to call again at once.
     ///
     /// Call it only while the node is serving. Until replay has caught up, history that was
     /// compacted after the checkpoint looks like a gap.
@@ -62,6 +69,7 @@ impl Backfiller {
             return Ok(false);
         }
         if store.history.gaps().is_empty() {
+            store.settle_arrival();
             *self = Self {
                 canvasser: std::mem::take(&mut self.canvasser),
                 ..Self::default()
@@ -73,7 +81,11 @@ impl Backfiller {
             return self.fetch(store, visit, now);
         }
         let skipped = store.state().skipped();
-        match fill_skipped(&store.history, skipped) {
+        let filled = fill_skipped(&store.history, skipped);
+        if self.round.is_none() {
+            self.usher.survey(store, peers, &wanted(store), now);
+        }
+        match filled {
             Err(StorageError::Full(_)) => {
                 self.rest_until = now + FULL_DISK_DELAY;
                 return Ok(false);
@@ -82,8 +94,11 @@ impl Backfiller {
         }
         let mut round = self.round.take().unwrap_or_else(|| Round::new(store));
         let Some(peer) = round.unvisited.pop() else {
-            self.conclude(store, round, now);
             self.rest_until = now + RETRY_DELAY;
+            match self.conclude(store, peers, round, now) {
+                Err(StorageError::Full(_)) => self.rest_until = now + FULL_DISK_DELAY,
+                concluded => concluded?,
+            }
             return Ok(false);
         };
         self.visit = round.visit(store, peers, peer);
@@ -135,13 +150,51 @@ impl Backfiller {
         Ok(true)
     }
 
-    fn conclude(&mut self, store: &Store, round: Round, now: Duration) {
+    /// Pieces together what it can of `span`. Returns whether it is certain that nothing can be.
+    fn is_beyond_repair(
+        &mut self,
+        store: &Store,
+        peers: &dyn Peers,
+        span: Gap,
+        members: Vec<NodeId>,
+    ) -> Result<bool, StorageError> {
+        let attempt = Some((span, members.clone()));
+        if self.beyond_repair == attempt {
+            return Ok(true);
+        }
+        let remains = gather_remains(store, peers, &members, span);
+        self.last_error = match remains.map(|all| store.history.piece_together(span, &all)) {
+            Ok(Ok(false)) => {
+                self.beyond_repair = attempt;
+                return Ok(true);
+            }
+            Ok(Ok(true)) => {
+                let (first, last) = (span.after.next(), span.through);
+                tracing::info!(%first, %last, "history of these revisions was pieced together from the members' damaged files");
+                None
+            }
+            Ok(Err(error @ StorageError::Damaged { .. })) => Some(error.to_string()),
+            Ok(Err(error)) => return Err(error),
+            Err(error) => Some(error.to_string()),
+        };
+        Ok(false)
+    }
+
+    fn conclude(
+        &mut self,
+        store: &Store,
+        peers: &dyn Peers,
+        round: Round,
+        now: Duration,
+    ) -> Result<(), StorageError> {
         let history = &store.history;
         let is_complete =
             round.silent.is_empty() && round.membership_version == store.membership().version;
         let lost = common(&common(&round.lacking, &history.lacking()), &history.gaps());
-        if let Some(lost) = lost.last().filter(|_| is_complete)
+        if let Some(&lost) = lost.last()
             && history.given_up() < Some(lost.through)
+            && self.is_beyond_repair(store, peers, lost, round.answered)?
+            && is_complete
         {
             let (first, last) = (lost.after.next(), lost.through);
             tracing::error!(%first, %last, "no member has the history of these revisions, so it counts as compacted, with all before it");
@@ -155,6 +208,7 @@ impl Backfiller {
             tracing::warn!(%first, %last, ?silent, error, "the history of these revisions is still missing, and watches that need it wait");
             self.news_at = Some(now);
         }
+        Ok(())
     }
 }
 
@@ -168,6 +222,7 @@ impl Round {
             unvisited: learners
                 .chain(store.other_voters().into_iter().rev())
                 .collect(),
+            answered: Vec::new(),
             silent: Vec::new(),
             lacking: store.history.lacking(),
         }
@@ -177,6 +232,7 @@ impl Round {
         let answer = peers.open(peer);
         match answer.and_then(|mut call| Ok((Holdings::ask(store, &mut *call)?, call))) {
             Ok((theirs, call)) => {
+                self.answered.push(peer);
                 let lacking = common(&self.lacking, &theirs.lacking).into_iter();
                 self.lacking = (lacking.flat_map(|gap| gap.without(&theirs.compacted))).collect();
                 Some(Visit {
@@ -198,21 +254,26 @@ impl Round {
 
 impl Visit {
     fn next_part(&mut self, store: &Store) -> Option<Backfill> {
-        let mut gaps = store.history.gaps();
-        // On a tight disk, the oldest history would only be dropped again to make room.
-        if store.history.is_tight() {
-            gaps.retain(|gap| gap.after > store.history.retained().after);
-        }
-        let floor = store.history_floor().unwrap_or_default();
-        gaps.iter_mut()
-            .for_each(|gap| gap.after = gap.after.max(floor));
-        gaps.retain(|gap| gap.after < gap.through);
-        let newest = common(&gaps, &self.offered).pop()?;
+        let newest = common(&wanted(store), &self.offered).pop()?;
         let part = store.history.backfill_of(newest);
         let taken = [part.wanted()?];
         self.offered = (self.offered.iter().flat_map(|span| span.without(&taken))).collect();
         Some(part)
     }
+}
+
+/// The gaps that this node has room to fill.
+fn wanted(store: &Store) -> Vec<Gap> {
+    let mut gaps = store.history.gaps();
+    // On a tight disk, the oldest history would only be dropped again to make room.
+    if store.history.is_tight() {
+        gaps.retain(|gap| gap.after > store.history.retained().after);
+    }
+    let floor = store.history_floor().unwrap_or_default();
+    gaps.iter_mut()
+        .for_each(|gap| gap.after = gap.after.max(floor));
+    gaps.retain(|gap| gap.after < gap.through);
+    gaps
 }
 
 /// The revisions that an import or a restore passed over have no changes, and are too many to ask for.

@@ -145,7 +145,7 @@ impl Store {
         if !self.is_short_of_space() {
             return Ok(false);
         }
-        self.history.drop_compaction_point();
+        self.history.drop_compaction_point()?;
         let is_filled_by = |disk: &dyn Disk, bytes: u64| -> Result<bool, StorageError> {
             let is_full = disk.available_bytes()? < self.tuning.reserve_bytes;
             Ok(is_full && bytes >= disk.capacity_bytes()? / 2)

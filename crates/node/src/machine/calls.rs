@@ -12,7 +12,10 @@ use bytes::{Buf, Bytes};
 use tidewater_storage::{Bookmark, Gap};
 use tidewater_wire::{LogIndex, NodeId, Revision};
 
-use super::{Description, Holdings, Store, image::Chunks, loader::WantedValues, mend::Wanted};
+use super::{
+    Description, Holdings, Store, image::Chunks, loader::WantedValues, mend::Wanted,
+    piecing::NOT_LACKING,
+};
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
 const HISTORY_IS_LENT: &str = "it is sending its history to another node";
@@ -31,7 +34,7 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25")]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27")]
     pub(super) question: Option<Question>,
 }
 
@@ -66,6 +69,12 @@ pub(super) enum Question {
     /// Answered with the oldest revision that the node can keep, under this limit on history's size.
     #[prost(uint64, tag = "25")]
     Affordable(u64),
+    /// Has history sealed up to this revision. Answered with nothing once it is, or if it cannot be.
+    #[prost(int64, tag = "26")]
+    Seal(i64),
+    /// Answered with the next bytes of what damage has left of these revisions, or with nothing at their end.
+    #[prost(message, tag = "27")]
+    Remains(Span),
 }
 
 #[derive(Clone, prost::Message)]
@@ -78,9 +87,18 @@ pub(super) struct Span {
     #[prost(fixed64, tag = "3")]
     pub lineage: u64,
     /// The caller takes a long revision in parts, and has so many changes of the first. Older builds
-    /// neither say nor heed this, and send only whole revisions.
+    /// neither say nor heed this, and send only whole revisions. Of remains, it has so many bytes.
     #[prost(uint64, optional, tag = "4")]
     pub taken: Option<u64>,
+}
+
+impl Span {
+    pub fn gap(&self) -> Gap {
+        Gap {
+            after: Revision(self.after),
+            through: Revision(self.through),
+        }
+    }
 }
 
 #[derive(Clone, prost::Message)]
@@ -136,6 +154,8 @@ pub struct Session {
     snapshot: Option<(LogIndex, Chunks)>,
     has_history: bool,
     bookmark: Bookmark,
+    /// Those that are yet to be sent.
+    remains: Bytes,
 }
 
 impl Drop for Session {
@@ -153,6 +173,7 @@ impl Session {
             snapshot: None,
             has_history: false,
             bookmark: Bookmark::default(),
+            remains: Bytes::new(),
         }
     }
 
@@ -183,27 +204,23 @@ impl Session {
                 *served = Some(served.map_or(*index, |older| older.min(*index)));
                 Ok(chunk.into())
             }
-            Question::History(Span {
-                after,
-                through,
-                lineage,
-                taken,
-            }) => {
-                if store.membership().lineage != lineage {
-                    return Err(OTHER_LINEAGE.into());
-                }
+            Question::History(Span { lineage, .. })
+            | Question::Remains(Span { lineage, .. })
+            | Question::Holdings(lineage)
+                if lineage != store.membership().lineage =>
+            {
+                Err(OTHER_LINEAGE.into())
+            }
+            Question::History(span) => {
                 if !self.has_history && std::mem::replace(&mut store.notes().history_is_lent, true)
                 {
                     return Err(HISTORY_IS_LENT.into());
                 }
                 self.has_history = true;
-                let gap = Gap {
-                    after: Revision(after),
-                    through: Revision(through),
-                };
+                let gap = span.gap();
                 let (history, segment) = (&store.history, store.tuning.history.segment_bytes);
                 let most = HISTORY_BYTES_PER_ANSWER.min(segment as usize / 4);
-                let exported = match taken {
+                let exported = match span.taken {
                     Some(taken) => {
                         history.export_from(gap, taken as usize, &mut self.bookmark, most)
                     }
@@ -211,10 +228,20 @@ impl Session {
                 };
                 exported.map(Bytes::from).map_err(|error| error.to_string())
             }
-            Question::Holdings(lineage) if lineage != store.membership().lineage => {
-                Err(OTHER_LINEAGE.into())
+            Question::Remains(span) => {
+                if span.taken == Some(0) {
+                    self.remains = store.history.remains(span.gap()).ok_or(NOT_LACKING)?.into();
+                }
+                let length = self.remains.len().min(HISTORY_BYTES_PER_ANSWER);
+                Ok(self.remains.split_to(length))
             }
-            Question::Holdings(_) => Ok(Holdings::of(&store.history).encode().into()),
+            Question::Seal(through) => {
+                let (history, through) = (&store.history, Revision(through));
+                history.seal_soon(through.min(history.head()));
+                let is_over = history.is_sealed_through(through) || store.is_short_of_space();
+                Ok(Bytes::from_static(if is_over { &[] } else { &[1] }))
+            }
+            Question::Holdings(_) => Ok(Holdings::of(store).encode().into()),
             Question::Entries(wanted) => store.offer_entries(&wanted),
             Question::Values(wanted) => store.offer_values(wanted),
             Question::Withdraw(list) => {

@@ -18,7 +18,7 @@ use tidewater_wire::{LogIndex, NodeId, Revision};
 use super::{
     Call, Peers, Point, Store,
     cadence::Cadence,
-    calls::{Question, ask},
+    calls::{Question, UNKNOWN_QUESTION, ask},
     compaction::DateKeeper,
     manifest::{NamedRun, Runs},
     merger::Merger,
@@ -35,6 +35,8 @@ const CRAMPED_DELAY: Duration = Duration::from_secs(15);
 /// How long a checkpoint waits in a flood for history's own thread to seal what it needs. Until it
 /// is pressing it gets little of a busy core, and the cluster's writes would slow to its pace.
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a snapshot that has arrived waits for its sender to seal the history that it skips.
+const SENDER_PATIENCE: Duration = Duration::from_secs(5);
 /// The log that no checkpoint covers may reach this part of the free space.
 const LOG_ROOM_DIVISOR: u64 = 2;
 /// On a full disk, every value is written anew once this part of the data has been deleted.
@@ -91,6 +93,9 @@ struct Job {
     started: Duration,
     /// History must be sealed this far first, since replay cannot make earlier history again.
     needs_history: Revision,
+    /// Of a member's snapshot, until the sender has sealed that far. No log here will have those
+    /// revisions, so their history must not depend on the sender's checkpoint and memory alone.
+    unsealed_at_sender: Option<Revision>,
     /// When its last chunk was written.
     written: Option<Duration>,
 }
@@ -285,6 +290,9 @@ impl Checkpointer {
                 return Ok(Progress::Busy);
             }
             job.written = Some(now);
+        }
+        if job.written.is_some_and(|at| now < at + SENDER_PATIENCE) && job.awaits_sender()? {
+            return Ok(Progress::Idle);
         }
         if let Some(job) = &self.job
             && (self.awaits_replay(job) || (!is_pressing && self.awaits_history(job, now)))
@@ -553,7 +561,7 @@ impl Checkpointer {
         let folder = &self.store.shelf.checkpoints;
         let mut draft = Draft::new(folder, &point, revision, Runs::default())?;
         draft.push_chunk(&head, &chunk)?;
-        Ok(Job {
+        let mut job = Job {
             stamp: point.work,
             names_merged: false,
             point,
@@ -561,8 +569,11 @@ impl Checkpointer {
             draft,
             started: now,
             needs_history: Revision::MAX,
+            unsealed_at_sender: (!self.store.is_replica()).then_some(revision),
             written: None,
-        })
+        };
+        job.awaits_sender()?;
+        Ok(job)
     }
 
     fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
@@ -606,6 +617,7 @@ impl Checkpointer {
             draft,
             started,
             needs_history,
+            unsealed_at_sender: None,
             written: None,
         })
     }
@@ -625,7 +637,7 @@ impl Checkpointer {
                     || self.would_free_room()?
                     || self.would_relieve(now)? =>
             {
-                store.history.seal_when_it_fits(through);
+                store.history.seal_when_it_fits(through)?;
             }
             sealed => sealed?,
         }
@@ -685,6 +697,18 @@ impl Notes {
 }
 
 impl Job {
+    /// Asks the sender of a snapshot to seal its history, and returns whether it has yet to.
+    fn awaits_sender(&mut self) -> io::Result<bool> {
+        if let (Source::Peer(call), Some(through)) = (&mut self.source, self.unsealed_at_sender) {
+            let is_under_way = match ask(&mut **call, Question::Seal(through.0)) {
+                Err(error) if error.to_string() == UNKNOWN_QUESTION => false,
+                answer => !answer?.is_empty(),
+            };
+            self.unsealed_at_sender.take_if(|_| !is_under_way);
+        }
+        Ok(self.unsealed_at_sender.is_some())
+    }
+
     /// False if nothing was left to write.
     fn write_some(&mut self, pace: Pace) -> Result<bool, Failure> {
         match &mut self.source {

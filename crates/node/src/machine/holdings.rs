@@ -3,11 +3,11 @@
 use std::io;
 
 use prost::Message;
-use tidewater_storage::{Gap, History};
-use tidewater_wire::Revision;
+use tidewater_storage::Gap;
 
 use super::{
     Call, Store,
+    arrival::Arrival,
     calls::{Question, Span, UNKNOWN_QUESTION, ask},
 };
 
@@ -18,6 +18,8 @@ pub struct Holdings {
     pub lacking: Vec<Gap>,
     /// Those of the lacking that every member drops, once it has applied as far.
     pub compacted: Vec<Gap>,
+    /// It says that it is not ready, for lack of history.
+    pub is_waiting: bool,
 }
 
 #[derive(Message)]
@@ -28,14 +30,18 @@ struct Encoded {
     lacking: Vec<Span>,
     #[prost(message, repeated, tag = "3")]
     compacted: Vec<Span>,
+    #[prost(bool, tag = "4")]
+    is_waiting: bool,
 }
 
 impl Holdings {
-    pub fn of(history: &History) -> Self {
+    pub fn of(store: &Store) -> Self {
+        let (history, arrival) = (&store.history, store.notes().arrival);
         Self {
             held: history.held(),
             lacking: history.lacking(),
             compacted: vec![history.compacted()],
+            is_waiting: arrival == Arrival::Awaited,
         }
     }
 
@@ -51,17 +57,12 @@ impl Holdings {
             }
             answer => Encoded::decode(answer?)?,
         };
-        let gaps = |spans: Vec<Span>| {
-            let gaps = spans.into_iter().map(|span| Gap {
-                after: Revision(span.after),
-                through: Revision(span.through),
-            });
-            gaps.collect()
-        };
+        let gaps = |spans: Vec<Span>| spans.iter().map(Span::gap).collect();
         Ok(Self {
             held: gaps(answer.held),
             lacking: gaps(answer.lacking),
             compacted: gaps(answer.compacted),
+            is_waiting: answer.is_waiting,
         })
     }
 
@@ -78,6 +79,7 @@ impl Holdings {
             held: spans(&self.held),
             lacking: spans(&self.lacking),
             compacted: spans(&self.compacted),
+            is_waiting: self.is_waiting,
         };
         encoded.encode_to_vec()
     }

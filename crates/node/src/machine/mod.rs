@@ -22,6 +22,7 @@
 mod announcer;
 mod apart;
 mod apply;
+mod arrival;
 mod audit;
 mod backfill;
 mod ballast;
@@ -41,6 +42,7 @@ mod log;
 mod manifest;
 mod mend;
 mod merger;
+mod piecing;
 mod planted;
 mod recovery;
 mod runway;

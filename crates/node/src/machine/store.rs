@@ -84,6 +84,7 @@ pub(crate) struct Notes {
     pub snapshot_served: Option<LogIndex>,
     /// Whether a caller is fetching history.
     pub history_is_lent: bool,
+    pub(super) arrival: super::arrival::Arrival,
     pub status: Option<tidewater_consensus::Status>,
     /// As of the log's last sync.
     pub reach: super::apart::Reach,

@@ -73,7 +73,7 @@ impl Shared {
             let (store, peers, answer) = (self.store.clone(), self.peers.clone(), answer.clone());
             tokio::task::spawn_blocking(move || {
                 let ask = || match member == store.id {
-                    true => Ok(Holdings::of(&store.history)),
+                    true => Ok(Holdings::of(&store)),
                     false => Holdings::ask(&store, &mut *peers.open(member)?),
                 };
                 while answer.blocking_send(ask().unwrap_or_default().held).is_ok() {

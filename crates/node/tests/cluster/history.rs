@@ -1,12 +1,15 @@
 //! History that is damaged, or not yet where it should be.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
-use tidewater_node::Node;
+use tidewater_node::{
+    Node,
+    machine::{Backfiller, Call, Peers, Progress},
+};
 use tidewater_storage::{Disk, HistoryError, Query};
 use tidewater_wire::{KeyRange, NodeId, Revision, errors};
 
-use crate::support::*;
+use crate::{manual::*, support::*};
 
 /// Room for a small state and its log, but not for the history of [`with_cramped_newcomer`].
 const CRAMPED_BYTES: u64 = 700 << 10;
@@ -111,13 +114,17 @@ async fn two_removals_at_once_do_not_count_on_each_others_history() {
     assert!(refusal.message.contains("revisions 2 to"), "{refusal}");
 }
 
-#[tokio::test]
-async fn five_nodes_each_damaged_in_another_change_repair_each_other() {
+/// Damages the next of 90 changes on each node. They are written `per_revision` at a time.
+async fn repair_each_other(size: usize, per_revision: usize) {
     // Every node cuts its first segment elsewhere, and all of them well after these changes.
     const EARLY: usize = 5;
-    let mut cluster = Cluster::start(5).await;
-    let puts = proposal((0..90).map(|n| put_op(&format!("early{n:02}"))));
-    cluster.node(0).write(puts).await.unwrap();
+    let mut cluster = Cluster::start(size).await;
+    let puts = Vec::from_iter((0..90).map(|n| put_op(&format!("early{n:02}"))));
+    let ops = puts.chunks(per_revision).map(|puts| match puts {
+        [put] => put.clone(),
+        puts => txn_op(puts.to_vec()),
+    });
+    cluster.node(0).write(proposal(ops)).await.unwrap();
     cluster.fill("key", 300).await;
     for (n, member) in cluster.members.iter_mut().enumerate() {
         member.stop().await;
@@ -129,6 +136,21 @@ async fn five_nodes_each_damaged_in_another_change_repair_each_other() {
     }
     cluster.members.iter_mut().for_each(Member::start);
     cluster.assert_holds("early", 90).await;
+}
+
+#[tokio::test]
+async fn five_nodes_each_damaged_in_another_change_repair_each_other() {
+    repair_each_other(5, 1).await;
+}
+
+#[tokio::test]
+async fn three_nodes_damaged_in_adjacent_changes_repair_each_other() {
+    repair_each_other(3, 1).await;
+}
+
+#[tokio::test]
+async fn three_nodes_each_damaged_in_another_key_of_one_revision_repair_each_other() {
+    repair_each_other(3, 10).await;
 }
 
 #[tokio::test]
@@ -177,4 +199,91 @@ async fn a_lone_node_serves_without_its_history_even_of_the_newest_revision() {
     assert_eq!(member.node().state().key_count(), 500);
     assert_eq!(put(member.node(), "next").await, newest.next());
     assert_eq!(compacted_at(member.node(), newest.next()), None);
+}
+
+#[tokio::test]
+async fn a_snapshot_is_taken_only_once_its_sender_has_sealed_what_it_skips() {
+    let mut node = Manual::filled(3).await;
+    let mut sender = node.restarted(0);
+    assert!(sender.load(&Peer(None)).unwrap());
+    sender.overwrite(0..1);
+    let (history, peer) = (&sender.store.history, sender.peer());
+    (node.checkpointer).want_snapshot(NodeId(1), sender.store.applied());
+    let mut is_fetched = || {
+        let mut steps = (0..20).map(|_| node.checkpointer.step(&peer, node.now).unwrap());
+        steps.any(|step| matches!(step, Progress::Fetched(_)))
+    };
+    assert!(!is_fetched());
+    history.maintain(Duration::ZERO).unwrap();
+    assert!(history.is_sealed_through(history.head()));
+    assert!(is_fetched());
+}
+
+/// The other two members of three.
+struct Others(Vec<(NodeId, Peer)>);
+
+impl Peers for Others {
+    fn open(&self, id: NodeId) -> io::Result<Box<dyn Call>> {
+        let (_, peer) = self.0.iter().find(|(other, _)| *other == id).unwrap();
+        peer.open(id)
+    }
+}
+
+impl Manual {
+    fn without_history(&self) -> Self {
+        let disk = self.disk.image();
+        for (path, _) in disk.files() {
+            if path.ends_with(".history") {
+                disk.remove(&path).unwrap();
+            }
+        }
+        Self::open(disk, self.store.tuning.clone())
+    }
+
+    fn among(&self, peers: [Peer; 2]) -> Others {
+        let members = self.store.membership().members.into_keys();
+        Others(
+            members
+                .filter(|id| *id != self.store.id)
+                .zip(peers)
+                .collect(),
+        )
+    }
+
+    /// Whether it awaits its history after one more step.
+    fn awaits_after(&self, backfiller: &mut Backfiller, peers: &Others, seconds: u64) -> bool {
+        let now = Duration::from_secs(seconds);
+        backfiller.step(&self.store, peers, now).unwrap();
+        self.store.awaits_history()
+    }
+}
+
+#[tokio::test]
+async fn a_member_is_not_ready_until_it_has_the_history_that_others_offer() {
+    let holder = Manual::filled(3).await;
+    let (node, backfiller) = (holder.without_history(), &mut Backfiller::default());
+    assert!(node.store.awaits_history() && !holder.store.awaits_history());
+    let peers = node.among([holder.peer(), Peer(None)]);
+    let steps = (0..1000).find(|&step| !node.awaits_after(backfiller, &peers, step));
+    assert!(steps > Some(0) && node.store.history.gaps().is_empty());
+
+    // A later gap does not take it out of service.
+    node.awaits_after(backfiller, &peers, 1000);
+    node.store.history.jump(node.store.history.head().next());
+    assert!(!node.store.history.gaps().is_empty() && !node.store.awaits_history());
+}
+
+#[tokio::test]
+async fn most_members_never_wait_for_history_and_none_waits_long_for_a_silent_one() {
+    let holder = Manual::filled(3).await;
+    let [first, second, third] = [(); 3].map(|()| holder.without_history());
+    let peers = first.among([holder.peer(), second.peer()]);
+    assert!(first.awaits_after(&mut Backfiller::default(), &peers, 0));
+    let peers = second.among([holder.peer(), first.peer()]);
+    assert!(!second.awaits_after(&mut Backfiller::default(), &peers, 0));
+
+    let peers = third.among([Peer(None), second.peer()]);
+    let backfiller = &mut Backfiller::default();
+    let seconds = (0..100).find(|&second| !third.awaits_after(backfiller, &peers, second));
+    assert!(seconds >= Some(5), "{seconds:?}");
 }

@@ -178,9 +178,10 @@ impl Manual {
     }
 
     pub fn fetch_snapshot(&mut self, peer: &Peer) -> Point {
+        let sender = &peer.0.as_ref().unwrap().history;
         let fetched = (0..100).find_map(|_| match self.checkpointer.step(peer, self.now) {
             Ok(Progress::Fetched(point)) => Some(point),
-            _ => None,
+            _ => sender.maintain(self.now).ok().and(None),
         });
         fetched.expect("it wants a snapshot")
     }

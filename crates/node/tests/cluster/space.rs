@@ -288,6 +288,15 @@ impl Manual {
         }));
     }
 
+    fn delete_all(&mut self) {
+        let (key, range_end) = KeyRange::prefix("key".into()).into_wire();
+        self.apply([Op::DeleteRange(pb::DeleteRangeRequest {
+            key,
+            range_end,
+            prev_kv: false,
+        })]);
+    }
+
     fn forget_history(&mut self) {
         self.apply([put_op("last")]);
         self.compact();
@@ -406,4 +415,23 @@ async fn half_of_a_retention_by_count_leaves_out_skipped_revisions() {
     };
     assert!(node.store.state().revision().0 > before.0 + 100);
     assert!(node.store.half_retention(retention).unwrap() < before);
+}
+
+#[tokio::test]
+async fn one_full_disk_takes_a_compactions_own_revision_from_no_other_node() {
+    let mut node = Manual::filled(3).await;
+    node.delete_all();
+    node.compact();
+    let (store, deletion) = (node.store.clone(), node.store.state().revision());
+    store.history.seal_through(deletion).unwrap();
+    let bytes = store.history.disk_bytes();
+    node.leave_free(0);
+    store.measure_space().unwrap();
+    for second in 0..3 {
+        store.history.maintain(Duration::from_secs(second)).unwrap();
+        store.relieve_disk().unwrap();
+    }
+    assert!(bytes > 0 && store.history.disk_bytes() == 0);
+    assert_eq!(store.history.oldest(), deletion);
+    assert_eq!(compaction_due(&store, Retention::default()).unwrap(), None);
 }

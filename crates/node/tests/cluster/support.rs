@@ -325,6 +325,21 @@ pub fn leased_put_op(key: &str, lease: i64) -> Op {
     })
 }
 
+/// A transaction of these puts and deletions.
+pub fn txn_op(ops: Vec<Op>) -> Op {
+    let requests = ops.into_iter().map(|op| pb::RequestOp {
+        request: Some(match op {
+            Op::Put(put) => pb::request_op::Request::RequestPut(put),
+            Op::DeleteRange(delete) => pb::request_op::Request::RequestDeleteRange(delete),
+            _ => panic!("a transaction cannot hold that"),
+        }),
+    });
+    Op::Txn(pb::TxnRequest {
+        success: requests.collect(),
+        ..Default::default()
+    })
+}
+
 /// With an `id` of zero, the store picks one.
 pub fn grant_op(id: i64, ttl: i64) -> Op {
     Op::LeaseGrant(pb::LeaseGrantRequest { id, ttl })

@@ -21,6 +21,7 @@ const READY: &[&str] = &[
     "serializable_read",
     "linearizable_read",
     "non_learner",
+    "history",
 ];
 
 pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) -> Response<String> {
@@ -182,6 +183,9 @@ async fn run(server: &Server, check: &str) -> Result<Option<String>, String> {
         }
         "non_learner" if server.node.health().borrow().role == Role::Learner => {
             Err("not supported for learner".into())
+        }
+        "history" if server.node.awaits_history() => {
+            Err("this node is still fetching its history".into())
         }
         _ => Ok(None),
     }

@@ -39,10 +39,7 @@ impl World {
             else {
                 return false;
             };
-            let keeper = victims.remove(keeper);
-            if fault == Fault::AllCheckpointsLost {
-                self.note_stranded_history(keeper, &victims);
-            }
+            victims.remove(keeper);
         } else if self.dice.one_in(2) {
             victims.truncate(victims.len() / 2 + 1);
         }

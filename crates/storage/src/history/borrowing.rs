@@ -20,7 +20,8 @@ use tidewater_wire::Revision;
 use super::{
     History, HistoryError,
     page::{cold_prev, revision},
-    segment::{Segment, without_stubs},
+    remains::Stretch,
+    segment::Segment,
 };
 use crate::{Io, Patience, error::Result, files::Pace};
 
@@ -172,6 +173,7 @@ impl History {
         }
         tracing::warn!("some previous values are lost, so their revisions become gaps in history");
         self.condemn(&[segment], None);
-        self.keep_intact(upkeep, segment, without_stubs(span, changes), true)
+        let left = [Stretch::without_stubs(span, changes)];
+        self.keep_intact(upkeep, segment, &left, true)
     }
 }

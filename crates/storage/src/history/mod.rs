@@ -22,6 +22,7 @@ mod holdings;
 mod key_index;
 mod page;
 mod read;
+mod remains;
 mod retention;
 mod room;
 mod segment;
@@ -74,6 +75,8 @@ pub struct History {
     given_up: AtomicI64,
     /// See [`seal_when_it_fits`](Self::seal_when_it_fits).
     overdue: AtomicI64,
+    /// See [`seal_soon`](Self::seal_soon).
+    promised: AtomicI64,
     /// Of everything ever appended, as [`tail::weight`] counts it.
     weight: AtomicU64,
     view: ArcSwap<View>,
@@ -190,6 +193,7 @@ impl History {
             oldest: oldest.0.into(),
             given_up: i64::MIN.into(),
             overdue: 0.into(),
+            promised: 0.into(),
             weight: 0.into(),
             view: ArcSwap::from_pointee(View {
                 segments,

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Under two segments | Compacted files go at once, with no grace |
 //! | Under a third of one, after the write | Is not written. The rest is for the log and checkpoints |
-//! | The same, and the log needs a checkpoint | That goes ahead. History follows as soon as it fits, and until then a crash makes it a gap |
+//! | The same, and the log needs a checkpoint | Is written first, if it fits in half of that third. Otherwise it follows as soon as it does, and until then a crash makes it a gap |
 //! | The same, and the node is stopped | Is written, if it fits in seven eighths of that third |
 //! | The same, and writes would have to wait | The oldest unsealed changes become a gap |
 //! | None, and the log or the live data needs it | The oldest segment is removed, and becomes a gap |
@@ -29,6 +29,8 @@ use crate::{
 
 const TIGHT_SEGMENTS: u64 = 2;
 const RESERVE_DIVISOR: u64 = 3;
+/// History that replay will not bring back leaves this part of the reserve, a segment of the log.
+const OVERDUE_RESERVE_DIVISOR: u64 = 2;
 /// This part of the reserve is left even at a stop, for the next start.
 const LAST_RESERVE_DIVISOR: u64 = 8;
 /// A file smaller than this part of a segment is not worth a revision.
@@ -49,10 +51,17 @@ impl History {
     }
 
     /// Call before finishing a checkpoint at `through` whose seal did not fit. Replay will not bring
-    /// those changes back, so they must not wait for a whole segment, which may take days.
-    pub fn seal_when_it_fits(&self, through: Revision) {
-        tracing::warn!(%through, "history up to this revision does not fit on the disk, and a crash before it does would make it a gap");
+    /// those changes back, so they may take half of the reserve. If that is too little, they must
+    /// not wait for a whole segment, which may take days.
+    pub fn seal_when_it_fits(&self, through: Revision) -> Result<()> {
         self.overdue.fetch_max(through.0, Relaxed);
+        match self.seal_at(Pace::Steady, through) {
+            Err(StorageError::Full(_)) => {
+                tracing::warn!(%through, "history up to this revision does not fit on the disk, and a crash before it does would make it a gap");
+                Ok(())
+            }
+            sealed => sealed,
+        }
     }
 
     /// Call when the node stops. Such revisions would then be gone, so they may take most of the
@@ -74,13 +83,12 @@ impl History {
 
     /// Call while writes are refused for lack of room. A compaction keeps its own revision, which
     /// may be the very deletion that was to free the disk, and no later one can be written.
-    pub fn drop_compaction_point(&self) {
-        let (view, oldest) = (self.view.load(), self.oldest());
+    ///
+    /// Only this node's copy goes, as with [`evict`](Self::evict): the others may have room for theirs.
+    pub fn drop_compaction_point(&self) -> Result<()> {
         let worth = self.options.segment_bytes / WORTH_DROPPING_DIVISOR;
-        let holds_only_that = |file: &Segment| file.through == oldest && file.bytes > worth;
-        if view.segments.iter().any(holds_only_that) {
-            self.give_up(oldest);
-        }
+        self.evict_if(|file| file.through == self.oldest() && file.bytes > worth)
+            .map(drop)
     }
 
     /// Frees a full disk at once. The log must go on, or the compaction could never arrive.
@@ -94,8 +102,12 @@ impl History {
 
     /// Makes a gap of the oldest segment. Returns its last revision and its size, if there is one.
     pub fn evict(&self) -> Result<Option<(Revision, u64)>> {
+        self.evict_if(|_| true)
+    }
+
+    fn evict_if(&self, may_go: impl Fn(&Segment) -> bool) -> Result<Option<(Revision, u64)>> {
         let _no_merge_meanwhile = self.upkeep.lock();
-        let Some(&segment) = self.view.load().segments.first() else {
+        let Some(segment) = self.view.load().segments.first().copied().filter(may_go) else {
             return Ok(None);
         };
         let (first, last) = (segment.after.next(), segment.through);
@@ -132,8 +144,10 @@ impl History {
             let carried = prev.as_ref().filter(|p| p.mod_revision() <= segment.after);
             (record.wire_len() + carried.map_or(0, |prev| prev.wire_len())) as u64
         });
+        let is_overdue = self.overdue().is_some_and(|it| it.overlaps(segment.span()));
         let reserve = match upkeep.is_stopping {
             true => self.reserve_bytes() / LAST_RESERVE_DIVISOR,
+            false if is_overdue => self.reserve_bytes() / OVERDUE_RESERVE_DIVISOR,
             false => self.reserve_bytes(),
         };
         let needed = bytes.sum::<u64>() + reserve;

@@ -16,7 +16,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -27,7 +27,8 @@ use tidewater_wire::{KeyRange, Revision};
 use super::{
     Gap, History, HistoryOptions, Query, View, floor,
     page::{Pager, cold_prev, revision},
-    segment::{self, Intact, Segment, SegmentReader, Segments, Shelf},
+    remains::Stretch,
+    segment::{self, Segment, SegmentReader, Segments, Shelf},
 };
 use crate::{
     Io, Patience,
@@ -64,6 +65,8 @@ pub(super) struct Condemned {
     pub segment: Segment,
     /// Whether all that is intact in it has been copied, or was never needed.
     pub is_salvaged: bool,
+    /// What it has of the revisions that could not be copied.
+    pub remains: Vec<Stretch>,
     patience: Patience,
 }
 
@@ -72,6 +75,7 @@ impl From<Segment> for Condemned {
         Self {
             segment,
             is_salvaged: false,
+            remains: Vec::new(),
             patience: Patience::default(),
         }
     }
@@ -179,6 +183,11 @@ impl History {
         Ok(())
     }
 
+    /// Has the background seal up to `through`, without waiting for a whole segment.
+    pub fn seal_soon(&self, through: Revision) {
+        self.promised.fetch_max(through.0, Relaxed);
+    }
+
     /// Whether [`seal_through`](Self::seal_through) has nothing to write.
     pub fn is_sealed_through(&self, through: Revision) -> bool {
         let head = self.head();
@@ -222,7 +231,7 @@ impl History {
             self.seal_next(upkeep, Revision::MAX, pace)?;
         } else if let Some(Gap { through, .. }) = self.overdue() {
             self.seal_next(upkeep, through, Pace::Gentle)?;
-        } else {
+        } else if !self.seal_next(upkeep, Revision(self.promised.load(Relaxed)), Pace::Steady)? {
             self.scrub(upkeep, now);
         }
         self.salvage(upkeep, now)?;
@@ -392,7 +401,7 @@ impl History {
         let Some(segment) = self.condemned.lock().iter().find(is_due).map(|f| f.segment) else {
             return Ok(());
         };
-        let (intact, may_pass) = match SegmentReader::of_all(&self.shelf, &segment).salvage() {
+        let (left, may_pass) = match SegmentReader::of_all(&self.shelf, &segment).salvage() {
             Ok(found) => found,
             Err(error) => {
                 tracing::debug!(%error, "cannot salvage a history segment yet");
@@ -403,7 +412,7 @@ impl History {
         let endures =
             |file: &mut Condemned| file.segment == segment && file.patience.endures(now, limit);
         let is_final = !(may_pass && self.condemned.lock().iter_mut().any(endures));
-        self.keep_intact(upkeep, segment, intact, is_final)
+        self.keep_intact(upkeep, segment, &left, is_final)
     }
 
     /// Writes what is left of a condemned segment. If that `is_final`, the rest is lost here.
@@ -411,14 +420,19 @@ impl History {
         &self,
         upkeep: &mut Upkeep,
         segment: Segment,
-        intact: Vec<Intact>,
+        left: &[Stretch],
         is_final: bool,
     ) -> Result<()> {
-        for run in intact {
+        for run in left.iter().flat_map(Stretch::intact) {
             self.fill(upkeep, run.span, Some(segment.sealed_at), &run.changes)?;
         }
-        for file in &mut *self.condemned.lock() {
-            file.is_salvaged |= is_final && file.segment == segment;
+        let broken = segment.span().within(&self.gaps());
+        let parts = |span| left.iter().filter_map(move |stretch| stretch.part(span));
+        let remains = broken.into_iter().flat_map(parts).collect();
+        let mut condemned = self.condemned.lock();
+        if let Some(file) = condemned.iter_mut().find(|file| file.segment == segment) {
+            file.is_salvaged |= is_final;
+            file.remains = remains;
         }
         Ok(())
     }

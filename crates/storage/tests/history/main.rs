@@ -4,6 +4,7 @@ mod costs;
 mod formats;
 mod long;
 mod model;
+mod remains;
 mod stubs;
 
 use std::time::Duration;
@@ -345,7 +346,7 @@ fn history_that_a_checkpoint_went_ahead_of_is_sealed_as_soon_as_it_fits() {
     disk.set_capacity(Some(100));
     history.append(model.write(10));
     assert!(history.seal_through(model.head).is_err());
-    history.seal_when_it_fits(model.head);
+    history.seal_when_it_fits(model.head).unwrap();
     assert!(history.maintain(seconds(0)).is_err());
     history.shed();
     let (after, through) = (START, model.head);
@@ -359,6 +360,18 @@ fn history_that_a_checkpoint_went_ahead_of_is_sealed_as_soon_as_it_fits() {
 }
 
 #[test]
+fn history_that_a_checkpoint_needs_may_take_half_of_the_reserve() {
+    let (mut model, disk) = (Model::new(1, 300), MemDisk::new());
+    let history = open(&disk, OPTIONS, START);
+    disk.set_capacity(Some(OPTIONS.segment_bytes / 3));
+    history.append(model.write(10));
+    assert!(history.seal_through(model.head).is_err());
+    history.seal_when_it_fits(model.head).unwrap();
+    disk.power_loss(1);
+    assert_complete(&open(&disk, OPTIONS, model.head), &model);
+}
+
+#[test]
 fn history_lost_to_a_crash_on_a_full_disk_is_missing_and_then_compacted_but_never_skipped() {
     let mut model = Model::new(1, 300);
     let (disk, history) = sealed(&mut model, 10);
@@ -366,7 +379,7 @@ fn history_lost_to_a_crash_on_a_full_disk_is_missing_and_then_compacted_but_neve
     disk.set_capacity(Some(disk.used_bytes()));
     history.append(model.write(10));
     assert!(history.seal_through(model.head).is_err());
-    history.seal_when_it_fits(model.head);
+    history.seal_when_it_fits(model.head).unwrap();
     let lost = history.overdue().unwrap();
     assert_eq!((lost.after, lost.through), (kept, model.head));
 

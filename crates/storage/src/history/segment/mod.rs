@@ -31,12 +31,7 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_wire::Revision;
 
-pub(super) use self::{
-    cache::Shelf,
-    read::SegmentReader,
-    salvage::{Intact, without_stubs},
-    write::write_segment,
-};
+pub(super) use self::{cache::Shelf, read::SegmentReader, write::write_segment};
 use super::Gap;
 use crate::codec::Format;
 

@@ -9,12 +9,12 @@
 //! ```
 //!
 //! So does the revision of a change whose previous value was in it. Damage to the index costs
-//! nothing. Without the footer, the end of the items looks like a bad one.
+//! nothing. Without the footer, the end of the items looks like a bad one. What is left of the
+//! broken revisions [may yet be of use](crate::history::remains).
 
 use std::{cell::Cell, collections::BTreeSet};
 
-use tidewater_state::{Change, Record};
-use tidewater_wire::Revision;
+use tidewater_state::Record;
 
 use super::SegmentReader;
 use crate::{
@@ -23,72 +23,21 @@ use crate::{
     files::Extent,
     history::{
         Gap,
-        page::{cold_prev, revision},
         read::is_loss,
+        remains::{Piece, Stretch},
     },
 };
 
 const MAX_VARINT_BYTES: u64 = 10;
 
-/// Whole revisions, with all their changes.
-pub(in crate::history) struct Intact {
-    pub span: Gap,
-    pub changes: Vec<Change>,
-}
-
-/// Cuts a segment's changes into runs of whole revisions.
-struct Runs {
-    done: Vec<Intact>,
-    /// Where the open run starts, and its changes.
-    after: Revision,
-    changes: Vec<Change>,
-}
-
-impl Runs {
-    fn after(after: Revision) -> Self {
-        Self {
-            done: Vec::new(),
-            after,
-            changes: Vec::new(),
-        }
-    }
-
-    /// Ends the open run before `first`, and opens one after `last`.
-    fn lose(&mut self, first: Revision, last: Revision) {
-        let (after, through) = (self.after, first.previous());
-        let mut changes = std::mem::take(&mut self.changes);
-        changes.truncate(changes.partition_point(|change| revision(change) <= through));
-        if after < through {
-            let span = Gap { after, through };
-            self.done.push(Intact { span, changes });
-        }
-        self.after = after.max(last);
-    }
-}
-
-/// The revisions in `span` that have all their previous values.
-pub(in crate::history) fn without_stubs(span: Gap, changes: &[Change]) -> Vec<Intact> {
-    let mut runs = Runs::after(span.after);
-    for change in changes {
-        match revision(change) {
-            at if cold_prev(change).is_none() && at > runs.after => {
-                runs.changes.push(change.clone())
-            }
-            at => runs.lose(at, at),
-        }
-    }
-    runs.lose(span.through.next(), span.through);
-    runs.done
-}
-
 impl SegmentReader<'_> {
     /// Oldest first, and whether another try may find more, since a read failed.
-    pub fn salvage(&self) -> Result<(Vec<Intact>, bool)> {
+    pub(in crate::history) fn salvage(&self) -> Result<(Vec<Stretch>, bool)> {
         let losses = Losses::default();
         Ok((self.walk(&losses)?, losses.may_pass.get()))
     }
 
-    fn walk(&self, losses: &Losses) -> Result<Vec<Intact>> {
+    fn walk(&self, losses: &Losses) -> Result<Vec<Stretch>> {
         let span = self.segment.span();
         let Some(size) = losses.spared(self.file().and_then(|file| file.size()))? else {
             return Ok(Vec::new());
@@ -108,7 +57,15 @@ impl SegmentReader<'_> {
             }
         }
 
-        let mut runs = Runs::after(span.after);
+        // Each reaches as far as the revision before its last piece, which may go on in a bad item.
+        let starting_after = |after| Stretch {
+            span: Gap {
+                after,
+                through: after,
+            },
+            pieces: Vec::new(),
+        };
+        let (mut done, mut open) = (Vec::new(), starting_after(span.after));
         let (mut offset, mut reached, mut passed_bad_item) = (items.start, span.after, false);
         while offset < items.end {
             let Some((record, prev, len)) = losses.spared(self.item_at(offset, items.end))? else {
@@ -123,21 +80,17 @@ impl SegmentReader<'_> {
                 continue;
             }
             if std::mem::take(&mut passed_bad_item) {
-                runs.lose(reached, at);
+                done.push(std::mem::replace(&mut open, starting_after(at)));
             }
-            reached = at;
-            match losses.spared(self.prev(prev))? {
-                Some(prev) if at > runs.after => runs.changes.push(Change { record, prev }),
-                _ => runs.lose(at, at),
-            }
+            (reached, open.span.through) = (at, at.previous());
+            let prev = losses.spared(self.prev(prev))?;
+            open.pieces.push(Piece { record, prev });
         }
-        let is_end_known = footer.is_some() && !passed_bad_item;
-        let first_lost = match is_end_known {
-            true => span.through.next(),
-            false => reached,
-        };
-        runs.lose(first_lost, span.through);
-        Ok(runs.done)
+        if footer.is_some() && !passed_bad_item {
+            open.span.through = span.through;
+        }
+        done.push(open);
+        Ok(done)
     }
 
     /// The item at `offset`, where its previous value is, and its length.
