@@ -217,8 +217,13 @@ impl World {
         if self.machines[index].loaded().is_some() {
             return self.start_using_the_state(index);
         }
-        // Now and then, long enough to be elected and to commit.
-        let longest = self.dice.pick(&[20 * MS, 20 * MS, 400 * MS, 2 * SECOND]);
+        // Long enough, now and then, to be elected and to commit. The longest is a fault.
+        let slowest = if self.nemesis.is_harmless() {
+            400 * MS
+        } else {
+            2 * SECOND
+        };
+        let longest = self.dice.pick(&[20 * MS, 20 * MS, 400 * MS, slowest]);
         self.wake_within(index, Task::Open, longest);
     }
 

@@ -98,6 +98,11 @@ impl Members {
         self.removed && (self.is_superseded || self.informed.len() >= self.current.majority())
     }
 
+    /// Whether a change that leaves two voters has yet to commit.
+    pub fn awaits_a_pair(&self) -> bool {
+        (self.logged.iter()).any(|(_, next)| next.voters().count() == 2)
+    }
+
     pub fn forget_logged(&mut self) {
         self.logged.clear();
     }

@@ -389,3 +389,26 @@ fn the_leader_may_be_lost_as_soon_as_a_new_voter_serves() {
     (2..=3).for_each(|id| cluster.start(id));
     cluster.write(2, "a");
 }
+
+#[test]
+fn no_write_is_logged_behind_a_change_that_leaves_two_voters() {
+    let mut cluster = Cluster::new(3);
+    let leader = cluster.leader().unwrap();
+    let others = Vec::from_iter((1..=3).filter(|id| *id != leader));
+    let removal = MemberChange::Remove {
+        id: NodeId(others[0]),
+        checked: None,
+    };
+    // The roll call takes one entry, and the change the next.
+    let change = cluster.core(leader).last_index().next().next();
+    cluster.core(leader).propose_change(removal).unwrap();
+    cluster.within(SECOND, |it| it.nodes[&leader].core.last_index() == change);
+    (others.iter()).for_each(|id| cluster.node(*id).disk_stalled = true);
+    cluster.propose(leader, "a");
+    cluster.run(SECOND / 2);
+    assert!(cluster.core(leader).committed() < change);
+    assert_eq!(cluster.core(leader).last_index(), change);
+
+    (others.iter()).for_each(|id| cluster.node(*id).disk_stalled = false);
+    cluster.within(SECOND, |it| it.payloads(others[1]) == ["a"]);
+}

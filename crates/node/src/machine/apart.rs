@@ -5,8 +5,10 @@
 //! | The log | Its disk is rolled back in place | The data folder notes how far the log has been synced, which shows it |
 //! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
 
+use std::sync::Arc;
+
 use bytes::Buf;
-use tidewater_storage::{Log, StorageError, read_small_file, write_small_file};
+use tidewater_storage::{Disk, Log, StorageError, read_small_file, write_small_file};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::{Recovery, Store};
@@ -19,7 +21,7 @@ const MOST_HELD_BYTES: u64 = 2 << 30;
 /// What a log never goes back on, unlike its uncommitted entries.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Reach {
-    term: Term,
+    pub(super) term: Term,
     committed: LogIndex,
 }
 
@@ -37,6 +39,26 @@ impl Reach {
             committed: state.commit.min(log.last().index),
         }
     }
+
+    /// The default, unless the data folder has a note of this incarnation.
+    pub(super) fn noted(data: &Arc<dyn Disk>, incarnation: NodeId) -> Result<Self, StorageError> {
+        let bytes = match read_small_file(data, FILE) {
+            Err(StorageError::Damaged { .. }) => return Ok(Self::default()),
+            read => read?.unwrap_or_default(),
+        };
+        let mut fields = &bytes[..];
+        let [id, term, committed] = [(); 3].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        let noted = (NodeId(id) == incarnation).then_some(Self {
+            term: Term(term),
+            committed: LogIndex(committed),
+        });
+        Ok(noted.unwrap_or_default())
+    }
+
+    /// Whether a log in this term, and with this last entry, has gone back.
+    pub(super) fn is_beyond(self, term: Term, last: LogIndex) -> bool {
+        term < self.term || last < self.committed
+    }
 }
 
 impl Recovery {
@@ -44,10 +66,11 @@ impl Recovery {
     pub(super) fn weigh_folders(&mut self) -> Result<(), Fatal> {
         let (store, identity) = (&self.store, self.store.identity());
         store.notes().holds_log = identity.provisional;
-        let is_behind = |noted: Reach| {
-            self.log.hard_state().term < noted.term || self.log.last().index < noted.committed
-        };
-        if self.recovered.copied || identity.replica || !store.noted_reach()?.is_some_and(is_behind)
+        store.notes().reach = Reach::of(&self.log);
+        let (term, last) = (self.log.hard_state().term, self.log.last().index);
+        if self.recovered.copied
+            || identity.replica
+            || !Reach::noted(&store.disks.data, store.id)?.is_beyond(term, last)
         {
             return Ok(());
         }
@@ -62,20 +85,6 @@ impl Recovery {
 }
 
 impl Store {
-    /// `None` unless the note is of this incarnation.
-    fn noted_reach(&self) -> Result<Option<Reach>, StorageError> {
-        let bytes = match read_small_file(&self.disks.data, FILE) {
-            Err(StorageError::Damaged { .. }) => return Ok(None),
-            read => read?.unwrap_or_default(),
-        };
-        let mut fields = &bytes[..];
-        let [id, term, committed] = [(); 3].map(|()| fields.try_get_u64_le().unwrap_or(0));
-        Ok((NodeId(id) == self.id).then_some(Reach {
-            term: Term(term),
-            committed: LogIndex(committed),
-        }))
-    }
-
     fn note_reach(&self, reach: Reach) -> Result<(), StorageError> {
         let fields = [self.id.0, reach.term.0, reach.committed.0].map(u64::to_le_bytes);
         write_small_file(&self.disks.data, FILE, fields.as_flattened())

@@ -7,7 +7,7 @@ use tidewater_node::{
     machine::{self, Call, Disks, Enrolled, Identity, Mender, Mending, Session},
 };
 use tidewater_state::Op;
-use tidewater_storage::{Disk, MemDisk, read_small_file};
+use tidewater_storage::{Disk, Entry, Log, MemDisk, Position, read_small_file};
 use tidewater_wire::{KeyRange, pb};
 
 use crate::support::*;
@@ -118,19 +118,116 @@ async fn a_gap_that_peers_have_trimmed_is_closed_by_a_snapshot() {
     assert!(cluster.members.iter().map(stamp).eq(stamps));
 }
 
-#[tokio::test]
-async fn a_lost_tail_costs_the_incarnation() {
-    let mut cluster = filled(3, keep_whole_log).await;
-    stop_all(&mut cluster).await;
-    let (damaged, others) = cluster.members.split_first_mut().unwrap();
-    let (disk, old_stamp) = (damaged.disk.clone(), stamp(damaged));
-    let (path, at) = find(&disk, "log/", &key(KEYS - 5)).unwrap();
+/// Takes the end of the log, from a few writes back, and every sign of how it ended.
+fn lose_tail(disk: &MemDisk) {
+    let (path, at) = find(disk, "log/", &key(KEYS - 5)).unwrap();
     disk.damage(&path, at, usize::MAX);
     for (later, _) in disk.files() {
         if later > path && later.ends_with(".log") {
             disk.remove(&later).unwrap();
         }
     }
+}
+
+/// Gives the first `holders` of a stopped cluster an entry past all the logs, and damages it.
+fn lose_an_entry_that_only_some_had(cluster: &Cluster, holders: usize) {
+    let open =
+        |member: &Member| Log::open(member.disk.folder("log").unwrap(), member.tuning.log).unwrap();
+    let mut logs: Vec<_> = cluster.members.iter().map(open).collect();
+    let term = logs.iter().map(|log| log.hard_state().term).max().unwrap();
+    let longest =
+        (logs.iter().map(Log::reader)).max_by_key(|log| (log.last().term, log.last().index));
+    let (longest, mut entries) = (longest.unwrap(), Vec::new());
+    let Position { mut index, .. } = longest.last();
+    for data in [key(KEYS), "the next frame".into()] {
+        index = index.next();
+        let data = data.into();
+        entries.push(Entry { index, term, data });
+    }
+    for (log, member) in logs.iter_mut().zip(&cluster.members).take(holders) {
+        let mut next = log.hard_state().commit.min(log.last().index).next();
+        while next < entries[0].index {
+            log.append(longest.read(next, next, usize::MAX).unwrap().remove(0));
+            next = next.next();
+        }
+        for entry in &entries {
+            log.sync().unwrap();
+            log.append(entry.clone());
+        }
+        log.sync().unwrap();
+        damage_write(member, KEYS);
+    }
+}
+
+/// Shows that the cluster comes back with every write, and with the logs' incarnations.
+async fn assert_recovers(cluster: &mut Cluster) {
+    let stamps: Vec<_> = cluster.members.iter().map(stamp).collect();
+    let starts: Vec<_> = cluster.members.iter().map(Member::begin).collect();
+    eventually("all start", || starts.iter().all(|it| it.is_finished())).await;
+    for (member, start) in cluster.members.iter_mut().zip(starts) {
+        member.node = Some(start.join().unwrap().unwrap());
+    }
+    cluster.assert_holds("key", KEYS).await;
+    put(cluster.node(0), "after").await;
+    assert!(cluster.members.iter().map(stamp).eq(stamps));
+}
+
+/// Shows that the first `damaged` members do not start beside the rest, and change no log.
+async fn assert_damaged_wait(cluster: &mut Cluster, damaged: usize) {
+    let (damaged, whole) = cluster.members.split_at_mut(damaged);
+    let starts: Vec<_> = damaged.iter().map(Member::begin).collect();
+    whole.iter_mut().for_each(Member::start);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!starts.iter().any(|it| it.is_finished()) && !damaged.iter().any(has_set_aside));
+}
+
+#[tokio::test]
+async fn a_lost_entry_that_no_peer_had_is_dropped() {
+    let mut cluster = filled(2, keep_whole_log).await;
+    stop_all(&mut cluster).await;
+    lose_an_entry_that_only_some_had(&cluster, 1);
+    assert_recovers(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_lost_entry_that_a_majority_had_is_waited_for() {
+    let mut cluster = filled(3, keep_whole_log).await;
+    stop_all(&mut cluster).await;
+    lose_an_entry_that_only_some_had(&cluster, 2);
+    assert_damaged_wait(&mut cluster, 2).await;
+}
+
+#[tokio::test]
+async fn one_of_two_survives_a_lost_tail() {
+    let mut cluster = filled(2, keep_whole_log).await;
+    stop_all(&mut cluster).await;
+    lose_tail(&cluster.members[0].disk);
+    assert_recovers(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_lost_tail_is_not_replaced_by_a_log_that_has_gone_back() {
+    let mut cluster = Cluster::start_members(2, keep_whole_log).await;
+    put(cluster.node(1), "early").await;
+    cluster.members[1].stop().await;
+    let early = cluster.members[1].disk.image();
+    cluster.members[1].start();
+    for number in 0..KEYS {
+        put(cluster.node(0), &key(number)).await;
+    }
+    stop_all(&mut cluster).await;
+    lose_tail(&cluster.members[0].disk);
+    cluster.members[1].disk = early;
+    assert_damaged_wait(&mut cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_lost_tail_costs_the_incarnation() {
+    let mut cluster = filled(3, keep_whole_log).await;
+    stop_all(&mut cluster).await;
+    let (damaged, others) = cluster.members.split_first_mut().unwrap();
+    let (disk, old_stamp) = (damaged.disk.clone(), stamp(damaged));
+    lose_tail(&disk);
     let files = disk.files();
 
     std::thread::scope(|scope| {

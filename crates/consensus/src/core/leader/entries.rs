@@ -119,8 +119,12 @@ impl Core {
     }
 
     /// Whether the followers, the disk and the state machine are all keeping up.
+    ///
+    /// A write behind a change could commit with it, among the former voters. Of two new ones only one
+    /// might then hold it, and the repair of a log relies on both.
     fn has_room(&mut self) -> bool {
         self.lead().handover.is_none()
+            && !self.members.awaits_a_pair()
             && self.lead().uncommitted.bytes() < self.config.limits.queue
             && !self.disk_is_backed_up()
             && self.delivery.delivered == self.committed()
