@@ -157,7 +157,7 @@ pub struct Change {
 pub struct Envelope {
     #[prost(
         oneof = "Body",
-        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17"
+        tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18"
     )]
     pub body: Option<Body>,
 }
@@ -203,6 +203,9 @@ pub enum Body {
     /// The leader lacks batches that this check named. From format 3 on.
     #[prost(message, tag = "17")]
     Missing(Check),
+    /// The padding of a [`Forward`] has come. From format 3 on.
+    #[prost(message, tag = "18")]
+    Passed(()),
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -305,6 +308,9 @@ pub struct Forward {
     pub runs: Vec<Run>,
     #[prost(message, repeated, tag = "2")]
     pub checks: Vec<Check>,
+    /// Tries whether large packets get through again. The receiver says so, and passes none of it on.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub padding: Bytes,
 }
 
 /// Follows an origin's batches to the leader, and comes back only if they did not get there.
@@ -408,6 +414,7 @@ pub struct Headway {
     #[prost(bool, tag = "3")]
     pub gets_nothing: bool,
     /// None of the batches that it has sent has committed for long, so it has been sending checks.
+    /// Or its padding has yet to get through.
     #[prost(bool, tag = "4")]
     pub awaits_commit: bool,
 }

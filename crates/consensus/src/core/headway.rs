@@ -2,8 +2,10 @@
 //! so a follower tells its leader this too.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_wire::{LogIndex, NodeId};
 
 use super::Core;
@@ -16,8 +18,14 @@ const MEMORY_TIMEOUTS: u32 = 30;
 /// A link that brings no byte of a message for this long may be blocked, and not merely slow. It is
 /// less than it takes for a silent connection to be closed and dialled again.
 const BLOCKED_AFTER: Duration = Duration::from_secs(2);
-/// For how many election timeouts a node whose writes have not got through serves nobody.
-pub const UNHEARD_TIMEOUTS: u32 = 5;
+/// A node whose batches wait reports this often, however long its heartbeat, and checks on them half
+/// as often. Its upstream can then tell a blocked link from a gap in all that it sends.
+pub const WAITING_GAP: Duration = Duration::from_millis(250);
+/// Three reports are then missing.
+const REPORTING_ENDS_AFTER: Duration = WAITING_GAP.saturating_mul(3);
+/// More than a jumbo frame holds.
+static PADDING: [u8; 16 << 10] = [0; _];
+const PADDING_GAP: Duration = Duration::from_millis(500);
 /// For how many a sync or a commit must be awaited before the node reports it as a problem.
 const STALLED_TIMEOUTS: u32 = 5;
 /// The unit of [`proto::Headway::longest_wait`]. A finer one would make every report differ.
@@ -35,8 +43,16 @@ pub struct Headway {
     fed_at: Duration,
     /// The nodes from which a byte of a batch or a check has lately come, and when.
     forwarded_at: BTreeMap<NodeId, Duration>,
-    /// The upstream that last said that this node's batches do not arrive, when, and the oldest.
-    unheard_by: Option<(NodeId, Duration, Seq)>,
+    /// From when until when each node has been reporting here without a gap.
+    reporting: BTreeMap<NodeId, RangeInclusive<Duration>>,
+    mute: Option<Mute>,
+}
+
+/// From when its upstream says that a node's batches do not arrive, until something large has.
+struct Mute {
+    /// The oldest of them.
+    lost: Seq,
+    next_padding: Duration,
 }
 
 impl Core {
@@ -56,33 +72,58 @@ impl Core {
         self.headway.forwarded_at.insert(from, self.now);
     }
 
-    /// Whether a node that reports here has long waited for its batches, while nothing has come of
-    /// them or of their checks. Before format 3 it sends no checks.
+    pub(super) fn note_report(&mut self, from: NodeId) {
+        let (now, reporting) = (self.now, &mut self.headway.reporting);
+        let run = (reporting.get(&from)).filter(|run| now < *run.end() + REPORTING_ENDS_AFTER);
+        reporting.insert(from, run.map_or(now, |run| *run.start())..=now);
+    }
+
+    /// Whether a node has long waited for its batches, while its reports have kept coming and nothing
+    /// has come of them or of their checks. Before format 3 it sends no checks.
     pub(super) fn is_unheard(&self, id: NodeId) -> bool {
+        let reporting = self.headway.reporting.get(&id);
         self.checks_batches()
             && !self.headway.forwarded_at.contains_key(&id)
+            && reporting.is_some_and(|run| *run.start() + BLOCKED_AFTER <= *run.end())
             && self.loads.awaits_commit(self.now, id)
     }
 
     pub(super) fn note_unheard_by(&mut self, upstream: NodeId) {
         // The news may have crossed the commit.
-        let oldest = self.upstream.pending.oldest();
-        let Some(oldest) = oldest.filter(|_| self.headway().awaits_commit) else {
-            return;
-        };
-        if !self.is_muted() {
+        let pending = &self.upstream.pending;
+        let has_waited = pending.stall(self.now) >= BLOCKED_AFTER;
+        if let Some(lost) = pending.oldest().filter(|_| has_waited && !self.is_muted()) {
             tracing::warn!(peer = %upstream, "this node's writes do not get through: is its link dropping large packets?");
+            self.headway.mute = Some(Mute {
+                lost,
+                next_padding: self.now,
+            });
         }
-        self.headway.unheard_by = Some((upstream, self.now, oldest));
     }
 
-    /// Its renewals wait behind its writes, so its clients are better off anywhere else. A new leader
-    /// may well hear it. A replica leaves each source that does not, so that proves nothing.
+    /// Its renewals wait behind its writes, so its clients are better off anywhere else.
     pub(super) fn is_muted(&self) -> bool {
-        self.headway.unheard_by.is_some_and(|(by, at, _)| {
-            self.now < at + self.config.election_timeout * UNHEARD_TIMEOUTS
-                && (self.config.replica || self.leader() == Some(by))
-        })
+        self.headway.mute.is_some()
+    }
+
+    /// A muted node takes no writes, so once the lost one is given up it has nothing else to try with.
+    pub(super) fn send_padding(&mut self, upstream: NodeId) {
+        let (now, oldest) = (self.now, self.upstream.pending.oldest());
+        let is_due = |mute: &&mut Mute| oldest != Some(mute.lost) && now >= mute.next_padding;
+        if let Some(mute) = self.headway.mute.as_mut().filter(is_due) {
+            mute.next_padding = now + PADDING_GAP;
+            let forward = proto::Forward {
+                padding: Bytes::from_static(&PADDING),
+                ..proto::Forward::default()
+            };
+            self.send(upstream, proto::Body::Forward(forward));
+        }
+    }
+
+    pub(super) fn handle_passed(&mut self, from: NodeId) {
+        if self.upstream_peer() == Some(from) {
+            self.headway.mute = None;
+        }
     }
 
     /// Whether its log has long not synced, or, if it leads, nothing has committed.
@@ -91,16 +132,14 @@ impl Core {
         stall >= self.config.election_timeout * STALLED_TIMEOUTS
     }
 
-    /// Longer timeouts ask for patience with gaps, and space the checks of batches further apart.
+    /// Longer timeouts ask for patience with gaps.
     pub(super) fn blocked_after(&self) -> Duration {
         BLOCKED_AFTER.max(self.config.election_timeout * STUCK_TIMEOUTS)
     }
 
     /// If the very batch that did not get through has committed, it was only late.
     pub(super) fn note_own_commit(&mut self, seq: Seq) {
-        self.headway
-            .unheard_by
-            .take_if(|(.., oldest)| *oldest == seq);
+        self.headway.mute.take_if(|mute| mute.lost == seq);
     }
 
     pub(super) fn note_fed(&mut self) {
@@ -114,9 +153,10 @@ impl Core {
             self.headway.applied_at = now;
         }
         let wait = self.apply_stall().max(self.grants.sealing.wait());
-        let blocked_after = self.blocked_after();
         let headway = &mut self.headway;
-        (headway.forwarded_at).retain(|_, at| now < *at + blocked_after);
+        (headway.forwarded_at).retain(|_, at| now < *at + BLOCKED_AFTER);
+        (headway.reporting).retain(|_, run| now < *run.end() + REPORTING_ENDS_AFTER);
+        headway.mute.take_if(|_| self.leading.is_some());
         if now >= headway.period_ends {
             headway.period_ends = now + self.config.election_timeout * MEMORY_TIMEOUTS / 2;
             headway.longest_waits = [Duration::ZERO, headway.longest_waits[0]];
@@ -142,7 +182,7 @@ impl Core {
             is_stuck: self.is_stuck(),
             longest_wait: recent.max(earlier).div_duration_f64(WAIT_UNIT) as u32,
             gets_nothing: self.now >= self.headway.fed_at + self.blocked_after(),
-            awaits_commit: pending.stall(self.now) >= self.blocked_after(),
+            awaits_commit: self.is_muted() || pending.stall(self.now) >= BLOCKED_AFTER,
         }
     }
 }

@@ -229,6 +229,7 @@ impl Core {
             Body::Commit(position) => self.handle_commit(from, position.into()),
             Body::Forward(forward) => self.handle_forward(from, forward),
             Body::Missing(check) => self.handle_missing(check),
+            Body::Passed(()) => self.handle_passed(from),
             Body::Read(request) => self.handle_read(from, request),
             Body::ReadReply(reply) => self.handle_read_reply(reply),
             Body::Survey(survey) => self.handle_survey(from, survey),
@@ -256,6 +257,7 @@ impl Core {
                     // It was held up from when its sender reported here, and would count it twice.
                     return;
                 }
+                self.note_report(from);
                 self.loads.report(self.now, from, load);
             }
         }

@@ -14,6 +14,7 @@ use prost::Message as _;
 use tidewater_wire::{NodeId, Term};
 
 use super::Core;
+use super::headway::WAITING_GAP;
 use crate::batches::Pending;
 use crate::flow::{FULL_ROUND_BYTES, Pacer, ROUND_PATIENCE};
 use crate::proto::{Body, Check, Content, Forward, Load, Run};
@@ -85,6 +86,9 @@ impl Core {
 
     pub(super) fn handle_forward(&mut self, from: NodeId, forward: Forward) {
         self.note_forwarded(from);
+        if !forward.padding.is_empty() {
+            self.send(from, Body::Passed(()));
+        }
         for mut run in forward.runs {
             if self.leading.is_some() {
                 self.take_run(run);
@@ -149,7 +153,10 @@ impl Core {
             // Or the former source would take the silence for a death, and hold the lease clock.
             self.send_load(former, Load::default());
         }
-        let patience = self.config.heartbeat * RESEND_HEARTBEATS;
+        let mut patience = self.config.heartbeat * RESEND_HEARTBEATS;
+        if self.checks_batches() {
+            patience = patience.min(WAITING_GAP * 2);
+        }
         let is_overdue = self.upstream.pending.is_overdue(now, patience);
         if is_overdue && !moved && peer.is_some() && self.checks_batches() {
             let check = self.upstream.pending.check(now);
@@ -174,6 +181,7 @@ impl Core {
             return;
         };
         self.forward(peer);
+        self.send_padding(peer);
         self.report_load(peer, moved);
     }
 
@@ -182,7 +190,12 @@ impl Core {
             self.recovery.is_some(),
             self.now - self.upstream.reported_at,
         );
+        let is_waiting = self.upstream.pending.in_flight() || self.is_muted();
+        if is_waiting {
+            self.deadline = self.deadline.min(self.now + WAITING_GAP / 2);
+        }
         let is_owed = moved
+            || (is_waiting && age >= WAITING_GAP)
             || recovering != self.upstream.reported.recovering
             || age >= self.config.heartbeat;
         if !is_owed && age < REPORT_GAP {

@@ -282,3 +282,58 @@ fn a_node_serves_again_once_the_write_that_it_waited_for_commits() {
     assert!(!cluster.status(2).serving);
     cluster.within(SECOND, Cluster::all_serve);
 }
+
+#[test]
+fn a_muted_node_stays_out_for_as_long_as_its_fault_lasts_whatever_its_timeouts() {
+    for heartbeat in [100, 200, 500, 1000] {
+        for muted in [2, REPLICA] {
+            let mut cluster = Cluster::stopped(3);
+            cluster.heartbeat = heartbeat * MS;
+            (1..=3).chain([REPLICA]).for_each(|id| cluster.start(id));
+            cluster.core(REPLICA).set_sources(vec![NodeId(3)]);
+            cluster.run(cluster.heartbeat * 40);
+            let mut pipes = Pipes::new(|from, _| match from == muted {
+                true => Pipe::Narrow(1400),
+                false => Pipe::Perfect,
+            });
+            cluster.propose(muted, &"x".repeat(4000));
+            pipes.run(&mut cluster, 3500 * MS);
+            for _ in 0..200 {
+                let serves = |id: &u64| cluster.status(*id).serving;
+                assert!((cluster.nodes.keys()).all(|id| serves(id) == (*id != muted)));
+                pipes.run(&mut cluster, 100 * MS);
+            }
+            cluster.within(cluster.heartbeat * 10 + SECOND, Cluster::all_serve);
+            assert_eq!(cluster.status(3).term.0, 1);
+        }
+    }
+}
+
+#[test]
+fn with_long_timeouts_a_gap_that_small_messages_leave_first_mutes_nobody() {
+    let mut cluster = Cluster::stopped(3);
+    cluster.heartbeat = 500 * MS;
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.run(20 * SECOND);
+    let mut pipes = Pipes::new(|_, to| match to {
+        1 => Pipe::Narrow(1400),
+        _ => Pipe::Perfect,
+    });
+    // The bulk connections are back after 3.5 s, and the others 1.3 s sooner.
+    (2..=3).for_each(|id| _ = cluster.propose(id, &"x".repeat(4000)));
+    cluster.cut.extend([(2, 1), (3, 1)]);
+    for tenth in 0..80 {
+        if tenth == 22 {
+            cluster.cut.clear();
+        }
+        match tenth < 35 {
+            true => pipes.run(&mut cluster, 100 * MS),
+            false => cluster.run(100 * MS),
+        }
+        assert!(cluster.all_serve());
+    }
+    assert_eq!(
+        (cluster.payloads(2).len(), cluster.status(2).term.0),
+        (2, 1)
+    );
+}

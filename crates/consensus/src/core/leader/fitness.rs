@@ -9,7 +9,7 @@ use tidewater_wire::NodeId;
 
 use super::{Follower, OUTRUN_FACTOR};
 use crate::Core;
-use crate::core::headway::{UNHEARD_TIMEOUTS, WAIT_UNIT};
+use crate::core::headway::WAIT_UNIT;
 use crate::membership::Condition;
 
 /// A learner this close to the commit index, about a second under load, may be promoted.
@@ -17,6 +17,8 @@ const CAUGHT_UP_ENTRIES: u64 = 1000;
 /// For how many election timeouts a stuck leader waits before it gives way to a follower of an older
 /// release, which says only that it serves.
 const BLIND_TIMEOUTS: u32 = 20;
+/// For how many a link over which a follower's writes have not come counts as blocked.
+const UNHEARD_TIMEOUTS: u32 = 5;
 
 impl Core {
     pub(in crate::core) fn condition(&self, id: NodeId) -> Condition {
