@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, Read, Write},
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -64,7 +65,15 @@ impl Caller {
 impl Peers for Caller {
     fn open(&self, peer: NodeId) -> io::Result<Box<dyn Call>> {
         let url = self.directory.url(peer);
-        self.open_url(&url.ok_or(io::ErrorKind::NotConnected)?, Some(peer))
+        let url = url.ok_or_else(|| io::ErrorKind::NotConnected.into());
+        let dialled = url.and_then(|url| self.open_url(&url, Some(peer)));
+        if dialled.is_err()
+            && self.credentials.format.load(Relaxed) >= 3
+            && let Some(connection) = self.directory.callbacks.ask(peer)
+        {
+            return Ok(Box::new(Blocking::new(connection.stream, ANSWER_TIMEOUT)?));
+        }
+        dialled
     }
 }
 

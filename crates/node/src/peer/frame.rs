@@ -17,6 +17,8 @@ pub enum Kind {
     Message = 0,
     Ping = 1,
     Pong = 2,
+    /// See [`callback`](super::callback). From format 3 on.
+    CallBack = 3,
 }
 
 /// Appends a frame whose body `write` supplies.
@@ -62,6 +64,7 @@ pub fn take(input: &mut BytesMut) -> io::Result<(Kind, Bytes)> {
         0 => Kind::Message,
         1 => Kind::Ping,
         2 => Kind::Pong,
+        3 => Kind::CallBack,
         other => return Err(invalid(format!("a frame has the unknown kind {other}"))),
     };
     Ok((kind, content))

@@ -31,7 +31,7 @@ const OLDER_RELEASE: &str =
 const MAX_GREETING_BYTES: usize = 4096;
 /// For each address. Short, because TCP's own retries back off, and a healed link should be found at once.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
+pub const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, prost::Enumeration)]
 #[repr(i32)]
@@ -42,6 +42,8 @@ pub enum Lane {
     Bulk = 1,
     /// Requests and their answers: snapshots, history, hashes.
     Calls = 2,
+    /// The same, dialled by the end that answers. From format 3 on.
+    Answers = 3,
 }
 
 #[derive(Clone, prost::Message)]

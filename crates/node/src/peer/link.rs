@@ -176,6 +176,10 @@ impl Link {
                     let event = Event::Message(peer, body);
                     events.send(event).await.map_err(io::Error::other)?;
                 }
+                (Kind::CallBack, _) => {
+                    let event = Event::CallBack(peer);
+                    events.send(event).await.map_err(io::Error::other)?;
+                }
                 (Kind::Ping, stamp) => {
                     self.send(Kind::Pong, |out| out.put(stamp));
                 }

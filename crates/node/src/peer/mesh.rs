@@ -45,6 +45,7 @@ pub enum Event {
     Message(NodeId, Bytes),
     Trickle(NodeId),
     DialFailed(NodeId),
+    CallBack(NodeId),
     Source(NodeId),
     Occupied(NodeId, Occupant),
     Opened(Slot, Arc<Link>),
@@ -242,6 +243,10 @@ impl Mesh {
             Event::Message(peer, body) => Some(Arrival::Message(peer, body)),
             Event::Trickle(peer) => Some(Arrival::Trickle(peer)),
             Event::DialFailed(peer) => self.is_up(peer).then_some(Arrival::Undialled(peer)),
+            Event::CallBack(peer) => {
+                tokio::spawn(self.tasks.clone().call_back(peer));
+                None
+            }
             Event::Source(peer) => self.at_sources.insert(peer).then_some(Arrival::Source),
             Event::Occupied(peer, by) => Some(Arrival::Occupied(peer, by)),
             Event::Opened(slot, link) => {
@@ -294,6 +299,9 @@ impl Tasks {
                         drop(permit);
                         match connection {
                             Some(call) if call.lane == Lane::Calls => (tasks.answer_calls)(call),
+                            Some(call) if call.lane == Lane::Answers => {
+                                tasks.directory.callbacks.deliver(call);
+                            }
                             Some(connection) => tasks.carry(connection, false).await,
                             None => {}
                         }
@@ -372,6 +380,14 @@ impl Tasks {
         }
     }
 
+    async fn call_back(self: Arc<Self>, peer: NodeId) {
+        if let Some(url) = self.directory.url(peer)
+            && let Ok(call) = self.credentials.dial(&url, Some(peer), Lane::Answers).await
+        {
+            (self.answer_calls)(call);
+        }
+    }
+
     async fn carry(&self, connection: Connection, dialled: bool) {
         let Connection {
             peer,
@@ -386,6 +402,9 @@ impl Tasks {
             dialled,
         };
         let link = Arc::new(Link::new(lane, self.metrics.peer(member)));
+        if lane == Lane::Control && !dialled {
+            self.directory.callbacks.note_link(peer, &link);
+        }
         self.boots.lock().push((peer, boot, link.clone()));
         // Sending fails only when the node is stopping.
         let _ = self.events.send(Event::Opened(slot, link.clone())).await;

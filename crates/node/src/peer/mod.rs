@@ -5,6 +5,7 @@
 //! connection of its own ([`Caller`]), so that a 2 GB transfer never touches that thread.
 
 mod call;
+mod callback;
 pub(crate) mod frame;
 mod handshake;
 mod link;
@@ -56,6 +57,7 @@ impl Listener {
 struct Directory {
     /// Where each last answered. Calls are placed by it.
     urls: Arc<Mutex<HashMap<NodeId, Url>>>,
+    callbacks: Arc<callback::Callbacks>,
 }
 
 impl Directory {

@@ -414,3 +414,19 @@ async fn a_power_cut_soon_after_a_start_on_a_fresh_copy_loses_nothing() {
         cluster.members[0].stop().await;
     }
 }
+
+#[tokio::test]
+async fn a_snapshot_comes_from_the_only_peer_though_it_cannot_be_dialled() {
+    let mut cluster = Cluster::start(3).await;
+    put(cluster.node(2), "early").await;
+    cluster.members[2].stop().await;
+    cluster.fill("filler", 1).await;
+    cluster.fill("key", 20).await;
+    cluster.members[1].stop().await;
+    let hidden = &mut cluster.members[0];
+    hidden.stop().await;
+    hidden.config.listen_peer_urls = vec![fresh_url()];
+    hidden.start();
+    cluster.members[2].start();
+    cluster.assert_holds("key", 20).await;
+}
