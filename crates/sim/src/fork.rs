@@ -3,7 +3,7 @@
 //! No rule can save the writes in between. The node that still holds them must answer nobody, stop
 //! at every start and keep them, and the others must not be the ones who stop.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 
 use crate::dice::{MS, SECOND};
 use crate::machine::Task;
@@ -26,7 +26,7 @@ impl World {
         tracing::info!(holder, "the others go back");
         self.crash_all(SECOND);
         self.taking_data(|world| world.mark_strangers(|index| index != holder));
-        let abandoned = replace(&mut self.oracle, before);
+        let abandoned = (replace(&mut self.oracle, before), take(&mut self.copies));
         for (index, image) in images.into_iter().enumerate().filter(|(i, _)| *i != holder) {
             self.machines[index].volumes = image;
         }
@@ -44,7 +44,7 @@ impl World {
 
         // The check of the copies, which follows, is then of the holder's.
         self.crash_all(SECOND);
-        self.oracle = abandoned;
+        (self.oracle, self.copies) = abandoned;
         self.mark_strangers(|index| index != holder);
     }
 
