@@ -38,8 +38,8 @@ A value that *was* zeroes passed the first read and failed the second. The simul
 and that rewritten frames of 256 KiB let the next flipped bit cost hundreds of entries. They are 4 KiB.
 
 What it does not do: protocol-aware recovery discards a lost entry once a majority says that it never
-had it. Here such a node waits for a leader instead. That stalls a cluster only if a majority have each lost an
-entry that nobody else holds, and it saves a second voting protocol.
+had it. Here such a node waits for a leader instead, which saves a second voting protocol. If there can be none,
+it [copies a peer's log](bug-damage-without-a-majority.md) when that is provably safe.
 
 ## Making the repair durable
 | Option | Verdict |
