@@ -40,3 +40,17 @@ Under `ulimit -n 256`, a job of 140 process groups had its supervisor spend ever
 process, and the job ran on beside its successor. Tethers now take at most half of the descriptors.
 
 Test: `jobs::a_job_of_many_groups_is_stopped_under_a_low_limit_on_descriptors`.
+
+## Large jobs and many jobs: clients-46, clients-47
+
+**Found by** a test of that fix on real processes.
+
+- A job of 200 process groups kept 73 running beside the next holder after both processes of `lock` were killed. The supervisor
+  held at most 128 tethers. It now raises its own limit on descriptors once the job has started, and uses half of that.
+- Sixty idle jobs used 0.7 cores, since each supervisor read every process of the machine every 2 s. A process that is not a
+  descendant can never become one, so it is now read once. The tester proposed `/proc/PID/task/*/children`, which not every kernel
+  has, and which may skip a child while another exits.
+
+Cost: two descriptors for each group of a job. A look still lists the names in `/proc`.
+
+**Tests:** `jobs::so_does_a_job_of_more_groups_than_the_soft_limit_on_descriptors_allows`, and the unit test in `job/descendants.rs`.

@@ -36,7 +36,6 @@ mod workload;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use args::DrillArgs;
 pub use coordinator::slow_disk::{DiskSpeed, SlowDisk};
@@ -46,15 +45,7 @@ pub use coordinator::slow_disk::{DiskSpeed, SlowDisk};
 /// Call it outside any async runtime, from a program whose `drill` subcommand leads here: it pins
 /// the calling thread, and starts copies of the program as generators.
 pub fn run(args: DrillArgs) -> anyhow::Result<ExitCode> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )
-    .context("cannot raise the limit on open files")?;
+    tidewater_host::raise_descriptor_limit().context("cannot raise the limit on open files")?;
     let assignments = args.assignments()?;
     if assignments.is_empty() {
         return coordinator::run(args);

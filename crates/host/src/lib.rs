@@ -2,15 +2,28 @@
 
 mod process;
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 pub use process::ProcessStat;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::{
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+    time::{ClockId, clock_gettime},
+};
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const COUNTS_SUSPEND: ClockId = ClockId::Boottime;
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 const COUNTS_SUSPEND: ClockId = ClockId::Monotonic;
+
+/// Lets this process open as many files as its hard limit allows. The usual soft limit is 1,024.
+pub fn raise_descriptor_limit() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = Rlimit {
+        current: maximum,
+        maximum,
+    };
+    Ok(setrlimit(Resource::Nofile, limit)?)
+}
 
 /// The time since the machine booted, including any for which it was suspended.
 ///

@@ -67,6 +67,16 @@ impl Reply {
         )
     }
 
+    /// Whether a whole transaction, and not a nested one, made the put of its first branch although
+    /// it took the second, as etcd's `Mutex` does when it takes a Lock call's key over.
+    pub fn took_over(&self) -> bool {
+        let is_read = |(kind, _): &(ResponseKind, Self)| *kind == ResponseKind::Range;
+        matches!(
+            &self.content,
+            Content::Txn { succeeded: false, wrote: true, responses } if responses.iter().all(is_read)
+        )
+    }
+
     /// The replies to the requests of the branch that a transaction took.
     pub fn steps(&self) -> impl Iterator<Item = &Self> {
         let responses = match &self.content {

@@ -81,7 +81,9 @@ impl AuditedWrite {
             reply.map(|it| it.revision),
         );
         let (mut room, mut dropped) = (MAX_RECORDS, 0);
-        each_change(&request, reply, &mut |change| {
+        // That put is the only change in either branch.
+        let branches = reply.filter(|reply| !reply.took_over());
+        each_change(&request, branches, &mut |change| {
             if !change.touches(prefixes) {
                 return;
             }

@@ -1,6 +1,6 @@
 //! Every process below this one, whatever group or session it has moved to.
 
-use std::{collections::HashMap, fs, io, time::Duration};
+use std::{collections::HashMap, fs, io, os::unix::fs::DirEntryExt, time::Duration};
 
 use nix::{
     errno::Errno,
@@ -66,19 +66,54 @@ pub fn ids() -> Vec<Pid> {
     list(&[]).iter().map(|descendant| descendant.id).collect()
 }
 
-/// Parents come before their children, so a shell is signalled before it can start its next step.
-pub fn list(spared: &[Pid]) -> Vec<Descendant> {
-    let mut children = HashMap::<Pid, Vec<Descendant>>::new();
-    for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
-        let id = entry.file_name().to_str().and_then(|id| id.parse().ok());
-        let id = id.map(Pid::from_raw).filter(|id| !spared.contains(id));
-        if let Some((parent, child)) = id.and_then(read_stat) {
-            children.entry(parent).or_default().push(child);
+fn list(spared: &[Pid]) -> Vec<Descendant> {
+    Lookout::default().list(spared)
+}
+
+/// Lists the descendants again and again, without reading every process of the machine each time.
+#[derive(Default)]
+pub struct Lookout {
+    /// Processes that are not below this one, and so never will be. The inode of each one's folder
+    /// tells it from a later process with its id.
+    strangers: HashMap<Pid, u64>,
+}
+
+impl Lookout {
+    /// Parents come before their children, so a shell is signalled before it can start its next step.
+    pub fn list(&mut self, spared: &[Pid]) -> Vec<Descendant> {
+        let known = std::mem::take(&mut self.strangers);
+        let mut children = HashMap::<Pid, Vec<(Descendant, u64)>>::new();
+        for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
+            let id = entry.file_name().to_str().and_then(|id| id.parse().ok());
+            let Some(id) = id.map(Pid::from_raw).filter(|id| !spared.contains(id)) else {
+                continue;
+            };
+            if known.get(&id) == Some(&entry.ino()) {
+                self.strangers.insert(id, entry.ino());
+            } else if let Some((parent, child)) = read_stat(id).filter(|_| id != getpid()) {
+                children
+                    .entry(parent)
+                    .or_default()
+                    .push((child, entry.ino()));
+            }
         }
+        // A process whose parent ended during the listing is in neither tree, and is read again.
+        let roots = self.strangers.keys().copied().chain([Pid::from_raw(0)]);
+        let strangers = take_below(roots, &mut children).into_iter();
+        (self.strangers).extend(strangers.map(|(one, inode)| (one.id, inode)));
+        let found = take_below([getpid()], &mut children).into_iter();
+        found.map(|(one, _)| one).collect()
     }
-    let mut found = children.remove(&getpid()).unwrap_or_default();
+}
+
+fn take_below(
+    roots: impl IntoIterator<Item = Pid>,
+    children: &mut HashMap<Pid, Vec<(Descendant, u64)>>,
+) -> Vec<(Descendant, u64)> {
+    let first = roots.into_iter().filter_map(|root| children.remove(&root));
+    let mut found: Vec<_> = first.flatten().collect();
     let mut next = 0;
-    while let Some(parent) = found.get(next) {
+    while let Some((parent, _)) = found.get(next) {
         found.extend(children.remove(&parent.id).unwrap_or_default());
         next += 1;
     }
@@ -90,4 +125,25 @@ fn read_stat(id: Pid) -> Option<(Pid, Descendant)> {
     let stat = ProcessStat::of(id.as_raw().cast_unsigned()).ok()?;
     let group = Pid::from_raw(stat.group);
     Some((Pid::from_raw(stat.parent), Descendant { id, group }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_lookout_remembers_strangers_and_finds_a_later_child_even_under_the_id_of_one() {
+        let mut lookout = Lookout::default();
+        lookout.list(&[]);
+        assert!(getpid().as_raw() == 1 || lookout.strangers.contains_key(&Pid::from_raw(1)));
+        let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+        let id = Pid::from_raw(child.id().cast_signed());
+        lookout.strangers.insert(id, 0);
+        let found = [(); 2].map(|()| lookout.list(&[]).iter().any(|one| one.id == id));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!(found, [true; 2]);
+    }
 }

@@ -19,7 +19,7 @@ use nix::{
 };
 use rustix::io::{FdFlags, fcntl_setfd};
 use tidewater_cluster::die_with_parent;
-use tidewater_host::uptime;
+use tidewater_host::{raise_descriptor_limit, uptime};
 use tokio::{
     signal::unix::{self, SignalKind},
     time::sleep,
@@ -91,6 +91,8 @@ async fn supervise(
     if has_terminal {
         leave_session()?;
     }
+    // For the tethers. The job has kept its caller's limit.
+    let _ = raise_descriptor_limit();
 
     let (mut outcome, mut is_interrupted) = (None, false);
     let (mut look_pause, mut next_look) = (FIRST_LOOK, uptime() + FIRST_LOOK);

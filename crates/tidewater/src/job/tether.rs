@@ -13,12 +13,10 @@ use std::{
 use nix::{errno::Errno, libc, unistd::Pid};
 use rustix::process::{Resource, getrlimit};
 
-use super::descendants;
+use super::descendants::Lookout;
 
 /// Linux has it on every architecture, but the `libc` crate does not.
 const F_SETSIG: libc::c_int = 10;
-/// Each takes two descriptors.
-const MOST_TETHERS: u64 = 128;
 
 /// A process id, or a group's id negated, as for `kill`.
 type Target = i32;
@@ -28,6 +26,7 @@ type Target = i32;
 pub struct Tethers {
     own_group: Option<Pid>,
     each: HashMap<Target, Tether>,
+    lookout: Lookout,
 }
 
 struct Tether([UnixStream; 2]);
@@ -37,7 +36,7 @@ impl Tethers {
     pub fn around(group: Pid) -> Self {
         let mut tethers = Self {
             own_group: Some(group),
-            each: HashMap::new(),
+            ..Self::default()
         };
         tethers.hold(HashSet::from([-group.as_raw()]));
         tethers
@@ -45,7 +44,7 @@ impl Tethers {
 
     /// Takes in the job's present processes: by group, unless the group is not the job's.
     pub fn refresh(&mut self) {
-        let job = descendants::list(&[]);
+        let job = self.lookout.list(&[]);
         let ids = job.iter().map(|one| one.id);
         let leaders: HashSet<_> = ids.chain(self.own_group).collect();
         let targets = job.iter().map(|one| {
@@ -61,9 +60,9 @@ impl Tethers {
 
     fn hold(&mut self, targets: HashSet<Target>) {
         self.each.retain(|target, _| targets.contains(target));
-        // Half of the descriptors stay free, or the job could no longer be listed and signalled.
+        // Each takes two descriptors. Half stay free, so that the job can be listed and signalled.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let most = (descriptors / 4).min(MOST_TETHERS) as usize;
+        let most = (descriptors / 4) as usize;
         for target in targets {
             // It may have ended since it was listed.
             if self.each.len() < most

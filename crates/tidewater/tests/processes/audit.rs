@@ -142,6 +142,11 @@ async fn writes_under_a_prefix_are_recorded_however_they_come() {
     caller.ok(Method::DeleteRange, json!({"key": base64("/l"), "range_end": base64("/z")})).await;
     caller.ok(Method::LeaseGrant, json!({"TTL": 600, "ID": 1})).await;
     caller.ok(Method::Lock, json!({"name": base64("/pay/lock"), "lease": 1})).await;
+    let own = base64("/pay/lock/1");
+    let mutex = json!({"compare": [{"key": own, "target": "CREATE", "create_revision": 0}], "success": [{"request_put": {"key": own, "lease": 1}}]});
+    // Only the first takes the Lock call's key over, and so writes.
+    caller.ok(Method::Txn, mutex.clone()).await;
+    caller.ok(Method::Txn, mutex).await;
     caller.call(Method::Put, json!({"key": base64("/pay/last"), "lease": 2})).await.unwrap_err();
 
     writes.find(json!({"key": "/pay/last"})).await;
@@ -153,6 +158,7 @@ async fn writes_under_a_prefix_are_recorded_however_they_come() {
         ["Txn", "put", "/pay/taken", null, null, "ok"],
         ["DeleteRange", "delete", "/l", null, "/z", "ok"],
         ["Lock", "put", "/pay/lock/1", null, null, "ok"],
+        ["Txn", "put", "/pay/lock/1", null, null, "ok"],
         ["Put", "put", "/pay/last", null, null, "failed"],
     ]));
     assert_eq!(first["header"]["revision"], records[0]["revision"].to_string());

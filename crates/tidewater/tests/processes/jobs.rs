@@ -296,12 +296,45 @@ async fn a_job_ends_even_if_holder_and_supervisor_are_both_killed() {
     let holder = Background::start(command);
     let supervisor = Pid::from_raw(holder.line().parse().unwrap());
     let child = holder.line();
+    kill_both(&holder, supervisor);
+    ends(&child).await;
+}
+
+fn kill_both(holder: &Background, supervisor: Pid) {
     // Once it has stopped, the holder cannot act between the two kills.
     holder.signal(Signal::SIGSTOP);
     waitpid(holder.id(), Some(WaitPidFlag::WUNTRACED)).unwrap();
     kill(supervisor, Signal::SIGKILL).unwrap();
     holder.signal(Signal::SIGKILL);
-    ends(&child).await;
+}
+
+#[tokio::test]
+async fn so_does_a_job_of_more_groups_than_the_soft_limit_on_descriptors_allows() {
+    let cluster = TestCluster::start(1).await;
+    let job =
+        "echo $PPID; ulimit -Sn; for n in $(seq 140); do setsid sleep 600 & echo $!; done; wait";
+    let lock = r#"ulimit -Sn 64; exec setsid "$0" lock l --ttl=60 -- sh -c "$1""#;
+    let holder = Background::start(wrapped(&cluster, &["sh", "-c", lock, BINARY, job]));
+    let supervisor = Pid::from_raw(holder.line().parse().unwrap());
+    assert_eq!(holder.line(), "64");
+    let groups = Vec::from_iter((0..140).map(|_| holder.line()));
+    // Each end of a tether is a socket that is set to signal. The supervisor's own group has one too.
+    let signalling = || {
+        let ends = fs::read_dir(format!("/proc/{supervisor}/fdinfo")).unwrap();
+        let flags = ends.filter_map(|end| {
+            let info = fs::read_to_string(end.ok()?.path()).ok()?;
+            let flags = info.lines().find_map(|line| line.strip_prefix("flags:"))?;
+            i32::from_str_radix(flags.trim(), 8).ok()
+        });
+        flags
+            .filter(|flags| flags & nix::libc::O_ASYNC != 0)
+            .count()
+    };
+    eventually(async || signalling() == 2 * (groups.len() + 1)).await;
+    kill_both(&holder, supervisor);
+    for group in groups {
+        ends(&group).await;
+    }
 }
 
 #[tokio::test]
