@@ -15,7 +15,6 @@ use super::{
     Call, Holdings, Peers, Store,
     arrival::Usher,
     calls::{Question, Span, ask},
-    compaction::Canvasser,
     piecing::gather_remains,
 };
 use crate::Fatal;
@@ -27,7 +26,6 @@ pub(super) const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Backfiller {
-    canvasser: Canvasser,
     usher: Usher,
     round: Option<Round>,
     visit: Option<Visit>,
@@ -64,16 +62,12 @@ impl Backfiller {
     /// Call it only while the node is serving. Until replay has caught up, history that was
     /// compacted after the checkpoint looks like a gap.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<bool, Fatal> {
-        self.canvasser.step(store, peers, now);
         if now < self.rest_until {
             return Ok(false);
         }
         if store.history.gaps().is_empty() {
             store.settle_arrival();
-            *self = Self {
-                canvasser: std::mem::take(&mut self.canvasser),
-                ..Self::default()
-            };
+            *self = Self::default();
             return Ok(false);
         }
         self.news_at.get_or_insert(now);

@@ -27,6 +27,8 @@ pub(crate) struct Room {
     /// Whether the last checkpoint did not fit.
     pub is_cramped: bool,
     pub is_log_waiting: bool,
+    /// Room has been [made](super::outgrown) for a whole checkpoint, and the log must not take it.
+    pub is_rebuilding: bool,
     /// As last seen.
     live_bytes: u64,
     history_bytes: u64,
@@ -36,6 +38,12 @@ pub(crate) struct Room {
     pub history_limit: Option<u64>,
     /// What each other voter [can afford](Store::affordable_from), or `None` if it is too old to say.
     pub affordable: BTreeMap<NodeId, Option<Revision>>,
+}
+
+impl Room {
+    pub fn is_lacking(&self) -> bool {
+        self.is_log_waiting || self.is_cramped || self.is_rebuilding
+    }
 }
 
 impl Store {
@@ -52,6 +60,10 @@ impl Store {
     /// Keeps the log off the next checkpoint's room. Returns the free space on the data folder's
     /// disk below which puts must be refused.
     pub(super) fn claim_room(&self) -> Result<u64, StorageError> {
+        if self.notes().room.is_rebuilding && self.has_one_disk()? {
+            self.log.leave_free(u64::MAX);
+            return Ok(u64::MAX);
+        }
         let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
         let (index, applied, is_cramped) = {
             let notes = self.notes();
@@ -131,8 +143,11 @@ impl Store {
         {
             self.notes().room.dropped = None;
         }
+        // The files that a start has found count for nothing until they are measured.
         self.drop_history_until(|| {
-            Ok(history.disk_bytes() <= before || self.disks.data.available_bytes()? >= roomy)
+            Ok(before == 0
+                || history.disk_bytes() <= before
+                || self.disks.data.available_bytes()? >= roomy)
         })?;
         self.notes().room.history_bytes = history.disk_bytes();
         Ok(())
@@ -155,11 +170,7 @@ impl Store {
             self.history.disk_bytes(),
             self.log.bytes_after(self.log.base().index),
         );
-        let mut data_bytes = history_bytes + self.notes().checkpoint_bytes;
-        if self.has_one_disk()? {
-            data_bytes += log_bytes;
-        }
-        if !is_filled_by(data, data_bytes)? {
+        if !is_filled_by(data, self.bytes_on_data_disk()?)? {
             return is_filled_by(log, log_bytes);
         }
         let has_spare_history = history_bytes > self.tuning.history.segment_bytes;
@@ -167,6 +178,16 @@ impl Store {
             self.history.evict_oldest()?;
         }
         Ok(!has_spare_history)
+    }
+
+    /// What the node's own files take there.
+    pub(super) fn bytes_on_data_disk(&self) -> Result<u64, StorageError> {
+        let log_bytes = match self.has_one_disk()? {
+            true => self.log.bytes_after(self.log.base().index),
+            false => 0,
+        };
+        let checkpoint_bytes = self.notes().checkpoint_bytes;
+        Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes)
     }
 
     /// Zero if there is no ballast.

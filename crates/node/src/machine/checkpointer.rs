@@ -22,6 +22,7 @@ use super::{
     compaction::DateKeeper,
     manifest::{NamedRun, Runs},
     merger::Merger,
+    outgrown::Rebuilder,
     scrub::Scrubber,
     shelf::{Contents, Loaded},
     store::Notes,
@@ -71,6 +72,7 @@ pub struct Checkpointer {
     dates: DateKeeper,
     /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
     cramped: Option<Cramped>,
+    rebuilder: Rebuilder,
     scrubber: Scrubber,
     /// With a checkpoint that could not be read.
     patience: Patience,
@@ -153,6 +155,7 @@ impl Checkpointer {
             last_written: None,
             dates,
             cramped: None,
+            rebuilder: Rebuilder::default(),
             scrubber: Scrubber::default(),
             patience: Patience::default(),
         }
@@ -263,6 +266,12 @@ impl Checkpointer {
             return Ok(Progress::Fetched(point));
         }
         self.unblock_apply(now);
+        if self.job.is_none()
+            && let Some((peer, applied)) = self.rebuilder.step(&self.store, peers, now)?
+        {
+            (self.merger, self.merged, self.cramped) = (None, None, None);
+            self.want_snapshot(peer, applied);
+        }
         if let Some((from, at_least)) = self.wanted.take() {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
@@ -377,6 +386,9 @@ impl Checkpointer {
             return Ok(());
         }
         let mut runs: Vec<_> = store.notes().contents.runs.names().collect();
+        // Removing a run would also take the unfinished file of a merge that has its name.
+        (self.merger).take_if(|it| it.is_shrinking && !runs.contains(&it.name));
+        runs.extend(self.merger.as_ref().map(|merger| merger.name));
         runs.extend(self.merged.map(|run| run.name()));
         runs.extend(loading.iter().flat_map(|loading| loading.runs()));
         store.shelf.checkpoints.remove_runs_but(&runs)
@@ -502,7 +514,7 @@ impl Checkpointer {
         let parts = runs
             .due_for_merge()
             .filter(|_| is_pressing || !self.cadence.flooded);
-        if let Some(parts) = parts {
+        if let Some(parts) = parts.filter(|_| !store.is_short_of_space()) {
             self.merger = Merger::begin(store, state, parts, is_pressing)?;
         }
         if self.merger.is_none()
@@ -665,11 +677,15 @@ impl Checkpointer {
         let mut notes = store.notes();
         notes.adopt(&job.point, contents);
         notes.room.is_cramped = false;
+        let was_rebuilding = std::mem::take(&mut notes.room.is_rebuilding);
         notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
         self.cadence.cover(job.stamp);
         self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
         store.shelf.keep_only(index)?;
+        if was_rebuilding {
+            store.claim_room()?;
+        }
         self.remove_unneeded_runs()?;
 
         let Source::Own { walk, is_warm, .. } = job.source else {

@@ -86,7 +86,7 @@ pub fn compaction_due(
 
 /// Asks the other voters how much history they can afford, while this node leads.
 #[derive(Default)]
-pub(super) struct Canvasser {
+pub struct Canvasser {
     next_poll: Duration,
 }
 

@@ -16,6 +16,7 @@ use super::{
 pub(super) struct Merger {
     run: NewRun,
     walk: Walk,
+    pub name: RunName,
     /// It goes on even in a flood of writes.
     pub is_pressing: bool,
     /// It goes on even on a full disk.
@@ -61,6 +62,7 @@ impl Merger {
         Ok(Self {
             run: NewRun::create(&store.shelf.checkpoints, name)?,
             walk: Walk::new(state.clone()),
+            name,
             is_pressing,
             is_shrinking,
         })

@@ -15,6 +15,7 @@
 //! | [`Checkpointer`] | writes checkpoints, merges runs, fetches snapshots, and scrubs | checkpoint |
 //! | [`Loader`] | loads values after a start, and repairs damaged ones | loader |
 //! | [`Backfiller`] | fetches history that a snapshot skipped or a disk lost | backfill |
+//! | [`Canvasser`] | asks the voters how much history they can afford | canvass |
 //! | [`Auditor`] | compares state hashes with the peers | audit |
 //! | [`compaction_due`] | decides how much history to keep | chores |
 //! | [`Session`] | answers one peer's calls | one for each caller |
@@ -42,6 +43,7 @@ mod log;
 mod manifest;
 mod mend;
 mod merger;
+mod outgrown;
 mod piecing;
 mod planted;
 mod recovery;
@@ -61,7 +63,7 @@ pub use audit::Auditor;
 pub use backfill::Backfiller;
 pub use calls::{Call, Peers, Request, Response, Session, describe};
 pub use checkpointer::{Checkpointer, Progress};
-pub use compaction::{Compaction, compaction_due};
+pub use compaction::{Canvasser, Compaction, compaction_due};
 pub use description::{Description, Stage};
 pub use driver::{Board, Driver, Effect};
 pub use enrolment::{Enrolled, Enrolment, Heard, Step};

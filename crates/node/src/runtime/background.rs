@@ -11,7 +11,8 @@ use super::{Input, Shared};
 use crate::{
     Fatal, Priority, Role,
     machine::{
-        Auditor, Backfiller, Checkpointer, Compaction, Loader, Peers, Progress, compaction_due,
+        Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Peers, Progress,
+        compaction_due,
     },
 };
 
@@ -32,7 +33,12 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
             maintained => maintained?,
         }
         let is_outgrown = shared.store.relieve_disk()?;
-        shared.room.is_outgrown.store(is_outgrown, Relaxed);
+        // Refusing puts cannot help a node that has been left behind already.
+        let is_serving = shared.health.borrow().serving;
+        shared
+            .room
+            .is_outgrown
+            .store(is_outgrown && is_serving, Relaxed);
     }
     Ok(())
 }
@@ -114,6 +120,15 @@ pub fn backfill(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
         if !(serving && backfiller.step(&shared.store, peers, shared.now())?) {
             shared.pause(IDLE_INTERVAL);
         }
+    }
+    Ok(())
+}
+
+/// Apart from the backfill, which a silent voter would otherwise hold up at every page.
+pub fn canvass(shared: &Shared) -> Result<(), Fatal> {
+    let mut canvasser = Canvasser::default();
+    while shared.pause(IDLE_INTERVAL) {
+        canvasser.step(&shared.store, &shared.peers, shared.now());
     }
     Ok(())
 }

@@ -272,6 +272,7 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     spawn(shared, "backfill", Priority::Background, move |shared| {
         background::backfill(shared, &history)
     })?;
+    spawn(shared, "canvass", Priority::Background, background::canvass)?;
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use tidewater_node::{
     Node, Retention,
-    machine::{Backfiller, Tuning, compaction_due},
+    machine::{Backfiller, Call, Canvasser, Peers, Progress, Tuning, compaction_due},
 };
 use tidewater_state::Op;
 use tidewater_storage::{Disk, HistoryOptions, LogOptions};
-use tidewater_wire::{KeyRange, errors, pb};
+use tidewater_wire::{KeyRange, NodeId, errors, pb};
 
 use crate::{manual::*, support::*};
 
@@ -317,7 +317,7 @@ async fn history_is_compacted_only_by_what_a_majority_of_disks_can_afford() {
     };
     let is_due = |leader: &Manual| {
         compaction_due(&leader.store, retention).unwrap();
-        (Backfiller::default().step(&leader.store, &followers.peer(), leader.now)).unwrap();
+        Canvasser::default().step(&leader.store, &followers.peer(), leader.now);
         compaction_due(&leader.store, retention).unwrap().is_some()
     };
     leader.leave_free(0);
@@ -434,4 +434,143 @@ async fn one_full_disk_takes_a_compactions_own_revision_from_no_other_node() {
     assert!(bytes > 0 && store.history.disk_bytes() == 0);
     assert_eq!(store.history.oldest(), deletion);
     assert_eq!(compaction_due(&store, Retention::default()).unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_start_on_a_disk_that_something_else_has_filled_drops_no_history() {
+    let mut node = Manual::filled(3).await;
+    node.overwrite(0..KEYS);
+    node.tend();
+    let node = node.restarted(0);
+    node.leave_free(0);
+    for _ in 0..2 {
+        node.store.relieve_disk().unwrap();
+        node.store.history.maintain(Duration::ZERO).unwrap();
+    }
+    assert!(node.store.history.gaps().is_empty());
+}
+
+#[tokio::test]
+async fn a_run_may_lose_its_last_key_while_it_is_written_anew() {
+    // Writing the second run takes longer than a checkpoint, and the first leaves no room for a whole one.
+    const SECOND: std::ops::Range<usize> = 12_000..19_000;
+    let mut node = Manual::filled(1).await;
+    for numbers in [0..SECOND.start, SECOND] {
+        node.apply(numbers.map(|number| put_value(number, 0)));
+        node.forget_history();
+        node.tend();
+    }
+    node.leave_free(0);
+    node.store.measure_space().unwrap();
+    node.leave_free(10 << 20);
+    node.delete(SECOND.step_by(5));
+    let step = |node: &mut Manual| {
+        node.now += Duration::from_secs(10);
+        node.checkpointer.step(&Peer(None), node.now).unwrap();
+    };
+    assert!((0..100).any(|_| {
+        step(&mut node);
+        node.checkpointer.is_merging()
+    }));
+    node.delete(SECOND);
+    node.forget_history();
+    node.store.history.maintain(node.now).unwrap();
+    node.checkpoint().unwrap();
+    assert_eq!(node.restarted(0).store.applied(), node.store.applied());
+}
+
+#[tokio::test]
+async fn what_an_older_build_has_sealed_is_not_aged_by_the_saved_clock() {
+    const IDLE: Duration = Duration::from_secs(1000);
+    let mut node = Manual::filled(1).await;
+    for now in [Duration::ZERO, IDLE] {
+        node.store.history.maintain(now).unwrap();
+    }
+    let saved = node.store.history.dates().unwrap();
+    // Like an older build, it reads no dates.
+    let _ = node.disk.remove("dates");
+    node = node.restarted(0);
+    assert!(node.load(&Peer(None)).unwrap());
+    node.overwrite(0..KEYS);
+    node.store
+        .history
+        .seal_through(node.store.history.head())
+        .unwrap();
+    let revision = node.store.history.head();
+
+    let history = &node.restarted(0).store.history.clone();
+    history.resume_dates(&saved);
+    history.maintain(Duration::ZERO).unwrap();
+    assert!(history.age_of(revision).unwrap() < IDLE / 2);
+}
+
+#[tokio::test]
+async fn a_full_node_that_missed_the_deletion_makes_room_for_a_snapshot_that_would_fit() {
+    let mut node = Manual::filled(3).await;
+    node.apply((KEYS..4 * KEYS).map(|number| put_value(number, 0)));
+    node.forget_history();
+    node.tend();
+    let mut peer = node.restarted(0);
+    assert!(peer.load(&Peer(None)).unwrap());
+    node.leave_free(0);
+    node.store.relieve_log(true).unwrap();
+    let (runs, mut now) = (node.runs(), node.now);
+    let mut fetch = |node: &mut Manual, peer: &Manual| {
+        (0..100).find_map(|_| {
+            now += Duration::from_secs(1);
+            let _full = peer.store.history.maintain(now);
+            match node.checkpointer.step(&peer.peer(), now).unwrap() {
+                Progress::Fetched(point) => Some(point.position),
+                _ => None,
+            }
+        })
+    };
+    // The store would not fit.
+    peer.overwrite(0..1);
+    assert!(fetch(&mut node, &peer).is_none() && node.runs() == runs);
+    // It would, but the peer has no room either.
+    peer.delete(KEYS..4 * KEYS);
+    peer.leave_free(0);
+    peer.store.measure_space().unwrap();
+    assert!(fetch(&mut node, &peer).is_none() && node.runs() == runs);
+
+    peer.disk.set_capacity(None);
+    peer.store.measure_space().unwrap();
+    let position = fetch(&mut node, &peer).unwrap();
+    node.applier.install(position).unwrap();
+    node.store.measure_space().unwrap();
+    assert!(!node.store.is_short_of_space());
+    node.restarted(0)
+        .assert_holds(|number| usize::from(number == 0));
+}
+
+#[tokio::test]
+async fn checkpoints_come_to_rest_while_only_the_logs_disk_is_full() {
+    let mut node = Manual::filled(1).await;
+    node.leave_free(0);
+    node.store.measure_space().unwrap();
+    // The node is still short of space, and the data folder has room.
+    node.disk.set_capacity(None);
+    node.delete(0..KEYS * 22 / 100);
+    let written = (0..200).filter(|_| {
+        node.now += Duration::from_secs(10);
+        let step = node.checkpointer.step(&Peer(None), node.now);
+        matches!(step.unwrap(), Progress::Written(_))
+    });
+    assert!((1..10).contains(&written.count()));
+}
+
+#[tokio::test]
+async fn a_leader_fetches_history_without_asking_about_disks() {
+    /// Each would last as long as a silent voter's time-out.
+    struct NoCalls;
+    impl Peers for NoCalls {
+        fn open(&self, _: NodeId) -> std::io::Result<Box<dyn Call>> {
+            panic!("a peer was called, though no history is missing");
+        }
+    }
+    let mut leader = Manual::filled(3).await;
+    leader.tend();
+    compaction_due(&leader.store, Retention::default()).unwrap();
+    (Backfiller::default().step(&leader.store, &NoCalls, leader.now)).unwrap();
 }

@@ -14,8 +14,8 @@ use tidewater_consensus::{
 use tidewater_flow::freshness::Slack;
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
-    Announcer, Answers, Applier, Auditor, Backfiller, Board, Checkpointer, Driver, Loader, Point,
-    Progress, Recovery, Store, Unloaded, compaction_due, stage,
+    Announcer, Answers, Applier, Auditor, Backfiller, Board, Canvasser, Checkpointer, Driver,
+    Loader, Point, Progress, Recovery, Store, Unloaded, compaction_due, stage,
 };
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
@@ -81,6 +81,7 @@ pub struct Process {
     offering: bool,
     loader: Loader,
     backfiller: Backfiller,
+    canvasser: Canvasser,
     auditor: Auditor,
 }
 
@@ -129,6 +130,7 @@ impl Process {
             offering: false,
             loader: Loader::default(),
             backfiller: Backfiller::default(),
+            canvasser: Canvasser::default(),
             auditor: Auditor::new(settings.layout.separate_logs),
             announcer: Announcer::new(store.clone(), board.clone()),
             driver: Driver::new(core, store.clone(), board.clone()),
@@ -371,6 +373,7 @@ impl World {
         let process = self.process(machine);
         process.store.history.maintain(now)?;
         process.store.relieve_disk()?;
+        process.canvasser.step(&process.store, &peers, now);
         let fetched = process.driver.core.status().serving
             && process.backfiller.step(&process.store, &peers, now)?;
         self.coverage

@@ -93,6 +93,8 @@ impl History {
         retained.peek()?;
         let mut out = Vec::new();
         out.varint(timeline.now.as_millis() as u64);
+        let sealed = self.view.load().segments.last().map(|it| it.through);
+        out.varint(sealed.unwrap_or_default().0.cast_unsigned());
         for (time, revision) in retained {
             out.varint(time.as_millis() as u64 + 1);
             out.varint(revision.0.cast_unsigned());
@@ -104,6 +106,13 @@ impl History {
     pub fn resume_dates(&self, dates: &[u8]) {
         let (mut input, mut timeline) = (Decoder(dates), self.timeline.lock());
         let saved_at = Duration::from_millis(input.varint().unwrap_or(0));
+        let sealed = Revision(input.varint().unwrap_or(0).cast_signed());
+        // An older build has run since, on a clock that it took from the names alone. By the saved
+        // one, what it sealed would look older than it is.
+        let is_backdated = |it: &Segment| it.through > sealed && it.sealed_at < saved_at;
+        if self.view.load().segments.iter().any(is_backdated) {
+            return;
+        }
         timeline.now = timeline.now.max(saved_at);
         while let (Some(time), Some(revision)) = (input.varint(), input.varint()) {
             let sample = (
