@@ -12,6 +12,15 @@
 
 **What cannot be fixed.** `k1-rollback-with-a-bare-majority` rolls back both folders. Call the voters a, b and c. In one run a write is on a and b, b is rolled back to before it, and b and c start while a is dark. In another no write was made, and the power was cut at the moment of b's image. In both, b and c hold the same bytes and hear the same silence, so they do the same. The second run must serve, since a majority is up (B20), so the first loses the write. Only a witness outside b's disks could tell them apart, and a is the only one. The 3 s pass therefore stays. The same goes for a log that is rolled back by less than the note's age.
 
+### What a test of that fix found
+
+The recorded check of the core found these on real processes.
+
+- **core-41.** On a quiet cluster, a rollback past the last write went unnoticed, and the write was lost. The log records that an entry is committed only with the next one. The note now also has the last entry, if it is of the present term, since a log loses such an entry only in a later term. That covers a write that the node acknowledged and never learnt the fate of, which the commit index would not.
+- **core-44.** `backup --from-data-dir` saved a log that was rolled back, without a word. It now reads the note, and wants `--accept-loss`.
+
+Test: `apart::the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage`.
+
 ## A data volume that is mounted late (K20)
 
 **How it showed.** With `--wal-dir`, four of five nodes ran on bare mount points, and trimmed their logs against checkpoints there. The volumes were then mounted and hid those. No node could get from its old checkpoint to its log, and all waited.

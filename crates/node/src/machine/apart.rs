@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use tidewater_storage::{Disk, Log, StorageError, read_small_file, write_small_file};
+use tidewater_storage::{Disk, Log, Position, StorageError, read_small_file, write_small_file};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::{Recovery, Store};
@@ -17,12 +17,17 @@ use crate::Fatal;
 const FILE: &str = "log-reach";
 /// A data folder that so much has been written beside is taken for the real one.
 const MOST_HELD_BYTES: u64 = 2 << 30;
+pub(super) const GONE_BACK: &str =
+    "the log has gone back in time: the data folder has seen it longer";
 
-/// What a log never goes back on, unlike its uncommitted entries.
+/// What a log never goes back on.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Reach {
     pub(super) term: Term,
     committed: LogIndex,
+    /// The last entry, if it is of `term`. Only a later term's leader can take it away, and it may be
+    /// committed long before a quiet log says so.
+    tip: LogIndex,
 }
 
 impl Reach {
@@ -30,13 +35,17 @@ impl Reach {
     const BEYOND_ANY: Self = Self {
         term: Term(u64::MAX),
         committed: LogIndex(u64::MAX),
+        tip: LogIndex(u64::MAX),
     };
 
     pub(super) fn of(log: &Log) -> Self {
-        let state = log.hard_state();
+        let (state, last) = (log.hard_state(), log.last());
         Self {
             term: state.term,
-            committed: state.commit.min(log.last().index),
+            committed: state.commit.min(last.index),
+            tip: Some(last.index)
+                .filter(|_| last.term == state.term)
+                .unwrap_or_default(),
         }
     }
 
@@ -47,17 +56,24 @@ impl Reach {
             read => read?.unwrap_or_default(),
         };
         let mut fields = &bytes[..];
-        let [id, term, committed] = [(); 3].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        let [id, term, committed, tip] = [(); 4].map(|()| fields.try_get_u64_le().unwrap_or(0));
         let noted = (NodeId(id) == incarnation).then_some(Self {
             term: Term(term),
             committed: LogIndex(committed),
+            tip: LogIndex(tip),
         });
         Ok(noted.unwrap_or_default())
     }
 
-    /// Whether a log in this term, and with this last entry, has gone back.
+    /// Whether any member's log in this term, and with this last entry, lacks what was committed.
     pub(super) fn is_beyond(self, term: Term, last: LogIndex) -> bool {
         term < self.term || last < self.committed
+    }
+
+    /// Whether the log that this is a note of has gone back, if it now ends there.
+    pub(super) fn shows_rollback(self, term: Term, last: Position) -> bool {
+        let lacks_tip = self.tip.0 > 0 && (last.term, last.index) < (self.term, self.tip);
+        self.is_beyond(term, last.index) || (term == self.term && lacks_tip)
     }
 }
 
@@ -67,18 +83,17 @@ impl Recovery {
         let (store, identity) = (&self.store, self.store.identity());
         store.notes().holds_log = identity.provisional;
         store.notes().reach = Reach::of(&self.log);
-        let (term, last) = (self.log.hard_state().term, self.log.last().index);
+        let (term, last) = (self.log.hard_state().term, self.log.last());
         if self.recovered.copied
             || identity.replica
-            || !Reach::noted(&store.disks.data, store.id)?.is_beyond(term, last)
+            || !Reach::noted(&store.disks.data, store.id)?.shows_rollback(term, last)
         {
             return Ok(());
         }
-        let loss = "the log has gone back in time: the data folder has seen it longer";
         if identity.is_alone() {
-            return Err(Fatal::NoPeerToRepair(loss.into()));
+            return Err(Fatal::NoPeerToRepair(GONE_BACK.into()));
         }
-        tracing::warn!("{loss}, so a bare majority's word will not do");
+        tracing::warn!("{GONE_BACK}, so a bare majority's word will not do");
         self.recovered.copied = true;
         Ok(store.note_reach(Reach::BEYOND_ANY)?)
     }
@@ -86,7 +101,8 @@ impl Recovery {
 
 impl Store {
     fn note_reach(&self, reach: Reach) -> Result<(), StorageError> {
-        let fields = [self.id.0, reach.term.0, reach.committed.0].map(u64::to_le_bytes);
+        let fields =
+            [self.id.0, reach.term.0, reach.committed.0, reach.tip.0].map(u64::to_le_bytes);
         write_small_file(&self.disks.data, FILE, fields.as_flattened())
     }
 }

@@ -124,7 +124,7 @@ impl Mender {
         let (last, term) = (log.last(), log.hard_state().term);
         let is_known = !log.tail_is_lost()
             && is_sound_log_of(&log, incarnation)
-            && !noted.is_beyond(term, last.index)
+            && !noted.shows_rollback(term, last)
             && !disks.is_log_superseded(incarnation)?;
         if !log.is_whole() && identity.is_alone() {
             return Err(Fatal::NoPeerToRepair(damage));

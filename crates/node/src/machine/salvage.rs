@@ -8,12 +8,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_consensus::{Committed, Membership, Origin};
 use tidewater_state::{Caller, Command, Op, State, Terms};
-use tidewater_storage::{DamagedLog, Overlay, StorageError};
+use tidewater_storage::{DamagedLog, Overlay, Position, StorageError};
 use tidewater_wire::pb;
 
 use super::{
-    Applier, Disks, Enrolled, Identity, Image, Point, Recovery, Store, Tuning, log, mend::position,
-    recover, shelf::Shelf, stamp::Names,
+    Applier, Disks, Enrolled, Identity, Image, Point, Recovery, Store, Tuning,
+    apart::{GONE_BACK, Reach},
+    log,
+    mend::position,
+    recover,
+    shelf::Shelf,
+    stamp::Names,
 };
 use crate::{Fatal, StartError};
 
@@ -77,6 +82,7 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         _ if disks.is_log_left_behind()? || has_later_log(&disks, &log, &tuning)? => {
             Some(LEFT_BEHIND.into())
         }
+        _ if has_gone_back(&disks, &log, covered)? => Some(GONE_BACK.into()),
         _ => unused,
     };
     if log.damage().is_some() {
@@ -127,6 +133,15 @@ fn find_checkpoint(
         }
         loaded => Ok((loaded?.map(|loaded| loaded.image.point), None)),
     }
+}
+
+fn has_gone_back(disks: &Disks, log: &DamagedLog, covered: Position) -> Result<bool, StorageError> {
+    let Some(names) = Names::in_state(log.hard_state()) else {
+        return Ok(false);
+    };
+    let last = std::cmp::max_by_key(log.last(), covered, |end| (end.term, end.index));
+    let noted = Reach::noted(&disks.data, names.incarnation)?;
+    Ok(noted.shows_rollback(log.hard_state().term, last))
 }
 
 /// Whether the data folder has a log of its own that went further than the one that was named.

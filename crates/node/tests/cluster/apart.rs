@@ -5,9 +5,12 @@ use std::{io, time::Duration};
 use tidewater_consensus::Status;
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
-    machine::{Auditor, Call, Disks, Enrolment, Heard, Peers, Recovery, Step, Tuning, recover},
+    machine::{
+        Auditor, Call, Disks, Enrolment, Heard, Peers, Recovery, Step, Tuning, recover,
+        salvage_what_is_intact,
+    },
 };
-use tidewater_storage::{HardState, MemDisk};
+use tidewater_storage::{Entry, HardState, Log, MemDisk};
 use tidewater_wire::{NodeId, Term};
 
 use crate::identity::{Founders, lone_config};
@@ -22,11 +25,15 @@ impl Peers for Nobody {
 }
 
 /// With the data folder of one disk, and the log of another.
-fn start(data: &MemDisk, log: &MemDisk, config: &NodeConfig) -> Result<Recovery, StartError> {
-    let disks = Disks {
+fn disks(data: &MemDisk, log: &MemDisk) -> Disks {
+    Disks {
         data: data.disk(),
-        log: log.disk().folder("log")?,
-    };
+        log: log.disk().folder("log").unwrap(),
+    }
+}
+
+fn start(data: &MemDisk, log: &MemDisk, config: &NodeConfig) -> Result<Recovery, StartError> {
+    let disks = disks(data, log);
     let heard = Heard {
         complete: true,
         ..Heard::default()
@@ -40,12 +47,27 @@ fn start(data: &MemDisk, log: &MemDisk, config: &NodeConfig) -> Result<Recovery,
 
 /// Runs a sound node into a later term, and returns its disk as it was before.
 fn advance(disk: &MemDisk, config: &NodeConfig) -> MemDisk {
+    change(disk, config, |log| {
+        log.set_hard_state(HardState {
+            term: Term(log.hard_state().term.0 + 4),
+            ..log.hard_state().clone()
+        });
+    })
+}
+
+/// Adds an entry of the present term, which the log does not know to be committed.
+fn append(log: &mut Log) {
+    log.append(Entry {
+        index: log.last().index.next(),
+        term: log.hard_state().term,
+        data: Default::default(),
+    });
+}
+
+fn change(disk: &MemDisk, config: &NodeConfig, write: impl FnOnce(&mut Log)) -> MemDisk {
     let Recovery { store, mut log, .. } = start(disk, disk, config).unwrap();
     let before = disk.image();
-    log.set_hard_state(HardState {
-        term: Term(log.hard_state().term.0 + 4),
-        ..log.hard_state().clone()
-    });
+    write(&mut log);
     store.sync_log(&mut log).unwrap();
     store.note_status(Status {
         recovering: false,
@@ -83,6 +105,19 @@ fn a_lone_voter_whose_log_alone_was_rolled_back_stops() {
         Some(StartError::Fatal(Fatal::NoPeerToRepair(_)))
     ));
     start(&disk, &disk, &lone_config()).unwrap();
+}
+
+#[test]
+fn the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage() {
+    let (disk, config) = (MemDisk::new(), lone_config());
+    advance(&disk, &config);
+    change(&disk, &config, append);
+    let old = change(&disk, &config, append);
+    assert!(start(&disk, &old, &config).is_err());
+    let loss = |log: &MemDisk| salvage_what_is_intact(disks(&disk, log)).unwrap().loss;
+    assert!(loss(&old).unwrap().contains("gone back in time"));
+    assert_eq!(loss(&disk), None);
+    start(&disk, &disk, &config).unwrap();
 }
 
 #[tokio::test]
