@@ -41,3 +41,18 @@ Cost: the reply to such a put carries the key's value. **Left:** a Campaign that
 times out, and must be repeated. It cannot tell an earlier call's value from a later one's.
 
 **Test:** `TestCampaignThatLandsLateWinsIfItUndoesNothing`.
+
+## A call that joined the line again: core-46
+
+**Found by** the recorded check of the core. A waiter whose key another call had withdrawn joins the line again (K14). On a node
+that lagged, it did so after its client had given up, won by a third call and proclaimed: it replaced that value. A Lock call took
+a lock that had since been released, and left it held.
+
+Joining again began both guards afresh. It now replaces no value. It also creates the key only while some key that was ahead of
+the withdrawn one is still there, which the put checks as it is applied. Until that key goes, the client cannot have won, so this
+needs no timing.
+
+Cost: if everybody ahead leaves within the one commit after the withdrawal, the call fails with Aborted, and must be repeated.
+On etcd it always fails.
+
+**Test:** `TestWaiterOnALaggingNodeDoesNotRetakeALockThatWasReleased`.

@@ -81,4 +81,4 @@ pub use validate::{
     Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, may_grow, validate,
     validate_range, validate_txn,
 };
-pub use withdrawal::{Withdrawal, deletion, guarded, has};
+pub use withdrawal::{Withdrawal, deletion, guarded, has, still_there};

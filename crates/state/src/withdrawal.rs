@@ -30,8 +30,7 @@ impl Withdrawal {
     /// The same, but only for as long as somebody is ahead, and so nobody holds the name by it.
     pub fn op_while_waiting(&self, state: &State) -> Option<Op> {
         let ahead = state.newest_before(&self.prefix, self.own(state)?.create_revision())?;
-        let still_there = TargetUnion::CreateRevision(ahead.create_revision().0);
-        Some(self.delete_if(Some(has(Bytes::copy_from_slice(ahead.key()), still_there))))
+        Some(self.delete_if(Some(still_there(ahead))))
     }
 
     /// A repeat of the call, perhaps on another node, puts the key again and keeps its place.
@@ -51,6 +50,12 @@ pub fn deletion(key: Bytes) -> pb::DeleteRangeRequest {
         key,
         ..Default::default()
     }
+}
+
+/// The condition that the key has not been deleted since it was read.
+pub fn still_there(record: &Record) -> pb::Compare {
+    let created = TargetUnion::CreateRevision(record.create_revision().0);
+    has(Bytes::copy_from_slice(record.key()), created)
 }
 
 /// The condition that one of the revisions of `key` is as `expected`.

@@ -79,6 +79,31 @@ func TestWaiterOutlastsARepeatThatGivesUp(t *testing.T) {
 	r.must(<-earlier)
 }
 
+func TestWaiterOnALaggingNodeDoesNotRetakeALockThatWasReleased(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3, Flags: []string{"--election-timeout=3000"}})
+	leader, followers := r.roles()
+	client, slow := r.client(leader), followers[0]
+	holder, lease := r.grant(client), r.grant(client)
+	r.must(<-r.lockAs(r.ctx, leader, holder))
+	earlier := r.lockAs(r.ctx, slow, lease)
+	r.awaitLine(r.client(slow), 2)
+	// The node sees the withdrawal at once, but its answer to that lands late.
+	r.SetLinks(followers[:1], cluster.Except(r.Nodes(), slow), cluster.Link{Cut: true})
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.lockAs(ctx, leader, lease)
+	r.await("the second put", func() bool { return r.entry(client, keyOf(lease)).Version == 2 })
+	cancel()
+	r.awaitLine(client, 1)
+	_, err := client.Delete(r.ctx, keyOf(holder))
+	r.must(err)
+	r.must(<-r.lockAs(r.ctx, leader, lease))
+	_, err = client.Delete(r.ctx, keyOf(lease))
+	r.must(err)
+	r.deliver(slow)
+	require.Error(t, <-earlier)
+	require.Zero(t, r.entry(client, keyOf(lease)).Version)
+}
+
 func TestWaiterDoesNotBringBackAKeyThatAClientDeleted(t *testing.T) {
 	r := newRig(t, cluster.Config{Size: 1})
 	client := r.client(r.first)

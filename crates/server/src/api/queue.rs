@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use tidewater_flow::credit;
 use tidewater_host::uptime;
 use tidewater_state::{
-    Caller, Command, Op, Record, Reply, State, Withdrawal, deletion, guarded, has,
+    Caller, Command, Op, Record, Reply, State, Withdrawal, deletion, guarded, has, still_there,
 };
 use tidewater_wire::{
     Code, KeyRange, LeaseId, Revision, Status, errors, lockpb,
@@ -41,6 +41,11 @@ const GRANT_BYTES: usize = 48;
 const TIED: Status = Status::constant(
     Code::FailedPrecondition,
     "tidewater: this lease's key was created together with another's under that name, so they would share a fencing token; delete the key and call again",
+);
+
+const PLACE_LOST: Status = Status::constant(
+    Code::Aborted,
+    "tidewater: another call with this lease gave up, and took this one's place in line with it; call again",
 );
 
 /// A place at the head of a line.
@@ -141,8 +146,12 @@ pub(super) async fn acquire(
     };
     let key: Bytes = [&prefix, lease.to_string().as_bytes()].concat().into();
     let line = Line { prefix, key };
+    let mut withdrawn = None;
     loop {
-        let place = attendants.join(call, &line, lease, value.as_ref()).await?;
+        let place = attendants
+            .join(call, &line, lease, value.as_ref(), withdrawn)
+            .await?;
+        withdrawn = Some(place.token);
         if let Some(revision) = reach_head(call, &line, place, outbound).await? {
             attendants.dismiss();
             return Ok(Grant {
@@ -245,20 +254,28 @@ impl Attendants {
 
     /// Puts the key. A value replaces only the one that the call has seen, so that a put which
     /// lands after its call has ended cannot undo a later one.
+    ///
+    /// A key that was `withdrawn` from under the call comes back only behind one that was already
+    /// ahead of it. Without one, the client may have given up, won by another call, and released.
     async fn join(
         &mut self,
         call: &Call,
         line: &Line,
         lease: LeaseId,
         value: Option<&Bytes>,
+        withdrawn: Option<Revision>,
     ) -> Result<Place, Status> {
-        let (began, mut may_replace) = (uptime(), value.is_some());
+        let (began, mut may_replace) = (uptime(), value.is_some() && withdrawn.is_none());
         loop {
             let seen = match may_replace {
                 true => last_seen(call, &line.key).await,
                 false => None,
             };
-            let op = line.entry(lease, value.cloned().unwrap_or_default(), seen);
+            let ahead = match withdrawn {
+                Some(token) => Some(line.ahead_of(call, token).await.ok_or(PLACE_LOST)?),
+                None => None,
+            };
+            let op = line.entry(lease, value.cloned().unwrap_or_default(), seen, ahead);
             let caller = call.admit_write(&op).await?;
             let audited = AuditedWrite::begin(call, &caller, &op);
             let (weight, (joined, place)) = (call.weigh(&op), oneshot::channel());
@@ -342,9 +359,22 @@ impl Line {
         }))
     }
 
-    /// Puts `value` if the key was last modified at `seen`, or is absent and was not seen. It writes
-    /// the key in any case, since only a new mod revision disarms an earlier call's withdrawal.
-    fn entry(&self, lease: LeaseId, value: Bytes, seen: Option<Revision>) -> Op {
+    /// The condition that a key which is older than `token` is still in line.
+    async fn ahead_of(&self, call: &Call, token: Revision) -> Option<pb::Compare> {
+        let ahead = |state: &State| state.newest_before(&self.prefix, token).map(still_there);
+        call.node().read(ahead).await
+    }
+
+    /// Puts `value` if the key was last modified at `seen`, or is absent and was not seen, and if
+    /// `ahead` holds. A key that is there is written in any case, since only a new mod revision
+    /// disarms an earlier call's withdrawal.
+    fn entry(
+        &self,
+        lease: LeaseId,
+        value: Bytes,
+        seen: Option<Revision>,
+        ahead: Option<pb::Compare>,
+    ) -> Op {
         let put = |value, ignore_value| {
             let put = pb::PutRequest {
                 key: self.key.clone(),
@@ -365,7 +395,10 @@ impl Line {
         };
         let is_as_seen = TargetUnion::ModRevision(seen.unwrap_or_default().0);
         Op::Txn(pb::TxnRequest {
-            compare: vec![has(self.key.clone(), is_as_seen)],
+            compare: [has(self.key.clone(), is_as_seen)]
+                .into_iter()
+                .chain(ahead)
+                .collect(),
             success: put(value, false),
             failure: put(Bytes::new(), true),
         })
