@@ -9,11 +9,12 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/conn"
+	"tidewater/internal/wake"
 )
 
 const (
 	// A holder outlasts an outage of 7/15 of the TTL only if there is time to connect again after it.
-	renewAfterTenths = 3
+	renewalsPerTTL = 4
 	// A node that leaves a renewal unanswered for this share of the TTL is left.
 	lateDivisor = 3
 	// A renewal counts for a key for this many TTLs after the key was last shown to be there. The roll
@@ -21,6 +22,10 @@ const (
 	proofTTLs = 2
 	// Doubt begins with this share of the TTL left, so that a holder has time to stop.
 	warningDivisor = 5
+	// Behind a proxy, a renewal is repeated by the time that this share of the time until doubt has gone.
+	hurryDivisor       = 4
+	leastPatience      = 150 * time.Millisecond
+	mostRenewalStreams = 8
 )
 
 var errLateRenewal = errors.New("the node did not answer a renewal in time")
@@ -119,7 +124,7 @@ func (s *Session) keepRenewing() {
 
 // renewOn renews on one stream, until that breaks or the session ends.
 func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) error {
-	interval := s.ttl / 10 * renewAfterTenths
+	interval := s.ttl / renewalsPerTTL
 	// On a new connection it renews at once, which also shows the node that this client is no newcomer.
 	if r := s.run.Load(); r.link == link {
 		select {
@@ -130,48 +135,92 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 			return nil
 		}
 	}
-	stream, err := conn.Open[pb.LeaseKeepAliveResponse](s.ctx, link, retry, conn.Vital, pb.Lease_LeaseKeepAlive_FullMethodName)
+	open := func() (*renewalStream, error) {
+		return conn.Open[pb.LeaseKeepAliveResponse](s.ctx, link, retry, conn.Vital, pb.Lease_LeaseKeepAlive_FullMethodName)
+	}
+	stream, err := open()
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
+	defer func() { stream.Close() }()
 	for {
-		sent := clock.Now()
-		reply := s.renewOnce(link, stream)
-		if reply == nil {
+		first := s.renewOnce(link, stream, open)
+		if stream = first.stream; first.reply == nil {
 			return stream.Err()
 		}
-		if reply.TTL <= 0 {
+		if first.reply.TTL <= 0 {
 			s.lose()
 			return nil
 		}
-		s.noteRenewal(link, sent)
+		s.noteRenewal(link, first.sent)
 		renewed()
 		select {
-		case <-time.After(sent.Left(interval)):
-		case _, open := <-stream.Replies:
-			if !open {
+		case <-time.After(first.sent.Left(interval)):
+		case _, isOpen := <-stream.Replies:
+			if !isOpen {
 				return stream.Err()
 			}
 		}
 	}
 }
 
-// renewOnce returns nil if the stream ends.
-func (s *Session) renewOnce(link *conn.Link, stream *conn.Stream[pb.LeaseKeepAliveResponse]) *pb.LeaseKeepAliveResponse {
+type renewalStream = conn.Stream[pb.LeaseKeepAliveResponse]
+
+// renewal has no reply if its stream has ended.
+type renewal struct {
+	stream *renewalStream
+	sent   clock.Moment
+	reply  *pb.LeaseKeepAliveResponse
+}
+
+// renewOnce renews on stream and, while that is silent behind a proxy, on others beside it. Each is
+// heard out, since the link may be only slow. The first to answer or end is the only one left open.
+func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() (*renewalStream, error)) (first renewal) {
 	defer link.Expect()()
-	stream.ExpectAnswer()
-	defer stream.Answered()
-	stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(s.id)})
-	for {
+	outcomes, silent := make(chan renewal, mostRenewalStreams), make(chan struct{}, 1)
+	noteSilence := func() { wake.Offer(silent, struct{}{}) }
+	var streams []*renewalStream
+	send := func(stream *renewalStream) {
+		sent := clock.Now()
+		streams = append(streams, stream)
+		stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(s.id)})
+		go func() { outcomes <- renewal{stream, sent, <-stream.Replies} }()
+	}
+	send(stream)
+	late := time.NewTicker(s.ttl / lateDivisor)
+	defer late.Stop()
+	answered := link.AfterSilence(s.patience(0), noteSilence)
+	for first.stream == nil {
 		select {
-		case reply := <-stream.Replies:
-			return reply
+		case first = <-outcomes:
+		case <-silent:
+			// There may be no room for another.
+			if another, err := open(); err == nil {
+				send(another)
+			}
+			if answered(); len(streams) < mostRenewalStreams {
+				answered = link.AfterSilence(s.patience(len(streams)-1), noteSilence)
+			}
 		// A node can be alive and still unable to renew. Leave it while there is time.
-		case <-time.After(s.ttl / lateDivisor):
+		case <-late.C:
 			link.SeekOther(errLateRenewal)
 		}
 	}
+	answered()
+	for _, other := range streams {
+		if other != first.stream {
+			other.Close()
+		}
+	}
+	return first
+}
+
+func (s *Session) patience(silences int) time.Duration {
+	patience := conn.Patience(silences)
+	if left := s.run.Load().untilDoubt(); left > 0 {
+		return min(patience, max(left/hurryDivisor, leastPatience))
+	}
+	return patience
 }
 
 func (s *Session) noteRenewal(link *conn.Link, sent clock.Moment) {

@@ -26,7 +26,7 @@ var errSessionClosed = fmt.Errorf("%w: it was closed", ErrSessionLost)
 //
 //	renewal sent        next renewal       in doubt   may expire
 //	     |-------------------|----------------|----------|
-//	     0                 3/10              4/5        TTL
+//	     0                  1/4              4/5        TTL
 //
 // Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps trying,
 // and is lost only when the cluster says so.

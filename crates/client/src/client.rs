@@ -152,10 +152,10 @@ impl Client {
     }
 
     /// The same client and connection, whose new sessions are renewed this often in each TTL, from
-    /// 3 to 10 times. The more often, the longer an outage they last without doubt.
+    /// 3 to 10 times instead of 4. The more often, the longer an outage they last without doubt.
     pub fn with_renewals_per_ttl(&self, renewals: u32) -> Self {
         Self {
-            renewals_per_ttl: renewals.clamp(RENEWALS_PER_TTL, 10),
+            renewals_per_ttl: renewals.clamp(3, 10),
             ..self.clone()
         }
     }

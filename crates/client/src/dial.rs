@@ -6,19 +6,25 @@
 //!
 //! A client with a session to renew does dial a node that has asked it to stay away, as a last
 //! resort. Nodes let renewals pass, and staying away would cost the session.
+//!
+//! It also makes one more dial whenever half of the time until doubt has gone, even to an endpoint
+//! that it is dialling already. A balancer may send that one to a node that is not paused, and after
+//! lost packets it is sooner than the kernel's next try.
 
 use std::{
     collections::VecDeque,
     io,
-    sync::{Arc, Mutex, MutexGuard},
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
 
 use rand::seq::SliceRandom;
 use tidewater_wire::{Code, Method, Status, pb};
 use tokio::{
+    net::TcpStream,
     task::JoinSet,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
@@ -29,6 +35,8 @@ use crate::{
 
 /// A silent endpoint gets this head start before the next one is dialled beside it.
 const DIAL_STAGGER: Duration = Duration::from_millis(500);
+/// However near a session is to doubt, a dial gets this head start.
+const LEAST_STAGGER: Duration = Duration::from_millis(100);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a probe may go without a byte in return before another node is dialled. It doubles each
@@ -43,17 +51,22 @@ const FAILURES_LAST: Duration = Duration::from_secs(10);
 /// A client with a session stays away from all nodes for no longer than this.
 const LONGEST_WAIT_WITH_SESSION: Duration = Duration::from_secs(1);
 
+/// Says how soon a session falls into doubt, unless it has already.
+type Countdown = dyn Fn() -> Option<Duration> + Send + Sync;
+
 pub(crate) struct Dialler {
     pub options: Options,
     state: Mutex<State>,
-    /// Each session that is being renewed holds a clone.
-    sessions: Arc<()>,
+    /// One for each session that is being renewed.
+    sessions: Mutex<Vec<Weak<Countdown>>>,
 }
 
 struct State {
     /// In the order to try them, but for the one in use, which is tried last.
     nodes: Vec<Node>,
     in_use: Option<Endpoint>,
+    /// What its name stood for.
+    address_in_use: Option<SocketAddr>,
     /// A connection that was made beside a silent one.
     spare: Option<Connection>,
     /// And when it last grew.
@@ -84,6 +97,7 @@ impl Dialler {
         let state = State {
             nodes: nodes.collect(),
             in_use: None,
+            address_in_use: None,
             spare: None,
             patience: (FIRST_PATIENCE, not_before),
             last_sign_of_crowds: None,
@@ -91,7 +105,7 @@ impl Dialler {
         Self {
             options,
             state: Mutex::new(state),
-            sessions: Arc::default(),
+            sessions: Mutex::default(),
         }
     }
 
@@ -197,8 +211,24 @@ impl Dialler {
     }
 
     /// Counts a session until the result is dropped.
-    pub fn count_session(&self) -> Arc<()> {
-        self.sessions.clone()
+    pub fn count_session(&self, countdown: Arc<Countdown>) -> Arc<Countdown> {
+        let mut sessions = self.sessions.lock().unwrap();
+        if sessions.len() == sessions.capacity() {
+            sessions.retain(|session| session.strong_count() > 0);
+        }
+        sessions.push(Arc::downgrade(&countdown));
+        countdown
+    }
+
+    fn sessions(&self) -> Vec<Arc<Countdown>> {
+        let sessions = self.sessions.lock().unwrap();
+        sessions.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// How soon the next session falls into doubt. Those that are in doubt already do not count, so
+    /// a fleet is in no hurry after a long outage.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.sessions().iter().filter_map(|left| left()).min()
     }
 
     /// Whether some node has neither asked the client to stay away, nor lately been found dead.
@@ -212,7 +242,7 @@ impl Dialler {
 
     /// Waits until there are endpoints that may be dialled, and returns them in order.
     async fn candidates(&self) -> VecDeque<Endpoint> {
-        let has_session = Arc::strong_count(&self.sessions) > 1;
+        let has_session = !self.sessions().is_empty();
         let first_due = self.state().nodes.iter().map(|node| node.not_before).min();
         if let Some(due) = first_due.filter(|&due| due > Instant::now()) {
             let latest = has_session.then(|| Instant::now() + LONGEST_WAIT_WITH_SESSION);
@@ -232,14 +262,18 @@ impl Dialler {
             return Ok(spare);
         }
         let (mut untried, mut failed) = (self.candidates().await, VecDeque::new());
-        let began = Instant::now();
+        let (began, mut repeats) = (Instant::now(), untried.clone().into_iter().cycle());
+        let (left, mut half_time) = (self.state().address_in_use, None);
         let mut attempts = JoinSet::new();
         let mut failure = NO_ANSWER;
         loop {
             match untried.pop_front() {
                 Some(endpoint) => {
                     let options = self.options.clone();
-                    attempts.spawn(async move { (connect(&endpoint, &options).await, endpoint) });
+                    attempts
+                        .spawn(async move { (connect(&endpoint, &options, left).await, endpoint) });
+                    let half = self.time_left().map(|time| LEAST_STAGGER.max(time / 2));
+                    half_time = half.map(|half| Instant::now() + half);
                 }
                 None if attempts.is_empty() => {
                     self.state().last_sign_of_crowds = Some(Instant::now());
@@ -247,9 +281,11 @@ impl Dialler {
                 }
                 None => {}
             }
-            match timeout(DIAL_STAGGER, attempts.join_next()).await {
-                Ok(Some(Ok((Ok(connection), endpoint)))) => {
-                    self.state().settle_on(endpoint);
+            let staggered = Instant::now() + DIAL_STAGGER;
+            let due = half_time.map_or(staggered, |half_time| staggered.min(half_time));
+            match timeout_at(due, attempts.join_next()).await {
+                Ok(Some(Ok((Ok((connection, address)), endpoint)))) => {
+                    self.state().settle_on(endpoint, address);
                     return Ok(connection);
                 }
                 Ok(Some(Ok((Err(status), endpoint)))) => {
@@ -258,8 +294,15 @@ impl Dialler {
                     failure = status;
                     failed.push_back(endpoint);
                 }
-                // A node that is starting must not wait for a silent one to time out.
-                Err(_) if began.elapsed() < DIAL_TIMEOUT => untried.append(&mut failed),
+                Err(_) => {
+                    // A node that is starting must not wait for a silent one to time out.
+                    if began.elapsed() < DIAL_TIMEOUT {
+                        untried.append(&mut failed);
+                    }
+                    if half_time == Some(due) && untried.is_empty() {
+                        untried.extend(repeats.next());
+                    }
+                }
                 _ => {}
             }
         }
@@ -282,7 +325,7 @@ impl State {
     }
 
     /// The next dial starts with the given endpoint that follows this one.
-    fn settle_on(&mut self, endpoint: Endpoint) {
+    fn settle_on(&mut self, endpoint: Endpoint, address: SocketAddr) {
         self.note_dial(&endpoint, None);
         let given = self
             .nodes
@@ -290,22 +333,28 @@ impl State {
         let given = &mut self.nodes[..given];
         let index = given.iter().position(|node| node.endpoint == endpoint);
         given.rotate_left(index.map_or(0, |index| index + 1));
-        self.in_use = Some(endpoint);
+        (self.in_use, self.address_in_use) = (Some(endpoint), Some(address));
     }
 }
 
 /// The kernel accepts connections for a paused process too, and a write sent there would have an
 /// unknown outcome. So a connection counts only once the node has answered on it.
-/// The same goes for each address of a name, which may be a node of its own.
-async fn connect(endpoint: &Endpoint, options: &Options) -> Result<Connection, Status> {
+/// The same goes for each address of a name, which may be a node of its own. The one that the client
+/// has `left` is tried last.
+async fn connect(
+    endpoint: &Endpoint,
+    options: &Options,
+    left: Option<SocketAddr>,
+) -> Result<(Connection, SocketAddr), Status> {
     let settings = (endpoint.clone(), options.clone());
-    let greet = move |socket| {
+    let greet = move |socket: TcpStream| {
         let (endpoint, options) = settings.clone();
         let greeting = async move {
+            let address = socket.peer_addr()?;
             let connection = Connection::over(socket, &endpoint, &options).await?;
             let answer = probe(&connection, false).await;
             answer.map_err(|status| io::Error::other(status.message))?;
-            Ok(connection)
+            Ok((connection, address))
         };
         async {
             let outcome = timeout(DIAL_TIMEOUT, greeting).await;
@@ -316,7 +365,33 @@ async fn connect(endpoint: &Endpoint, options: &Options) -> Result<Connection, S
         bind: options.bind,
         limit: DIAL_TIMEOUT,
         stagger: DIAL_STAGGER,
+        after: left,
     };
     let connected = race.connect(endpoint.host(), endpoint.port(), greet).await;
     connected.map_err(|cause| Status::new(Code::Unavailable, format!("{endpoint}: {cause}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_endpoint_is_dialled_again_as_a_session_nears_doubt() {
+        // It stands for a balancer that picks a paused node every time.
+        let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = balancer.local_addr().unwrap().to_string().parse().unwrap();
+        let dialler = Dialler::new(vec![endpoint], Options::default());
+        let doubt = Instant::now() + Duration::from_secs(3);
+        let countdown = move || doubt.checked_duration_since(Instant::now());
+        let _counted = dialler.count_session(Arc::new(countdown));
+        assert!(dialler.dial().await.is_err());
+
+        tokio::time::resume();
+        for _ in 0..5 {
+            let dial = timeout(Duration::from_secs(60), balancer.accept()).await;
+            dial.unwrap().unwrap();
+        }
+    }
 }

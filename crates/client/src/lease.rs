@@ -6,7 +6,7 @@
 //! ```text
 //! renewal sent        next renewal       in doubt   may expire
 //!      |-------------------|----------------|----------|
-//!      0                  1/3              4/5        TTL
+//!      0                  1/4              4/5        TTL
 //! ```
 //!
 //! Doubt is not loss. Leases do not age while the cluster has no leader, so a session keeps
@@ -28,20 +28,22 @@ use crate::{
     client::{Attempts, revision_of},
     clock::Moment,
     link::LinkId,
+    renewal_stream::RenewalStream,
     retry::Backoff,
     roll::{Ownership, Roll},
     route::Route,
     txn::delete_request,
 };
 
-pub(crate) const RENEWALS_PER_TTL: u32 = 3;
+/// A holder outlasts an outage of 7/15 of the TTL only if there is time to connect again after it.
+pub(crate) const RENEWALS_PER_TTL: u32 = 4;
+/// A node that leaves a renewal unanswered for this share of the TTL is left.
+const LATE_DIVISOR: u32 = 3;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
 /// The pause between searches for stray keys doubles from the first of these to the second.
 const FIRST_SWEEP: Duration = Duration::from_millis(50);
 const LONGEST_SWEEP: Duration = Duration::from_secs(4);
-
-const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
 
 const STILL_HELD: Status = Status::constant(
     Code::Unavailable,
@@ -126,6 +128,12 @@ impl Lease {
 
     fn time_to_doubt(&self) -> Duration {
         self.ttl - self.warning()
+    }
+
+    /// How soon the session falls into doubt, unless it has already.
+    fn time_left(&self) -> Option<Duration> {
+        let age = self.renewal()?.sent.elapsed();
+        self.time_to_doubt().checked_sub(age)
     }
 
     pub fn expiry_after(&self, renewal: Renewal) -> Instant {
@@ -262,7 +270,8 @@ impl Lease {
     }
 
     async fn renew_until_gone(&self) {
-        let _counted = self.client.router.dialler.count_session();
+        let (lease, dialler) = (self.clone(), &self.client.router.dialler);
+        let _counted = dialler.count_session(Arc::new(move || lease.time_left()));
         let mut backoff = Backoff::default();
         loop {
             backoff.pause().await;
@@ -277,8 +286,7 @@ impl Lease {
             // Even a final error, such as a changed password, does not show that the lease is
             // gone. The session falls into doubt, and recovers if the cause is put right.
             let _ = backoff.failed(&self.client, route.as_ref(), &failure);
-            let age = self.renewal().map(|last| last.sent.elapsed());
-            if let Some(time_left) = age.and_then(|age| self.time_to_doubt().checked_sub(age)) {
+            if let Some(time_left) = self.time_left() {
                 backoff.hurry(time_left);
             }
         }
@@ -290,26 +298,24 @@ impl Lease {
         route: &Route,
         backoff: &mut Backoff,
     ) -> std::result::Result<(), Status> {
-        let connection = route.connection();
-        let (mut requests, mut replies) =
-            connection.lasting_stream(Method::LeaseKeepAlive, &route.metadata)?;
+        let mut stream = RenewalStream::open(route)?;
         let interval = self.ttl / self.client.renewals_per_ttl;
         while let Some(last) = self.renewal() {
             tokio::select! {
                 () = last.sent.sleep_for(interval) => {}
-                // Nothing is owed, so this is the stream ending. Move now, with time to spare.
-                end = replies.next_raw() => return Err(end.err().unwrap_or(ENDED)),
+                // Move now, with time to spare.
+                cause = stream.ended() => return Err(cause),
             }
-            let (sent, link) = (Moment::now(), route.id());
-            requests.send(&pb::LeaseKeepAliveRequest { id: self.id.0 });
+            let answer = stream.renew(route, self.id, || self.time_left());
             // A node can be alive and still unable to renew. Leave it while there is time.
-            let reply: Option<pb::LeaseKeepAliveResponse> =
-                timeout(self.ttl / RENEWALS_PER_TTL, route.probing(replies.next()))
-                    .await
-                    .unwrap_or(Err(errors::TIMED_OUT))?;
-            if reply.ok_or(ENDED)?.ttl <= 0 {
+            let answer = timeout(self.ttl / LATE_DIVISOR, route.probing(answer))
+                .await
+                .unwrap_or(Err(errors::TIMED_OUT))?;
+            if !answer.is_alive {
                 break;
             }
+            let (sent, link) = (answer.sent, route.id());
+            stream = answer.stream;
             self.advance(|last| {
                 let had_gap =
                     link != last.link || self.state_after(Some(last)) != SessionState::Alive;
@@ -342,12 +348,21 @@ impl Lease {
         self.strays.send_modify(|strays| _ = strays.insert(key));
     }
 
+    /// Undoes [`Self::disown`], for a key that is about to be put on purpose.
+    pub fn reclaim(&self, key: &[u8]) {
+        self.strays.send_if_modified(|strays| strays.remove(key));
+    }
+
+    pub fn is_stray(&self, key: &[u8]) -> bool {
+        self.strays.borrow().contains(key)
+    }
+
     /// One call lists all the lease's keys, so a thousand strays cost no more than one.
     async fn sweep_strays(&self) -> Infallible {
         let (client, mut strays) = (self.client.patient(), self.strays.subscribe());
-        let _ = strays.wait_for(|strays| !strays.is_empty()).await;
         let mut pause = FIRST_SWEEP;
         loop {
+            let _ = strays.wait_for(|strays| !strays.is_empty()).await;
             sleep(FIRST_SWEEP).await;
             if let Err(error) = self.sweep(&client).await {
                 tracing::warn!(lease = %self.id, %error, "cannot clear abandoned keys");
@@ -364,10 +379,9 @@ impl Lease {
             id: self.id.0,
             keys: true,
         };
-        let mut reply: pb::LeaseTimeToLiveResponse =
+        let reply: pb::LeaseTimeToLiveResponse =
             client.read(Method::LeaseTimeToLive, &request).await?;
-        reply.keys.retain(|key| self.strays.borrow().contains(key));
-        for key in reply.keys {
+        for key in reply.keys.into_iter().filter(|key| self.is_stray(key)) {
             let _: pb::TxnResponse = client
                 .write_repeatably(Method::Txn, &delete_if_leased(&key, self.id).0)
                 .await?;

@@ -58,6 +58,7 @@ mod plan;
 mod presence;
 mod queue;
 mod registration;
+mod renewal_stream;
 mod retry;
 mod roll;
 mod route;

@@ -49,6 +49,10 @@ impl Presence {
         plan: &Plan,
     ) -> Result<Self> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
+        // The registrations of an attempt that failed may have disowned them on this very session.
+        for key in plan.keys.keys() {
+            session.lease().reclaim(key);
+        }
         let announcer = |(key, value): (&Bytes, &Bytes)| Announcer {
             client: client.clone(),
             sessions: sessions.clone(),

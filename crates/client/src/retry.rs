@@ -14,6 +14,9 @@ const LONGEST_PAUSE_AFTER_REJECTION: Duration = Duration::from_secs(8);
 const LONGEST_HINT: Duration = Duration::from_secs(60);
 /// A node that has no leader is left only after this long, which outlasts an election.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// It may be cut off from a healthy majority, so it gets only half of a session's time until doubt,
+/// or this if that is more.
+const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// A node that asks the client to come back is left if the waits add up to this.
 pub(crate) const OVERLOAD_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -123,7 +126,11 @@ impl Backoff {
                         refusing_for + hint >= OVERLOAD_PATIENCE && router.dialler.has_alternative()
                     }
                     // A refusal without a hint comes from a node that is going away.
-                    None => status.is(&errors::REFUSED) || refusing_for >= PATIENCE,
+                    None if status.is(&errors::REFUSED) => true,
+                    None => {
+                        let time_left = router.dialler.time_left().unwrap_or(PATIENCE);
+                        refusing_for >= time_left.clamp(LEAST_PATIENCE, PATIENCE)
+                    }
                 };
                 if should_move {
                     self.turned_away_since = None;
@@ -204,6 +211,36 @@ mod tests {
         backoff.hurry(time_left);
         backoff.pause().await;
         assert!(began.elapsed() < time_left);
+    }
+
+    #[tokio::test]
+    async fn a_node_without_a_leader_gets_only_half_of_a_sessions_time() {
+        let node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = crate::Config::new([node.local_addr().unwrap().to_string()]).unwrap();
+        // Any answer to a health check shows a node to be alive.
+        tokio::spawn(async move {
+            let mut connection = h2::server::handshake(node.accept().await.ok()?.0)
+                .await
+                .ok()?;
+            while let Some(Ok((_, mut respond))) = connection.accept().await {
+                let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+                body.send_trailers(Status::OK.to_trailers()).ok()?;
+            }
+            Some(())
+        });
+        let client = Client::new(config).unwrap();
+        let route = client.router.route().await.unwrap();
+        let half = PATIENCE / 4;
+        let _counted = client
+            .router
+            .dialler
+            .count_session(Arc::new(move || Some(half)));
+        let mut backoff = Backoff {
+            turned_away_since: Some(Instant::now() - half),
+            ..Backoff::default()
+        };
+        let outcome = backoff.failed(&client, Some(&route), &errors::NO_LEADER);
+        assert!(outcome.is_ok() && !route.is_usable());
     }
 
     #[test]

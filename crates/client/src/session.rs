@@ -127,15 +127,23 @@ impl Client {
         };
         // A grant whose reply is lost makes a lease that nobody uses, and that expires by itself.
         let (granted, attempts) = through.read_traced(Method::LeaseGrant, &request).await?;
-        Ok(Session(Arc::new(Handle {
-            lease: Lease::start(self.clone(), &granted, &attempts),
-            claims: AtomicU64::new(0),
-            claims_in_flight: Semaphore::new(CLAIMS_IN_FLIGHT),
-        })))
+        Ok(Session::over(Lease::start(
+            self.clone(),
+            &granted,
+            &attempts,
+        )))
     }
 }
 
 impl Session {
+    fn over(lease: Lease) -> Self {
+        Self(Arc::new(Handle {
+            lease,
+            claims: AtomicU64::new(0),
+            claims_in_flight: Semaphore::new(CLAIMS_IN_FLIGHT),
+        }))
+    }
+
     /// The lease's id.
     pub fn id(&self) -> LeaseId {
         self.lease().id
@@ -174,6 +182,7 @@ impl Session {
 
     /// Sets a key that is deleted when the session ends.
     pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Revision> {
+        self.lease().reclaim(key.as_ref());
         let put = self.lease().client.put_leased(key, value, self.id());
         put.await.map_err(Error::in_session)
     }
@@ -212,5 +221,41 @@ impl Session {
 impl Drop for Handle {
     fn drop(&mut self) {
         self.lease.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::{Config, Plan, client::Attempts, presence::Presence};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_key_that_is_put_on_purpose_is_no_longer_swept_away() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = Config::new([silent.local_addr().unwrap().to_string()]).unwrap();
+        let client = Client::new(config).unwrap();
+        let granted = pb::LeaseGrantResponse {
+            id: 1,
+            ttl: 600,
+            ..Default::default()
+        };
+        let session = Session::over(Lease::start(client.clone(), &granted, &Attempts::new()));
+        let keys = ["planned", "put", "abandoned"];
+        keys.iter()
+            .for_each(|&key| session.lease().disown(key.into()));
+
+        let sessions = Sessions::new(&client, session.ttl(), Some(session.clone()));
+        let plan = Plan::new(session.ttl()).key("planned", "");
+        let writes = async {
+            let join = Presence::establish(&client, &sessions, &plan, ready(Ok(())));
+            tokio::join!(join, session.put("put", ""))
+        };
+        assert!(timeout(Duration::from_secs(1), writes).await.is_err());
+        let are_strays = keys.map(|key| session.lease().is_stray(key.as_bytes()));
+        assert_eq!(are_strays, [false, false, true]);
     }
 }

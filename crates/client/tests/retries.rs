@@ -36,6 +36,8 @@ struct Script {
     calls: Vec<(usize, Instant)>,
     frozen: Option<usize>,
     probes: Vec<Method>,
+    /// It signs its replies, and answers a renewal only once another stream has been opened.
+    is_slow_proxy: bool,
 }
 
 type Shared = Arc<Mutex<Script>>;
@@ -61,6 +63,8 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let mut connection = h2::server::handshake(socket).await.ok()?;
     let (mut unanswered, mut open) = (Vec::new(), Vec::new());
+    let (is_slow_proxy, mut last_renewal) = (script.lock().unwrap().is_slow_proxy, None);
+    let reply = |respond, outcome| reply(respond, outcome, is_slow_proxy);
     loop {
         let (request, mut respond) = connection.accept().await?.ok()?;
         let answer = if script.lock().unwrap().frozen == Some(node) {
@@ -71,6 +75,16 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
             script.lock().unwrap().probes.push(probe);
             None
         } else if Method::from_path(request.uri().path()) == Some(Method::LeaseKeepAlive) {
+            if is_slow_proxy {
+                if let Some((_, earlier)) = last_renewal.replace((request, respond)) {
+                    let renewed = pb::LeaseKeepAliveResponse {
+                        ttl: 1,
+                        ..Default::default()
+                    };
+                    reply(earlier, Ok(frame::encode(&renewed)));
+                }
+                continue;
+            }
             Some(Answer::Silence)
         } else {
             let mut script = script.lock().unwrap();
@@ -95,8 +109,16 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
     }
 }
 
-fn reply(mut respond: SendResponse<Bytes>, outcome: Result<Bytes, Status>) -> Option<()> {
-    let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+fn reply(
+    mut respond: SendResponse<Bytes>,
+    outcome: Result<Bytes, Status>,
+    is_signed: bool,
+) -> Option<()> {
+    let mut head = http::Response::builder();
+    if is_signed {
+        head = head.header(http::header::SERVER, "proxy");
+    }
+    let mut body = respond.send_response(head.body(()).ok()?, false).ok()?;
     if let Ok(message) = &outcome {
         body.send_data(message.clone(), false).ok()?;
     }
@@ -442,4 +464,29 @@ async fn a_client_with_a_session_returns_to_a_node_that_asked_it_to_stay_away() 
             .await;
     }
     assert_eq!(client.get("k").await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_late_renewal_behind_a_proxy_is_repeated_and_still_heard_out() {
+    let lease = Answer::Lease(pb::LeaseGrantResponse {
+        id: 1,
+        ttl: 6,
+        ..Default::default()
+    });
+    let (config, script) = nodes(1, [lease]).await;
+    script.lock().unwrap().is_slow_proxy = true;
+    let client = Client::new(config).unwrap();
+    let session = client
+        .wait_for_session(Duration::from_secs(6))
+        .await
+        .unwrap();
+    let first_expiry = session.valid_until().unwrap();
+    let renewed = async {
+        while session.valid_until().unwrap() < first_expiry + Duration::from_secs(1) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), renewed)
+        .await
+        .unwrap();
 }

@@ -35,6 +35,7 @@ pub async fn connect(
         bind,
         limit,
         stagger: STAGGER,
+        after: None,
     };
     race.connect(host, port, |stream| ready(Ok(stream))).await
 }
@@ -48,6 +49,8 @@ pub struct Race {
     pub limit: Duration,
     /// Each address's head start.
     pub stagger: Duration,
+    /// An address that the caller has left. The race begins with the one that follows it.
+    pub after: Option<SocketAddr>,
 }
 
 impl Race {
@@ -71,12 +74,14 @@ impl Race {
 
     async fn run<T: Send + 'static, Greeting>(
         self,
-        addresses: Vec<SocketAddr>,
+        mut addresses: Vec<SocketAddr>,
         greet: impl FnOnce(TcpStream) -> Greeting + Clone + Send + 'static,
     ) -> io::Result<T>
     where
         Greeting: Future<Output = io::Result<T>> + Send,
     {
+        let left = addresses.iter().position(|&at| Some(at) == self.after);
+        addresses.rotate_left(left.map_or(0, |index| index + 1));
         let mut untried = addresses.into_iter();
         let mut attempts = JoinSet::new();
         let (mut kind, mut failures) = (io::ErrorKind::NotFound, Vec::new());
@@ -146,6 +151,7 @@ mod tests {
             bind: None,
             limit,
             stagger: STAGGER,
+            after: None,
         }
     }
 
@@ -190,6 +196,20 @@ mod tests {
             }
         );
         assert_eq!(winner.unwrap(), addresses[1]);
+    }
+
+    #[tokio::test]
+    async fn the_address_that_was_left_is_tried_last() {
+        let left = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let other = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&left, &other].map(|listener| listener.local_addr().unwrap());
+        let race = Race {
+            stagger: Duration::MAX,
+            after: Some(addresses[0]),
+            ..race_within(Duration::MAX)
+        };
+        let winner = race.run(addresses.to_vec(), |stream| ready(stream.peer_addr()));
+        assert_eq!(winner.await.unwrap(), addresses[1]);
     }
 
     #[tokio::test]

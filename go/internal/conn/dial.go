@@ -72,6 +72,10 @@ func report(race context.Context, results chan<- dialled, address string, dial f
 //
 // A client that isStranded turns last to the nodes that asked it to stay away, but only for the sake
 // of a session. A starting fleet that did so would undo the nodes' admission.
+//
+// For that sake it also makes one more dial whenever half of the time until doubt has gone, even to
+// an address that it is dialling already. A balancer may send that one to a node that is not paused,
+// and after lost packets it is sooner than the kernel's next try.
 func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -84,11 +88,15 @@ func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 		return welcoming
 	}
 	var inFlight []string
-	for untried := candidates(); len(inFlight)+len(untried) > 0; {
-		if len(untried) > 0 && len(inFlight) < maxDialsInFlight {
+	var halfTime <-chan time.Time
+	for untried, room := candidates(), maxDialsInFlight; len(inFlight)+len(untried) > 0; {
+		if len(untried) > 0 && len(inFlight) < room {
 			address := untried[0]
 			go report(ctx, results, address, func() (*Link, error) { return r.dial(ctx, address) })
 			untried, inFlight = untried[1:], append(inFlight, untried[0])
+			if isStranded {
+				halfTime = time.After(max(r.sessions.timeLeft()/2, leastHeadStart))
+			}
 		}
 		select {
 		case result := <-results:
@@ -110,6 +118,10 @@ func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 			if len(untried) == 0 {
 				untried = slices.DeleteFunc(candidates(), func(address string) bool { return slices.Contains(inFlight, address) })
 			}
+		case <-halfTime:
+			if room = max(room, len(inFlight)+1); len(untried) == 0 {
+				untried = candidates()
+			}
 		case <-ctx.Done():
 			return nil
 		}
@@ -119,7 +131,7 @@ func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 
 func headStartAmong(inFlight int) time.Duration {
 	span := firstHeadStart
-	for range inFlight - 1 {
+	for range min(inFlight, maxDialsInFlight) - 1 {
 		span *= headStartGrowth
 	}
 	return span

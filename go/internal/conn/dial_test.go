@@ -2,12 +2,15 @@ package conn
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 )
 
@@ -47,4 +50,50 @@ func TestAPauseEndsBeforeASessionFallsIntoDoubt(t *testing.T) {
 	require.Equal(t, 200*time.Millisecond, r.sessions.shorten(time.Second))
 	ended()
 	require.Equal(t, time.Second, r.sessions.shorten(time.Second))
+}
+
+// balancer gives connections to a paused node, unless three others are waiting there.
+type balancer struct {
+	net.Listener
+	waiting atomic.Int32
+}
+
+func (b *balancer) Accept() (net.Conn, error) {
+	for {
+		socket, err := b.Listener.Accept()
+		if err != nil || b.waiting.Load() >= maxDialsInFlight {
+			return socket, err
+		}
+		b.waiting.Add(1)
+		go func() {
+			_, _ = io.Copy(io.Discard, socket)
+			b.waiting.Add(-1)
+			socket.Close()
+		}()
+	}
+}
+
+func TestASilentAddressIsDialledAgainAsASessionNearsDoubt(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	go server.Serve(&balancer{Listener: listener})
+	defer server.Stop()
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	r := NewRouter(ctx, Options{Addresses: []string{listener.Addr().String()}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	r.CountSession(func() time.Duration { return 400 * time.Millisecond })
+	_, err = r.Link(ctx)
+	require.NoError(t, err)
+}
+
+func TestANodeWithoutALeaderGetsOnlyHalfOfASessionsTime(t *testing.T) {
+	const half = patienceWithNoLeader / 4
+	r := NewRouter(t.Context(), Options{})
+	r.CountSession(func() time.Duration { return half })
+	link := newLink(r, "node:2379", "", nil)
+	retry := Retry{refusedOn: link, refusedSince: time.Now().Add(-half)}
+	retry.turnedAway(link, classify(rpctypes.ErrGRPCNoLeader, nil))
+	require.Len(t, link.complaints, 1)
 }

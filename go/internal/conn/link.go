@@ -103,7 +103,7 @@ func (l *Link) send(ctx context.Context, repeats *Retry, method string, request,
 	stream.Context()
 	answered := func() {}
 	if repeats != nil {
-		answered = l.afterSilence(repeats.silences, func() { cancel(errSilentStream) })
+		answered = l.AfterSilence(Patience(repeats.silences), func() { cancel(errSilentStream) })
 	}
 	// Any failure of the stream shows in RecvMsg.
 	if err = stream.SendMsg(request); err == nil {

@@ -115,7 +115,8 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 	// A refusal without a hint comes from a node that is going away.
 	case errors.Is(f.err, errRefused):
 		link.leave(f.err)
-	case refusing >= patienceWithNoLeader:
+	// The node may be cut off from a healthy majority, so it gets only half of a session's time.
+	case refusing >= min(patienceWithNoLeader, max(link.router.sessions.timeLeft(), leastStayOnANode)):
 		r.refusedOn = nil
 		link.SeekOther(f.err)
 	}

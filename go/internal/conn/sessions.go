@@ -1,12 +1,17 @@
 package conn
 
 import (
+	"math"
 	"sync"
 	"time"
 )
 
-// leastPause bounds how often a client tries in the last moments before doubt.
-const leastPause = 15 * time.Millisecond
+// These bound how often a client acts in the last moments before doubt.
+const (
+	leastPause       = 15 * time.Millisecond
+	leastHeadStart   = 100 * time.Millisecond
+	leastStayOnANode = 250 * time.Millisecond
+)
 
 // sessions are those that a router renews. A client that has one has more to lose by waiting.
 type sessions struct {
@@ -33,14 +38,21 @@ func (s *sessions) any() bool {
 	return len(s.untilDoubt) > 0
 }
 
-// shorten has a pause end with half of any session's time still left.
-func (s *sessions) shorten(pause time.Duration) time.Duration {
+// timeLeft is how soon the next session falls into doubt. Those that are in doubt already do not
+// count, so a fleet is in no hurry after a long outage.
+func (s *sessions) timeLeft() time.Duration {
+	least := time.Duration(math.MaxInt64)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for untilDoubt := range s.untilDoubt {
 		if left := (*untilDoubt)(); left > 0 {
-			pause = min(pause, max(left/2, leastPause))
+			least = min(least, left)
 		}
 	}
-	return pause
+	return least
+}
+
+// shorten has a pause end with half of any session's time still left.
+func (s *sessions) shorten(pause time.Duration) time.Duration {
+	return min(pause, max(s.timeLeft()/2, leastPause))
 }

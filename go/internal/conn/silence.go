@@ -32,9 +32,13 @@ func (l *Link) noteHeader(header metadata.MD) {
 	}
 }
 
-// afterSilence calls giveUp unless the result is called in time.
-func (l *Link) afterSilence(silences int, giveUp func()) (answered func()) {
-	span := time.Duration(float64(proxiedPatience) * math.Pow(patienceGrowth, float64(min(silences, mostGrowths))))
+// Patience is how long a request behind a proxy may go unanswered, after so many silences in a row.
+func Patience(silences int) time.Duration {
+	return time.Duration(float64(proxiedPatience) * math.Pow(patienceGrowth, float64(min(silences, mostGrowths))))
+}
+
+// AfterSilence calls giveUp unless the result is called within span, or far longer if there is no proxy.
+func (l *Link) AfterSilence(span time.Duration, giveUp func()) (answered func()) {
 	waiting, stop := context.WithCancel(context.Background())
 	timer := time.AfterFunc(span, func() {
 		// The proxy may show itself only meanwhile.

@@ -123,7 +123,7 @@ func (s *Stream[Reply]) GiveUp() { s.cancel(errSilentStream) }
 // ExpectAnswer ends the stream unless Answered is called in time.
 func (s *Stream[Reply]) ExpectAnswer() {
 	if s.answered == nil {
-		s.answered = s.link.afterSilence(s.retry.silences, s.GiveUp)
+		s.answered = s.link.AfterSilence(Patience(s.retry.silences), s.GiveUp)
 	}
 }
 

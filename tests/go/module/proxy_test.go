@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -34,6 +35,8 @@ type proxy struct {
 	held             chan heldReply
 	// silentStreams is how many of each kind, from the first, get no answer.
 	silentStreams atomic.Int32
+	// slowRenewals holds a renewal's answer until a later stream has been opened.
+	slowRenewals atomic.Bool
 
 	mu       sync.Mutex
 	requests map[string]int
@@ -118,6 +121,9 @@ func (p *proxy) relay(client grpc.ServerStream, node *grpc.ClientConn, method, k
 		}
 		if number <= int(p.silentStreams.Load()) {
 			continue
+		}
+		for kind == "LeaseKeepAlive" && p.slowRenewals.Load() && p.count(kind+" stream") == number && client.Context().Err() == nil {
+			time.Sleep(poll)
 		}
 		var watch pb.WatchResponse
 		if kind == "Watch" && proto.Unmarshal(must(proto.Marshal(&reply)), &watch) == nil {

@@ -154,10 +154,6 @@ func TestRenewalsDoNotVouchForAKeyThatCannotBeRead(t *testing.T) {
 // health checks pass.
 func TestASilentNodeBehindAProxyIsPassedOver(t *testing.T) {
 	s := start(t, 1)
-	asNginx := grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		_ = stream.SetHeader(metadata.Pairs("server", "nginx"))
-		return handle(server, stream)
-	})
 	p := s.proxy(func(p *proxy, c call) error {
 		if p.count(c.kind) == 1 {
 			<-c.ctx.Done()
@@ -172,6 +168,20 @@ func TestASilentNodeBehindAProxyIsPassedOver(t *testing.T) {
 	p.silentStreams.Store(int32(p.count("Watch stream")))
 	s.put("/peers/b", "b")
 	s.untilShown(view, "/peers/a=a /peers/b=b")
+}
+
+var asNginx = grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	_ = stream.SetHeader(metadata.Pairs("server", "nginx"))
+	return handle(server, stream)
+})
+
+func TestALateRenewalBehindAProxyIsRepeatedAndStillHeardOut(t *testing.T) {
+	s := start(t, 1)
+	p := s.proxy(forward, asNginx)
+	p.slowRenewals.Store(true)
+	session := must(s.client(through(p)).NewSession(s.ctx, 30*time.Second))
+	first := session.ValidUntil()
+	s.until("it is renewed", func() bool { return session.ValidUntil().After(first.Add(5 * time.Second)) })
 }
 
 func TestWatchesLeaveStreamsForOtherCalls(t *testing.T) {
