@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::{
     audit::Audit,
     auth::{Passwords, TokenUses},
-    config::Config,
+    config::{self, Config},
     front::{
         clients::Questions, connection_limit::ConnectionLimit, history_reads::LongRevisions,
         load::Load, rebalancing::Sessions, vanished::SeenReplicas, workers::Workers,
@@ -60,6 +60,7 @@ impl Server {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let shards = cores.min(MAX_SHARDS);
         let mut metrics = Metrics::new(&node);
+        let available = config::memory::available();
         let memory = Arc::new(Budget::new(Tuning::DEFAULT));
         Ok(Self {
             audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
@@ -70,10 +71,10 @@ impl Server {
             passwords: Passwords::start()?,
             token_uses: TokenUses::default(),
             lists: ListCache::new(LIST_CACHE_BYTES),
-            stock: Arc::default(),
+            stock: Arc::new(Stock::within(config::memory::for_watches(available))),
             long_revisions: LongRevisions::new(&memory),
             memory,
-            connection_limit: ConnectionLimit::within_descriptor_limit(),
+            connection_limit: ConnectionLimit::new(config::memory::connections(available)),
             load: Load::new(shards),
             questions: Questions::default(),
             sessions: Sessions::default(),

@@ -201,6 +201,37 @@ func TestLeadersValueIsNotCopiedForEachCall(t *testing.T) {
 	require.True(t, string(reply.Kv.Value) == mebibyte)
 }
 
+// openUntilRefused opens calls, of which the node would otherwise hold 32,768 for each connection.
+func (f *framer) openUntilRefused(open func()) {
+	for opened := 0; f.r.metric("tidewater_refusals_total") == 0; opened += 500 {
+		require.Less(f.r.t, opened, 32_000, "none was refused")
+		for range 500 {
+			open()
+		}
+		f.settle()
+	}
+}
+
+func TestCallsThatWaitForTheirRequestCountAndAreRefusedPastTheShare(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	shut := r.shut()
+	shut.openUntilRefused(func() { shut.open("/etcdserverpb.KV/Range") })
+	require.InDelta(t, 50<<20, r.counted(), 25<<20)
+	r.put(r.client(r.first), "bystander", "")
+	r.must(shut.conn.Close())
+	r.awaitNothingCounted()
+}
+
+func TestUnreadRepliesOfAnySizeAreRefusedPastTheShare(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	r.put(r.client(r.first), "key", mebibyte[:900<<10])
+	shut := r.shut()
+	shut.openUntilRefused(func() {
+		shut.callGRPC("/etcdserverpb.KV/Range", &pb.RangeRequest{Key: []byte("key"), Serializable: true})
+	})
+	require.Less(t, r.counted(), 128<<20)
+}
+
 func TestRenewalsCountWhileTheirAnswersAreUnread(t *testing.T) {
 	const renewals = 15_000
 	r := newRig(t, cluster.Config{Size: 1})

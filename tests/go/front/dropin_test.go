@@ -107,7 +107,8 @@ func TestJSONMayBeSpeltAsEtcdAllows(t *testing.T) {
 	require.Contains(t, r.post(r.first, "lease/grant", `{"TTL":"6e1"}`), `"TTL":"60"`)
 	r.post(r.first, "kv/txn", `{"success":[{"requestPut":{"key":"a2V5\n","value":"dmFs\r\ndWU=\n"}}]}`)
 	require.Contains(t, r.post(r.first, "kv/range", `{"key":"a2V5"}`), encoded("value"))
-	for _, id := range []string{`"6.5"`, `"9.007199254740993e15"`} {
+	require.Contains(t, r.post(r.first, "lease/grant", `{"ID":"9.007199254740993e15"}`), `"ID":"9007199254740993"`)
+	for _, id := range []string{`"6.5"`, `"9.0071992547409935e15"`, `9007199254740995.5`} {
 		code, text := r.fetch(r.web(1), r.first.ClientURL+"/v3/lease/grant", `{"ID":`+id+`}`)
 		require.Equal(t, http.StatusBadRequest, code, text)
 	}

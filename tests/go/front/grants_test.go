@@ -60,11 +60,15 @@ func (r *rig) shut() *framer {
 	return f
 }
 
-func (f *framer) call(path string, body []byte) {
+func (f *framer) open(path string) {
 	var block bytes.Buffer
 	f.encodeHead(hpack.NewEncoder(&block), path)
 	f.stream += 2
 	f.r.must(f.WriteHeaders(http2.HeadersFrameParam{StreamID: f.stream, BlockFragment: block.Bytes(), EndHeaders: true}))
+}
+
+func (f *framer) call(path string, body []byte) {
+	f.open(path)
 	f.r.must(f.WriteData(f.stream, true, body))
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater/tests/internal/cluster"
 )
@@ -97,16 +99,43 @@ func TestSlowReaderDoesNotLengthenItsNeighboursLeases(t *testing.T) {
 	require.Less(t, time.Since(granted), (ttl+3)*time.Second)
 }
 
-func TestRenewalThatWaitedOutASuspendHasItsTTL(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 3})
-	library := filepath.Join(t.TempDir(), "suspend.so")
+// suspendable returns the leader, and a follower that takes a pause of over 3 s for a suspend.
+func (r *rig) suspendable() (leader, node *cluster.Node) {
+	library := filepath.Join(r.t.TempDir(), "suspend.so")
 	output, err := exec.Command("cc", "-shared", "-fPIC", "-o", library, "testdata/suspend.c").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(r.t, err, "%s", output)
 	leader, followers := r.roles()
-	node := followers[0]
+	node = followers[0]
 	node.Env = append(node.Env, "LD_PRELOAD="+library)
 	r.must(node.Restart())
 	r.must(node.WaitReady(r.ctx))
+	return leader, node
+}
+
+func TestReadAfterASuspendCountsItInItsAge(t *testing.T) {
+	const suspend = 5 * time.Second
+	r := newRig(t, cluster.Config{Size: 3})
+	_, node := r.suspendable()
+	kv := pb.NewKVClient(r.connect(node))
+	r.Isolate(node)
+	node.Pause()
+	r.awaitStopped(node)
+	time.Sleep(suspend)
+	node.Resume()
+	var trailer metadata.MD
+	r.await("a read to be answered", func() bool {
+		_, err := kv.Range(r.ctx, &pb.RangeRequest{Key: []byte("key"), Serializable: true}, grpc.Trailer(&trailer))
+		return err == nil
+	})
+	require.Len(t, trailer.Get("tidewater-stale-ms"), 1)
+	age, err := time.ParseDuration(trailer.Get("tidewater-stale-ms")[0] + "ms")
+	r.must(err)
+	require.GreaterOrEqual(t, age, suspend)
+}
+
+func TestRenewalThatWaitedOutASuspendHasItsTTL(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, node := r.suspendable()
 	client := r.client(leader)
 	lease := r.grant(client)
 	renewals, err := pb.NewLeaseClient(r.connect(node)).LeaseKeepAlive(r.ctx)

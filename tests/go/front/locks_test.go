@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -143,4 +144,12 @@ func TestJSONWaiterLeavesTheLineWhateverFollowedItsRequest(t *testing.T) {
 		r.must(errors.Join(err, conn.Close()))
 		r.awaitLine(client, 1)
 	}
+
+	socket := r.ask("/v3/lock/lock", request, nil)
+	r.awaitLine(client, 2)
+	for range 3 {
+		r.must(socket.WriteMessage(websocket.TextMessage, []byte("\n")))
+	}
+	r.must(socket.WriteMessage(websocket.CloseMessage, nil))
+	r.awaitLine(client, 1)
 }

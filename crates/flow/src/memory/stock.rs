@@ -11,14 +11,27 @@ use std::{
     },
 };
 
-/// About 600 MiB.
-const NODE_WATCHES: usize = 3 << 19;
+const WATCH_BYTES: u64 = 400;
+const MOST_BYTES: u64 = 600 << 20;
 const LEAST_WATCHES: usize = 256;
-const WATCHES_PER_CALL: usize = 4;
+/// A lasting call takes 4 to 9 KiB.
+const WATCHES_PER_CALL: usize = 16;
+/// A connection's first calls count for less, so that they too are within its little.
+const FIRST_CALLS: usize = 64;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Stock {
+    room: usize,
     taken: AtomicUsize,
+}
+
+impl Stock {
+    pub fn within(bytes: u64) -> Self {
+        Self {
+            room: (bytes.min(MOST_BYTES) / WATCH_BYTES) as usize,
+            taken: AtomicUsize::new(0),
+        }
+    }
 }
 
 /// One connection's part of a [`Stock`].
@@ -36,12 +49,14 @@ impl Holding {
 
     /// Takes note of what the connection has now, and says whether it may have more.
     pub fn recount(&self, watches: usize, calls: usize) -> bool {
-        let now = (watches + WATCHES_PER_CALL * calls).saturating_sub(LEAST_WATCHES);
+        let first = calls.min(FIRST_CALLS);
+        let calls = first * (LEAST_WATCHES / FIRST_CALLS) + (calls - first) * WATCHES_PER_CALL;
+        let now = (watches + calls).saturating_sub(LEAST_WATCHES);
         let (before, taken) = (self.counted.replace(now), &self.stock.taken);
         if now != before {
             taken.fetch_add(now.wrapping_sub(before), Relaxed);
         }
-        now == 0 || now < NODE_WATCHES.saturating_sub(taken.load(Relaxed)) / 2
+        now == 0 || now < self.stock.room.saturating_sub(taken.load(Relaxed)) / 2
     }
 }
 
@@ -58,14 +73,24 @@ mod tests {
     #[test]
     fn greedy_connections_stay_within_the_stock_and_leave_room_for_modest_ones() {
         const MOST: usize = 131_072;
-        let stock = Arc::default();
+        let stock = Arc::new(Stock::within(u64::MAX));
         let grab = |holding: &Holding| (0..MOST).take_while(|&n| holding.recount(n, 1)).count();
         let greedy: Vec<_> = (0..100).map(|_| Holding::new(&stock)).collect();
         let got: Vec<_> = greedy.iter().map(grab).collect();
         assert_eq!(got[0], MOST);
-        assert!(got.iter().sum::<usize>() <= NODE_WATCHES + got.len() * LEAST_WATCHES);
+        assert!(got.iter().sum::<usize>() <= stock.room + got.len() * LEAST_WATCHES);
         assert!(Holding::new(&stock).recount(20, 20));
         drop(greedy);
         assert!(Holding::new(&stock).recount(MOST, 24_576));
+    }
+
+    #[test]
+    fn lasting_calls_count_at_their_size_against_the_room_of_a_small_node() {
+        const ROOM_BYTES: usize = 256 << 20;
+        let stock = Arc::new(Stock::within(ROOM_BYTES as u64));
+        let greedy = [(); 20].map(|()| Holding::new(&stock));
+        let grab = |holding: &Holding| (0..).take_while(|&n| holding.recount(0, n)).count();
+        let calls: usize = greedy.iter().map(grab).sum();
+        assert!((ROOM_BYTES / 2..ROOM_BYTES).contains(&(calls * (6 << 10))));
     }
 }

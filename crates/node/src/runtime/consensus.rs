@@ -14,6 +14,7 @@ use super::{
     Answer, Input, Shared, apply,
     full_disks::{FullDisks, Notice},
     log, reply,
+    suspends::Suspends,
 };
 use crate::{
     Applied, Fatal, Health,
@@ -40,6 +41,7 @@ pub struct ConsensusThread {
     queues: Queues,
     voters: Vec<NodeId>,
     full_disks: FullDisks,
+    suspends: Suspends,
     effects: Vec<Effect>,
     status: consensus::Status,
     roster: consensus::Roster,
@@ -55,6 +57,7 @@ impl ConsensusThread {
             queues,
             voters: Vec::new(),
             full_disks: FullDisks::default(),
+            suspends: Suspends::default(),
             effects: Vec::new(),
             status: consensus::Status::default(),
             roster: consensus::Roster::default(),
@@ -180,9 +183,11 @@ impl ConsensusThread {
         self.share_room(now);
         (self.driver.core).set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let mut effects = std::mem::take(&mut self.effects);
+        self.suspends
+            .note(tidewater_host::uptime(), self.shared.now());
         let standing = self.driver.round(now, &mut effects);
-        let complete_at = self.driver.core.complete_at().as_millis() as u64;
-        self.shared.complete_at_millis.store(complete_at, Relaxed);
+        let complete_at = self.suspends.uptime_at(self.driver.core.complete_at());
+        (self.shared.complete_at_millis).store(complete_at.as_millis() as u64, Relaxed);
         effects.drain(..).for_each(|effect| self.act(effect));
         self.effects = effects;
 

@@ -31,6 +31,7 @@ mod full_disks;
 mod log;
 mod mend;
 mod start;
+mod suspends;
 
 use std::{
     sync::{
@@ -102,7 +103,7 @@ pub struct Shared {
     pub committed: AtomicU64,
     pub apply_lag_micros: AtomicU64,
     pub round_trip_micros: AtomicU64,
-    /// Everything that was committed before this time since the start has been applied.
+    /// Everything that was committed before this [uptime](tidewater_host::uptime) has been applied.
     complete_at_millis: AtomicU64,
     /// Set while this node is cut off because too many voters have empty disks.
     pub lost_disks: Mutex<Option<String>>,
@@ -241,7 +242,7 @@ impl Shared {
 
     pub fn staleness(&self) -> Duration {
         let complete_at = Duration::from_millis(self.complete_at_millis.load(Relaxed));
-        self.now().saturating_sub(complete_at)
+        tidewater_host::uptime().saturating_sub(complete_at)
     }
 
     fn now(&self) -> Duration {

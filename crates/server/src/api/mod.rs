@@ -13,12 +13,16 @@ mod watch;
 
 use std::{
     borrow::Borrow,
+    pin::pin,
     rc::Rc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures_util::future::{LocalBoxFuture, OptionFuture};
+use futures_util::{
+    FutureExt,
+    future::{LocalBoxFuture, OptionFuture},
+};
 use prost::Message;
 use tidewater_flow::memory::{Held, Use};
 use tidewater_wire::{Code, Method, MethodKind, Status, errors};
@@ -76,11 +80,12 @@ async fn serve<O: Borrow<Outbound>>(
     handler: impl AsyncFnOnce(&Call, Inbound, &O) -> Result<(), Status>,
 ) {
     let (calls, started) = (&call.shard().load().calls, Instant::now());
+    let intake = &call.connection.intake;
     calls.started(call.method);
     let outcome = tokio::select! {
         biased;
         outcome = async {
-            admit(&call).await?;
+            intake.wait(pin!(admit(&call))).await?;
             handler(&call, inbound, &outbound).await
         } => outcome,
         () = outbound.borrow().closed() => Err(CANCELLED),
@@ -169,20 +174,17 @@ fn lacks_required_leader(call: &Call) -> bool {
 
 async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result<(), Status> {
     let _in_progress = call.connection.start.count_unary_call();
-    let Received { message, mut grant } = inbound.only().await?;
+    let intake = &call.connection.intake;
+    let Received { message, mut grant } = intake.wait(pin!(inbound.only())).await?;
     drop(inbound);
     // A client that is not reading its replies gets no more work done.
     if !outbound.has_room() {
         grant = None;
         let _waiting = set_aside(call, &message)?;
-        outbound.room().await;
+        intake.wait(pin!(outbound.room().map(Ok))).await?;
     }
     let ungranted = grant.as_ref().map_or(message.len(), |_| 0);
-    let admitted = call
-        .connection
-        .intake
-        .admit(ungranted)
-        .ok_or(errors::REFUSED)?;
+    let admitted = intake.admit(ungranted).ok_or(errors::REFUSED)?;
     call.trail.note_request(&message);
     let answer = answer(call, message, outbound).await?;
     audit::end_call(call, None);
@@ -257,14 +259,11 @@ async fn answer_operator(call: &Call, request: Bytes) -> Result<Answer, Status> 
 
 /// A node that cannot stay current never goes quiet: it ends these calls, so that clients move.
 async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Result<(), Status> {
-    let _counted = match call.method {
-        Method::LeaseKeepAlive => None,
-        _ => Some(
-            call.connection
-                .count_lasting_call()
-                .ok_or(errors::REFUSED)?,
-        ),
+    let counted = match call.method {
+        Method::LeaseKeepAlive => call.connection.count_stream_of_renewals(),
+        _ => call.connection.count_lasting_call(),
     };
+    let _counted = counted.ok_or(errors::REFUSED)?;
     let interrupted = call.shard().service_becomes(|service| match service {
         Service::Open => false,
         Service::NotCurrent => !is_local(call.method) && !may_read_stale(call),
@@ -297,6 +296,14 @@ async fn lasting_on_one_request(
     let request = inbound.only().await?.message;
     let _held = set_aside(call, &request)?;
     call.trail.note_request(&request);
+    tokio::select! {
+        biased;
+        outcome = answer_at_length(call, request, outbound) => outcome,
+        never = inbound.discard() => match never {},
+    }
+}
+
+async fn answer_at_length(call: &Call, request: Bytes, outbound: &Outbound) -> Result<(), Status> {
     match call.method {
         Method::RangeStream => kv::range_stream(call, Message::decode(request)?, outbound).await,
         Method::Lock => queue::lock(call, Message::decode(request)?, outbound).await,

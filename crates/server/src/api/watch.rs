@@ -99,6 +99,11 @@ async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
         return;
     };
     let (_in_hand, mut sent) = (InHand::new(&out, &call.connection.memory), 0);
+    let turns = &call.shard().long_sends;
+    if out.len() > BYTES_PER_TURN {
+        turns.turn().await;
+        outbound.room().await;
+    }
     loop {
         out.limit_steps(outbound.chunk_bytes());
         let (own, shared) = out.take_chunk();
@@ -111,7 +116,9 @@ async fn send_long(call: &Call, out: Output, outbound: &Outbound) {
             continue;
         }
         sent = 0;
-        tokio::task::yield_now().await;
+        outbound.room().await;
+        turns.next_turn().await;
+        // Other streams may have taken the room meanwhile.
         outbound.room().await;
     }
 }

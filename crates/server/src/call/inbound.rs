@@ -1,7 +1,8 @@
 //! The request messages of one call.
 
 use std::{
-    future::poll_fn,
+    convert::Infallible,
+    future::{pending, poll_fn},
     rc::Rc,
     task::{Context, Poll, ready},
 };
@@ -56,6 +57,13 @@ impl Inbound {
     /// The request of a call that has just one.
     pub async fn only(&mut self) -> Result<Received, Status> {
         poll_fn(|cx| self.poll_next(cx)).await?.ok_or(MISSING)
+    }
+
+    /// Drops whatever else comes. Left unread, it would hide from the node that the client has gone.
+    pub async fn discard(mut self) -> Infallible {
+        while let Ok(Some(_)) = self.next().await {}
+        drop(self);
+        pending().await
     }
 
     fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Received>, Status>> {

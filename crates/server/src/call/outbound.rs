@@ -26,6 +26,7 @@ use super::{
     backlog::{Backlog, Chunk, SHUT_BYTES},
     unshared::REVIEW_INTERVAL,
 };
+use crate::front::shard::Shard;
 
 /// A long message is encoded this much at a time, as the client takes it.
 const CHUNK_BYTES: usize = 128 << 10;
@@ -97,6 +98,7 @@ impl<M: Message> From<M> for Answer {
 
 pub(crate) struct Outbound {
     sink: Sink,
+    shard: Rc<Shard>,
     of_connection: Rc<Backlog>,
     /// Most calls' replies leave at once, and they never have one.
     of_stream: OnceCell<Rc<Backlog>>,
@@ -132,6 +134,7 @@ impl Outbound {
     fn new(call: &Call, sink: Sink) -> Self {
         Self {
             sink,
+            shard: Rc::clone(call.shard()),
             of_connection: Rc::clone(call.connection.backlogs.of(call.method)),
             of_stream: OnceCell::new(),
             stale_ms: Cell::new(None),
@@ -264,6 +267,11 @@ impl Outbound {
                 }
             }
             self.room().await;
+            if head.is_none() {
+                self.shard.long_sends.next_turn().await;
+                // Other replies may have taken the room meanwhile.
+                self.room().await;
+            }
             let most = self.chunk_bytes();
             let shared = match block.len().min(most) {
                 0 => body.take_block(most).unwrap_or_default(),
@@ -287,7 +295,6 @@ impl Outbound {
             if block.is_empty() && body.is_empty() {
                 return Ok(());
             }
-            tokio::task::yield_now().await;
         }
     }
 

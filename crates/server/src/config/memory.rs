@@ -6,13 +6,28 @@ use rustix::process::{Resource, getrlimit};
 
 /// For history in memory, caches, buffers and 5,000 clients.
 const RESERVE_BYTES: u64 = 768 << 20;
-/// With 6,000 more, at 64 KiB for each one's connections. It takes at most an eighth of a node.
+/// With 6,000 more, at 64 KiB for each one's connections.
 const FULL_RESERVE_BYTES: u64 = 1152 << 20;
+/// The reserve grows only once this is left, which holds 2,000,000 values of 1 KiB.
+const USUAL_DATA_BYTES: u64 = 5376 << 20;
+/// One that has listed and watched 20 ranges.
+const CONNECTION_BYTES: u64 = 32 << 10;
 
 /// What is left for live data on a node with `memory` bytes.
 pub fn for_data(memory: u64) -> u64 {
-    let reserve = (memory / 8).clamp(RESERVE_BYTES, FULL_RESERVE_BYTES);
+    let reserve =
+        (memory.saturating_sub(USUAL_DATA_BYTES)).clamp(RESERVE_BYTES, FULL_RESERVE_BYTES);
     memory - reserve.min(memory / 4 * 3)
+}
+
+/// How many connections fit beside a store that is at rest at its default quota.
+pub fn connections(memory: u64) -> u64 {
+    memory / 8 * 3 / CONNECTION_BYTES
+}
+
+/// What is for the watches and lasting calls of connections that have more than a few.
+pub fn for_watches(memory: u64) -> u64 {
+    memory / 4
 }
 
 /// The least of the machine's memory, the control groups' limits and the process's own.
@@ -89,7 +104,17 @@ mod tests {
     #[test]
     fn a_large_node_keeps_room_for_the_clients_of_one_that_is_down() {
         let more_clients = (8000 * 4 / 3 - 5000) * (64 << 10);
-        assert!(for_data(16 << 30) + RESERVE_BYTES + more_clients <= 16 << 30);
+        for memory in [6528 << 20, 8 << 30, 16 << 30] {
+            assert!(for_data(memory) + RESERVE_BYTES + more_clients <= memory);
+            assert!(for_data(memory) >= for_data(6 << 30));
+        }
+    }
+
+    #[test]
+    fn each_size_of_node_takes_a_connection_from_every_instance_of_its_fleet() {
+        for (gibibytes, instances) in [(1, 1000), (2, 10_000), (6, 40_000)] {
+            assert!(connections(gibibytes << 30) >= instances * 3 / 2);
+        }
     }
 
     #[test]

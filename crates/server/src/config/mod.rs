@@ -7,7 +7,7 @@ mod args;
 mod audit;
 pub(crate) mod file;
 mod flags;
-mod memory;
+pub(crate) mod memory;
 mod node;
 mod security;
 mod settings;

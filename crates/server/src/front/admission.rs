@@ -39,8 +39,12 @@ pub(crate) fn reply_permit(
     held: usize,
 ) -> Result<Held, Status> {
     let (memory, bytes) = (&connection.memory, held.max(len / PINNED_PARTS));
-    match bytes < memory.budget().tuning().least_bytes {
+    let tuning = memory.budget().tuning();
+    // The call stays until a long reply has been read, so only so many of those are a little.
+    let is_one_of_few =
+        len < tuning.least_bytes || connection.passing_calls() <= tuning.least_calls;
+    match bytes < tuning.least_bytes && is_one_of_few {
         true => Ok(memory.hold(Use::Replies, bytes)),
-        false => memory.try_hold(Use::Replies, bytes).ok_or(errors::REFUSED),
+        false => (memory.try_hold(Use::Replies, bytes + tuning.call_bytes)).ok_or(errors::REFUSED),
     }
 }

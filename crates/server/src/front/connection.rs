@@ -70,8 +70,9 @@ pub(crate) struct Connection {
     pub open_calls: Cell<usize>,
     /// Those of the open calls that may stay for as long as their client likes, apart from renewals.
     lasting_calls: Cell<usize>,
+    streams_of_renewals: Cell<usize>,
     pub watches: Cell<usize>,
-    /// Counts those two for the node, as of the last check or request for more.
+    /// Counts those three for the node, as of the last check or request for more.
     holding: Holding,
     pub(super) outbox: Rc<Outbox>,
     /// Renewals that have been read and not yet answered.
@@ -123,6 +124,7 @@ impl Connection {
             memory,
             open_calls: Cell::new(0),
             lasting_calls: Cell::new(0),
+            streams_of_renewals: Cell::new(0),
             watches: Cell::new(0),
             holding: Holding::new(&shard.server.stock),
             outbox: Rc::default(),
@@ -150,13 +152,26 @@ impl Connection {
             .then(|| Counted::among(&self.lasting_calls))
     }
 
+    /// A few need no room, so that a connection's watches cannot cost it its sessions.
+    pub fn count_stream_of_renewals(&self) -> Option<Counted<'_>> {
+        let least = self.memory.budget().tuning().least_calls;
+        (self.streams_of_renewals.get() < least || self.may_keep_more())
+            .then(|| Counted::among(&self.streams_of_renewals))
+    }
+
+    /// The open calls that end by themselves.
+    pub(super) fn passing_calls(&self) -> usize {
+        self.open_calls.get() - self.lasting_calls.get() - self.streams_of_renewals.get()
+    }
+
     pub(super) fn has_lasting_calls(&self) -> bool {
         self.lasting_calls.get() > 0
     }
 
     /// Whether the node has room for another watch or lasting call of this connection's.
     pub(super) fn may_keep_more(&self) -> bool {
-        (self.holding).recount(self.watches.get(), self.lasting_calls.get())
+        let calls = self.lasting_calls.get() + self.streams_of_renewals.get();
+        self.holding.recount(self.watches.get(), calls)
     }
 
     /// The shard's next order. Only the task that drives the connection may wait for it.

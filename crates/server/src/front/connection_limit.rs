@@ -1,4 +1,4 @@
-//! Keeps descriptors for the disk and the peers, however many clients connect.
+//! Keeps descriptors for the disk and the peers, and memory for the data, however many clients connect.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ const MAX_CONNECTIONS: u64 = 1 << 20;
 const CROWDED_RATIO: usize = 50;
 const LINGER_STEP: Duration = Duration::from_millis(100);
 
-/// The number of client connections that the descriptor limit leaves room for.
+/// The number of client connections that descriptors and memory leave room for.
 pub(crate) struct ConnectionLimit {
     free: Arc<Semaphore>,
     total: u32,
@@ -21,9 +21,11 @@ pub(crate) struct ConnectionLimit {
 pub(super) type Permit = OwnedSemaphorePermit;
 
 impl ConnectionLimit {
-    pub fn within_descriptor_limit() -> Self {
+    pub fn new(within_memory: u64) -> Self {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let total = (limit - RESERVED_DESCRIPTORS.min(limit / 4)).min(MAX_CONNECTIONS) as u32;
+        let total = (limit - RESERVED_DESCRIPTORS.min(limit / 4))
+            .min(within_memory)
+            .min(MAX_CONNECTIONS) as u32;
         Self {
             free: Arc::new(Semaphore::new(total as usize)),
             total,
@@ -53,5 +55,18 @@ impl ConnectionLimit {
 
     pub(super) async fn all_free(&self) {
         drop(self.free.acquire_many(self.total).await);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_limits_connections_where_descriptors_would_allow_more() {
+        let limit = ConnectionLimit::new(20);
+        let permits = Vec::from_iter(std::iter::from_fn(|| limit.take()));
+        assert_eq!(permits.len(), 20);
+        assert!(limit.is_near());
     }
 }

@@ -37,7 +37,7 @@ static METADATA: MetadataNames = MetadataNames {
 };
 
 /// Many streams' worth, so that those that are not being read cannot stop the renewals beside them.
-const CONNECTION_WINDOW: u32 = 4 << 20;
+pub(super) const CONNECTION_WINDOW: u32 = 4 << 20;
 /// One read takes at most this much, or what a connection may have in a turn if that is less.
 const READ_BYTES: usize = 32 << 10;
 

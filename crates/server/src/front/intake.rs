@@ -5,12 +5,16 @@
 
 use std::{
     cell::{Cell, RefCell},
+    future::poll_fn,
+    pin::Pin,
     rc::Rc,
     task::{Context, Poll, Waker},
 };
 
 use tidewater_flow::memory::{Account, Held, Use};
+use tidewater_wire::{Status, errors};
 
+use super::{grpc::CONNECTION_WINDOW, upload::SHORT_REQUEST};
 use crate::counted::Counted;
 
 /// Past this many calls on the shard, connections are read in shorter turns, so that renewals wait less.
@@ -24,6 +28,8 @@ pub(crate) struct Intake {
     memory: Rc<Account>,
     shard_calls: Rc<Cell<usize>>,
     keeps_sessions: Cell<bool>,
+    /// Calls that are not being worked on yet.
+    waiting: Cell<usize>,
     /// What waited in the socket when the connection was last found to be past its share.
     unread: Cell<usize>,
     reader: RefCell<Option<Waker>>,
@@ -42,6 +48,7 @@ impl Intake {
             memory,
             shard_calls,
             keeps_sessions: Cell::new(false),
+            waiting: Cell::new(0),
             unread: Cell::new(0),
             reader: RefCell::default(),
         }
@@ -57,6 +64,34 @@ impl Intake {
     pub fn admit(&self, bytes: usize) -> Option<Admitted<'_>> {
         let is_refused = self.keeps_sessions.get() && !self.memory.has_room(Use::Calls, 0);
         (!is_refused).then(|| self.count(Use::Calls, bytes))
+    }
+
+    /// Counts a call for as long as it waits for `step`, before any work is done on it. It is refused
+    /// if it must wait and there is no room. To stop reading would not do: it may wait for its client.
+    pub fn wait<T>(
+        &self,
+        mut step: Pin<&mut impl Future<Output = Result<T, Status>>>,
+    ) -> impl Future<Output = Result<T, Status>> {
+        let mut place = None;
+        poll_fn(move |cx| {
+            let outcome = step.as_mut().poll(cx);
+            if outcome.is_pending() && place.is_none() {
+                place = Some(self.place_to_wait().ok_or(errors::REFUSED)?);
+            }
+            outcome
+        })
+    }
+
+    /// Each may have a request that nothing has taken, until those fill the connection's window.
+    fn place_to_wait(&self) -> Option<(Counted<'_>, Option<Held>)> {
+        let (tuning, ahead) = (self.memory.budget().tuning(), self.waiting.get());
+        let may_have_request = ahead * SHORT_REQUEST < CONNECTION_WINDOW as usize;
+        let bytes = tuning.call_bytes + usize::from(may_have_request) * SHORT_REQUEST;
+        let held = match ahead < tuning.least_calls {
+            true => None,
+            false => Some(self.memory.try_hold(Use::Arriving, bytes)?),
+        };
+        Some((Counted::among(&self.waiting), held))
     }
 
     /// Counts a refusal that is held back, if there is room. It stops the connection being read,

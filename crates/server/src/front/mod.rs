@@ -25,7 +25,6 @@ pub(crate) mod load;
 mod outbox;
 pub(crate) mod outlet;
 mod pinning;
-mod read_line;
 pub(crate) mod rebalancing;
 mod reminders;
 pub(crate) mod rounds;
@@ -39,6 +38,7 @@ mod thread;
 pub(crate) mod upload;
 mod usage;
 pub(crate) mod vanished;
+pub(crate) mod work_line;
 pub(crate) mod workers;
 pub(crate) mod write_queue;
 

@@ -17,14 +17,14 @@ use tokio::{
     time::{Duration, sleep},
 };
 
-use super::read_line::ReadLine;
+use super::work_line::WorkLine;
 
 type Flow = Scheduler<Rc<Progress>, Batch>;
 
 pub(crate) struct Scheduling {
     flow: RefCell<Flow>,
     changed: Notify,
-    pub(super) reads: ReadLine,
+    pub(super) reads: WorkLine,
 }
 
 /// How far a connection has come, as the scheduler and the connection's tasks share it.
@@ -102,7 +102,7 @@ impl Scheduling {
         Self {
             flow: RefCell::new(Flow::new(Tuning::DEFAULT, Instant::now())),
             changed: Notify::new(),
-            reads: ReadLine::default(),
+            reads: WorkLine::default(),
         }
     }
 

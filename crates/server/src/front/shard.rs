@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::{
     grants::Line, load::ShardLoad, outbox::Reader, rounds::Rounds, scheduling::Scheduling,
+    work_line::WorkLine,
 };
 use crate::server::Server;
 
@@ -33,6 +34,7 @@ pub(crate) struct Shard {
     /// Nearly all messages leave as soon as they are written, so one buffer serves every stream.
     pub(super) spare_output: Cell<Option<Box<Output>>>,
     pub(super) scheduling: Rc<Scheduling>,
+    pub long_sends: WorkLine,
     pub(super) calls_in_progress: Rc<Cell<usize>>,
     health: Cell<Health>,
     service: watch::Sender<Service>,
@@ -70,6 +72,7 @@ impl Shard {
             hub: RefCell::new(Hub::keeping(server.node.history().head(), kept_bytes)),
             spare_output: Cell::new(None),
             scheduling: Rc::new(Scheduling::new()),
+            long_sends: WorkLine::default(),
             calls_in_progress: Rc::default(),
             health: Cell::default(),
             service: watch::Sender::new(Service::NotCurrent),

@@ -20,7 +20,7 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{connection::Connection, read_line::Place};
+use super::{connection::Connection, work_line::Place};
 
 /// Nothing announces a hang-up that comes behind unread bytes.
 const HANG_UP_CHECK: Duration = Duration::from_millis(50);

@@ -209,7 +209,7 @@ impl Subscription {
     pub async fn ready(&mut self) -> Result<(), Status> {
         let due = async {
             match self.more {
-                true => tokio::task::yield_now().await,
+                true => self.connection.shard.long_sends.next_turn().await,
                 false => self.due.notify.notified().await,
             }
         };

@@ -47,6 +47,7 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
             let clients = Clients::start(&shard, questions);
             spawn_local(fan_out::follow_changes(Rc::clone(&shard)));
             spawn_local(read(Rc::clone(&shard)));
+            spawn_local(send(Rc::clone(&shard)));
             spawn_local(schedule(Rc::clone(&shard)));
             spawn_local(serve::accept_all(
                 Rc::clone(&shard),
@@ -68,7 +69,11 @@ pub(super) fn spawn(server: Arc<Server>, index: usize) -> io::Result<mpsc::Sende
 }
 
 async fn read(shard: Rc<Shard>) {
-    shard.scheduling.reads.run().await;
+    shard.scheduling.reads.run(None).await;
+}
+
+async fn send(shard: Rc<Shard>) {
+    shard.long_sends.run(Some(&shard.scheduling.reads)).await;
 }
 
 async fn schedule(shard: Rc<Shard>) {

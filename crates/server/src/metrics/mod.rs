@@ -120,7 +120,7 @@ impl Readings {
         self.counter("etcd_network_client_grpc_sent_bytes", "Bytes sent to clients", sum(|shard| &shard.bytes_sent));
         self.counter("etcd_network_client_grpc_received_bytes", "Bytes received from clients", sum(|shard| &shard.bytes_received));
         self.gauge("tidewater_connections", "Open client connections", server.connection_limit.taken() as u64);
-        self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor", load.turned_away.get());
+        self.counter("tidewater_connections_turned_away", "Connections closed for want of a descriptor, or of memory", load.turned_away.get());
         self.gauge("tidewater_calls_in_progress", "Admitted unary calls", sum(|shard| &shard.calls_in_progress));
         let held = server.memory.used_in_all();
         self.gauge("tidewater_client_memory_bytes", "Buffers held for clients", held as u64);

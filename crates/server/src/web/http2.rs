@@ -1,6 +1,6 @@
 //! Requests that are not gRPC, on an HTTP/2 connection.
 
-use std::{future::poll_fn, rc::Rc};
+use std::{future::poll_fn, pin::pin, rc::Rc};
 
 use bytes::{Buf, BytesMut};
 use http::{
@@ -61,15 +61,21 @@ async fn serve(
         let _turn = match call {
             Some(_) => None,
             None => {
-                let turn = connection.heavy_reads.acquire().await;
-                shared.room().await;
-                Some(turn)
+                let turn = pin!(async {
+                    let turn = connection.heavy_reads.acquire().await;
+                    shared.room().await;
+                    Ok(turn)
+                });
+                Some(connection.intake.wait(turn).await.ok()?)
             }
         };
-        route(&connection, request).await
+        Some(route(&connection, request).await)
     };
     let (mut head, body) = tokio::select! {
-        response = routed => response.into_parts(),
+        response = routed => match response {
+            Some(response) => response.into_parts(),
+            None => return stream.send_only_head(StatusCode::SERVICE_UNAVAILABLE, &Default::default()),
+        },
         () = poll_fn(|cx| stream.poll_reset(cx)) => return,
     };
     if let Some(len) = body.size_hint().exact() {

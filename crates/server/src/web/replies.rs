@@ -9,7 +9,7 @@ use std::{iter, mem, rc::Rc};
 use bytes::Buf;
 use tidewater_flow::memory::Use;
 use tidewater_wire::{Code, Method, MethodKind, Status, frame};
-use tokio::{sync::mpsc, task::yield_now};
+use tokio::sync::mpsc;
 
 use super::{
     json,
@@ -105,7 +105,7 @@ impl Replies {
     /// A stream's next message or the next part of a unary reply; `None` when the call has ended well.
     pub async fn next(&mut self) -> Result<Option<Text>, Status> {
         if let Some(translation) = self.unfinished.take() {
-            yield_now().await;
+            self.connection.shard.long_sends.next_turn().await;
             return self.part(translation).await.map(Some);
         }
         let mut prefix = loop {
@@ -145,7 +145,7 @@ impl Replies {
             while !translation.is_done() {
                 if part.plain_len() >= PART_BYTES {
                     text_len += mem::take(&mut part).len();
-                    yield_now().await;
+                    self.connection.shard.long_sends.next_turn().await;
                 }
                 self.step(&mut translation, &mut part).await?;
             }

@@ -5,6 +5,9 @@
 //! health, so a backlog of 100 ms would bring eight times the load, and never clear. Here the sockets
 //! wait in a line of their own, and only a few at a time join the work in progress. A call then waits
 //! for the backlog once, and whatever its client sends meanwhile is taken in the same read.
+//!
+//! The parts of long messages have such a line too. Thousands of them in the runtime's queue would make
+//! each of those five waits last seconds.
 
 use std::{
     cell::{Cell, RefCell},
@@ -13,7 +16,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use tokio::{sync::Notify, time::Instant};
+use tokio::{runtime::Handle, sync::Notify, task::yield_now, time::Instant};
 
 /// Sockets that are read before the work that they began has its turn.
 const BATCH: usize = 32;
@@ -21,8 +24,8 @@ const BATCH: usize = 32;
 const LEAST_SHARE: u32 = 8;
 
 #[derive(Default)]
-pub(super) struct ReadLine {
-    /// A connection stands here once at most.
+pub(crate) struct WorkLine {
+    /// A connection, or a call that sends, stands here once at most.
     waiting: RefCell<VecDeque<Waker>>,
     /// How many have ever left `waiting`.
     served: Cell<u64>,
@@ -36,8 +39,8 @@ pub(super) struct ReadLine {
 #[derive(Default)]
 pub(super) struct Place(Option<u64>);
 
-impl ReadLine {
-    pub fn poll_turn(&self, place: &mut Place, cx: &Context<'_>) -> Poll<()> {
+impl WorkLine {
+    pub(super) fn poll_turn(&self, place: &mut Place, cx: &Context<'_>) -> Poll<()> {
         match place.0 {
             Some(number) if number < self.served.get() => {
                 place.0 = None;
@@ -59,15 +62,26 @@ impl ReadLine {
         }
     }
 
+    pub async fn turn(&self) {
+        let mut place = Place::default();
+        poll_fn(|cx| self.poll_turn(&mut place, cx)).await;
+    }
+
+    /// Lets the shard's other work go first, and then waits for a turn.
+    pub async fn next_turn(&self) {
+        yield_now().await;
+        self.turn().await;
+    }
+
     /// Returns once the sockets that are now in line have been read.
     pub async fn backlog(&self) {
         if !self.waiting.borrow().is_empty() {
-            let mut place = Place::default();
-            poll_fn(|cx| self.poll_turn(&mut place, cx)).await;
+            self.turn().await;
         }
     }
 
-    pub async fn run(&self) {
+    /// If a line is `ahead`, its backlog goes before each batch, and so does what other threads have woken.
+    pub async fn run(&self, ahead: Option<&Self>) {
         let mut batch = BATCH;
         loop {
             let count = self.waiting.borrow().len().min(batch);
@@ -77,10 +91,14 @@ impl ReadLine {
                 self.joined.notified().await;
                 continue;
             }
+            let released = Instant::now();
+            if let Some(ahead) = ahead {
+                woken_from_afar().await;
+                ahead.backlog().await;
+            }
             (self.waiting.borrow_mut().drain(..count)).for_each(Waker::wake);
             self.served.update(|served| served + count as u64);
             self.batch_began.set(None);
-            let released = Instant::now();
             next_in_queue().await;
             let reading = self.batch_began.get().unwrap_or(released).elapsed();
             batch = match reading * LEAST_SHARE < released.elapsed() {
@@ -88,6 +106,18 @@ impl ReadLine {
                 false => count / 2,
             }
             .max(BATCH);
+        }
+    }
+}
+
+/// Lets the tasks run that other threads have woken, such as for a renewal that has committed. While
+/// tokio has others to run, it gives those only one turn in 31.
+async fn woken_from_afar() {
+    let runtime = Handle::current().metrics();
+    for _ in 0..runtime.global_queue_depth() {
+        yield_now().await;
+        if runtime.global_queue_depth() == 0 {
+            return;
         }
     }
 }
@@ -109,15 +139,18 @@ async fn next_in_queue() {
 mod tests {
     use std::{rc::Rc, time::Duration};
 
-    use futures_util::FutureExt;
-    use tokio::task::{LocalSet, spawn_local};
+    use futures_util::{FutureExt, future::try_join_all};
+    use tokio::{
+        runtime::Builder,
+        task::{LocalSet, spawn_local},
+    };
 
     use super::*;
 
     const READERS: usize = 4000;
 
     /// Returns the readers in the order in which they read, and how many had when the first was done.
-    async fn read_all(line: Rc<ReadLine>) -> (Vec<usize>, usize) {
+    async fn read_all(line: Rc<WorkLine>) -> (Vec<usize>, usize) {
         let order = Rc::new(RefCell::new(Vec::new()));
         let reader = |id| {
             let (line, order) = (Rc::clone(&line), Rc::clone(&order));
@@ -137,10 +170,10 @@ mod tests {
         (order.take(), read_by_then)
     }
 
-    fn running() -> Rc<ReadLine> {
-        let line = Rc::new(ReadLine::default());
+    fn running() -> Rc<WorkLine> {
+        let line = Rc::new(WorkLine::default());
         let served = Rc::clone(&line);
-        spawn_local(async move { served.run().await });
+        spawn_local(async move { served.run(None).await });
         line
     }
 
@@ -151,6 +184,50 @@ mod tests {
             .await;
         assert_eq!(order, Vec::from_iter(0..READERS));
         assert!(read_by_then <= 8 * BATCH, "{read_by_then}");
+    }
+
+    /// How many of thousands of long sends have had their turn when `urgent` work has ended.
+    fn sent_beside(urgent: impl AsyncFnOnce(Rc<WorkLine>)) -> usize {
+        let mut runtime = Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true);
+        runtime
+            .build_local(Default::default())
+            .unwrap()
+            .block_on(async {
+                let (reads, sends) = (running(), Rc::new(WorkLine::default()));
+                let sent = Rc::new(Cell::new(0));
+                let send = |_| {
+                    let (sends, sent) = (Rc::clone(&sends), Rc::clone(&sent));
+                    spawn_local(async move {
+                        sends.turn().await;
+                        sent.update(|sent| sent + 1);
+                    })
+                };
+                let senders = Vec::from_iter((0..READERS).map(send));
+                let ahead = Rc::clone(&reads);
+                spawn_local(async move { sends.run(Some(&ahead)).await });
+                urgent(reads).await;
+                let sent_by_then = sent.get();
+                try_join_all(senders).await.unwrap();
+                sent_by_then
+            })
+    }
+
+    #[test]
+    fn long_sends_let_waiting_sockets_go_first() {
+        let sent = sent_beside(async |reads| drop(read_all(reads).await));
+        assert!(sent <= 8 * BATCH, "{sent}");
+    }
+
+    #[test]
+    fn long_sends_let_what_other_threads_have_woken_go_first() {
+        let sent = sent_beside(async |_| {
+            let runtime = Handle::current();
+            let wake = move || Vec::from_iter((0..READERS).map(|_| runtime.spawn(async {})));
+            let mut woken = std::thread::spawn(wake).join().unwrap();
+            woken.pop().unwrap().await.unwrap();
+        });
+        assert!(sent <= 8 * BATCH, "{sent}");
     }
 
     #[tokio::test(start_paused = true)]
