@@ -14,10 +14,19 @@ hold a count of the log's moves (`log-moves`), and a log with a lower count than
 refused as a loss. So is one named by `--wal-dir` when `log/` in the data folder went further.
 A log whose copy went on under the same incarnation counts as lost at a start: a sole voter stops, and any
 other member becomes a new incarnation. The count comes with the incarnation, so that this also holds
-if an older build made the move (disks-24, found by the tester of the first fix). A folder
-that last ran with an older build has no count, so there a forgotten `--wal-dir` is still not noticed.
+if an older build made the move (disks-24, found by the tester of the first fix).
+
+**A folder that last ran with an older build** has no count. There a log that ends before the checkpoint counts as superseded. A crash can
+leave that too, but only on a minority, since the checkpoint's entry is committed. Any folder that has written a checkpoint since the move is covered,
+except in a cluster of several that is still in format 1, where a new incarnation would not get its vote back.
+
+Without such a checkpoint no fix is possible in general. Each release was moved to `--wal-dir`, took 20 writes and was stopped: every file and folder
+in the data folder had the same bytes, inode and times as before the move. So the new build sees exactly the folder of a node
+that was never moved, which must start (an upgrade), and nothing names the other log. Refusing every older folder once would stop
+every upgrade. In between, a sealed segment of history is a sign that shows only after replay. Salvage uses it, and a start does not.
 
 **Cost.** Two small files, written when the log's folder changes.
 
 **Tests.** `a_backup_from_the_folder_applies_no_entry_that_a_snapshot_has_superseded`, and
-`a_log_that_the_node_has_left_behind_is_refused` with `a_log_that_an_older_build_left_behind_is_refused_too`.
+`a_log_that_the_node_has_left_behind_is_refused` with `a_log_that_an_older_build_left_behind_is_refused_too`,
+`a_log_that_an_older_builds_checkpoint_has_outrun_is_refused` and `a_log_that_an_older_builds_history_has_outrun_is_not_taken_for_a_whole_backup`.

@@ -182,7 +182,10 @@ impl State {
 
     fn compact(&mut self, caller: &Caller, revision: Revision) -> Result<(), Status> {
         self.auth.require_root(caller)?;
-        require(revision > self.compacted, errors::compacted(self.compacted))?;
+        require(
+            revision > self.compacted,
+            errors::compacted(self.oldest_readable()),
+        )?;
         require(revision <= self.revision, errors::FUTURE_REVISION)?;
         self.compacted = revision;
         self.chronicle.compact(revision);

@@ -289,6 +289,23 @@ impl State {
         ))
     }
 
+    /// The same, but past the revisions that an import skipped, if compaction has left none before
+    /// them. One that is just after the import's last may still be watched from.
+    pub fn oldest_start(&self) -> Revision {
+        match self.compacted > self.skipped.start {
+            true => self.oldest_readable(),
+            false => self.compacted,
+        }
+    }
+
+    /// What "compacted" names.
+    pub(crate) fn oldest_readable(&self) -> Revision {
+        match self.skipped.contains(&self.compacted) {
+            true => self.skipped.end,
+            false => self.compacted,
+        }
+    }
+
     fn check_range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<(), Status> {
         if self.auth.enabled() {
             let range = key_range(&request.key, &request.range_end);
@@ -305,7 +322,7 @@ impl State {
         } else if self.skipped.contains(&Revision(revision)) {
             Err(errors::compacted(self.skipped.end.max(self.compacted)))
         } else if revision > 0 && revision < self.compacted.0 {
-            Err(errors::compacted(self.compacted))
+            Err(errors::compacted(self.oldest_readable()))
         } else {
             Ok(())
         }

@@ -193,7 +193,7 @@ impl Applier {
         point.work += writer.work;
         let state = RwLockWriteGuard::downgrade(writer.state);
         if state.compact_revision() != compacted {
-            store.history.compact(state.compact_revision());
+            store.history.compact(state.oldest_start());
         }
 
         let hash = state.hash();
@@ -251,7 +251,7 @@ impl Store {
         let mut state = self.state.write();
         self.history.values().begin(loading);
         self.auth.store(Arc::new(image.state.auth().clone()));
-        self.history.compact(image.state.compact_revision());
+        self.history.compact(image.state.oldest_start());
         self.history.jump(image.state.revision());
         let old = std::mem::replace(&mut *state, image.state);
         *point = image.point;

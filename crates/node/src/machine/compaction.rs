@@ -23,6 +23,8 @@ const MIN_BUDGET_BYTES: u64 = 256 << 20;
 /// But on a small disk, history can insist on only this part of it.
 const MIN_BUDGET_DIVISOR: u64 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest that it takes to tell every quiet watch of a revision, by way of the roster.
+const NOTICE_TIME: Duration = Duration::from_secs(5);
 const STATE_PATIENCE: Duration = Duration::from_millis(5);
 const DATES_FILE: &str = "dates";
 /// A restart loses the time since the dates were saved: this part of its run, within these bounds.
@@ -41,11 +43,14 @@ pub fn compaction_due(
     store: &Store,
     retention: Retention,
 ) -> Result<Option<Compaction>, StorageError> {
+    let noticed = store.history.revision_aged(NOTICE_TIME).unwrap_or_default();
     let state = store.state();
     let (current, compacted) = (state.revision(), state.compact_revision().max(Revision(1)));
     let by_count = retention.revisions.and_then(|count| {
         let overshot = count.saturating_add(count / u64::from(OVERSHOOT_DIVISOR));
-        (state.revision_before(overshot) > compacted).then(|| state.revision_before(count))
+        // A quiet watch may still be where half of the retention began, as of that moment.
+        let kept = count.max(current.0.abs_diff(noticed.0).saturating_add(count / 2));
+        (state.revision_before(overshot) > compacted).then(|| state.revision_before(kept))
     });
     let counted_from = retention
         .revisions

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
-use tidewater_wire::NodeId;
+use tidewater_wire::{LogIndex, NodeId};
 
 use super::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER, IDENTITY_FILE, shelf::DELTA_FOLDER};
 
@@ -117,6 +117,20 @@ impl Disks {
             true => in_data.count,
             false => in_data.least_count,
         })
+    }
+
+    /// Whether an older build, which counts no moves, has written a checkpoint beyond the log's end.
+    /// A crash can leave that too, but never on a majority, and so never on a sole voter.
+    pub(super) fn is_log_outrun(
+        &self,
+        last: LogIndex,
+        checkpointed: LogIndex,
+    ) -> Result<bool, StorageError> {
+        Ok(LogIndex(0) < last && last < checkpointed && self.is_of_an_older_build()?)
+    }
+
+    pub(super) fn is_of_an_older_build(&self) -> Result<bool, StorageError> {
+        Ok(Moves::load(&self.data)? == Some(Moves::default()))
     }
 
     fn is_log_before(&self, count: impl Fn(Moves) -> u64) -> Result<bool, StorageError> {

@@ -170,7 +170,13 @@ fn open(
     if is_foreign {
         return Err(Fatal::ForeignLog("cluster").into());
     }
-    if is_examined && !is_blank && disks.is_log_superseded(enrolled.stamp.names.incarnation)? {
+    // A new incarnation cannot get its vote back in format 1, and there the log may only be late.
+    let may_end = identity.is_alone() || !enrolled.may_be_format_1();
+    let is_outrun = may_end && disks.is_log_outrun(log.last().index, applied.index)?;
+    if is_examined
+        && !is_blank
+        && (is_outrun || disks.is_log_superseded(enrolled.stamp.names.incarnation)?)
+    {
         tolerate(&identity, SUPERSEDED)?;
         (enrolled.tenure, identity.incomplete) = (Tenure::Ended, true);
     }
@@ -189,7 +195,7 @@ fn open(
         history_folder,
         tuning.history,
         state.revision(),
-        state.compact_revision(),
+        state.oldest_start(),
     )?;
     history.values().lend_from(&shelf.checkpoints);
     history.values().begin(loading);

@@ -75,11 +75,13 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         }
         loaded => loaded?.ok_or_else(|| unusable("belongs to no node"))?,
     };
+    let is_outrun = disks.is_log_outrun(*log.indexes().end(), covered.index)?;
+    let is_old = disks.is_of_an_older_build()?;
     log.skip_to_checkpoint(covered);
     let loss = match log.damage() {
         Some(damage) if !log.is_whole() => Some(damage.to_string()),
         _ if log.hard_state().lost_entries => Some(NOT_CAUGHT_UP.into()),
-        _ if disks.is_log_left_behind()? || has_later_log(&disks, &log, &tuning)? => {
+        _ if is_outrun || disks.is_log_left_behind()? || has_later_log(&disks, &log, &tuning)? => {
             Some(LEFT_BEHIND.into())
         }
         _ if has_gone_back(&disks, &log, covered)? => Some(GONE_BACK.into()),
@@ -113,6 +115,8 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     let is_behind = store.identity().incomplete && !store.membership().is_voter(store.id);
     let loss = loss.or(is_behind.then(|| NOT_CAUGHT_UP.into()));
     let mut image = store.capture();
+    let has_later_history = is_old && store.history.newest_sealed() > image.state.revision();
+    let loss = loss.or((has_later_history && stopped.is_none()).then(|| LEFT_BEHIND.into()));
     let losses = [loss, stopped, leave_out_damaged(&mut image.state)];
     let loss = (losses.into_iter().flatten()).reduce(|all, next| format!("{all}; {next}"));
     Ok(Salvaged { image, loss })

@@ -297,6 +297,19 @@ impl Manual {
         })]);
     }
 
+    /// As the first entry after an import does.
+    fn skip_revisions(&self) {
+        let mut entry = self.entry([]);
+        entry.seed = Some(tidewater_consensus::Seed {
+            secret: [0; 32],
+            time: Duration::from_secs(1000),
+        });
+        (self
+            .applier
+            .apply(entry, &mut Vec::new(), Duration::default, || ()))
+        .unwrap();
+    }
+
     fn forget_history(&mut self) {
         self.apply([put_op("last")]);
         self.compact();
@@ -399,15 +412,7 @@ async fn history_keeps_its_age_through_a_restart() {
 async fn half_of_a_retention_by_count_leaves_out_skipped_revisions() {
     let node = Manual::filled(1).await;
     let before = node.store.state().revision();
-    let mut entry = node.entry([]);
-    entry.seed = Some(tidewater_consensus::Seed {
-        secret: [0; 32],
-        time: Duration::from_secs(1000),
-    });
-    (node
-        .applier
-        .apply(entry, &mut Vec::new(), Duration::default, || ()))
-    .unwrap();
+    node.skip_revisions();
     let retention = Retention {
         age: None,
         revisions: Some(100),
@@ -573,4 +578,40 @@ async fn a_leader_fetches_history_without_asking_about_disks() {
     leader.tend();
     compaction_due(&leader.store, Retention::default()).unwrap();
     (Backfiller::default().step(&leader.store, &NoCalls, leader.now)).unwrap();
+}
+
+#[tokio::test]
+async fn compaction_by_count_waits_until_quiet_watches_can_have_been_told() {
+    let mut node = Manual::filled(1).await;
+    let retention = Retention {
+        age: None,
+        revisions: Some(10),
+        disk_bytes: None,
+    };
+    let due_at = |node: &Manual, second| {
+        (node.store.history.maintain(Duration::from_secs(second))).unwrap();
+        let due = compaction_due(&node.store, retention).unwrap();
+        due.map(|due| due.revision.0)
+    };
+    due_at(&node, 0);
+    let told = node.store.half_retention(retention).unwrap().0;
+    node.overwrite(0..100);
+    assert!(due_at(&node, 2) <= Some(told));
+    assert_eq!(due_at(&node, 6), Some(told));
+    assert_eq!(due_at(&node, 8), Some(node.store.state().revision().0 - 10));
+}
+
+#[tokio::test]
+async fn a_compaction_to_a_skipped_revision_names_one_that_can_be_watched_from() {
+    let mut node = Manual::filled(1).await;
+    let last = node.store.state().revision().0;
+    node.skip_revisions();
+    let resumed = node.store.state().revision();
+    for (revision, start) in [(last + 1, last + 1), (last + 5, resumed.0)] {
+        node.apply([Op::Compact(pb::CompactionRequest {
+            revision,
+            physical: false,
+        })]);
+        assert_eq!(node.store.history.oldest().0, start);
+    }
 }

@@ -135,6 +135,15 @@ fn skipped_revisions_cannot_be_read_or_resumed_from_and_are_not_counted() {
         [0, 1, 2].map(|count| state.revision_before(count).0),
         [101, 100, 9]
     );
+
+    let compact = Op::Compact(pb::CompactionRequest {
+        revision: 50,
+        physical: false,
+    });
+    store.apply(compact.clone()).unwrap();
+    let named = Some(errors::compacted(Revision(100)));
+    assert_eq!(store.state.hash_keys(Revision(5), &store).err(), named);
+    assert_eq!(store.apply(compact).err(), named);
 }
 
 #[test]

@@ -93,8 +93,7 @@ impl History {
         retained.peek()?;
         let mut out = Vec::new();
         out.varint(timeline.now.as_millis() as u64);
-        let sealed = self.view.load().segments.last().map(|it| it.through);
-        out.varint(sealed.unwrap_or_default().0.cast_unsigned());
+        out.varint(self.newest_sealed().0.cast_unsigned());
         for (time, revision) in retained {
             out.varint(time.as_millis() as u64 + 1);
             out.varint(revision.0.cast_unsigned());
@@ -151,6 +150,12 @@ impl History {
         })?;
         let oldest = one_too_many.through.next().min(self.head());
         (oldest > self.oldest()).then_some(oldest)
+    }
+
+    /// Where the newest segment ends, even if that is after the head. Zero if there is none.
+    pub fn newest_sealed(&self) -> Revision {
+        let view = self.view.load();
+        view.segments.last().map_or(Revision(0), |it| it.through)
     }
 
     /// The size of the segments that are in use.
