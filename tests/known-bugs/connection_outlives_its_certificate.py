@@ -1,4 +1,4 @@
-"""A client should not write 5 s after its certificate has expired. Control: a new connection."""
+"""None of 20 connections should write 5 s after their certificate expired. Control: only one."""
 
 import time
 
@@ -7,10 +7,8 @@ from rig import CONTROL, verdict
 
 node = tls_node()
 issue("brief", ends_in=5)
-connection = connect(node, "brief")
-assert can_write(node, connection)
+connections = [connect(node, "brief") for _ in range(1 if CONTROL else 20)]
+assert all(can_write(node, connection) for connection in connections)
 time.sleep(10)
-wrote = can_write(node, connect(node, "brief") if CONTROL else connection)
-verdict(
-    wrote, f"after its certificate had expired, the client {'wrote' if wrote else 'was refused'}"
-)
+wrote = sum(can_write(node, connection) for connection in connections)
+verdict(wrote, f"{wrote} connections wrote after their certificate had expired")

@@ -1,9 +1,10 @@
-"""A replica is paused, and then the member that `kick` asks restarts.
+"""A replica is paused for over ten minutes.
 
-`kick` should name the replica and exit with 1. Control: the member does not restart.
+`kick` should name the replica and exit with 1. Control: it is paused for 5 s.
 """
 
 import signal
+import time
 
 from rig import CONTROL, NET, Node, cluster, until, verdict
 
@@ -13,8 +14,7 @@ replica.source = member
 replica.start().ready()
 assert until(lambda: replica.name in member.tool("top", check=False).stdout)
 replica.process.send_signal(signal.SIGSTOP)
-if not CONTROL:
-    member.stop().start().ready()
+time.sleep(5 if CONTROL else 610)
 kick = member.tool("kick", f"{NET}.200", "--timeout=3s", check=False)
 is_named = replica.name in kick.stdout + kick.stderr
 verdict(

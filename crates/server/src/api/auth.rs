@@ -95,12 +95,17 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
     {
         return Err(errors::AUTH_FAILED);
     }
+    let life = server.config.auth.token_life();
+    let expires = match server.node.is_past_format_1() {
+        true => Expiry::after(life, cluster_time(server)),
+        false => Expiry::dated(life, std::time::SystemTime::now()),
+    };
     // The revision is the one at which the hash was read, so a password that changed during the
     // check earns a token that is already dead.
     let claims = Claims {
         user: request.name.into(),
         auth_revision: auth.revision(),
-        expires: Expiry::after(server.config.auth.token_life(), cluster_time(call.node())),
+        expires,
     };
     Ok(pb::AuthenticateResponse {
         header: call.header(revision),

@@ -23,9 +23,9 @@ use tidewater_wire::{Code, KeyRange, Status, errors};
 
 pub(crate) use passwords::Passwords;
 pub(crate) use token::{Claims, ClusterTime, Expiry};
-pub(crate) use uses::{TokenUses, extend_used_tokens};
+pub(crate) use uses::{TokenUses, extend_used_tokens, outlast_dated_tokens};
 
-use crate::{config::AuthConfig, tls};
+use crate::{config::AuthConfig, server::Server, tls};
 
 const EXPOSED: Status = Status::constant(
     Code::PermissionDenied,
@@ -53,6 +53,7 @@ pub(crate) struct Credentials {
     chain: Box<[CertificateDer<'static>]>,
     /// The chain passes all TLS files that were read before this.
     chain_checked_at: Cell<Option<Instant>>,
+    chain_expires: Option<SystemTime>,
     certificate_user: Option<Arc<str>>,
     certificate_user_existed: Cell<bool>,
     lacks_certificate: bool,
@@ -90,11 +91,13 @@ pub(crate) fn stale_read_age(node: &Node) -> Option<Duration> {
 }
 
 /// Takes the state's lock.
-pub(crate) fn cluster_time(node: &Node) -> ClusterTime {
+pub(crate) fn cluster_time(server: &Server) -> ClusterTime {
+    let node = &server.node;
+    let takes_dates = !node.is_past_format_1() || server.token_uses.dates_may_be_in_use();
     ClusterTime {
         cluster: node.cluster_id(),
         lease_clock: node.state().lease_clock(),
-        wall_clock: (!node.is_past_format_1()).then(SystemTime::now),
+        wall_clock: takes_dates.then(SystemTime::now),
     }
 }
 
@@ -110,6 +113,7 @@ impl Credentials {
             address,
             chain: chain.into(),
             chain_checked_at: Cell::new(Instant::now().checked_sub(HANDSHAKE_MARGIN)),
+            chain_expires: tls::first_expiry(chain),
             certificate_user: (chain.first())
                 .filter(|_| config.trusts_common_name)
                 .and_then(tls::common_name)
@@ -194,6 +198,22 @@ impl Credentials {
             self.chain_checked_at.set(changed_at);
         }
         false
+    }
+
+    /// Whether the certificate has expired, and it is this connection's turn to be closed for that.
+    pub fn must_leave_as_expired(&self, verifier: &tls::Verifier) -> bool {
+        self.chain_expires
+            .is_some_and(|end| end <= SystemTime::now())
+            && (verifier.outlived).take_turn(|| self.common_name(), Instant::now())
+    }
+
+    /// Call it after the handshake.
+    pub fn note_arrival(&self, verifier: &tls::Verifier) {
+        (verifier.outlived).note_arrival(|| self.common_name(), Instant::now());
+    }
+
+    fn common_name(&self) -> Option<String> {
+        self.chain.first().and_then(tls::common_name)
     }
 
     /// The user of the latest token, or else of the certificate.

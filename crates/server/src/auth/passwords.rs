@@ -43,6 +43,9 @@ const MAX_HOST_PENALTY: u32 = 8;
 /// A refusal waits this long, or Go's client would spend its hundred attempts at once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
+/// How long the wait of one right password stands for those behind it.
+const WAIT_COUNTS_FOR: Duration = Duration::from_secs(1);
+
 const TOO_LONG: Status = Status::constant(
     Code::InvalidArgument,
     "a password may be at most 72 bytes long",
@@ -66,6 +69,8 @@ struct Memory {
     by_host: HashMap<IpAddr, u32>,
     by_connection: HashMap<SocketAddr, u32>,
     counting_since: Instant,
+    /// When a check last found a right password, and how long it had waited for a thread.
+    last_right: Option<(Instant, Duration)>,
 }
 
 enum Lookup {
@@ -82,6 +87,7 @@ impl Passwords {
             by_host: HashMap::new(),
             by_connection: HashMap::new(),
             counting_since: Instant::now(),
+            last_right: None,
         };
         let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
         Ok(Self {
@@ -123,6 +129,15 @@ impl Passwords {
         self.pool.queued()
     }
 
+    /// How long real users now wait to log in. A session may be waiting to renew behind that.
+    ///
+    /// Guesses cannot keep this up, since a right password is checked only once.
+    pub fn lag(&self, now: Instant) -> Duration {
+        let last_right = self.memory.lock().last_right;
+        let recent = last_right.filter(|(at, _)| now < *at + WAIT_COUNTS_FOR && self.queued() > 0);
+        recent.map_or(Duration::ZERO, |(_, waited)| waited)
+    }
+
     fn look_up_or_start(&self, hash: &[u8], password: &[u8], from: SocketAddr) -> Lookup {
         let fingerprint = self.fingerprint(hash, password);
         let mut memory = self.memory.lock();
@@ -141,11 +156,16 @@ impl Passwords {
         }
 
         let (hash, password) = (Bytes::copy_from_slice(hash), password.to_vec());
-        let shared_memory = Arc::clone(&self.memory);
+        let (shared_memory, asked) = (Arc::clone(&self.memory), Instant::now());
         let job = move || {
+            let waited = asked.elapsed();
             let right = str::from_utf8(&hash)
                 .is_ok_and(|hash| bcrypt::verify(password, hash).unwrap_or(false));
-            shared_memory.lock().remember(hash, fingerprint, right);
+            let mut memory = shared_memory.lock();
+            memory.remember(hash, fingerprint, right);
+            if right {
+                memory.last_right = Some((Instant::now(), waited));
+            }
             right
         };
         let check = self.pool.submit(memory.rank(from), job).shared();
@@ -236,6 +256,38 @@ mod tests {
                 .all(|outcome| *outcome == Ok(true))
         );
         assert_eq!(passwords.memory.lock().by_connection[&FROM], 1);
+    }
+
+    #[tokio::test]
+    async fn only_right_passwords_that_wait_with_others_behind_them_count_as_lag() {
+        const WAIT: Duration = Duration::from_millis(20);
+        for (password, counts) in [("right", true), ("wrong", false)] {
+            let passwords = Passwords {
+                pool: Pool::start("test", 1, MAX_QUEUED).unwrap(),
+                ..Passwords::start().unwrap()
+            };
+            let hash = passwords.hash("right".into(), 4).await.unwrap();
+            let block = |rank| {
+                let (release, released) = std::sync::mpsc::channel::<()>();
+                (
+                    release,
+                    passwords.pool.submit(rank, move || released.recv()),
+                )
+            };
+            let ahead = block(Rank(0));
+            let Lookup::Running(check) =
+                passwords.look_up_or_start(&hash, password.as_bytes(), FROM)
+            else {
+                unreachable!("it has not been tried");
+            };
+            let _behind = [(); 2].map(|()| block(Rank(u64::MAX)));
+            tokio::time::sleep(WAIT).await;
+            let before = Instant::now();
+            drop(ahead);
+            assert_eq!(check.await, Ok(counts));
+            assert_eq!(passwords.lag(before) >= WAIT, counts);
+            assert!(passwords.lag(Instant::now() + WAIT_COUNTS_FOR).is_zero());
+        }
     }
 
     #[test]

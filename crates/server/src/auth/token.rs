@@ -6,7 +6,8 @@
 //!
 //! The expiry is a reading of one cluster's lease clock, because wall clocks are wrong after a power
 //! cut. Its 64 bits are a set bit, 31 that stand for the cluster, and 32 of seconds. A node of
-//! format 1 takes that for a far date, so tokens work on every node during a rolling upgrade.
+//! format 1 would take that for a far date. So while there may be one, the expiry is a date in
+//! milliseconds, as in its own tokens.
 
 use std::{
     sync::Arc,
@@ -38,7 +39,7 @@ pub struct Expiry(u64);
 pub struct ClusterTime {
     pub cluster: ClusterId,
     pub lease_clock: Duration,
-    /// Given only while nodes of format 1, which date tokens by it, may be in the cluster.
+    /// Given only while tokens that were dated by it, in format 1, may still be good.
     pub wall_clock: Option<SystemTime>,
 }
 
@@ -51,6 +52,17 @@ impl Expiry {
             .div_ceil(1000);
         let seconds = u32::try_from(seconds).unwrap_or(u32::MAX);
         Self(cluster_bits(now.cluster) | u64::from(seconds))
+    }
+
+    /// For a cluster of format 1. It is in whole seconds too, so that ids are few.
+    pub fn dated(ttl: Duration, now: SystemTime) -> Self {
+        let since_epoch = now.duration_since(SystemTime::UNIX_EPOCH);
+        let end = since_epoch.unwrap_or_default().saturating_add(ttl);
+        Self(
+            end.as_millis()
+                .next_multiple_of(1000)
+                .min((BY_LEASE_CLOCK - 1).into()) as u64,
+        )
     }
 
     /// Tells a user's tokens apart. Those that were issued in the same second count as one.
@@ -138,6 +150,12 @@ mod tests {
         assert_eq!(Expiry(3000).left(mixed), Some(Duration::from_secs(2)));
         assert_eq!(Expiry(999).left(mixed), None);
         assert_eq!(Expiry(3000).left(ClusterTime::default()), None);
+    }
+
+    #[test]
+    fn a_dated_expiry_is_one_that_format_1_reads_as_meant() {
+        let now = SystemTime::UNIX_EPOCH + Duration::from_millis(1500);
+        assert_eq!(Expiry::dated(Duration::from_secs(2), now), Expiry(4000));
     }
 
     #[test]

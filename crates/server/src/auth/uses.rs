@@ -3,7 +3,15 @@
 //! A connection reports its token each time that a sixth of the TTL has passed. The node gathers
 //! the reports into one write, which gives those tokens a whole TTL again. A login writes nothing.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidewater_state::{AuthOp, Caller, Op, Proposal};
@@ -23,9 +31,14 @@ const MAX_REPORTS: usize = 16_384;
 pub(crate) struct TokenUses {
     reported: Mutex<BTreeSet<(Arc<str>, u64)>>,
     any: Notify,
+    has_dates: AtomicBool,
 }
 
 impl TokenUses {
+    pub(super) fn dates_may_be_in_use(&self) -> bool {
+        self.has_dates.load(Relaxed)
+    }
+
     pub fn report(&self, claims: Claims) {
         let mut reported = self.reported.lock();
         if reported.len() < MAX_REPORTS {
@@ -33,6 +46,18 @@ impl TokenUses {
         }
         self.any.notify_one();
     }
+}
+
+/// Lets the tokens of format 1 last out their lives after the upgrade. Those in use are extended
+/// meanwhile, and the rest then end whatever clock dated them.
+pub(crate) async fn outlast_dated_tokens(server: Arc<Server>) {
+    let has_dates = &server.token_uses.has_dates;
+    while !server.node.is_past_format_1() {
+        has_dates.store(true, Relaxed);
+        sleep(MAX_PAUSE).await;
+    }
+    sleep(server.config.auth.token_life()).await;
+    has_dates.store(false, Relaxed);
 }
 
 /// Never returns.

@@ -158,7 +158,7 @@ impl Call {
         let found = self
             .connection
             .credentials
-            .identify(shown, auth, || cluster_time(self.node()))?;
+            .identify(shown, auth, || cluster_time(self.server()))?;
         if let Some(claims) = self.connection.credentials.take_token_to_report() {
             self.server().token_uses.report(claims);
         }
@@ -176,8 +176,9 @@ impl Call {
     /// Whether the call has no token, or one that this node can accept as it stands.
     fn knows_token(&self) -> bool {
         let (credentials, node) = (&self.connection.credentials, self.node());
-        (self.token.as_ref())
-            .is_none_or(|token| credentials.recognises(token, &node.auth(), || cluster_time(node)))
+        (self.token.as_ref()).is_none_or(|token| {
+            credentials.recognises(token, &node.auth(), || cluster_time(self.server()))
+        })
     }
 
     pub async fn require_root(&self, serializable: bool) -> Result<(), Status> {

@@ -255,6 +255,7 @@ impl Connection {
     fn check_standing(&self) {
         let server = &self.shard.server;
         let is_revoked = |verifier: &_| self.credentials.is_revoked(verifier);
+        let has_expired = |verifier: &_| self.credentials.must_leave_as_expired(verifier);
         if self.is_dismissed.get() {
             self.give(Order::Close);
         } else if server.verifier.as_deref().is_some_and(is_revoked) {
@@ -262,6 +263,9 @@ impl Connection {
             self.give(Order::Close);
         } else if self.credentials.is_user_deleted(&server.node.auth()) {
             self.dismiss("the user has been deleted");
+            self.wind_down();
+        } else if server.verifier.as_deref().is_some_and(has_expired) {
+            self.dismiss("the certificate has expired");
             self.wind_down();
         }
     }

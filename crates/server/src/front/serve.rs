@@ -1,5 +1,7 @@
 //! Takes a connection from the accept queue, through its handshake and greeting, to its protocol.
 
+mod floods;
+
 use std::{io, rc::Rc, sync::Arc};
 
 use bytes::BytesMut;
@@ -9,6 +11,7 @@ use tokio::{
     sync::mpsc,
 };
 
+use self::floods::Floods;
 use super::{
     clients::Clients,
     connection::{Connection, HANDSHAKE_TIMEOUT},
@@ -35,10 +38,15 @@ pub(super) async fn accept_all(
     clients: Rc<Clients>,
     mut queue: mpsc::Receiver<AcceptedSocket>,
 ) {
-    let mut accepted = Vec::new();
+    let (mut accepted, floods) = (Vec::new(), Rc::default());
     while queue.recv_many(&mut accepted, HANDSHAKES_PER_PASS).await > 0 {
         for socket in accepted.drain(..) {
-            tokio::task::spawn_local(serve(Rc::clone(&shard), Rc::clone(&clients), socket));
+            tokio::task::spawn_local(serve(
+                Rc::clone(&shard),
+                Rc::clone(&clients),
+                Rc::clone(&floods),
+                socket,
+            ));
         }
         tokio::task::yield_now().await;
     }
@@ -55,7 +63,7 @@ fn note_failed_handshake(shard: &Shard, address: std::net::SocketAddr, error: &i
 }
 
 /// Runs a connection from its first byte to its last.
-async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
+async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, floods: Rc<Floods>, socket: AcceptedSocket) {
     let AcceptedSocket {
         stream,
         address,
@@ -70,15 +78,17 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
         let (mut io, credentials): (Box<dyn Io>, _) = match tls {
             Some(acceptor) => {
                 stream.readable().await?;
-                start.turn_for_handshake(address.ip()).await;
+                Box::pin(floods.wait_for(start.turn_for_handshake(address.ip()))).await?;
                 if stream.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
+                floods.note_handshake();
                 let secured = Box::pin(acceptor.accept(UnderTls(stream)))
                     .await
                     .inspect_err(|error| note_failed_handshake(&shard, address, error))?;
                 let chain = secured.get_ref().1.peer_certificates();
                 let credentials = credentials(chain.unwrap_or_default());
+                (shard.server.verifier.iter()).for_each(|it| credentials.note_arrival(it));
                 let auth = shard.node().auth();
                 let logs_in = |name: &Arc<str>| !auth.enabled() || auth.has_user(name);
                 if let user @ Some(_) = credentials.latest_user().filter(logs_in) {
@@ -93,6 +103,9 @@ async fn serve(shard: Rc<Shard>, clients: Rc<Clients>, socket: AcceptedSocket) {
             if io.read_buf(&mut received).await? == 0 {
                 return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
             }
+        }
+        if is_tls {
+            floods.note_fruitful();
         }
         Ok((io, credentials, received))
     };

@@ -4,8 +4,10 @@
 //! so rotating them needs no restart. Sessions are never resumed: a resumed session would skip
 //! the check against the current files. Open connections are checked again when those change.
 
+mod clock;
 mod expiry;
 mod identity;
+mod outlived;
 mod refusals;
 mod reloading;
 mod remembered;
@@ -33,6 +35,7 @@ use tidewater_node::PeerTls;
 use crate::config::{Config, TlsConfig, TlsVersion, Url};
 use identity::OwnCertificate;
 pub(crate) use refusals::log_refusal;
+pub(crate) use verify::first_expiry;
 pub use verify::{Verifier, common_name};
 
 #[derive(Debug, thiserror::Error)]

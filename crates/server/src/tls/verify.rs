@@ -1,11 +1,9 @@
 //! Checks the other side's certificate, against authorities and revocations that may change.
 
 use std::{
-    fs,
     net::IpAddr,
-    path::PathBuf,
     sync::Arc,
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -27,7 +25,9 @@ use rustls::{
 use x509_parser::{extensions::GeneralName, parse_x509_certificate};
 
 use super::{
-    TlsError, read_pem,
+    TlsError,
+    clock::OwnDates,
+    outlived::Outlived,
     reloading::Reloading,
     trust::{Authorities, Revocations, Side, Trust},
 };
@@ -40,8 +40,8 @@ pub struct Verifier {
     authorities: Option<Arc<Reloading<Authorities>>>,
     /// Read apart from the authorities, so that a mistake in those does not hold up a revocation.
     revocations: Arc<Reloading<Revocations>>,
-    /// The latest moment that this node's own certificate shows to have passed.
-    known_past: Arc<Reloading<SystemTime>>,
+    own_dates: Arc<Reloading<Option<OwnDates>>>,
+    pub(crate) outlived: Outlived,
     allowed_common_names: Vec<String>,
     allowed_hostnames: Vec<String>,
     algorithms: WebPkiSupportedAlgorithms,
@@ -61,10 +61,10 @@ impl Verifier {
             revocations: Reloading::new(Vec::from_iter(crl.clone()), move || {
                 crl.as_deref().map_or(Ok(Arc::default()), Revocations::read)
             })?,
-            known_past: Reloading::new(Vec::from_iter(own.clone()), move || {
-                let made = own.as_ref().and_then(made_at);
-                Ok(Arc::new(made.unwrap_or(SystemTime::UNIX_EPOCH)))
+            own_dates: Reloading::new(Vec::from_iter(own.clone()), move || {
+                Ok(Arc::new(own.as_deref().and_then(OwnDates::read)))
             })?,
+            outlived: Outlived::default(),
             allowed_common_names: config.allowed_common_names.clone(),
             allowed_hostnames: config.allowed_hostnames.clone(),
             algorithms: provider.signature_verification_algorithms,
@@ -105,12 +105,10 @@ impl Verifier {
         side: Side,
         now: UnixTime,
     ) -> Result<(), CertificateError> {
-        // After a power cut a clock may be years behind. One that provably is cannot say that a
-        // certificate is not valid yet, and would otherwise keep this node out until NTP came.
-        let is_behind = SystemTime::now() < *self.known_past.get();
+        let latest = (*self.own_dates.get()).map_or(now, |own| own.latest_true_time(now));
         let verdict = self.with_trust(|trust| {
-            let at = match is_behind {
-                true => trust.once_in_force(leaf, intermediates, now),
+            let at = match latest > now {
+                true => trust.once_in_force(leaf, intermediates, now).min(latest),
                 false => now,
             };
             trust.verify(leaf, intermediates, side, at)
@@ -139,12 +137,17 @@ impl Verifier {
     }
 }
 
-/// The later of when a certificate came into force and when its file was written.
-fn made_at(file: &PathBuf) -> Option<SystemTime> {
-    let chain: Vec<CertificateDer> = read_pem(file, "certificate").ok()?;
-    let (_, leaf) = parse_x509_certificate(&chain[0]).ok()?;
-    let written = fs::metadata(file).ok()?.modified().ok()?;
-    Some(written.max(leaf.validity().not_before.to_datetime().into()))
+/// When the first certificate of a chain that has just passed expires. Any that came with it and
+/// had expired already were not needed.
+pub(crate) fn first_expiry(chain: &[CertificateDer<'_>]) -> Option<SystemTime> {
+    let now = SystemTime::now();
+    let parsed = chain.iter().flat_map(|der| parse_x509_certificate(der));
+    // A certificate is good to the end of its last second.
+    let ends = parsed.map(|(_, it)| {
+        SystemTime::from(it.validity().not_after.to_datetime()) + Duration::from_secs(1)
+    });
+    let needed = ends.enumerate().filter(|&(at, end)| at == 0 || end > now);
+    needed.map(|(_, end)| end).min()
 }
 
 /// The methods that both of rustls's verifier traits ask for.

@@ -274,6 +274,13 @@ async fn a_silent_replica_is_named_until_it_proves_to_have_stopped() {
     let kick = |timeout| tidewater(["kick", "anyone", "--endpoints", &member, timeout]);
     let warning = format!("{} did not answer", cluster.name(1));
     eventually(async || fail(&mut kick("--timeout=2s"), 1).contains(&warning)).await;
+    eventually(async || cluster.data_dir(0).join("replicas").exists()).await;
+    cluster.restart(0).unwrap();
+    eventually(async || {
+        let output = kick("--timeout=2s").output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains(&warning)
+    })
+    .await;
     cluster.kill(1).unwrap();
     succeed(&mut kick("--timeout=60s"));
 }

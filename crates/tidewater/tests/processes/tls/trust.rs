@@ -5,6 +5,7 @@ use std::{
     os::unix::process::CommandExt,
     process::{Command, Stdio},
     sync::Arc,
+    time::{Duration, SystemTime},
 };
 
 use rcgen::{DnType, DnValue, IsCa, date_time_ymd};
@@ -68,6 +69,40 @@ async fn a_certificate_that_is_not_valid_yet_is_refused() {
     params.not_before = date_time_ymd(3000, 1, 1);
     authority.sign("newcomer", &params);
     assert!(!gets_in(&cluster, "newcomer").await);
+}
+
+#[tokio::test]
+async fn a_file_that_is_dated_an_hour_ahead_admits_no_certificate_of_a_later_year() {
+    let (mut cluster, authority) = mutual_tls().await;
+    let mut params = named("newcomer", &[]);
+    params.not_before = date_time_ymd(3000, 1, 1);
+    authority.sign("newcomer", &params);
+    let own = fs::File::open(cluster.dir().join("server.pem")).unwrap();
+    (own.set_modified(SystemTime::now() + Duration::from_hours(1))).unwrap();
+    cluster.restart(0).unwrap();
+    eventually(async || gets_in(&cluster, "root").await).await;
+    assert!(!gets_in(&cluster, "newcomer").await);
+}
+
+#[tokio::test]
+async fn a_connection_ends_with_its_certificate() {
+    let (cluster, authority) = mutual_tls().await;
+    let root = connect(&cluster, "ca", Some("root")).await.unwrap();
+    // On a busy machine a short life may be over before the handshake.
+    let mut life = Duration::from_secs(2);
+    let (owner, ends) = loop {
+        let (mut params, ends) = (named("owner", &[]), SystemTime::now() + life);
+        params.not_after = ends.into();
+        authority.sign("owner", &params);
+        match connect(&cluster, "ca", Some("owner")).await {
+            Some(owner) => break (owner, ends),
+            None => assert!(SystemTime::now() >= ends, "a valid certificate was refused"),
+        }
+        life *= 2;
+    };
+    eventually(async || owner.connection.is_closed()).await;
+    assert!(SystemTime::now() >= ends);
+    root.ok(Method::Range, under("any")).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,52 @@
+# Certificates and tokens that passed outside their dates
+
+**Found by** reading the journal (K38, X21), and shown by the check of access.
+
+## A certificate that starts in a year was accepted
+
+**Cause.** A clock behind the date of the node's own certificate file waived every "not valid yet", so that a node can join after a
+blackout has reset its clock. A file that was merely dated an hour ahead did the same.
+
+**Fix.** The waiver follows the evidence. A clock before the node's own certificate, or over 26 hours before its file, has been
+reset, and the true time may be anything up to that certificate's end. A smaller lead waives only twice itself.
+
+**Cost.** A clock that is reset to within 26 hours before the file's date refuses much newer certificates until NTP comes, as one
+that is reset to just after it always did. **Left:** a node with a reset clock cannot know which certificates have started.
+
+**Tests:** `a_file_that_is_dated_an_hour_ahead_admits_no_certificate_of_a_later_year`, `a_clock_is_doubted_only_as_far_as_there_is_reason_to`.
+
+## A connection outlived its certificate
+
+**Cause.** Dates were checked only at the handshake.
+
+**Fix.** A client's connection is wound down once its certificate has expired. Closing them all at once would stop a fleet whose
+renewal had failed, or every client of a node whose clock had jumped, where TLS alone lets them run on. So each client that does
+not come back with a good certificate doubles the wait before the next, and each that does lets more go at a time.
+
+**Cost.** A client that is moved reopens its streams, and a Lock call that was waiting fails.
+
+**What cannot be fixed.** Many expired connections that do not come back are closed slowly, a dozen an hour on each node: they
+are just what that fleet looks like. Links between nodes are left open, since members' certificates expire together and closing
+theirs stops the cluster.
+
+**Tests:** `a_connection_ends_with_its_certificate`, `a_fleet_is_sent_away_only_as_fast_as_it_comes_back`.
+
+## A 0.1.0 node never expired a new node's token
+
+**Cause.** It reads a time on the lease clock as a far date.
+
+**Fix.** While the cluster is in format 1, every node dates its tokens as 0.1.0 does. Nodes go on taking dates for one TTL after the
+upgrade, in which the tokens that are in use are extended through the log.
+
+**Cost.** Until then tokens depend on wall clocks, as in 0.1.0. A node that starts after the upgrade takes a dated token only once
+it has been extended.
+
+**Tests:** `TestANewNodesTokenEndsOnAnOldNode`, `TestATokenFromMidUpgradeOutlivesTheUpgrade`.
+
+## A removed member's certificate attaches a replica
+
+**This cannot be fixed in the server.** A replica is in no list, and its certificate is its whole claim. An operator who turns a
+removed member's machine into a replica, or whose nodes share one certificate, sends the very bytes that an intruder with that
+machine's files would. Barring the certificate that a member last showed would lock out all that share it, among them replicas that
+were down at the time and so cannot be known to. Only the operator knows which is meant, and says so with the revocation list or
+the allowed names. Revocation also cuts open links.
