@@ -100,6 +100,18 @@ impl Recovery {
 }
 
 impl Store {
+    /// A copied log that has caught up is as good as its original.
+    fn adopt_copy(&self) -> Result<(), Fatal> {
+        let notes = self.notes();
+        let is_sound = notes.status.is_some_and(|status| !status.recovering);
+        if let Some(stamp) = notes.stamp_once_sound.clone().filter(|_| is_sound) {
+            drop(notes);
+            stamp.save(&self.disks.log)?;
+            self.notes().stamp_once_sound = None;
+        }
+        Ok(())
+    }
+
     fn note_reach(&self, reach: Reach) -> Result<(), StorageError> {
         let fields =
             [self.id.0, reach.term.0, reach.committed.0, reach.tip.0].map(u64::to_le_bytes);
@@ -107,9 +119,11 @@ impl Store {
     }
 }
 
-/// Keeps the data folder's note of the log up to date, and ends a hold on the log.
+/// Keeps the note of the log and the other small files up to date, and ends a hold on the log.
+///
+/// It must never wait for a peer: the note matters most while one is silent.
 #[derive(Default)]
-pub(super) struct Notary {
+pub struct Notary {
     /// Without `--wal-dir`, the log is seldom on a disk of its own, and each checkpoint is enough.
     is_eager: bool,
     noted: Reach,
@@ -124,7 +138,16 @@ impl Notary {
         }
     }
 
-    pub fn step(&mut self, store: &Store) -> Result<(), StorageError> {
+    /// Call about twice a second.
+    pub fn step(&mut self, store: &Store) -> Result<(), Fatal> {
+        // First, since a copy's note of its log may be from later than the log.
+        self.note_log(store)?;
+        store.adopt_copy()?;
+        let is_current = store.notes().status.is_some_and(|status| status.serving);
+        Ok(store.save_identity(|identity| identity.incomplete &= !is_current)?)
+    }
+
+    fn note_log(&mut self, store: &Store) -> Result<(), StorageError> {
         let notes = store.notes();
         let is_sound = notes.status.is_some_and(|status| !status.recovering);
         let (reach, checkpointed, holds_log) = (notes.reach, notes.checkpointed, notes.holds_log);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_wire::LogIndex;
 
-use super::{Peers, Store, apart::Notary, calls};
+use super::{Peers, Store, calls};
 use crate::Fatal;
 
 const AUDIT_INTERVAL: Duration = Duration::from_secs(5);
@@ -17,20 +17,12 @@ const SETTLE_TIME: Duration = Duration::from_secs(1);
 /// the node stops, so that it stays stopped.
 #[derive(Default)]
 pub struct Auditor {
-    notary: Notary,
     next: Duration,
     sample: Option<(LogIndex, u64)>,
 }
 
 impl Auditor {
-    pub fn new(has_wal_dir: bool) -> Self {
-        Self {
-            notary: Notary::new(has_wal_dir),
-            ..Self::default()
-        }
-    }
-
-    /// Call about once a second. It also keeps the small files up to date.
+    /// Call about once a second.
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) -> Result<(), Fatal> {
         if now >= self.next {
             if let Some((index, hash)) = self.sample.take() {
@@ -42,11 +34,7 @@ impl Auditor {
                 self.next = now + SETTLE_TIME;
             }
         }
-        // First, since a copy's note of its log may be from later than the log.
-        self.notary.step(store)?;
-        store.adopt_copy()?;
-        let is_current = store.notes().status.is_some_and(|status| status.serving);
-        Ok(store.save_identity(|identity| identity.incomplete &= !is_current)?)
+        Ok(())
     }
 }
 
@@ -85,18 +73,6 @@ impl Store {
             tracing::error!(%error, "cannot record the divergence: do not start this node again");
         }
         Fatal::Diverged
-    }
-
-    /// A copied log that has caught up is as good as its original.
-    fn adopt_copy(&self) -> Result<(), Fatal> {
-        let notes = self.notes();
-        let is_sound = notes.status.is_some_and(|status| !status.recovering);
-        if let Some(stamp) = notes.stamp_once_sound.clone().filter(|_| is_sound) {
-            drop(notes);
-            stamp.save(&self.disks.log)?;
-            self.notes().stamp_once_sound = None;
-        }
-        Ok(())
     }
 
     /// The state's hash as of a recent entry.

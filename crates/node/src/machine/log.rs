@@ -48,7 +48,7 @@ impl Store {
         let version = self.notes().membership.version;
         if self.saved_identity.lock().membership.version < version {
             match self.save_identity(|_| ()) {
-                // The log may have room on a disk of its own, and the auditor tries again.
+                // The log may have room on a disk of its own, and the notary tries again.
                 Err(StorageError::Full(_)) => {}
                 saved => saved?,
             }

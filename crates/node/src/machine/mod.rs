@@ -17,6 +17,7 @@
 //! | [`Backfiller`] | fetches history that a snapshot skipped or a disk lost | backfill |
 //! | [`Canvasser`] | asks the voters how much history they can afford | canvass |
 //! | [`Auditor`] | compares state hashes with the peers | audit |
+//! | [`Notary`] | keeps the small files up to date | notary |
 //! | [`compaction_due`] | decides how much history to keep | chores |
 //! | [`Session`] | answers one peer's calls | one for each caller |
 
@@ -58,6 +59,7 @@ mod withdrawals;
 mod writing;
 
 pub use announcer::{Announcer, Answers};
+pub use apart::Notary;
 pub use apply::{Applied, Applier, MEMBERS_CHANGED, Outcome};
 pub use audit::Auditor;
 pub use backfill::Backfiller;

@@ -11,7 +11,7 @@ use super::{Input, Shared};
 use crate::{
     Fatal, Priority, Role,
     machine::{
-        Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Peers, Progress,
+        Auditor, Backfiller, Canvasser, Checkpointer, Compaction, Loader, Notary, Peers, Progress,
         compaction_due,
     },
 };
@@ -21,6 +21,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// After each 256 KiB that is loaded while the node or a crowd of clients is starting. That leaves
 /// them most of the disk, and of the core that loading takes. See `journal/power-cut.md`.
 const LOADER_REST: Duration = Duration::from_millis(10);
+const NOTE_INTERVAL: Duration = Duration::from_millis(500);
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(2);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -133,8 +134,16 @@ pub fn canvass(shared: &Shared) -> Result<(), Fatal> {
     Ok(())
 }
 
+pub fn keep_notes(shared: &Shared) -> Result<(), Fatal> {
+    let mut notary = Notary::new(shared.config.separate_wal_dir().is_some());
+    while shared.pause(NOTE_INTERVAL) {
+        unless_full(notary.step(&shared.store))?;
+    }
+    Ok(())
+}
+
 pub fn audit(shared: &Shared, peers: &dyn Peers) -> Result<(), Fatal> {
-    let mut auditor = Auditor::new(shared.config.separate_wal_dir().is_some());
+    let mut auditor = Auditor::default();
     while shared.pause(AUDIT_INTERVAL) {
         if let Some(claimant) = shared.peers.describe_claimant() {
             shared.store.check_claim(&claimant, &shared.config)?;

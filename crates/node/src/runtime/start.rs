@@ -273,6 +273,7 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
         background::backfill(shared, &history)
     })?;
     spawn(shared, "canvass", Priority::Background, background::canvass)?;
+    spawn(shared, "notary", Priority::Upkeep, background::keep_notes)?;
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;

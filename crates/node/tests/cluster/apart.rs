@@ -1,28 +1,17 @@
 //! A log and a data folder of which one alone goes back in time.
 
-use std::{io, time::Duration};
-
 use tidewater_consensus::Status;
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
     machine::{
-        Auditor, Call, Disks, Enrolment, Heard, Peers, Recovery, Step, Tuning, recover,
-        salvage_what_is_intact,
+        Disks, Enrolment, Heard, Notary, Recovery, Step, Tuning, recover, salvage_what_is_intact,
     },
 };
 use tidewater_storage::{Entry, HardState, Log, MemDisk};
-use tidewater_wire::{NodeId, Term};
+use tidewater_wire::Term;
 
 use crate::identity::{Founders, lone_config};
 use crate::support::*;
-
-struct Nobody;
-
-impl Peers for Nobody {
-    fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
-        Err(io::ErrorKind::NotConnected.into())
-    }
-}
 
 /// With the data folder of one disk, and the log of another.
 fn disks(data: &MemDisk, log: &MemDisk) -> Disks {
@@ -73,7 +62,7 @@ fn change(disk: &MemDisk, config: &NodeConfig, write: impl FnOnce(&mut Log)) -> 
         recovering: false,
         ..Status::default()
     });
-    (Auditor::new(true).step(&store, &Nobody, Duration::ZERO)).unwrap();
+    Notary::new(true).step(&store).unwrap();
     before
 }
 

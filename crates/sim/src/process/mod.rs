@@ -15,7 +15,7 @@ use tidewater_flow::freshness::Slack;
 use tidewater_node::Fatal;
 use tidewater_node::machine::{
     Announcer, Answers, Applier, Auditor, Backfiller, Board, Canvasser, Checkpointer, Driver,
-    Loader, Point, Progress, Recovery, Store, Unloaded, compaction_due, stage,
+    Loader, Notary, Point, Progress, Recovery, Store, Unloaded, compaction_due, stage,
 };
 use tidewater_storage::{Log, StorageError};
 use tidewater_watch::Hub;
@@ -83,6 +83,7 @@ pub struct Process {
     backfiller: Backfiller,
     canvasser: Canvasser,
     auditor: Auditor,
+    notary: Notary,
 }
 
 impl Process {
@@ -131,7 +132,8 @@ impl Process {
             loader: Loader::default(),
             backfiller: Backfiller::default(),
             canvasser: Canvasser::default(),
-            auditor: Auditor::new(settings.layout.separate_logs),
+            auditor: Auditor::default(),
+            notary: Notary::new(settings.layout.separate_logs),
             announcer: Announcer::new(store.clone(), board.clone()),
             driver: Driver::new(core, store.clone(), board.clone()),
             slack: Slack::default(),
@@ -399,6 +401,7 @@ impl World {
         let status = process.driver.core.status();
         process.log.keeper().maintain()?;
         process.auditor.step(&store, &peers, now)?;
+        process.notary.step(&store)?;
         if status.serving
             && status.role == Role::Leader
             && let Some(due) = compaction_due(&store, retention)?
