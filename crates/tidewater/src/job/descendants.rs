@@ -124,7 +124,8 @@ fn take_below(
 fn read_stat(id: Pid) -> Option<(Pid, Descendant)> {
     let stat = ProcessStat::of(id.as_raw().cast_unsigned()).ok()?;
     let group = Pid::from_raw(stat.group);
-    Some((Pid::from_raw(stat.parent), Descendant { id, group }))
+    // One that is being collected shows no group, and the parent 0, as if it were a stranger.
+    (stat.group >= 0).then_some((Pid::from_raw(stat.parent), Descendant { id, group }))
 }
 
 #[cfg(test)]
