@@ -30,7 +30,7 @@ A folder from an earlier cluster with the same flags. It has the same cluster id
 
 Flags that name only members that are gone. The fault test wiped a member after all the others in its `--initial-cluster` had been replaced. It asked the dead addresses for 20 s and stopped, while the real members dialled it. An empty node that the named peers do not place now listens, and asks whoever dials it. Heeding any caller with the same token was the simple option, but most clusters share the default token, and one that still lists a recycled address would capture the node. So the flags must give the caller's cluster id or, for a node that must join, a token that someone chose. I expected a wiped founder to be stuck too, but it computes the right ids and its test passed without the change. It failed once a former member was also started empty, which makes a majority of the old flags, so founders listen as well. The price is half a second at a cluster's first start.
 
-A member that dials but is not heard. A wiped first node founded a second cluster if its call back failed, or if a connection that said nothing took up the half second. Callers are now heard side by side and to the end, and one that the flags do not name must answer before anything is founded. A review found both while chasing a flaky test, whose own cause was harmless: in 2 of 48 runs on two crowded cores, the leader refused to add the third voter before it could count on the second.
+A member that dials but is not heard. A wiped first node founded a second cluster if its call back failed, or if a connection that said nothing took up the half second. Callers are now heard side by side and to the end, and one that the flags do not name must answer before anything is founded. A review found both while chasing a flaky test, whose own cause was harmless: in 2 of 48 runs on two crowded cores, the leader refused to add the third voter before it could count on the second. A new voter now serves only after the leader has seen it sound and promoted it, which `a_third_voter_may_be_added_as_soon_as_the_second_serves` pins, and 96 runs on two crowded cores met no refusal.
 
 ## Is each rule needed, and is it tested?
 

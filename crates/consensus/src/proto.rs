@@ -299,6 +299,9 @@ pub struct Grant {
     /// How many of the nodes write much. Older releases drop it.
     #[prost(uint32, optional, tag = "10")]
     pub writers: Option<u32>,
+    /// How long the leader's last sync took, in tenths of a second. Older releases drop it.
+    #[prost(uint32, tag = "11")]
+    pub sync_time: u32,
 }
 
 /// Batches on their way to the leader, from the sender and from the replicas behind it.

@@ -18,19 +18,22 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// The short run: every workload under every fault once. Two clusters share the catalogue, since
+// The short run: every workload under every fault once. Three clusters share the catalogue, since
 // most of a round is waiting.
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
-	const clusters = 2
-	for part := range clusters {
+	parts := [3][]nemesis.Fault{2: nemesis.Stragglers}
+	for i, fault := range nemesis.Outages {
+		parts[i%2] = append(parts[i%2], fault)
+	}
+	for part, faults := range parts {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
 			t.Parallel()
-			s := start(t, trial.Config{Replicas: 1, BallastMiB: 8 * part, Flags: frequentCheckpoints})
+			s := start(t, trial.Config{Replicas: 1, BallastMiB: 8 * (part % 2), Flags: frequentCheckpoints})
 			s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
 			s.Load.Tree(sized(2*pause, pause/5))
 			s.Load.Compactions()
-			for i := part; i < len(nemesis.Catalogue); i += clusters {
-				s.deal(1, nemesis.Catalogue[i].Name)
+			for _, fault := range faults {
+				s.deal(1, fault.Name)
 			}
 		})
 	}

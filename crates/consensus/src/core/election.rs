@@ -8,6 +8,7 @@
 //! Every election starts with a pre-vote, which nodes in touch with a leader ignore. A node that
 //! is cut off, in either direction, therefore cannot unseat a leader that a majority still hears.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
@@ -202,6 +203,9 @@ impl Core {
         if self.is_below_floor(log) {
             return self.count(Event::VoteWithheld);
         }
+        if self.yields_to(&request, log) {
+            self.become_follower(self.term());
+        }
         // raft-rs ignores requests while this count of ticks is below its timeout.
         self.raft.election_elapsed = if self.is_in_touch_with_leader() {
             0
@@ -209,6 +213,18 @@ impl Core {
             self.raft.election_timeout()
         };
         self.step(request);
+    }
+
+    /// Voters whose slow syncs end together stand together, whatever their turns, and would each win
+    /// the pre-vote. Only in the first round, since the one that is yielded to may be unable to win.
+    fn yields_to(&self, request: &Message, log: Position) -> bool {
+        let own = (self.raft.store().last(), Reverse(self.config.id.0));
+        self.raft.state == StateRole::PreCandidate
+            && self.election.rounds == 1
+            && !self.is_taking_over(self.term())
+            && request.msg_type == MessageType::MsgRequestPreVote
+            && request.term == self.raft.term + 1
+            && (log, Reverse(request.from)) > own
     }
 
     pub(super) fn note_vote_cast(&mut self, vote: &Message) {

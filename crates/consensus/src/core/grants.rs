@@ -11,6 +11,7 @@ use tidewater_flow::credit::Grant;
 use tidewater_flow::sealing::{Sealing, Unsealed};
 
 use super::Core;
+use super::headway::WAIT_UNIT;
 use crate::proto;
 
 /// A node writes much if it proposes this weight in an election timeout: some 40 small puts.
@@ -19,6 +20,8 @@ const MUCH: u64 = 16 << 10;
 const WRITER_TIMEOUTS: u32 = 2;
 /// How long it takes at most for the leader to count a writer, and for its grant to come back.
 const COUNTED_AFTER_HEARTBEATS: u32 = 5;
+/// A renewal waits for two syncs, and the most slack that it can ask for covers no slower ones.
+const SLOWEST_USUAL_SYNC: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Grants {
@@ -61,6 +64,12 @@ impl Core {
     pub(super) fn writers(&self) -> u32 {
         let own = self.now < self.grants.writer_until;
         self.loads.writers_below().saturating_add(own.into())
+    }
+
+    /// How long the leader's disk makes each commit take, which is no sign that renewals are stuck.
+    pub(super) fn usual_sync(&self) -> Duration {
+        let tenths = self.grants.latest.map_or(0, |grant| grant.sync_time);
+        (WAIT_UNIT * tenths).min(SLOWEST_USUAL_SYNC)
     }
 
     /// What this node may write. Its own sealing limits it even where the leader does not heed that.

@@ -165,7 +165,9 @@ impl Core {
             self.upstream.pending.send_again();
         }
         // A renewal is acknowledged only once it is applied, and many clients send no other before.
-        let lag = self.upstream.pending.lag(now).max(self.read_lag());
+        // But the slack allows for the sync under way and its own, however slow the disks are.
+        let queued = (self.upstream.pending.lag(now)).saturating_sub(self.usual_sync() * 2);
+        let lag = queued.max(self.read_lag());
         self.loads.note_apply_lag(self.apply_lag());
         self.loads
             .note_link_lag(self.round_trip().max(self.read_lag()));

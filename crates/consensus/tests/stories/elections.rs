@@ -142,6 +142,21 @@ fn a_failover_on_slow_disks_takes_one_election() {
 }
 
 #[test]
+fn voters_whose_slow_syncs_end_together_do_not_split_the_vote() {
+    for (voters, sync_time) in [(3, SECOND), (5, SECOND), (5, 2 * SECOND)] {
+        let mut cluster = Cluster::new(voters);
+        (1..=voters).for_each(|id| cluster.node(id).sync_time = sync_time);
+        for n in 0..200 {
+            cluster.propose(1, &n.to_string());
+            cluster.run(50 * MS);
+        }
+        cluster.stop(1);
+        cluster.within(SECOND + 5 * sync_time, |cluster| cluster.leader().is_some());
+        assert_eq!(cluster.status(2).term.0, 2, "{voters} at {sync_time:?}");
+    }
+}
+
+#[test]
 fn a_pause_of_every_node_causes_no_election() {
     let mut cluster = Cluster::new(5);
     cluster.now += 60 * SECOND;

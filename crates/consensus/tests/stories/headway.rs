@@ -337,3 +337,18 @@ fn with_long_timeouts_a_gap_that_small_messages_leave_first_mutes_nobody() {
         (2, 1)
     );
 }
+
+#[test]
+fn with_long_timeouts_a_leader_that_gets_no_large_writes_gives_way_too() {
+    let mut cluster = Cluster::stopped(3);
+    cluster.heartbeat = 300 * MS;
+    (1..=3).for_each(|id| cluster.start(id));
+    cluster.run(15 * SECOND);
+    let mut pipes = Pipes::new(|_, to| match to {
+        1 => Pipe::Narrow(1400),
+        _ => Pipe::Perfect,
+    });
+    (2..=3).for_each(|id| _ = cluster.propose(id, &"x".repeat(4000)));
+    pipes.run(&mut cluster, 4 * SECOND);
+    assert_eq!(cluster.payloads(2).len(), 2);
+}

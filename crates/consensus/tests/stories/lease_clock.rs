@@ -292,3 +292,39 @@ fn it_stays_within_the_leaders_runway_unless_its_apply_is_stuck() {
     let moved = moved_in(&mut cluster, 10 * SECOND);
     assert!(moved > 3500 * MS, "{moved:?}");
 }
+
+/// Slows every voter's disk, and has each node with clients write ten times a second.
+fn renewing_on_slow_disks(sync_time: Duration) -> (Cluster, impl Fn(&mut Cluster)) {
+    let mut cluster = Cluster::with_two_tiers(6);
+    (1..=5).for_each(|id| cluster.node(id).sync_time = sync_time - 7 * MS * id as u32);
+    let renew = |cluster: &mut Cluster| {
+        for id in Vec::from_iter(cluster.nodes.keys().copied()) {
+            cluster.core(id).report_front_end(Duration::ZERO, true);
+            cluster.propose(id, "renewal");
+        }
+    };
+    lost_in(&mut cluster, 10 * SECOND, renew);
+    (cluster, renew)
+}
+
+#[test]
+fn disks_that_are_slow_but_steady_hold_it_only_within_the_budget() {
+    for sync_time in [700 * MS, 1200 * MS, 2 * SECOND] {
+        let (mut cluster, renew) = renewing_on_slow_disks(sync_time);
+        let lost = lost_in(&mut cluster, 20 * SECOND, renew);
+        assert!(lost < 4 * SECOND + sync_time, "{lost:?} at {sync_time:?}");
+    }
+}
+
+#[test]
+fn it_still_stops_when_slow_disks_hang() {
+    let (mut cluster, renew) = renewing_on_slow_disks(1200 * MS);
+    let before = cluster.lease_clock(3);
+    (1..=5).for_each(|id| cluster.node(id).disk_stalled = true);
+    lost_in(&mut cluster, 6 * SECOND, &renew);
+    (1..=5).for_each(|id| cluster.node(id).sync_time = Duration::ZERO);
+    (1..=5).for_each(|id| cluster.node(id).disk_stalled = false);
+    cluster.run(100 * MS);
+    // What was logged during the last sync, and in the 1.7 s for which the next may take.
+    assert!(cluster.lease_clock(3) - before < 3200 * MS);
+}

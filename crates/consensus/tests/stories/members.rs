@@ -412,3 +412,15 @@ fn no_write_is_logged_behind_a_change_that_leaves_two_voters() {
     (others.iter()).for_each(|id| cluster.node(*id).disk_stalled = false);
     cluster.within(SECOND, |it| it.payloads(others[1]) == ["a"]);
 }
+
+#[test]
+fn a_third_voter_may_be_added_as_soon_as_the_second_serves() {
+    for sync_time in [Duration::ZERO, 40 * MS, 300 * MS] {
+        let mut cluster = Cluster::new(1);
+        change(&mut cluster, 1, add(2, false)).unwrap();
+        cluster.start(2);
+        cluster.node(2).sync_time = sync_time;
+        cluster.within(5 * SECOND, Cluster::all_serve);
+        verdict(&mut cluster, 1, add(3, false), 5 * SECOND).unwrap();
+    }
+}

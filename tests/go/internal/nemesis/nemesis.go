@@ -21,7 +21,18 @@ type Fault struct {
 }
 
 // Catalogue lists every kind of round.
-var Catalogue = []Fault{
+var Catalogue = slices.Concat(Outages, Stragglers)
+
+// Stragglers are the rounds in which a node answers heartbeats but cannot work, or has missed a
+// change of members. Older releases do not get through them.
+var Stragglers = []Fault{
+	{"stall-data", strike(stallData)},
+	{"large-packets", loseLargePackets},
+	{"away", awayWhileMembersChange},
+}
+
+// Outages are the other rounds.
+var Outages = []Fault{
 	{"kill", strike(kill)},
 	{"pause", strike(pause)},
 	{"isolate", strike(isolate)},

@@ -1,7 +1,9 @@
 package nemesis
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"tidewater/tests/internal/cluster"
@@ -57,6 +59,37 @@ func partialPartition(t *trial.Trial) error {
 	t.Note("cut %v off from %v only", near, far)
 	t.Partition(near, far)
 	return settles(t)
+}
+
+// loseLargePackets narrows one voter's links, in either direction or both. A write that is too
+// large for them must still succeed through another voter.
+func loseLargePackets(t *trial.Trial) error {
+	narrow := cluster.Link{LargestPacket: 1400}
+	chosen, err := victims(t)
+	if err != nil {
+		return err
+	}
+	victim, ways := chosen[:1], 1+t.Random.IntN(3)
+	others := cluster.Except(t.Members(), victim...)
+	if ways&1 != 0 {
+		t.Note("lose the large packets from %v", victim)
+		t.SetLinks(victim, others, narrow)
+	}
+	if ways&2 != 0 {
+		t.Note("lose the large packets to %v", victim)
+		t.SetLinks(others, victim, narrow)
+	}
+	hold(t)
+	voters := cluster.Except(t.Voters, victim...)
+	turn := 0
+	if err := insist(func(ctx context.Context) error {
+		turn++
+		_, err := t.On(voters[turn%len(voters)]).Etcd.Put(ctx, "/unrecorded", strings.Repeat("x", 4*narrow.LargestPacket))
+		return err
+	}); err != nil {
+		return fmt.Errorf("P8: a majority has sound links, but commits no large write: %w", err)
+	}
+	return nil
 }
 
 // noMajority leaves the leader one follower at most, and the others alone.

@@ -100,6 +100,11 @@ func stallDisk(t *trial.Trial, node *cluster.Node) error {
 	return t.SetDisk(disk.State{Mode: disk.Stalled}, node)
 }
 
+func stallData(t *trial.Trial, node *cluster.Node) error {
+	t.Note("stall the data disk of %v, and not its log", node)
+	return t.SetDisk(disk.State{Mode: disk.DataStalled}, node)
+}
+
 func fillDisk(t *trial.Trial, node *cluster.Node) error {
 	t.Note("fill the disk of %v", node)
 	return t.SetDisk(disk.State{Mode: disk.Full}, node)

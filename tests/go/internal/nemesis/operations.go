@@ -50,14 +50,18 @@ func handOver(t *trial.Trial) error {
 		if err != nil {
 			return err
 		}
-		status, err := followers[0].Status(ctx)
-		if err != nil {
-			return err
-		}
-		t.Note("move leadership from %v to %v", leader, followers[0])
-		_, err = t.On(leader).Etcd.MoveLeader(ctx, status.Header.MemberId)
-		return err
+		return crown(ctx, t, leader, followers[0])
 	})
+}
+
+func crown(ctx context.Context, t *trial.Trial, leader, heir *cluster.Node) error {
+	status, err := heir.Status(ctx)
+	if err != nil {
+		return err
+	}
+	t.Note("move leadership from %v to %v", leader, heir)
+	_, err = t.On(leader).Etcd.MoveLeader(ctx, status.Header.MemberId)
+	return err
 }
 
 // insist repeats a step until it succeeds, as an operator would.
@@ -100,11 +104,15 @@ func reconfigure(etcd *clientv3.Client, node *cluster.Node, done func(*pb.Member
 
 // replaceMember adds a learner, promotes it and removes another voter, which may be the leader.
 // A bystander crashes between the steps.
-func replaceMember(t *trial.Trial) error {
+func replaceMember(t *trial.Trial) error { return replaceMemberWithout(t) }
+
+// replaceMemberWithout leaves out the followers that are away, and crashes nobody if there are any.
+func replaceMemberWithout(t *trial.Trial, away ...*cluster.Node) error {
 	leaving, followers, err := t.Roles()
 	if err != nil {
 		return err
 	}
+	followers = cluster.Except(followers, away...)
 	if coin(t) {
 		leaving, followers = followers[0], append(followers[1:], leaving)
 	}
@@ -114,7 +122,7 @@ func replaceMember(t *trial.Trial) error {
 	}
 	etcd, bystander := t.On(followers[0]).Etcd, followers[len(followers)-1]
 	crash := func() error {
-		if coin(t) {
+		if len(away) > 0 || coin(t) {
 			return nil
 		}
 		return steps(func() error { return t.CutPower(bystander) }, bystander.Start)
@@ -153,6 +161,35 @@ func replaceMember(t *trial.Trial) error {
 		return t.Load.SetEndpoints(cluster.Endpoints(t.Members()))
 	}
 	return steps(add, joining.Start, crash, promote, crash, remove, retire)
+}
+
+// awayWhileMembersChange brings a voter back to a leader that it has never heard of.
+func awayWhileMembersChange(t *trial.Trial) error {
+	_, followers, err := t.Roles()
+	if err != nil {
+		return err
+	}
+	away := followers[0]
+	if coin(t) {
+		t.Kill(away)
+	} else if err := isolate(t, away); err != nil {
+		return err
+	}
+	if err := replaceMemberWithout(t, away); err != nil {
+		return err
+	}
+	newest := t.Voters[len(t.Voters)-1]
+	if err := insist(func(ctx context.Context) error {
+		leader, _, err := t.Roles()
+		if err != nil || leader == newest {
+			return err
+		}
+		return crown(ctx, t, leader, newest)
+	}); err != nil {
+		return err
+	}
+	t.ResetConnections(away) // Or the held bytes would bring it up to date.
+	return steps(t.Mend, func() error { return t.AwaitCommit(away) })
 }
 
 // forgetMembership takes a node back to before a change of members, or wipes it, so that all it

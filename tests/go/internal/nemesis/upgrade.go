@@ -15,7 +15,9 @@ var notInMidUpgrade = []string{
 // Upgrade moves the members to another binary one by one, in random order, with two rounds of faults
 // before each. Half of them are stopped gently, and the others lose power.
 func Upgrade(t *trial.Trial, faults []Fault, binary string) error {
-	faults = slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return slices.Contains(notInMidUpgrade, f.Name) })
+	faults = slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool {
+		return slices.Contains(notInMidUpgrade, f.Name) || slices.ContainsFunc(Stragglers, func(s Fault) bool { return s.Name == f.Name })
+	})
 	members := t.Members()
 	// The last is a voter, since the cluster does not wait for an older replica that is down.
 	last := t.Random.IntN(len(t.Voters))

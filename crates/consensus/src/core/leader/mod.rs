@@ -19,6 +19,7 @@ use tidewater_wire::{LogIndex, NodeId, Term};
 use self::roll_call::RollCall;
 use self::spares::Spares;
 use super::Core;
+use super::headway::WAIT_UNIT;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
 use crate::lease_clock::Stamper;
@@ -243,6 +244,7 @@ impl Core {
         self.grants.latest = Some(Grant {
             nodes: self.loads.nodes(),
             writers: Some(self.writers()),
+            sync_time: self.durability.sync_time.div_duration_f64(WAIT_UNIT) as u32,
             rate: asked.chain(self.grants.sealing.asked_rate()).min(),
         });
     }
