@@ -66,7 +66,7 @@ impl Store {
             (point.position.index, point.membership.version)
         };
         let noted = Reach::noted(&self.disks.data, self.id).ok()?;
-        if last.index < applied || noted.is_beyond(term, last.index) {
+        if last.index < applied || noted.shows_rollback(term, last) {
             return None;
         }
         Some(End {
