@@ -31,6 +31,10 @@ Cost: the guide's command has one more flag.
 | A waiter's read spans a restore or an import | etcd's waiters ask for the last key created before their own, and have won if there is none. Every restored key is newer than any old token | That read fails as compacted if it finds nothing and the token is from before the restore, or is a skipped revision. Only a reply changes |
 | A lock is taken after the backup, for longer than the hold | The hold came from the leases in the backup, which misses a job that ran at another hour | The state remembers the longest TTL under which a conditional put ever made a leased key, up to ten minutes, and the default hold covers it. It is saved but not hashed |
 
+The first version refused every read of that shape for good, which a tester showed with a walk from the newest key to the oldest
+(state-1). Now it is refused only until ten minutes after the hold, and not if the range's oldest key has no lease. Within that
+time, the same read of an empty range or of leased keys cannot be told from a waiter's.
+
 Cost: one such put under a long TTL lengthens every later restore's default hold, to ten minutes at most. `--hold-grants` overrides it.
 
 **What cannot be fixed.** In each case two pasts leave the same file and send the same requests, and one of them has no holder.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use tidewater_node::{Node, NodeConfig};
 use tokio::{
     net::TcpListener,
@@ -52,7 +52,10 @@ fn configure_and_run(args: &ServeArgs) -> anyhow::Result<()> {
             "{url} has only passwords to protect it: this node will stop on reaching its cluster unless authentication is on there; see --allow-unauthenticated"
         );
     }
-    raise_descriptor_limit();
+    // The usual soft limit of 1,024 would not hold a tenth of a node's clients.
+    if let Err(error) = tidewater_host::raise_descriptor_limit() {
+        warn!(%error, "cannot raise the limit on open files");
+    }
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -166,20 +169,6 @@ fn founds_alone(node: &NodeConfig) -> bool {
         && node.initial_cluster.len() <= 1
         && node.replica_of.is_empty()
         && node.listen_peer_urls.iter().all(is_loopback)
-}
-
-/// The usual soft limit of 1,024 would not hold a tenth of a node's clients.
-fn raise_descriptor_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    ) {
-        warn!(%error, "cannot raise the limit on open files");
-    }
 }
 
 fn notify_systemd(state: &str) {

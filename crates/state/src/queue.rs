@@ -20,6 +20,10 @@ use crate::{
 /// How many withdrawals are remembered. A call that waits on the key looks within moments.
 const KEPT_WITHDRAWALS: usize = 4096;
 
+/// For how long after a restore's hold, or an import, a read from the lost history may yet arrive.
+/// gRPC's clients dial again at least every two minutes.
+const LOST_WAITERS_MS: u64 = 600_000;
+
 /// The create revisions of keys that several calls had put, and that a node took out of their line
 /// because one of those gave up. They are neither hashed nor saved, and no command depends on them.
 pub(crate) type Withdrawals = Arc<VecDeque<Revision>>;
@@ -89,11 +93,16 @@ impl State {
             (is_restored && ahead < self.epoch)
                 || (ahead < self.revision && self.skipped.contains(&ahead.next()))
         };
-        if is_waiters && is_lost() {
+        let may_still_come =
+            self.leases.clock_ms < self.grants_from_ms.saturating_add(LOST_WAITERS_MS);
+        if is_waiters && may_still_come && is_lost() {
             let tree = &self.keys.tree;
             let span = tree.span(&key_range(&read.key, &read.range_end));
-            let queue = tree.summarize(span.clone(), &(Revision(0)..=ahead));
-            if tree.created_at(span, queue.newest).is_none() {
+            let queue = tree.summarize(span.clone(), &(Revision(0)..=Revision::MAX));
+            // A key without a lease shows that this is no lock's queue.
+            let would_win = (tree.created_at(span, queue.oldest))
+                .is_none_or(|first| first.create_revision() > ahead && first.lease().0 != 0);
+            if would_win {
                 return Err(errors::compacted(self.skipped.end.max(self.compacted)));
             }
         }

@@ -281,6 +281,19 @@ fn a_waiter_from_a_lost_history_is_not_told_that_nobody_is_ahead() {
             assert!(refusal.is(&errors::COMPACTED), "{refusal}");
         }
         assert_eq!(ahead_of(&state, state.revision().0 + 1), Ok(0));
+
+        // Other programs may read in the same way.
+        let mut store = Store {
+            state,
+            ..Store::default()
+        };
+        let mut later = store.clone();
+        store.apply(Op::Put(put("lock/plain", "", 0))).unwrap();
+        assert_eq!(ahead_of(&store.state, 10), Ok(0));
+        later.pass(599_000);
+        assert!(ahead_of(&later.state, 10).is_err());
+        later.pass(61_000);
+        assert_eq!(ahead_of(&later.state, 10), Ok(0));
     }
 }
 
