@@ -12,6 +12,8 @@ use super::{Holdings, Peers, Store};
 
 /// How long a member that does not answer is taken to have the history, and to be ready.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
+/// The wait ends once rounds have brought nothing for so long, and there have been so many.
+const FAILURE_PATIENCE: (Duration, u32) = (Duration::from_secs(10), 3);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Arrival {
@@ -26,15 +28,30 @@ pub(crate) enum Arrival {
 pub(super) struct Usher {
     /// Since when only silent members have been a reason to wait.
     doubted_at: Option<Duration>,
+    /// What has been wanted without change, since when, and for how many rounds.
+    standstill: Option<(Vec<Gap>, Duration, u32)>,
 }
 
 impl Usher {
-    /// Asks every other member, unless the wait is over. The node would fetch the `wanted` history.
+    /// A peer is sending its history to another node, so this one's turn will come.
+    pub fn note_queue(&mut self) {
+        self.standstill = None;
+    }
+
+    /// Whether what is offered does not arrive, as when an older build cannot send it.
+    fn is_in_vain(&mut self, wanted: &[Gap], now: Duration) -> bool {
+        self.standstill.take_if(|(before, ..)| before != wanted);
+        let (_, since, rounds) = (self.standstill).get_or_insert_with(|| (wanted.to_vec(), now, 0));
+        *rounds += 1;
+        now >= *since + FAILURE_PATIENCE.0 && *rounds > FAILURE_PATIENCE.1
+    }
+
+    /// Call before each round. Asks every other member, unless the wait is over. The node would fetch the `wanted` history.
     pub fn survey(&mut self, store: &Store, peers: &dyn Peers, wanted: &[Gap], now: Duration) {
         if store.notes().arrival == Arrival::Settled {
             return;
         }
-        if wanted.is_empty() || store.is_replica() {
+        if wanted.is_empty() || store.is_replica() || self.is_in_vain(wanted, now) {
             return store.settle_arrival();
         }
         // Before asking, so that of two nodes that ask at once, one sees the other wait.

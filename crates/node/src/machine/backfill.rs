@@ -14,7 +14,7 @@ use tidewater_wire::{NodeId, Revision};
 use super::{
     Call, Holdings, Peers, Store,
     arrival::Usher,
-    calls::{Question, Span, ask},
+    calls::{HISTORY_IS_LENT, Question, Span, ask},
     piecing::gather_remains,
 };
 use crate::Fatal;
@@ -81,7 +81,7 @@ impl Backfiller {
         }
         match filled {
             Err(StorageError::Full(_)) => {
-                self.rest_until = now + FULL_DISK_DELAY;
+                self.await_room(store, now);
                 return Ok(false);
             }
             filled => filled?,
@@ -90,7 +90,7 @@ impl Backfiller {
         let Some(peer) = round.unvisited.pop() else {
             self.rest_until = now + RETRY_DELAY;
             match self.conclude(store, peers, round, now) {
-                Err(StorageError::Full(_)) => self.rest_until = now + FULL_DISK_DELAY,
+                Err(StorageError::Full(_)) => self.await_room(store, now),
                 concluded => concluded?,
             }
             return Ok(false);
@@ -98,6 +98,12 @@ impl Backfiller {
         self.visit = round.visit(store, peers, peer);
         self.round = Some(round);
         Ok(true)
+    }
+
+    /// Room may never come, so the node does not stay unready for it.
+    fn await_room(&mut self, store: &Store, now: Duration) {
+        self.rest_until = now + FULL_DISK_DELAY;
+        store.settle_arrival();
     }
 
     /// Takes one page, newest part first. A part that fails leaves the older ones to be tried.
@@ -122,7 +128,7 @@ impl Backfiller {
                     return Ok(true);
                 }
                 Err(StorageError::Full(_)) => {
-                    self.rest_until = now + FULL_DISK_DELAY;
+                    self.await_room(store, now);
                     return Ok(false);
                 }
                 Err(error @ (StorageError::Damaged { .. } | StorageError::NewerFormat { .. })) => {
@@ -134,9 +140,13 @@ impl Backfiller {
         };
         tracing::debug!(peer = %visit.peer, %error, "cannot fetch history");
         self.last_error = Some(format!("{}: {error}", visit.peer));
+        if error.to_string() == HISTORY_IS_LENT {
+            self.usher.note_queue();
+        }
         // Keep what has arrived, since peers may each hold only a piece of this part.
         match part.keep(&store.history) {
-            Ok(()) | Err(StorageError::Full(_)) => {}
+            Ok(()) => {}
+            Err(StorageError::Full(_)) => store.settle_arrival(),
             Err(error) => return Err(error.into()),
         }
         let is_declined = error.kind() == io::ErrorKind::Other;

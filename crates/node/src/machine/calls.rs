@@ -18,7 +18,7 @@ use super::{
 };
 
 const HISTORY_BYTES_PER_ANSWER: usize = 4 << 20;
-const HISTORY_IS_LENT: &str = "it is sending its history to another node";
+pub(super) const HISTORY_IS_LENT: &str = "it is sending its history to another node";
 pub(super) const UNKNOWN_QUESTION: &str = "this version does not know that question";
 pub(super) const OTHER_LINEAGE: &str = "it may have another cluster's data";
 

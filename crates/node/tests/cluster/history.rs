@@ -251,7 +251,7 @@ impl Manual {
     }
 
     /// Whether it awaits its history after one more step.
-    fn awaits_after(&self, backfiller: &mut Backfiller, peers: &Others, seconds: u64) -> bool {
+    fn awaits_after(&self, backfiller: &mut Backfiller, peers: &dyn Peers, seconds: u64) -> bool {
         let now = Duration::from_secs(seconds);
         backfiller.step(&self.store, peers, now).unwrap();
         self.store.awaits_history()
@@ -286,4 +286,29 @@ async fn most_members_never_wait_for_history_and_none_waits_long_for_a_silent_on
     let backfiller = &mut Backfiller::default();
     let seconds = (0..100).find(|&second| !third.awaits_after(backfiller, &peers, second));
     assert!(seconds >= Some(5), "{seconds:?}");
+}
+
+#[tokio::test]
+async fn a_member_does_not_wait_for_history_that_cannot_be_sent() {
+    let holder = Manual::filled(3).await;
+    let (node, lacking) = (holder.without_history(), holder.without_history());
+    // Being too old to say what it holds, it is taken to hold everything.
+    let (peers, mut backfiller) = (OldPeer(lacking.store), Backfiller::default());
+    let seconds = (0..10_000).find(|&second| !node.awaits_after(&mut backfiller, &peers, second));
+    assert!(seconds >= Some(10) && !node.store.history.gaps().is_empty());
+}
+
+#[tokio::test]
+async fn a_member_does_not_wait_for_history_that_it_has_no_room_for() {
+    let holder = Manual::filled(3).await;
+    let disk = holder.disk.image();
+    let mut files = disk.files();
+    files.retain(|(path, _)| path.ends_with(".history"));
+    // The oldest stays, since a tight disk does not even ask for that.
+    (files[1..].iter()).for_each(|(path, _)| disk.remove(path).unwrap());
+    let node = Manual::open(disk, holder.store.tuning.clone());
+    node.disk.set_capacity(Some(node.disk.used_bytes()));
+    let (peers, mut backfiller) = (holder.peer(), Backfiller::default());
+    assert!(node.awaits_after(&mut backfiller, &peers, 0));
+    assert!((0..1000).any(|_| !node.awaits_after(&mut backfiller, &peers, 0)));
 }
