@@ -14,7 +14,7 @@
 
 Changes still take effect when committed. Taking them when logged would make mixed builds count different majorities.
 
-**What is left.** If the leader of two voters is lost for good between committing a promotion and anyone hearing of it, the other still waits. Nothing has been acknowledged then and the third does not serve as a voter, so that is the loss of one of two.
+**What is left.** If the leader of two voters is lost for good between committing a promotion and anyone hearing of it, the other still waits. Nothing has been acknowledged then and the third does not serve as a voter, so that is the loss of one of two. The survivor could perhaps act on a promotion that it has only logged, since of two voters nobody can overwrite what the follower holds. That was not built: it would move the end of the time in which a loss stops the cluster by one round trip, and add a second rule for when a change counts.
 
 **Cost.** One more commit for a removal or a promotion, which is awaited for up to 21 s, and one sync before a new voter serves.
 

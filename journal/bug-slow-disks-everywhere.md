@@ -22,7 +22,7 @@ Five voters and a replica on one busy machine, with 48 sessions and a little oth
 **What is left.**
 
 - A failover waits for the syncs under way, the pre-vote, two rounds of votes, the first entry and the client's write: about eight syncs, so 10 s at 1.2 s. Each records a promise that the next step needs.
-- When syncs *suddenly* take 1.5 s or more, a stock client with an 8 s TTL can give its session up, before this fix as after. The renewal in flight asked for too little slack, so it must be made again, and four syncs take longer than the 5.3 s that the client has left. Acknowledging the first would break P7.
+- When syncs *suddenly* take 1.5 s or more, a stock client with an 8 s TTL can give its session up, before this fix as after. The renewal in flight asked for too little slack, so it must be made again, and four syncs take longer than the 5.3 s that the client has left. Acknowledging the first would break P7. `tests/known-bugs/renewal_as_syncs_turn_slow.py` shows it.
 - A starved leader still paces a mass expiry by its own apply (seed 70121 of the fault test). Ending leases faster than it can apply that would queue renewals behind the expiry, and cost live sessions.
 
 **Cost.** If slow disks then hang, the clock runs for up to 2 s more before it stops. Nodes behind a source or leader of an older release count lag as before.

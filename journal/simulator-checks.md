@@ -13,3 +13,20 @@ the entry, and both copies were intact. The check listed what a fault had taken 
 Counting unmounted volumes passes the seed, but no longer catches the planted bug `ErasedLog`. So an entry that commits after the
 last fault is now excused only if some fault found a copy of it and left none. The check is also stricter in one way: an entry that a
 start finds in a log after all is no longer excused.
+
+## Faults that are dealt again
+
+The simulator had stopped dealing some faults after failing seeds, or had excused them (K42), and started nodes in another order than
+the product (K45).
+
+| Commit | What it held back | Now |
+|---|---|---|
+| 3e7bfe6 | Faults on most nodes before each had saved a change of members | Dealt |
+| 3e7bfe6, b7728a0 | A damaged or restored node was allowed to stop as foreign | Only one on another cluster's folder may |
+| 3e7bfe6 | Damage to a frame that not every member had | Dealt, and [the product mended](bug-damage-without-a-majority.md) |
+| cbca601 | A trim whose sync failed counts as made | Kept, since that frame can survive. If a start finds that it did not, its entries count again |
+| a0e1583 | It narrowed an earlier excuse for lost history | See [the history that could be kept](bug-history-that-could-be-kept.md) |
+
+Nodes now sync their folders, enrol again after a repair, vote before they have read their checkpoint, and start a second time if that
+proves damaged, as the product does. Seed 40004415 failed because no simulated node ran the job that lets it fetch again the history
+that it had dropped for room.
