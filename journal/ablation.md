@@ -114,5 +114,6 @@ Every handshake is still made, and one that may bring a session can wait 2 s at 
 
 **Three constants have less room than a factor of two:** `crowded` halved and `longest_greeting` doubled as above, the second now
 with 10 sessions lost, and `handshake_turns` halved, with 65. Eight handshakes have that room, but take ready p50 in the wide flood
-from 0.23 to 0.30 s. The memory of a path's baseline and the figures of `freshness.rs` are not varied. The model has no path that
+from 0.23 to 0.30 s. `handshake_turns` has had that room since [moving sessions keep their places](bug-moving-sessions-passed-over.md), and the other two must now pass at nine tenths and at one and a half times.
+The memory of a path's baseline and the figures of `freshness.rs` are not varied. The model has no path that
 changes, and the slack's limits are part of the stated guarantee.

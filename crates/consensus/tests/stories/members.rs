@@ -235,7 +235,7 @@ fn a_second_voter_joins_a_first_that_has_forgotten_that_the_change_committed() {
     change(&mut cluster, 1, add(2, false)).unwrap();
     cluster.start(1);
     cluster.start(2);
-    cluster.within(6 * SECOND, Cluster::is_whole);
+    cluster.within(3 * SECOND, Cluster::is_whole);
 }
 
 #[test]
