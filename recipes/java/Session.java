@@ -28,9 +28,19 @@ public final class Session implements AutoCloseable {
       this.renewedAt = renewedAt;
     }
 
-    /** A fifth of the TTL is left, in which a holder must stop its work. */
+    /** Until only a fifth of the TTL is left, in which a holder must stop its work. */
+    private long nanosLeft() {
+      return renewedAt + ttl.toNanos() / 5 * 4 - System.nanoTime();
+    }
+
     boolean isSafe() {
-      return !isGone && System.nanoTime() - renewedAt < ttl.toNanos() / 5 * 4;
+      return !isGone && nanosLeft() > 0;
+    }
+
+    private synchronized void noteRenewal(long sentAt) {
+      if (sentAt - renewedAt > 0) {
+        renewedAt = sentAt;
+      }
     }
 
     Op put(String key, String value) {
@@ -64,6 +74,7 @@ public final class Session implements AutoCloseable {
       }
     }
     repeat(this::renew);
+    repeat(this::rescue);
     if (!keys.isEmpty()) {
       repeat(this::keepListed);
     }
@@ -137,11 +148,29 @@ public final class Session implements AutoCloseable {
       var answer =
           store.call(timeout, held.ttl, client -> client.getLeaseClient().keepAliveOnce(held.id));
       roundTrip = System.nanoTime() - answer.sentAt();
-      held.renewedAt = answer.sentAt();
+      held.noteRenewal(answer.sentAt());
     } catch (Store.Refused refusal) {
       refusal.throwUnlessLeaseGone();
       held.isGone = true;
       lease = grant();
+    }
+  }
+
+  /**
+   * Renews beside an attempt that is late, ever sooner as the work is about to stop. That one may
+   * have lost its packets, or a proxy may have sent it to a paused node.
+   */
+  private void rescue() throws InterruptedException {
+    var held = lease;
+    long left = held.nanosLeft();
+    long threshold = held.ttl.toNanos() / 10 * 3;
+    if (0 < left && left <= threshold && !held.isGone) {
+      long sentAt = System.nanoTime();
+      store.tryOnce(held.ttl.dividedBy(2), client -> client.getLeaseClient().keepAliveOnce(held.id))
+          .thenRun(() -> held.noteRenewal(sentAt));
+      Thread.sleep(Math.max(TimeUnit.NANOSECONDS.toMillis(left / 5 * 2), 100));
+    } else {
+      TimeUnit.NANOSECONDS.sleep(left > threshold ? left - threshold : held.ttl.toNanos() / 10);
     }
   }
 

@@ -12,9 +12,13 @@ import io.etcd.jetcd.watch.WatchResponse;
 import io.grpc.Status;
 import java.io.EOFException;
 import java.io.File;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +81,7 @@ public final class Store implements AutoCloseable {
 
   private final ClientBuilder settings;
   private final List<URI> nodes = new ArrayList<>();
-  private int turn;
+  private long turn = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
   private Client current;
 
   /** The settings hold TLS and the login, and no endpoints. */
@@ -147,6 +151,15 @@ public final class Store implements AutoCloseable {
       boolean hurries = System.nanoTime() - began < 5 * timeout.toNanos();
       pause(hurries ? Math.min(shortest / 4, PAUSE) : PAUSE);
     }
+  }
+
+  /** An attempt beside those of {@link #call}, on a connection of its own. */
+  <T> CompletableFuture<T> tryOnce(Duration timeout, Function<Client, CompletableFuture<T>> call)
+      throws InterruptedException {
+    var twin = twin();
+    var reply = call.apply(twin.client()).orTimeout(timeout.toMillis(), MILLISECONDS);
+    reply.whenCompleteAsync((answer, failure) -> twin.close());
+    return reply;
   }
 
   /**
@@ -226,8 +239,7 @@ public final class Store implements AutoCloseable {
       throw new InterruptedException();
     }
     if (current == null) {
-      var node = nodes.get(turn);
-      var builder = settings.copy().endpoints(node).authority(node.getAuthority());
+      var builder = settings.copy().endpoints(address()).authority(node().getAuthority());
       // However long an answer may take, a machine that is down gets 3 s.
       builder.connectTimeout(Duration.ofSeconds(3)).maxInboundMessageSize(Integer.MAX_VALUE);
       current = builder.waitForReady(false).retryMaxAttempts(0).build();
@@ -243,10 +255,34 @@ public final class Store implements AutoCloseable {
     if (tried != current) {
       return false;
     }
-    LOG.warning(nodes.get(turn) + ": " + cause);
+    LOG.warning(node() + ": " + cause);
     close();
-    turn = (turn + 1) % nodes.size();
+    turn++;
     return true;
+  }
+
+  private URI node() {
+    return nodes.get((int) (turn % nodes.size()));
+  }
+
+  /** One of the nodes that the name stands for. Left to itself, jetcd always takes the first. */
+  private URI address() {
+    var node = node();
+    try {
+      var found = InetAddress.getAllByName(node.getHost());
+      // The other family has the same nodes, and may be out of reach.
+      var addresses = Arrays.stream(found)
+                          .filter(found[0].getClass()::isInstance)
+                          .map(InetAddress::getHostAddress)
+                          .sorted()
+                          .toList();
+      var address = addresses.get((int) (turn / nodes.size() % addresses.size()));
+      return addresses.size() == 1
+          ? node
+          : new URI(node.getScheme(), null, address, node.getPort(), null, null, null);
+    } catch (UnknownHostException | URISyntaxException unresolved) {
+      return node;
+    }
   }
 
   static void pause(long longest) throws InterruptedException {

@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from threading import Event, Timer
+from threading import Event, Lock, Thread, Timer
 from typing import Self
 
 from etcd3gw.exceptions import Etcd3Exception
@@ -21,9 +21,12 @@ class Lease:
     unlisted: list[str]
     is_gone: bool = False
 
+    def time_left(self) -> float:
+        """Until only a fifth of the TTL is left, in which a holder must stop its work."""
+        return self.renewed_at + self.ttl * 0.8 - now()
+
     def is_safe(self) -> bool:
-        """A fifth of the TTL is left, in which a holder must stop its work."""
-        return not self.is_gone and now() < self.renewed_at + self.ttl * 0.8
+        return not self.is_gone and self.time_left() > 0
 
     def put(self, key: str, value: str) -> Json:
         return {"request_put": {"key": encode(key), "value": encode(value), "lease": self.id}}
@@ -38,6 +41,7 @@ class Session:
         self.store, self.closed = store, Event()
         self._ttl, self._keys = ttl, keys or {}
         self._cluster, self._born, self._round_trip = "", 0, 0.0
+        self._noting = Lock()
         while True:
             self.lease = self._grant(stop)
             try:
@@ -47,6 +51,7 @@ class Session:
                 if code_of(error) != LEASE_GONE:
                     raise
         repeat(self._renew, self.closed)
+        repeat(self._rescue, self.closed)
         if self._keys:
             repeat(self._keep_listed, self.closed)
 
@@ -96,11 +101,33 @@ class Session:
             "lease/keepalive", {"ID": lease.id}, self.closed, timeout, longest=lease.ttl
         )
         self._round_trip = now() - sent
-        if int(reply["result"].get("TTL", 0)) > 0:
-            lease.renewed_at = sent
-        else:
+        if not self._note_renewal(lease, reply["result"], sent):
             lease.is_gone = True
             self.lease = self._grant(self.closed)
+
+    def _note_renewal(self, lease: Lease, result: Json, sent: float) -> bool:
+        if is_alive := int(result.get("TTL", 0)) > 0:
+            with self._noting:
+                lease.renewed_at = max(lease.renewed_at, sent)
+        return is_alive
+
+    def _rescue(self) -> None:
+        """Renews beside an attempt that is late, ever sooner as the work is about to stop.
+
+        That one may have lost its packets, or a proxy may have sent it to a paused node.
+        """
+        lease = self.lease
+        left, threshold = lease.time_left(), lease.ttl * 0.3
+        if 0 < left <= threshold and not lease.is_gone:
+            Thread(target=self._renew_once, args=[lease], daemon=True).start()
+            self.closed.wait(max(left * 0.4, 0.1))
+        else:
+            self.closed.wait(left - threshold if left > threshold else lease.ttl / 10)
+
+    def _renew_once(self, lease: Lease) -> None:
+        sent = now()
+        reply = self.store.try_once("lease/keepalive", {"ID": lease.id}, lease.ttl / 2)
+        self._note_renewal(lease, reply.get("result", {}), sent)
 
     def close(self) -> None:
         """Removes the keys and passes every lock on, so stop the work first."""

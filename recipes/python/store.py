@@ -3,6 +3,7 @@
 import json
 import logging
 import random
+import socket
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
@@ -14,6 +15,7 @@ import requests
 from etcd3gw import exceptions
 from etcd3gw.client import Etcd3Client
 from etcd3gw.exceptions import Etcd3Exception
+from requests.adapters import HTTPAdapter
 
 Json = dict[str, Any]
 log = logging.getLogger("tidewater")
@@ -85,6 +87,36 @@ def raise_for_proxy(reply: requests.Response, **_: object) -> None:
         reply.raise_for_status()
 
 
+def address_of(name: str, turn: int) -> str:
+    """One of the nodes that a name stands for. Left to itself, a socket always takes the first."""
+    try:
+        found = socket.getaddrinfo(name, None, type=socket.SOCK_STREAM)
+    except OSError:
+        return name
+    addresses = sorted({(family, str(address[0])) for family, _, _, _, address in found})
+    # One address in each family is one node.
+    if len(addresses) == len(dict(addresses)):
+        return name
+    return addresses[turn % len(addresses)][1]
+
+
+class Dialler(HTTPAdapter):  # type: ignore[misc, unused-ignore]
+    """Connects to the address that has been chosen for a name. The certificate must have the name."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.addresses: dict[str, str] = {}
+
+    def build_connection_pool_key_attributes(self, *args: Any, **kwargs: Any) -> Any:
+        server, settings = super().build_connection_pool_key_attributes(*args, **kwargs)
+        name = server["host"]
+        tls = {"server_hostname": name} if server["scheme"] == "https" else {}
+        return {**server, "host": self.addresses.get(name, name)}, {**settings, **tls}
+
+    def add_headers(self, request: requests.PreparedRequest, **_: Any) -> None:
+        request.headers["Host"] = urlparse(request.url or "").netloc
+
+
 class Store:
     def __init__(
         self, endpoints: list[str], ca: str | None = None, cert: tuple[str, str] | None = None
@@ -94,8 +126,10 @@ class Store:
         if not self._nodes or not all(node.hostname and node.port for node in self._nodes):
             raise ValueError(f"endpoints must be URLs with ports, not {endpoints}")
         random.shuffle(self._nodes)
-        self._turn = 0
-        self._http = requests.Session()
+        self._turn, self._resolved_turn = random.randrange(1 << 30), -1
+        self._http, self._dialler = requests.Session(), Dialler()
+        self._http.mount("http://", self._dialler)
+        self._http.mount("https://", self._dialler)
         # Otherwise REQUESTS_CA_BUNDLE would replace `ca`.
         self._http.trust_env = False
         self._http.verify, self._http.cert = ca or True, cert
@@ -104,6 +138,9 @@ class Store:
     def _client(self, turn: int, timeout: float) -> Etcd3Client:
         node = self._nodes[turn % len(self._nodes)]
         host, port = node.hostname or "", node.port or 0
+        if turn > self._resolved_turn:
+            self._dialler.addresses[host] = address_of(host, turn // len(self._nodes))
+            self._resolved_turn = turn
         # However long an answer may take, a machine that is down gets 3 s.
         timeouts: Any = (min(timeout, 3), timeout)
         return Etcd3Client(
@@ -139,6 +176,14 @@ class Store:
             # A call with a short timeout is in a hurry, for a while.
             stop.wait(pause(min(timeout / 4, 0.5)) if now() < began + 5 * timeout else pause())
         raise Stopped
+
+    def try_once(self, path: str, request: Json, timeout: float) -> Json:
+        """An attempt beside those of `call`. The reply is empty if it fails."""
+        client = self._client(self._turn, timeout)
+        try:
+            return dict(client.post(client.get_url(path), json=request))
+        except (Etcd3Exception, requests.RequestException):
+            return {}
 
     def watch(self, watches: list[Json], quiet: float = QUIET) -> Iterator[Json]:
         """Yields the responses of one stream, until it fails or goes quiet.

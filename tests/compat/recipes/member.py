@@ -1,8 +1,10 @@
 """Uses the Python recipes. tests/go/compat/member_test.go has its settings and its answers."""
 
 import os
+import socket
 import sys
 import time
+from pathlib import Path
 from threading import Event, Thread
 
 from etcd3gw.exceptions import Etcd3Exception
@@ -10,6 +12,15 @@ from locks import Candidacy, Grant
 from session import Session
 from store import Store
 from views import Views
+
+if hosts := os.environ.get("HOSTS"):
+    known = [line.split() for line in Path(hosts).read_text().splitlines()]
+    look_up = socket.getaddrinfo
+    socket.getaddrinfo = lambda host, *args, **kwargs: [  # type: ignore[assignment, unused-ignore]
+        found
+        for address in [address for address, name in known if name == host] or [host]
+        for found in look_up(address, *args, **kwargs)
+    ]
 
 store, stop = Store(sys.argv[1].split(",")), Event()
 names = os.environ.get("VIEWS", "").split()

@@ -33,10 +33,12 @@ type rig struct {
 
 func newRig(t *testing.T) *rig { return newRigOf(t, 5) }
 
-func newRigOf(t *testing.T, size int) *rig {
+func newRigOf(t *testing.T, size int) *rig { return newRigFor(t, size, 2*patience) }
+
+func newRigFor(t *testing.T, size int, longest time.Duration) *rig {
 	t.Parallel()
 	nodes := cluster.StartT(t, cluster.Config{Size: size})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), longest)
 	t.Cleanup(cancel)
 	return &rig{nodes, t, ctx}
 }

@@ -4,17 +4,19 @@ package compat
 
 // The members in tests/compat/recipes use the recipes, and answer each line with their state. They
 // take endpoints, and these variables: VIEWS, prefixes to follow; KEY, to register with a TTL of 8 s;
-// ELECTION, to stand in; and in Java PASSWORD, to log in as root.
+// ELECTION, to stand in; in Java PASSWORD, to log in as root; and in Python HOSTS, a file of names.
 
 import (
 	"context"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,6 +121,22 @@ func testCandidates(t *testing.T, member program) {
 		// So many take longer than the last quick renewal counts.
 		s.untilMore("keepalive", 8)
 		s.untilLeading(true)
+	})
+	t.Run("renewal beside a late one", func(t *testing.T) {
+		s := member.site(t)
+		s.join("KEY=instance")
+		var waiting atomic.Int32
+		s.front.set("keepalive", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+			waiting.Add(1)
+			defer waiting.Add(-1)
+			// On a busy machine the time may run out first. A slow answer then starts another round.
+			select {
+			case <-r.Context().Done():
+			case <-time.After(5 * time.Second):
+				passed(w, r, forward)
+			}
+		})
+		s.until("three are out at once", func() bool { return waiting.Load() >= 3 })
 	})
 	t.Run("bad gateway", func(t *testing.T) {
 		s := leading(t)
@@ -253,6 +271,28 @@ func testViews(t *testing.T, member program) {
 		s.do(clientv3.OpPut("v/x", "1"))
 		s.untilKeys(1)
 		require.Equal(t, 1, (<-silent).count("watch"))
+	})
+	t.Run("one name for all nodes", func(t *testing.T) {
+		s := &memberSite{rig: newRigFor(t, 3, 4*patience), program: member}
+		var lines, host, port string
+		for _, node := range s.Nodes() {
+			host, port, _ = strings.Cut(address(node.ClientURL), ":")
+			lines += host + " store.test\n"
+		}
+		hosts := filepath.Join(t.TempDir(), "hosts")
+		require.NoError(t, os.WriteFile(hosts, []byte(lines), 0o600))
+		s.joinAt("http://store.test:"+port, "VIEWS=v/", "HOSTS="+hosts, "JAVA_TOOL_OPTIONS=-Djdk.net.hosts.file="+hosts)
+		for paused, node := range s.Nodes() {
+			s.untilKeys(paused)
+			node.Pause()
+			others := s.dial(cluster.Endpoints(cluster.Except(s.Nodes(), node))...)
+			s.until("a key is put", func() bool {
+				_, err := others.Put(s.ctx, "v/"+node.Name, "")
+				return err == nil
+			})
+			s.untilKeys(paused + 1)
+			node.Resume()
+		}
 	})
 	t.Run("busy view tells its age", func(t *testing.T) {
 		const keys, batch, changes = 40_000, 100, 3000
