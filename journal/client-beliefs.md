@@ -50,3 +50,7 @@ A registration takes its key again only if the key is free, or two processes wit
 ## Does the fault test see anything?
 
 It passed at its first run, which proved nothing, so two bugs were planted by hand. With views that never turn stale, both halves failed on a `discover --watch` that missed an instance for over 4 s. With a holder that trusts its lease for twice the TTL, both failed on an overlap. Unchanged, each run shows one overlapping step, by the library holder that was paused, and that holder's next write is fenced.
+
+## Through proxies, with many views
+
+That test has one path for each client, and two views. `tests/compat/run witnesses` adds the shipped proxy files, 16 views and 16 watches for each program, and the outcome of every write. It compares them with the store's whole history, so no rule needs a margin of time. Three bugs were planted in the Go module: writes that are repeated, views that never turn stale, and a grant that is trusted for three TTLs. Without a proxy, it found the last two in two runs of two, and the first in one.

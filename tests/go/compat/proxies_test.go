@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -27,32 +26,43 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
-// Each proxy runs with its files from deploy/proxies, in which only addresses and paths change.
+const debian = "debian/usr"
+
+// proxies has the command line of each.
+func proxies() map[string][]string {
+	return map[string][]string{
+		"nginx":   {tool(debian + "/sbin/nginx"), "-e", "stderr", "-g", "daemon off;", "-p", ".", "-c", "nginx.conf"},
+		"HAProxy": {tool(debian + "/sbin/haproxy"), "-f", "haproxy.cfg"},
+		"Traefik": {tool("traefik/bin/traefik"), "--configFile", "traefik.yml"},
+	}
+}
+
 func TestBehindProxies(t *testing.T) {
-	debian := filepath.Join(os.Getenv("COMPAT_TOOLS"), "debian/usr")
-	libraries, err := filepath.Glob(debian + "/lib/*-linux-gnu")
-	require.NoError(t, err)
-	for name, command := range map[string][]string{
-		"nginx":   {debian + "/sbin/nginx", "-e", "stderr", "-g", "daemon off;", "-p", ".", "-c", "nginx.conf"},
-		"HAProxy": {debian + "/sbin/haproxy", "-f", "haproxy.cfg"},
-		"Traefik": {debian + "/../../traefik/bin/traefik", "--configFile", "traefik.yml"},
-	} {
+	for name, command := range proxies() {
 		t.Run(name, func(t *testing.T) {
 			r := newRigOf(t, 3)
-			proxy := r.command(command[0], command[1:]...)
-			proxy.Env = append(os.Environ(), "LD_LIBRARY_PATH="+strings.Join(append(libraries, debian+"/lib"), ":"))
-			r.rollBehind(r.startProxy(proxy))
+			r.rollBehind(r.startProxy(command, r.secure()))
 		})
 	}
 }
 
-// startProxy restarts the nodes with mutual TLS, and returns the proxy's address.
-func (r *rig) startProxy(proxy *exec.Cmd) string {
+// secure restarts the nodes with mutual TLS.
+func (r *rig) secure() cluster.Credentials {
 	cluster.Kill(r.Nodes()...)
 	files, err := r.RequireCertificates()
 	require.NoError(r.t, err)
 	require.NoError(r.t, r.StartAll())
 	require.NoError(r.t, r.WaitReady(r.ctx))
+	return files
+}
+
+// startProxy returns its address. It has its files from deploy/proxies, in which only addresses and
+// paths change.
+func (r *rig) startProxy(command []string, files cluster.Credentials) string {
+	libraries, err := filepath.Glob(tool(debian + "/lib/*-linux-gnu"))
+	require.NoError(r.t, err)
+	proxy := r.command(command[0], command[1:]...)
+	proxy.Env = append(os.Environ(), "LD_LIBRARY_PATH="+strings.Join(append(libraries, tool(debian+"/lib")), ":"))
 	read := func(path string) string {
 		text, err := os.ReadFile(path)
 		require.NoError(r.t, err)
