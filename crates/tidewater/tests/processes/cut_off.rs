@@ -75,6 +75,8 @@ async fn it_answers_serializable_reads_with_their_age_until_it_restarts() {
 
     cluster.kill(0).unwrap();
     cluster.restart(0).unwrap();
+    // A serializable read gives up at once if no port is open.
+    cluster.wait_until_listening(PATIENCE).unwrap();
     fail(
         &mut cluster.tidewater(&["get", "key", "--serializable", "--timeout=7s"]),
         1,
