@@ -13,8 +13,8 @@
 **Cost.** More is refused, with the usual leave to try again: a connection that has about 2,400 replies of 1 MB unread, or about 9,000 calls waiting.
 A node of 2 GiB takes 24,576 connections, and one of 6 GiB 73,728. Between 6 and 9 GiB the default quota is up to 181 MiB below that of 76c9deb.
 
-**Left.** A node of 6 GiB keeps the smaller reserve, or the default quota would refuse a store of 2,000,000 values of 1 KiB that it holds today. It
-takes 11,000 clients beside that store. It lacks about 350 MiB only if nearly every value is also replaced during one checkpoint or backup.
+**Left.** A node of 6 GiB keeps the smaller reserve, or the default quota would refuse a store of 2,000,000 values of 1 KiB that it holds today. By the
+figures in docs/storage.md, and not by a run, it takes 11,000 clients beside that store, and lacks about 350 MiB only if nearly every value is also replaced during one checkpoint or backup.
 What each connection may always have, such as 256 watches and 32 calls, is bounded only by the limit on connections.
 
 **Tests.** `TestCallsThatWaitForTheirRequestCountAndAreRefusedPastTheShare`, `TestUnreadRepliesOfAnySizeAreRefusedPastTheShare`,

@@ -1,4 +1,7 @@
-"""One call deletes 2,000,000 keys. Others' puts should not wait for it. Control: it deletes one."""
+"""One transaction replaces 2,000,000 keys with one. Others' puts should not wait for it.
+
+Control: it deletes only one.
+"""
 
 import time
 
@@ -8,9 +11,9 @@ from rig import CONTROL, b64, background, cluster, prefix, verdict
 for batch in range(200):
     puts = [{"request_put": {"key": b64(f"k/{batch}/{number}")}} for number in range(10000)]
     node.must("kv/txn", {"success": puts})
-deletion = background(
-    node.must, "kv/deleterange", {"key": b64("k/0/0")} if CONTROL else prefix("k/")
-)
+deleted = {"key": b64("k/0/0")} if CONTROL else prefix("k/")
+steps = [{"request_delete_range": deleted}, {"request_put": {"key": b64("new")}}]
+deletion = background(node.must, "kv/txn", {"success": steps})
 longest = 0
 while deletion.is_alive():
     began = time.monotonic()

@@ -7,7 +7,7 @@ mod wheel;
 
 use std::time::Duration;
 
-use tidewater_wire::LeaseId;
+use tidewater_wire::{KeyRange, LeaseId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::wheel::{Item, Wheel};
@@ -222,6 +222,12 @@ impl Leases {
             && let Some(keys) = self.keys.get_mut(record.lease())
         {
             keys.remove(record.key());
+        }
+    }
+
+    pub fn detach_range(&mut self, id: LeaseId, range: &KeyRange) {
+        if let Some(keys) = self.keys.get_mut(id) {
+            keys.remove_span(keys.span(range));
         }
     }
 }

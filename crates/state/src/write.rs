@@ -1,5 +1,7 @@
 //! Carrying out writes that have passed every check.
 
+use std::collections::HashSet;
+
 use tidewater_wire::{KeyRange, LeaseId, Revision, pb};
 
 use crate::{
@@ -15,6 +17,8 @@ use crate::{
 const PREV_KV: RecordField = RecordField::whole(2);
 /// `DeleteRangeResponse.prev_kvs`.
 const PREV_KVS: RecordField = RecordField::whole(3);
+/// A deletion of so many takes its range out of each lease at once, and searches for no key.
+const MANY_KEYS: usize = 1024;
 
 /// The writes of one request. They share one revision, which exists only once a key has changed.
 pub(crate) struct Writer<'a> {
@@ -77,10 +81,12 @@ impl<'a> Writer<'a> {
 
     pub fn delete(&mut self, delete: &pb::DeleteRangeRequest) -> Reply {
         let tree = &mut self.state.keys.tree;
-        let removed = match key_range(&delete.key, &delete.range_end) {
-            KeyRange::Key(key) => tree.remove(&key).into_iter().collect(),
-            range => tree.remove_span(tree.span(&range)),
+        let range = key_range(&delete.key, &delete.range_end);
+        let removed: Vec<_> = match &range {
+            KeyRange::Key(key) => tree.remove(key).into_iter().collect(),
+            range => tree.remove_span(tree.span(range)),
         };
+        let bytes = self.forget(&removed, &range);
         let mut body = Body::default();
         if self.want_reply {
             body.push_message_fields(&pb::DeleteRangeResponse {
@@ -95,9 +101,11 @@ impl<'a> Writer<'a> {
             (self.state.chronicle).note_cause(self.revision, Cause::Deleted);
         }
         if removed.len() > 1 && self.state.revision < self.revision {
-            self.sweep(removed);
+            self.sweep(removed, bytes);
         } else {
-            removed.into_iter().for_each(|prev| self.bury(prev));
+            for prev in removed {
+                self.record(Change::deletion(prev, self.revision));
+            }
         }
         Reply::ready(self.state.revision, body)
     }
@@ -141,27 +149,30 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn bury(&mut self, prev: Record) {
-        self.forget(&prev);
-        self.record(Change::deletion(prev, self.revision));
-    }
-
-    fn sweep(&mut self, removed: Vec<Record>) {
-        let bytes_before = self.state.keys.totals.bytes;
-        removed.iter().for_each(|prev| self.forget(prev));
+    fn sweep(&mut self, removed: Vec<Record>, bytes: u64) {
         self.state.revision = self.revision;
         *self.sweep = Some(Sweep {
             revision: self.revision,
             removed,
-            bytes: bytes_before - self.state.keys.totals.bytes,
+            bytes,
             _leased: None,
         });
     }
 
-    /// Accounts for a record that has left the tree.
-    fn forget(&mut self, prev: &Record) {
-        self.state.keys.totals.subtract(prev);
-        self.state.leases.detach(prev);
+    /// Accounts for all the records of `range`, which have left the tree. Returns what they counted
+    /// against the quota.
+    fn forget(&mut self, removed: &[Record], range: &KeyRange) -> u64 {
+        let State { keys, leases, .. } = &mut *self.state;
+        let (bytes_before, mut detached) = (keys.totals.bytes, HashSet::new());
+        for prev in removed {
+            keys.totals.subtract(prev);
+            if removed.len() < MANY_KEYS {
+                leases.detach(prev);
+            } else if prev.lease().0 != 0 && detached.insert(prev.lease()) {
+                leases.detach_range(prev.lease(), range);
+            }
+        }
+        bytes_before - keys.totals.bytes
     }
 
     fn record(&mut self, change: Change) {

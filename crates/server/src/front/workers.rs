@@ -10,7 +10,7 @@ use crate::pool::{Pool, Rank};
 /// Each stream and each read has one job at a time, so this is that many clients catching up.
 const MAX_QUEUED: usize = 262_144;
 
-/// While all three wait, short jobs get half of the turns and the others a quarter each. A long
+/// While the first three wait, short jobs get half of the turns and the others a quarter each. A long
 /// catch-up is many jobs.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Length {
@@ -18,12 +18,14 @@ pub(crate) enum Length {
     /// A catch-up's first read, which may be its only one. Thousands can come at once.
     Unknown,
     Long,
+    /// The page of metrics, which is needed most when the others wait by the thousand.
+    Metrics,
 }
 
 pub(crate) struct Workers {
     pool: Pool,
     /// The rank of the latest job of each [`Length`].
-    latest: Mutex<[u64; 3]>,
+    latest: Mutex<[u64; 4]>,
 }
 
 impl Workers {
@@ -58,7 +60,7 @@ impl Workers {
     fn rank(&self, length: Length) -> Rank {
         let stride = match length {
             Length::Short => 1,
-            Length::Unknown | Length::Long => 2,
+            Length::Unknown | Length::Long | Length::Metrics => 2,
         };
         let front = self.pool.first_rank();
         let mut latest = self.latest.lock();
@@ -88,5 +90,6 @@ mod tests {
         let short = [Length::Short; 1000].map(queue);
         assert!(short[0] < long[1]);
         assert!(long[499] < short[999] && short[999] < long[501]);
+        assert!(queue(Length::Metrics) < short[4]);
     }
 }

@@ -52,7 +52,7 @@ pub(super) async fn respond(server: &Arc<Server>, method: &Method, uri: &Uri) ->
             let (shared, summary) = (Arc::clone(server), server.summary().await);
             match server
                 .workers
-                .run(Length::Short, move || metrics::render(&shared, &summary))
+                .run(Length::Metrics, move || metrics::render(&shared, &summary))
                 .await
             {
                 Ok(text) => page(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_state::{Caller, Command, GRANT_LAPSED, MAX_TTL, Op, Proposal, State, Sweep};
 use tidewater_wire::{LeaseId, Revision, errors, pb};
 
-use crate::store::{Store, put, range, reload};
+use crate::store::{Store, delete, put, range, reload};
 
 #[test]
 fn a_lease_lasts_its_ttl_and_slack_and_no_longer() {
@@ -107,6 +107,29 @@ fn a_large_lease_ends_in_one_piece_as_if_its_keys_were_deleted() {
         assert_eq!(reloaded.hash(), state.hash());
         assert_eq!(reloaded.live_bytes(), state.live_bytes());
     }
+}
+
+#[test]
+fn a_large_deletion_takes_its_keys_and_no_others_from_their_leases() {
+    let mut store = Store::default();
+    for lease in 1..=3 {
+        store.grant(lease, 2).unwrap();
+    }
+    for number in 0..6000 {
+        let key = format!("/{number:04}");
+        store.apply(Op::Put(put(&key, "v", number % 4))).unwrap();
+    }
+    store
+        .apply(Op::DeleteRange(delete("/1000", "/5000")))
+        .unwrap();
+    let reloaded = reload(&store.state);
+    assert_eq!(reloaded.hash(), store.state.hash());
+    assert_eq!(reloaded.live_bytes(), store.state.live_bytes());
+
+    store.apply(Op::Put(put("/1001", "again", 0))).unwrap();
+    assert_eq!(store.pass(3000), 3);
+    assert_eq!(store.state.key_count(), 2000 / 4 + 1);
+    assert!(store.state.get(b"/1001").is_some());
 }
 
 #[test]
