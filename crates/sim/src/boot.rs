@@ -200,7 +200,7 @@ impl World {
             machine.volumes.set_used(true);
             self.oracle.note_start(&recovery);
         }
-        machine.id = Some(store.id);
+        (machine.id, machine.has_move_to_note) = (Some(store.id), false);
         let (now, boot) = (machine.clock.read(self.now), self.dice.number());
         let seen = self.oracle.seen();
         let mut process = Process::new(recovery, &self.settings, boot, now, seen);

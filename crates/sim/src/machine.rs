@@ -79,8 +79,10 @@ pub struct Machine {
     pub volumes: Volumes,
     /// What a rollback goes back to.
     pub old_volumes: Option<Volumes>,
-    /// Its folders have been exchanged since `old_volumes` was taken.
+    /// `old_volumes` is from before the node noted an exchange of its folders.
     pub has_moved_since: bool,
+    /// Its folders have been exchanged, which the node notes at its next start.
+    pub has_move_to_note: bool,
     /// Its own folders, while others stand in for them.
     pub aside: Option<(Part, Volumes)>,
     /// Its folders hold another history than the oracle's, so it must never serve or lead.
@@ -145,6 +147,7 @@ impl Machine {
             volumes,
             old_volumes: None,
             has_moved_since: false,
+            has_move_to_note: false,
             aside: None,
             stranger: false,
             twin: None,

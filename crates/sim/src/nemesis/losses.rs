@@ -90,8 +90,9 @@ impl World {
 
     /// Returns the folders that were taken out.
     fn put_in(&mut self, index: usize, part: Part, mut volumes: Volumes) -> Volumes {
-        self.machines[index].has_moved_since = true;
-        self.machines[index].volumes.exchange(part, &mut volumes);
+        let machine = &mut self.machines[index];
+        (machine.has_moved_since, machine.has_move_to_note) = (true, true);
+        machine.volumes.exchange(part, &mut volumes);
         volumes
     }
 
@@ -131,7 +132,7 @@ impl World {
         let has_peers = machine.config.initial_cluster.len() > 2 && layout.first_voters() > 2;
         if (has_peers || machine.is_replica()) && machine.volumes.is_used() && !machine.stranger {
             machine.old_volumes = Some(machine.volumes.image());
-            machine.has_moved_since = false;
+            machine.has_moved_since = machine.has_move_to_note;
         }
     }
 
