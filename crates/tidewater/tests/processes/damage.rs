@@ -198,19 +198,29 @@ async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
     for node in cluster.nodes() {
         cluster.wait_for(node).await;
     }
+    // A busy machine can hold the note up too, but not in every try.
+    for _ in 0..20 {
+        cluster.pause(2).unwrap();
+        if notes_keep_up(&cluster).await {
+            return;
+        }
+        cluster.resume(2).unwrap();
+        cluster.wait_for(2).await;
+    }
+    panic!("the note stands still");
+}
+
+/// Whether the first two nodes note their logs without a long gap, through 10 s of writes.
+async fn notes_keep_up(cluster: &TestCluster) -> bool {
     let client = cluster.client_of(&[0, 1]);
-    cluster.pause(2).unwrap();
+    eventually(async || client.put("key", "value").await.is_ok()).await;
     let began = Instant::now();
-    let (mut notes, mut steady_since) = ([(); 2].map(|()| (None, began)), began);
-    while steady_since.elapsed() < Duration::from_secs(10) {
-        assert!(
-            began.elapsed() < Duration::from_secs(180),
-            "it stands still"
-        );
+    let mut notes = [(); 2].map(|()| (None, began));
+    while began.elapsed() < Duration::from_secs(10) {
         let _ = client.put("key", "value").await;
         for (node, (note, changed)) in notes.iter_mut().enumerate() {
             if changed.elapsed() > Duration::from_millis(2500) {
-                steady_since = Instant::now();
+                return false;
             }
             let now = fs::read(cluster.data_dir(node).join("log-reach")).ok();
             if now != *note {
@@ -219,4 +229,5 @@ async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    true
 }

@@ -38,12 +38,10 @@ async fn a_watcher_that_stops_reading_shows_in_status_and_in_the_metrics() {
     let cluster = TestCluster::start(1).await;
     let (client, address) = (cluster.client(), cluster.client_address(0));
     client.put("key", "first").await.unwrap();
-    let watcher = Background::start(cluster.tidewater(&["watch", "key", "--rev=1"]));
-    watcher.line();
-    watcher.signal(Signal::SIGSTOP);
     for _ in 0..48 {
         client.put("key", vec![b'x'; 1 << 20]).await.unwrap();
     }
+    let watcher = Background::stalled_watcher(cluster.tidewater(&["watch", "key", "--rev=1"]));
     eventually(async || metric(address, "tidewater_watch_lag_seconds").await >= 2.0).await;
     assert_eq!(metric(address, "tidewater_lagging_watches").await, 1.0);
     assert!(ask(&cluster, &[]).1.contains("(1 behind)"));

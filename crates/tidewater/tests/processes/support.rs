@@ -225,10 +225,23 @@ pub struct Background {
 }
 
 impl Background {
-    pub fn start(mut command: Command) -> Self {
+    pub fn start(command: Command) -> Self {
+        Self::reading_ahead(command, 1 << 16)
+    }
+
+    /// Starts a watcher of changes that are already there, and pauses it after the first. A node
+    /// drops a paused client after 20 s, which making the changes could use up.
+    pub fn stalled_watcher(command: Command) -> Self {
+        let watcher = Self::reading_ahead(command, 0);
+        watcher.line();
+        watcher.signal(Signal::SIGSTOP);
+        watcher
+    }
+
+    fn reading_ahead(mut command: Command, lines: usize) -> Self {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut output = BufReader::new(child.stdout.take().unwrap()).lines();
-        let (sender, lines) = mpsc::channel();
+        let (sender, lines) = mpsc::sync_channel(lines);
         thread::spawn(move || output.try_for_each(|line| sender.send(line.ok()?).ok()));
         Self { child, lines }
     }

@@ -94,13 +94,12 @@ async fn a_lagging_watcher() {
     const CHANGES: usize = 48;
     let (cluster, mut operator) = with_users("A lagging watcher", &[]).await;
     succeed(&mut operator.shell("tidewater put prices none"));
-    let watch = |user, key| start_as(user, &cluster, &["watch", key, "--rev=1"]);
-    let (_healthy, stalled) = (watch("batch", "other"), watch("shop", "prices"));
-    stalled.line();
-    stalled.signal(Signal::SIGSTOP);
+    let _healthy = start_as("batch", &cluster, &["watch", "other", "--rev=1"]);
     for _ in 0..CHANGES {
         succeed(&mut operator.shell("tr -d '\\n' < megabyte | tidewater put prices"));
     }
+    let watch = ["watch", "prices", "--rev=1", "--user=shop:shop"];
+    let stalled = Background::stalled_watcher(cluster.tidewater(&watch));
     let (alert, lag) = ("TidewaterWatchesLagging", "tidewater_watch_lag_seconds");
     reads(&cluster, alert, lag, |seconds| seconds > 1.0).await;
 
