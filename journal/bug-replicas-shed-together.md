@@ -21,8 +21,8 @@ A blip of 20,000 on three voters and 20 replicas of one core each. A local patch
 
 ## Load alone still costs sessions on starved voters (K27)
 
-`TestMassExpiryOnCrowdedCoresCostsNoSession -full` lost no session in five runs on a quiet machine, where each node has an eighth of a core. A sixth failed before it counted them, and
-its output was not kept. Where other programs took most of that eighth too, five runs of five lost 2 to 47 of about 200. The store still had every one of those leases: the clients gave up by their own clocks.
+`TestMassExpiryOnCrowdedCoresCostsNoSession -full` lost no session in ten runs on a quiet machine, where each node has an eighth of a core. Two more failed before they counted any.
+In the one whose output was kept, the test's `taskset -a` had failed, as it does if a thread ends under it. The test now pins the threads itself. Where other programs took most of that eighth too, five runs of five lost 2 to 47 of about 200. The store still had every one of those leases: the clients gave up by their own clocks.
 
 In those runs most nodes fell 3 s behind in the same tenth of a second, so the cause is most likely one window of the expiry, 32,768 leases and keys, taking that long to apply. A renewal behind it then needs a second
 round, since its slack has run out. Keeping streams would not have saved the first of those clients, whose node caught up after their time. A smaller window would hold back a whole fleet's expiry wherever commits take 130 ms.

@@ -2,11 +2,12 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -201,18 +202,18 @@ func (s scene) crowd(nodes ...*cluster.Node) (relieve func()) {
 	s.Note("crowd %v", nodes)
 	var allowed unix.CPUSet
 	s.must(unix.SchedGetaffinity(0, &allowed))
-	var cores []string
+	var cores []int
 	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
+			cores = append(cores, core)
 		}
 	}
-	pin := func(node *cluster.Node, cores ...string) {
+	pin := func(node *cluster.Node, cores ...int) {
 		if pid := node.PID(); pid != 0 {
-			s.must(exec.Command("taskset", "-a", "-p", "-c", strings.Join(cores, ","), strconv.Itoa(pid)).Run())
+			s.must(pinThreads(pid, cores))
 		}
 	}
-	taken, residents := cores[len(cores)/2:], map[string]int{}
+	taken, residents := cores[len(cores)/2:], map[int]int{}
 	for i, node := range nodes {
 		core := taken[i%len(taken)]
 		pin(node, core)
@@ -222,7 +223,7 @@ func (s scene) crowd(nodes ...*cluster.Node) (relieve func()) {
 	var loops sync.WaitGroup
 	for core, count := range residents {
 		for range perCore - count {
-			loop := exec.CommandContext(ctx, "taskset", "-c", core, "sh", "-c", "while :; do :; done")
+			loop := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
 			loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 			s.must(loop.Start())
 			loops.Go(func() { _ = loop.Wait() }) // It ends only by being killed.
@@ -235,4 +236,20 @@ func (s scene) crowd(nodes ...*cluster.Node) (relieve func()) {
 			pin(node, cores...)
 		}
 	}
+}
+
+// pinThreads does what `taskset -a` does, which fails if a thread ends under it, as a checkpoint's may.
+func pinThreads(pid int, cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if failure := unix.SchedSetaffinity(id, &set); !errors.Is(failure, unix.ESRCH) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
