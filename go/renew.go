@@ -17,6 +17,8 @@ const (
 	renewalsPerTTL = 4
 	// A node that leaves a renewal unanswered for this share of the TTL is left.
 	lateDivisor = 3
+	// One that calls itself slow is left in any case if it took this share of the TTL.
+	slowDivisor = 8
 	// A renewal counts for a key for this many TTLs after the key was last shown to be there. The roll
 	// is called in each one, but under overload reads queue while renewals go first.
 	proofTTLs = 2
@@ -154,10 +156,14 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 		}
 		s.noteRenewal(link, first.sent)
 		renewed()
+		wasTimely := first.sent.Elapsed() < s.ttl/slowDivisor
 		select {
 		case <-time.After(first.sent.Left(interval)):
 		case _, isOpen := <-stream.Replies:
 			if !isOpen {
+				if wasTimely && link.CannotDoBetter(stream.Err()) {
+					return nil
+				}
 				return stream.Err()
 			}
 		}

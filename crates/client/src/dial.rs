@@ -233,11 +233,20 @@ impl Dialler {
 
     /// Whether some node has neither asked the client to stay away, nor lately been found dead.
     pub fn has_alternative(&self) -> bool {
-        let is_promising = |node: &Node| {
-            node.not_before <= Instant::now()
-                && node.failed.is_none_or(|at| at.elapsed() >= FAILURES_LAST)
-        };
-        self.state().nodes.iter().any(is_promising)
+        self.state().nodes.iter().any(Node::is_promising)
+    }
+
+    /// Whether a dial could be expected to reach another node than the one at `endpoint`.
+    pub async fn knows_other_than(&self, endpoint: &Endpoint) -> bool {
+        let is_other = |node: &Node| node.endpoint != *endpoint && node.is_promising();
+        if self.state().nodes.iter().any(is_other) {
+            return true;
+        }
+        let found = timeout(DIAL_STAGGER, tidewater_dial::resolve(endpoint.host())).await;
+        let found = found.ok().and_then(Result::ok).unwrap_or_default();
+        // One address in each family is one node.
+        let in_v6 = found.iter().filter(|address| address.is_ipv6()).count();
+        in_v6.max(found.len() - in_v6) > 1
     }
 
     /// Waits until there are endpoints that may be dialled, and returns them in order.
@@ -306,6 +315,13 @@ impl Dialler {
                 _ => {}
             }
         }
+    }
+}
+
+impl Node {
+    fn is_promising(&self) -> bool {
+        self.not_before <= Instant::now()
+            && self.failed.is_none_or(|at| at.elapsed() >= FAILURES_LAST)
     }
 }
 

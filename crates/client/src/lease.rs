@@ -13,7 +13,10 @@
 //! trying, and is lost only when the cluster says so. For the same reason a session that is closed
 //! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
 
-use std::{collections::HashSet, convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet, convert::Infallible, future::pending, mem::take, sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tidewater_wire::{Code, Method, Status, errors, pb};
@@ -39,6 +42,8 @@ use crate::{
 pub(crate) const RENEWALS_PER_TTL: u32 = 4;
 /// A node that leaves a renewal unanswered for this share of the TTL is left.
 const LATE_DIVISOR: u32 = 3;
+/// One that calls itself slow is left in any case if it took this share of the TTL.
+const SLOW_DIVISOR: u32 = 8;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
 /// The pause between searches for stray keys doubles from the first of these to the second.
@@ -300,11 +305,20 @@ impl Lease {
     ) -> std::result::Result<(), Status> {
         let mut stream = RenewalStream::open(route)?;
         let interval = self.ttl / self.client.renewals_per_ttl;
+        let (dialler, mut was_timely) = (&self.client.router.dialler, false);
         while let Some(last) = self.renewal() {
             tokio::select! {
                 () = last.sent.sleep_for(interval) => {}
-                // Move now, with time to spare.
-                cause = stream.ended() => return Err(cause),
+                cause = stream.ended() => {
+                    // Coming back to the same node would only cost a wait in its line of new clients.
+                    let may_stay = cause.is(&errors::BADLY_LINKED) && take(&mut was_timely);
+                    if may_stay && !dialler.knows_other_than(route.connection().endpoint()).await {
+                        stream = RenewalStream::open(route)?;
+                        continue;
+                    }
+                    // Move now, with time to spare.
+                    return Err(cause);
+                }
             }
             let answer = stream.renew(route, self.id, || self.time_left());
             // A node can be alive and still unable to renew. Leave it while there is time.
@@ -315,7 +329,7 @@ impl Lease {
                 break;
             }
             let (sent, link) = (answer.sent, route.id());
-            stream = answer.stream;
+            (stream, was_timely) = (answer.stream, sent.elapsed() < self.ttl / SLOW_DIVISOR);
             self.advance(|last| {
                 let had_gap =
                     link != last.link || self.state_after(Some(last)) != SessionState::Alive;

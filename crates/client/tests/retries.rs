@@ -38,6 +38,9 @@ struct Script {
     probes: Vec<Method>,
     /// It signs its replies, and answers a renewal only once another stream has been opened.
     is_slow_proxy: bool,
+    /// If set, each renewal is answered, and its stream then ended as by a slow node. This is the
+    /// most that one connection has had.
+    slow_renewals: Option<usize>,
 }
 
 type Shared = Arc<Mutex<Script>>;
@@ -64,6 +67,11 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
     let mut connection = h2::server::handshake(socket).await.ok()?;
     let (mut unanswered, mut open) = (Vec::new(), Vec::new());
     let (is_slow_proxy, mut last_renewal) = (script.lock().unwrap().is_slow_proxy, None);
+    let mut renewals = 0;
+    let renewed = frame::encode(&pb::LeaseKeepAliveResponse {
+        ttl: 1,
+        ..Default::default()
+    });
     let reply = |respond, outcome| reply(respond, outcome, is_slow_proxy);
     loop {
         let (request, mut respond) = connection.accept().await?.ok()?;
@@ -75,13 +83,24 @@ async fn serve(node: usize, socket: TcpStream, script: Shared) -> Option<()> {
             script.lock().unwrap().probes.push(probe);
             None
         } else if Method::from_path(request.uri().path()) == Some(Method::LeaseKeepAlive) {
+            if script.lock().unwrap().slow_renewals.is_some() {
+                let script = script.clone();
+                let (renewed, number) = (renewed.clone(), renewals + 1);
+                renewals = number;
+                tokio::spawn(async move {
+                    let mut requests = request.into_body();
+                    requests.data().await?.ok()?;
+                    let most = &mut script.lock().unwrap().slow_renewals;
+                    *most = (*most).max(Some(number));
+                    let mut body = respond.send_response(http::Response::new(()), false).ok()?;
+                    body.send_data(renewed, false).ok()?;
+                    body.send_trailers(errors::BADLY_LINKED.to_trailers()).ok()
+                });
+                continue;
+            }
             if is_slow_proxy {
                 if let Some((_, earlier)) = last_renewal.replace((request, respond)) {
-                    let renewed = pb::LeaseKeepAliveResponse {
-                        ttl: 1,
-                        ..Default::default()
-                    };
-                    reply(earlier, Ok(frame::encode(&renewed)));
+                    reply(earlier, Ok(renewed.clone()));
                 }
                 continue;
             }
@@ -487,6 +506,27 @@ async fn a_late_renewal_behind_a_proxy_is_repeated_and_still_heard_out() {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), renewed)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_client_keeps_its_connection_to_a_slow_node_if_it_knows_no_other() {
+    let lease = Answer::Lease(pb::LeaseGrantResponse {
+        id: 1,
+        ttl: 4,
+        ..Default::default()
+    });
+    let (config, script) = nodes(1, [lease]).await;
+    script.lock().unwrap().slow_renewals = Some(0);
+    let client = Client::new(config).unwrap();
+    let _session = client.wait_for_session(Duration::from_secs(4)).await;
+    let stayed = async {
+        while script.lock().unwrap().slow_renewals < Some(2) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), stayed)
         .await
         .unwrap();
 }

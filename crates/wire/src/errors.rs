@@ -87,6 +87,12 @@ pub const APPLIED_BUT_TOO_LONG: Status = Status::constant(
     "tidewater: the request was applied, but its reply exceeds gRPC's 4 GiB limit; do not repeat it",
 );
 
+/// Ends a stream of renewals, just after an answer. The Rust client and the Go module know the text.
+pub const BADLY_LINKED: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node or its network is slow; renew on another if there is one",
+);
+
 /// What the logs and `tidewater status` advise when a majority will not come back.
 pub const LOST_MAJORITY_CURE: &str = "stop the survivors, run `tidewater backup FILE \
     --from-data-dir DIR` on each, and `tidewater restore` the one with the highest term (see \

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -96,4 +97,15 @@ func TestANodeWithoutALeaderGetsOnlyHalfOfASessionsTime(t *testing.T) {
 	retry := Retry{refusedOn: link, refusedSince: time.Now().Add(-half)}
 	retry.turnedAway(link, classify(rpctypes.ErrGRPCNoLeader, nil))
 	require.Len(t, link.complaints, 1)
+}
+
+func TestAClientThatHasComeBackToASlowNodeStaysForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRouter(t.Context(), Options{Addresses: []string{"slow:2379", "dead:2379"}})
+		link, advice := newLink(r, "slow:2379", "10.0.0.1:2379", nil), classify(errBadlyLinked, nil)
+		require.False(t, link.CannotDoBetter(advice))
+		require.True(t, link.CannotDoBetter(advice))
+		time.Sleep(vainSearchLasts)
+		require.False(t, link.CannotDoBetter(advice))
+	})
 }

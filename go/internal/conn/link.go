@@ -22,11 +22,13 @@ type Link struct {
 	router  *Router
 	address string
 	// host is the IP address and port that it stood for.
-	host      string
-	streams   *streamLimit
-	isProxied atomic.Bool
-	socket    net.Conn
-	conn      *grpc.ClientConn
+	host string
+	// hasSiblings means that the name stood for other nodes too.
+	hasSiblings bool
+	streams     *streamLimit
+	isProxied   atomic.Bool
+	socket      net.Conn
+	conn        *grpc.ClientConn
 	// ctx ends when the client leaves the node.
 	ctx    context.Context
 	leave  context.CancelCauseFunc

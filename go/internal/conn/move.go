@@ -5,6 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"tidewater/internal/clock"
 	"tidewater/internal/wake"
 )
@@ -26,6 +29,9 @@ const (
 
 var errSilent = errors.New("the node stopped answering")
 
+// errBadlyLinked ends a stream of renewals, just after an answer.
+var errBadlyLinked = status.Error(codes.Unavailable, "tidewater: this node or its network is slow; renew on another if there is one")
+
 // complaint is about a node that answers, but does not serve.
 type complaint struct {
 	cause  error
@@ -34,6 +40,17 @@ type complaint struct {
 
 // SeekOther has the client move, if another node will have it.
 func (l *Link) SeekOther(cause error) { wake.Offer(l.complaints, complaint{cause, true}) }
+
+// CannotDoBetter reports whether err only advises a move, and the client knows no other node or has
+// just looked in vain. Coming back to the same one would only cost a wait in its line of new clients.
+func (l *Link) CannotDoBetter(err error) bool {
+	f, ok := errors.AsType[*failure](err)
+	if !ok || !errors.Is(f.err, errBadlyLinked) {
+		return false
+	}
+	nodes := l.router.nodes
+	return !l.hasSiblings && !nodes.hasOtherThan(l.address) || !nodes.tryLeaving(l.host)
+}
 
 // moves counts the recent searches for another node.
 type moves struct {

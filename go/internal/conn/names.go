@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,9 @@ func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
 	if err != nil {
 		return nil, err
 	}
+	// One address in each family is one node.
+	inV6 := strings.Count(strings.Join(untried, ""), "[")
+	hasSiblings := max(inV6, len(untried)-inV6) > 1
 	results := make(chan dialled)
 	for inFlight := 0; inFlight+len(untried) > 0; {
 		if len(untried) > 0 && inFlight < maxDialsInFlight {
@@ -26,6 +30,7 @@ func (r *Router) dial(ctx context.Context, address string) (*Link, error) {
 		select {
 		case result := <-results:
 			if err, inFlight = result.err, inFlight-1; err == nil {
+				result.link.hasSiblings = hasSiblings
 				return result.link, nil
 			}
 		case <-time.After(headStartAmong(inFlight)):

@@ -10,6 +10,9 @@ import (
 // replicasPerRound keeps replicas that have gone from hiding the members for long.
 const replicasPerRound = 3
 
+// vainSearchLasts is how long a client that has come back to a slow node stays there.
+const vainSearchLasts = 10 * time.Second
+
 // nodes are the addresses that a client knows. Those that it has learnt are only fallbacks, since
 // an operator who lists replicas alone means to keep the fleet off the voters.
 type nodes struct {
@@ -21,6 +24,9 @@ type nodes struct {
 	cluster uint64
 	// last is the node that the client was on last, and host is what its name stood for.
 	last, host string
+	// slowHost is the last that the client left on its own advice, at leftSlowHost.
+	slowHost     string
+	leftSlowHost time.Time
 	// demoted has the time at which a node was last found slow.
 	demoted   map[string]time.Time
 	notBefore map[string]time.Time
@@ -64,6 +70,17 @@ func (n *nodes) lastHost() string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.host
+}
+
+// tryLeaving notes a move away from a slow host, unless the last was from there too, and lately.
+func (n *nodes) tryLeaving(host string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if host == n.slowHost && time.Since(n.leftSlowHost) < vainSearchLasts {
+		return false
+	}
+	n.slowHost, n.leftSlowHost = host, time.Now()
+	return true
 }
 
 func (n *nodes) demote(addresses ...string) {

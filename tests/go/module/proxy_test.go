@@ -37,6 +37,8 @@ type proxy struct {
 	silentStreams atomic.Int32
 	// slowRenewals holds a renewal's answer until a later stream has been opened.
 	slowRenewals atomic.Bool
+	// afterRenewal, if set, ends each stream of renewals with its error, just after an answer.
+	afterRenewal atomic.Pointer[func(context.Context) error]
 
 	mu       sync.Mutex
 	requests map[string]int
@@ -137,6 +139,9 @@ func (p *proxy) relay(client grpc.ServerStream, node *grpc.ClientConn, method, k
 		}
 		if err := client.SendMsg(&reply); err != nil {
 			return err
+		}
+		if end := p.afterRenewal.Load(); end != nil && kind == "LeaseKeepAlive" {
+			return (*end)(client.Context())
 		}
 	}
 }

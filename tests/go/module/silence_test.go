@@ -1,6 +1,7 @@
 package module
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"tidewater"
@@ -182,6 +184,23 @@ func TestALateRenewalBehindAProxyIsRepeatedAndStillHeardOut(t *testing.T) {
 	session := must(s.client(through(p)).NewSession(s.ctx, 30*time.Second))
 	first := session.ValidUntil()
 	s.until("it is renewed", func() bool { return session.ValidUntil().After(first.Add(5 * time.Second)) })
+}
+
+func TestAClientKeepsItsConnectionToASlowNodeIfItKnowsNoOther(t *testing.T) {
+	s := start(t, 1)
+	p := s.proxy(forward)
+	var last atomic.Value
+	var stayed atomic.Bool
+	adviseAMove := func(ctx context.Context) error {
+		from, _ := peer.FromContext(ctx)
+		if last.Swap(from.Addr.String()) == from.Addr.String() {
+			stayed.Store(true)
+		}
+		return status.Error(codes.Unavailable, "tidewater: this node or its network is slow; renew on another if there is one")
+	}
+	p.afterRenewal.Store(&adviseAMove)
+	must(s.client(through(p)).NewSession(s.ctx, 20*time.Second))
+	s.until("it renews twice on one connection", stayed.Load)
 }
 
 func TestWatchesLeaveStreamsForOtherCalls(t *testing.T) {

@@ -14,7 +14,7 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesOrdered};
 use prost::Message;
 use tidewater_flow::memory::Use;
 use tidewater_state::{Caller, GRANT_LAPSED, Op, Reply, Rules, State};
-use tidewater_wire::{Code, LeaseId, Revision, Status, errors, frame, pb};
+use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
@@ -30,11 +30,6 @@ const MAX_PENDING: usize = 16_384;
 const ACKNOWLEDGEMENT_BYTES: usize = 22;
 /// A renewal that comes later than this after the last answer was sent by a timer.
 const PERIODIC_AFTER: Duration = Duration::from_millis(100);
-
-const BADLY_LINKED: Status = Status::constant(
-    Code::Unavailable,
-    "tidewater: this node or its network is slow; renew on another if there is one",
-);
 
 /// A lease's TTL, and the revision to acknowledge it under.
 type Renewed<'a> = (Fresh<i64>, Revision, Counted<'a>);
@@ -162,7 +157,7 @@ pub(super) async fn keep_alive(
                 // waits would never have none pending.
                 let is_answered = unanswered.iter().all(|&lease| Some(lease) == answered);
                 if reading && is_answered && call.shard().health().badly_linked {
-                    return Err(BADLY_LINKED);
+                    return Err(errors::BADLY_LINKED);
                 }
                 let can_move = call.is_movable && answered.is_some() && call.connection.is_quiet();
                 if reading && is_answered && can_move && seat.must_move(least_ttl) {
