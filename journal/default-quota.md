@@ -23,4 +23,4 @@ So it held until the operator did the obvious thing about a full store. An event
 | 2.9 million, empty | 623 | 769 | 1,811 |
 | The same on a lease | 788 | 873 | 1,872 |
 
-What it does not cover: clients take about 100 KiB each and only some thousands fit in the reserve; and a node is not protected from writes that a larger node accepts. Publishing each node's memory through the log would mend that, at the price of letting one small replica stop everyone's writes.
+What it does not cover: clients take about 100 KiB each and only some thousands fit in the reserve; and a replica is not protected from writes that larger voters accept. [Voters are](bug-quota-of-another-node.md).

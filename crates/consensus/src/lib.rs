@@ -37,4 +37,4 @@ pub use crate::lease_clock::QUIET_LAG;
 pub use crate::membership::{FORMAT, Member, MemberChange, Membership, Refusal};
 pub use crate::message::{DecodeError, Lane, Message};
 pub use crate::reigns::Reigns;
-pub use crate::roster::{Listing, Profile, Roster};
+pub use crate::roster::{Bounds, Listing, Profile, Roster};

@@ -57,6 +57,19 @@ pub struct Listing {
     /// A voter that sends its sessions elsewhere, since its links are much worse than another's.
     #[prost(bool, tag = "21")]
     pub is_badly_linked: bool,
+    /// Absent from older builds, and if the leader or a relay runs one.
+    #[prost(message, optional, tag = "30")]
+    pub bounds: Option<Bounds>,
+}
+
+/// What a node's own flags, memory and disk allow.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Bounds {
+    #[prost(uint64, tag = "1")]
+    pub quota_bytes: u64,
+    /// The revision at which history would start under half of its retention, or zero.
+    #[prost(int64, tag = "2")]
+    pub half_retention: i64,
 }
 
 impl Listing {

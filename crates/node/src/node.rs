@@ -187,11 +187,11 @@ impl Node {
         *self.shared.grant.lock()
     }
 
-    /// Where history would start under half of the retention. It asks the disk how full it is.
+    /// Where history would start under half of the retention, this node's or the voters'. It asks the disk how full it is.
     pub fn half_retention(&self) -> Option<Revision> {
-        self.shared
-            .store
-            .half_retention(self.shared.config.retention)
+        let shared = &self.shared;
+        let own = shared.store.half_retention(shared.config.retention);
+        own.max(shared.voter_bounds.lock().half_retention())
     }
 
     /// Resolves when the local state holds everything that was committed before the call.
@@ -238,7 +238,7 @@ impl Node {
             checkpointed,
             trimmed,
             proposals_pending: shared.pending_writes() as u64,
-            quota_bytes: shared.quota_bytes.load(Relaxed),
+            quota_bytes: shared.quota_bytes(),
             log_bytes: store.log.bytes_after(trimmed),
             checkpoint_bytes,
             history_bytes: store.history.disk_bytes(),

@@ -78,7 +78,7 @@ pub use state::{Effort, State};
 pub use sweep::Sweep;
 pub use tenants::{LimitList, TenantLimits};
 pub use validate::{
-    Limits, MAX_TXN_DEPTH, compared_ranges, is_read_only, is_serializable, may_grow, validate,
-    validate_range, validate_txn,
+    Limits, MAX_TXN_DEPTH, compared_ranges, has_deletion, is_read_only, is_serializable, may_grow,
+    validate, validate_range, validate_txn,
 };
 pub use withdrawal::{Withdrawal, deletion, guarded, has, still_there};

@@ -1,6 +1,6 @@
 //! The checks that need only the request. Front ends run them, so bad requests never reach the log.
 
-use std::{cell::LazyCell, ops::Deref};
+use std::{cell::LazyCell, collections::BTreeSet, ops::Deref};
 
 use prost::Message;
 use tidewater_wire::{
@@ -13,7 +13,7 @@ use tidewater_wire::{
     },
 };
 
-use crate::{Op, Record, State, range::key_range};
+use crate::{Op, Record, State, keys::cost, range::key_range};
 
 /// How deep transactions may nest. Each level is two messages, and decoders stop at 100.
 pub const MAX_TXN_DEPTH: usize = 32;
@@ -95,6 +95,46 @@ pub fn may_grow(op: &Op) -> bool {
     match op {
         Op::Txn(txn) => puts(txn),
         op => matches!(op, Op::Put(_)) || op.is_grant(),
+    }
+}
+
+/// Whether either branch deletes, outside nested transactions.
+pub fn has_deletion(txn: &pb::TxnRequest) -> bool {
+    both_branches(txn).any(|request| matches!(request, Request::RequestDeleteRange(_)))
+}
+
+impl State {
+    /// Whether each branch would now delete at least twice what it may put.
+    pub fn mostly_deletes(&self, txn: &pb::TxnRequest) -> bool {
+        [&txn.success, &txn.failure].into_iter().all(|branch| {
+            let put: u64 = requests(branch).map(|it| self.most_put_by(it)).sum();
+            let (mut owed, mut counted) = (2 * put, BTreeSet::new());
+            for request in requests(branch) {
+                if let Request::RequestDeleteRange(delete) = request {
+                    let range = key_range(&delete.key, &delete.range_end);
+                    let mut records = self.records(&range);
+                    while owed > 0
+                        && let Some(record) = records.next()
+                    {
+                        if counted.insert(record.key().to_vec()) {
+                            owed = owed.saturating_sub(cost(record.key(), record.value_len()));
+                        }
+                    }
+                }
+            }
+            owed == 0
+        })
+    }
+
+    fn most_put_by(&self, request: &Request) -> u64 {
+        match request {
+            Request::RequestPut(put) => {
+                let kept = self.get(&put.key).filter(|_| put.ignore_value);
+                cost(&put.key, kept.map_or(put.value.len(), Record::value_len))
+            }
+            Request::RequestTxn(txn) => both_branches(txn).map(|it| self.most_put_by(it)).sum(),
+            Request::RequestRange(_) | Request::RequestDeleteRange(_) => 0,
+        }
     }
 }
 

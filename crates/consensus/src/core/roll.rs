@@ -17,7 +17,7 @@ use tidewater_wire::NodeId;
 use super::Core;
 use crate::proto::{self, Body};
 use crate::roster::MAX_LISTINGS;
-use crate::{Listing, Profile, Roster, tiers};
+use crate::{Bounds, Listing, Profile, Roster, tiers};
 
 /// The gap between a node's listings, and between rosters.
 const PERIOD_HEARTBEATS: u32 = 5;
@@ -31,6 +31,7 @@ pub struct Roll {
     /// A node without one is not listed.
     profile: Option<Profile>,
     sessions: u32,
+    bounds: Option<Bounds>,
     next_listing: Duration,
     listed_at: Option<NodeId>,
     /// On the leader, each node's latest listing. Elsewhere, those that wait to be passed on.
@@ -52,6 +53,10 @@ impl Core {
 
     pub fn report_sessions(&mut self, sessions: u32) {
         self.roll.sessions = sessions;
+    }
+
+    pub fn report_bounds(&mut self, bounds: Bounds) {
+        self.roll.bounds = Some(bounds);
     }
 
     /// Each new edition is a new allocation.
@@ -122,6 +127,7 @@ impl Core {
             is_slow: self.config.replica && self.loads.is_slow(self.now),
             is_badly_linked: self.links.are_bad,
             sessions: self.roll.sessions,
+            bounds: self.roll.bounds,
             // One that is starting lags too, and says nothing of the load.
             is_strained: self.config.replica
                 && self.reads.current_at.is_some()

@@ -4,8 +4,9 @@
 //! taken the last free byte, the ballast's room is all that there is to write it in. The node's own
 //! writes do not take that room: puts are refused, and then the log waits, while it still fits.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
+use tidewater_state::{Op, has_deletion, may_grow};
 use tidewater_storage::{Disk, StorageError, write_small_file};
 
 use tidewater_wire::{NodeId, Revision};
@@ -20,6 +21,9 @@ const ROOMY_RESERVES: u64 = 2;
 
 /// History grows only at the cost of its oldest part while fewer of its segments are free.
 const ROOMY_SEGMENTS: u64 = 2;
+
+/// How long a write waits for apply, to learn what it would delete.
+const STATE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a node's jobs tell each other of room on disks.
 #[derive(Default)]
@@ -85,6 +89,15 @@ impl Store {
             0
         });
         Ok(reserve.max(index + values + reserve / 2))
+    }
+
+    /// Whether a full disk must refuse `op`.
+    pub fn needs_room(&self, op: &Op) -> bool {
+        let frees_room = |txn| {
+            let state = self.state.try_read_for(STATE_PATIENCE);
+            state.is_some_and(|state| state.mostly_deletes(txn))
+        };
+        may_grow(op) && !matches!(op, Op::Txn(txn) if has_deletion(txn) && frees_room(txn))
     }
 
     /// Call while a write to the log finds no room, and with `false` once it has.
@@ -188,6 +201,12 @@ impl Store {
         };
         let checkpoint_bytes = self.notes().checkpoint_bytes;
         Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes)
+    }
+
+    /// Whether the store could grow by half on this disk, so that another's being full says nothing of it.
+    pub fn is_roomy(&self) -> Result<bool, StorageError> {
+        let room = (self.disks.data.available_bytes()?).saturating_add(self.history.disk_bytes());
+        Ok(room > self.notes().checkpoint_bytes / 2 + ROOMY_RESERVES * self.tuning.reserve_bytes)
     }
 
     /// Zero if there is no ballast.

@@ -40,6 +40,7 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
             .room
             .is_outgrown
             .store(is_outgrown && is_serving, Relaxed);
+        (shared.room.is_roomy).store(shared.store.is_roomy()?, Relaxed);
     }
     Ok(())
 }
@@ -47,6 +48,9 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
 pub fn keep_log(shared: &Shared, keeper: LogKeeper) -> Result<(), Fatal> {
     loop {
         shared.store.measure_space()?;
+        if let Some(half) = shared.store.half_retention(shared.config.retention) {
+            shared.own_half_retention.store(half.0, Relaxed);
+        }
         unless_full(keeper.maintain())?;
         if !shared.pause(IDLE_INTERVAL) {
             return Ok(());

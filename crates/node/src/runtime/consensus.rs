@@ -139,7 +139,8 @@ impl ConsensusThread {
                 });
             }
         }
-        let forbidden = disks.forbid_puts(now, store.id, &self.voters);
+        let is_roomy = self.shared.room.is_roomy.load(Relaxed);
+        let forbidden = disks.forbid_puts(now, store.id, is_roomy, &self.voters);
         self.shared
             .room
             .is_lacking_elsewhere
@@ -181,6 +182,10 @@ impl ConsensusThread {
         }
         (self.driver.core).report_sent(self.shared.metrics.all_sent_bytes.get());
         self.share_room(now);
+        self.driver.core.report_bounds(consensus::Bounds {
+            quota_bytes: self.shared.own_quota_bytes.load(Relaxed),
+            half_retention: self.shared.own_half_retention.load(Relaxed),
+        });
         (self.driver.core).set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let mut effects = std::mem::take(&mut self.effects);
         self.suspends
@@ -198,6 +203,9 @@ impl ConsensusThread {
             self.roster = core.roster().clone();
             *shared.roster.lock() = self.roster.clone();
             self.mesh.set_relays(core.relays());
+            let (membership, mut bounds) = (shared.store.membership(), shared.voter_bounds.lock());
+            bounds.learn(&self.roster, &membership, self.status.leader);
+            (shared.voters_quota_bytes).store(bounds.quota_bytes(shared.store.member), Relaxed);
         }
         let round_trip = core.round_trip().as_micros() as u64;
         shared.round_trip_micros.store(round_trip, Relaxed);

@@ -23,6 +23,7 @@
 mod addresses;
 mod apply;
 mod background;
+mod bounds;
 mod consensus;
 mod custody;
 mod discovery;
@@ -36,7 +37,7 @@ mod suspends;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -46,7 +47,7 @@ use parking_lot::{Condvar, Mutex};
 pub use start::{Threads, start};
 use tidewater_consensus::{Entry, MemberChange, WriteId};
 use tidewater_flow::credit::{self, Grant};
-use tidewater_state::{Proposal, Rules, may_grow};
+use tidewater_state::{Proposal, Rules};
 use tidewater_storage::FolderLock;
 use tidewater_wire::{LogIndex, NodeId, Revision, Status, errors};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -110,9 +111,14 @@ pub struct Shared {
     undialled: Mutex<addresses::Undialled>,
     pub grant: Mutex<Grant>,
     /// See [`NodeConfig::quota_with`].
-    pub quota_bytes: AtomicU64,
-    /// How far sessions may go past it. Zero until every node can read that.
-    reserve_bytes: AtomicU64,
+    own_quota_bytes: AtomicU64,
+    /// The least of the other voters'.
+    voters_quota_bytes: AtomicU64,
+    /// Whether sessions may go past the quota, which needs every node to read that.
+    has_reserve: AtomicBool,
+    /// See [`Store::half_retention`]. Zero if there is none.
+    own_half_retention: AtomicI64,
+    pub voter_bounds: Mutex<bounds::VoterBounds>,
     /// The cluster's, as of the last entries applied.
     format: AtomicU8,
     /// The front end's worst lag, and whether it had clients, since consensus last looked.
@@ -160,10 +166,12 @@ impl Shared {
         // Deletes, compactions and renewals go ahead on a full disk: they are the way out.
         let mut refused = Vec::new();
         if self.store.is_short_of_space() || self.room.is_lacking_elsewhere.load(Relaxed) {
-            refused.extend(
-                (0..proposal.commands.len()).filter(|&at| may_grow(&proposal.commands[at].op)),
-            );
-            proposal.commands.retain(|command| !may_grow(&command.op));
+            let mut places = 0..;
+            proposal.commands.retain(|command| {
+                let at = places.next().filter(|_| self.store.needs_room(&command.op));
+                refused.extend(at);
+                at.is_none()
+            });
         }
         let (answer, answered) = oneshot::channel();
         let (late, answered_late) = overdue.is_some().then(oneshot::channel).unzip();
@@ -184,8 +192,11 @@ impl Shared {
             reply(answer, Ok(applied));
             self.queue(&proposal, oneshot::channel().0, None);
         } else {
-            proposal.quota_bytes = self.quota_bytes.load(Relaxed);
-            proposal.reserve_bytes = self.reserve_bytes.load(Relaxed);
+            proposal.quota_bytes = self.quota_bytes();
+            proposal.reserve_bytes = match self.has_reserve.load(Relaxed) {
+                true => proposal.quota_bytes / RESERVE_DIVISOR,
+                false => 0,
+            };
             proposal.rules = self.rules();
             self.queue(&proposal, answer, late);
         }
@@ -229,11 +240,14 @@ impl Shared {
 
     fn update_terms(&self, keys: usize) {
         let quota = self.config.quota_with(keys);
-        self.quota_bytes.store(quota, Relaxed);
+        self.own_quota_bytes.store(quota, Relaxed);
         self.format.store(self.store.format(), Relaxed);
-        if self.store.is_past_format_1() {
-            (self.reserve_bytes).store(quota / RESERVE_DIVISOR, Relaxed);
-        }
+        (self.has_reserve).store(self.store.is_past_format_1(), Relaxed);
+    }
+
+    /// The quota in force for writes that this node takes.
+    pub fn quota_bytes(&self) -> u64 {
+        (self.own_quota_bytes.load(Relaxed)).min(self.voters_quota_bytes.load(Relaxed))
     }
 
     pub fn pending_writes(&self) -> usize {

@@ -146,8 +146,11 @@ fn start_once(
     };
     let (inputs, received_inputs) = tokio::sync::mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
-        quota_bytes: 0.into(),
-        reserve_bytes: 0.into(),
+        own_quota_bytes: 0.into(),
+        voters_quota_bytes: u64::MAX.into(),
+        has_reserve: false.into(),
+        own_half_retention: 0.into(),
+        voter_bounds: Mutex::default(),
         format: 0.into(),
         config,
         metrics: Arc::default(),

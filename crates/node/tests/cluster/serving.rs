@@ -157,3 +157,72 @@ async fn a_node_on_a_real_disk_keeps_its_writes() {
     node.confirm().await.unwrap();
     assert_eq!(node.state().get(b"key").unwrap().mod_revision(), revision);
 }
+
+#[tokio::test]
+async fn a_full_disk_takes_a_transaction_that_deletes_much_and_puts_little() {
+    let cluster = Cluster::start(1).await;
+    let (node, disk) = (cluster.node(0), &cluster.members[0].disk);
+    for key in ["old1", "old2", "old3"] {
+        put(node, key).await;
+    }
+    disk.set_capacity(Some(disk.used_bytes() + (128 << 10)));
+    eventually("the node notices", || node.status().disk_full).await;
+
+    let replace = |end: &'static str| {
+        let delete = Op::DeleteRange(pb::DeleteRangeRequest {
+            key: "old1".into(),
+            range_end: end.into(),
+            prev_kv: false,
+        });
+        run(node, txn_op(vec![delete.clone(), delete, put_op("new")]))
+    };
+    assert_eq!(replace("old2").await, Err(errors::NO_SPACE));
+    replace("old4").await.unwrap();
+    assert_eq!(node.state().key_count(), 1);
+}
+
+#[tokio::test]
+async fn every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_voter_is_down() {
+    const LEAST: u64 = 1000;
+    let mut cluster = Cluster::start_with(3, |config| {
+        if config.name == "n2" {
+            config.quota_bytes = LEAST;
+        }
+    })
+    .await;
+    let agree_on = async |cluster: &Cluster, quota| {
+        let is_known = || cluster.running().all(|it| it.status().quota_bytes == quota);
+        eventually("all know the quota", is_known).await;
+    };
+    agree_on(&cluster, LEAST).await;
+    let small = cluster.node(2).id();
+    cluster.members[2].stop().await;
+    let node = cluster.node(0);
+    let is_listed = || node.roster().iter().any(|it| it.profile.member == small.0);
+    eventually("it is missed", || !is_listed()).await;
+    put(node, "fits").await;
+    let too_much = txn_op((0..10).map(|n| put_op(&format!("key{n}"))).collect());
+    let mut outcome = Err(errors::TIMED_OUT);
+    while outcome == Err(errors::TIMED_OUT) {
+        outcome = run(node, too_much.clone()).await;
+    }
+    assert_eq!(outcome, Err(errors::NO_SPACE));
+
+    cluster.members[2].config.quota_bytes = 2 * LEAST;
+    cluster.members[2].start();
+    agree_on(&cluster, 2 * LEAST).await;
+}
+
+#[tokio::test]
+async fn a_replica_warns_quiet_watches_by_the_voters_retention() {
+    let cluster = Cluster::start_with(1, |config| config.retention.revisions = Some(10)).await;
+    let mut replica = Member::new("replica");
+    replica.config.replica_of = cluster.members[0].urls();
+    replica.start();
+    let mut last = Revision(0);
+    for _ in 0..20 {
+        last = put(cluster.node(0), "key").await;
+    }
+    let is_told = || replica.node().half_retention() == Some(Revision(last.0 - 5));
+    eventually("it knows where half of that begins", is_told).await;
+}

@@ -191,14 +191,22 @@ async fn deleting_a_few_large_keys_holds_up_no_other_write() {
 }
 
 #[tokio::test]
-async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
+async fn puts_go_on_without_a_much_smaller_disk_and_a_deletion_brings_it_back() {
     let cluster = start(3, None).await;
     let leader = cluster.leader().await;
-    cluster.members[(leader + 1) % 3]
-        .disk
-        .set_capacity(Some(512 * MIB));
-    fill_until_refused(cluster.node(leader)).await;
+    let small = &cluster.members[(leader + 1) % 3];
+    small.disk.set_capacity(Some(512 * MIB));
+    for number in 0..700 {
+        assert!(put_large(cluster.node(leader), number).await);
+    }
     delete_and_compact(cluster.node(leader)).await;
+    // The deletion's own history would never fit there.
+    let revision = put(cluster.node(leader), "next").await.0;
+    let physical = false;
+    let compact = Op::Compact(pb::CompactionRequest { revision, physical });
+    run(cluster.node(leader), compact).await.unwrap();
+    let applied = cluster.node(leader).status().applied;
+    eventually("it is back", || small.node().status().applied >= applied).await;
     assert_all_have_room(&cluster).await;
 }
 
