@@ -12,8 +12,9 @@ from rig import CONTROL, TIDEWATER, b64, cluster, run, until, verdict
 value = b64(bytes(1 << 20))
 
 
-def takes_put(key):
-    return node.call("kv/put", {"key": b64(key), "value": value}) is not None
+def takes_put(key, seconds=5):
+    request = {"key": b64(key), "value": value}
+    return until(lambda: node.call("kv/put", request) is not None, seconds)
 
 
 for number in range(400):
@@ -25,11 +26,11 @@ atexit.register(run, "umount", "--lazy", node.data)
 run(TIDEWATER, "restore", "backup", *node.identity())
 node.start().ready()
 number = 0
-while until(lambda: takes_put(f"new/{number}"), 5):
+while takes_put(f"new/{number}"):
     number += 1
     time.sleep(0.02)
 end = b64("old0" if CONTROL else "old/080")
 deleted = node.must("kv/deleterange", {"key": b64("old/"), "range_end": end})
 node.call("kv/compaction", {"revision": deleted["header"]["revision"]})
-resumes = until(lambda: takes_put("after"), 30)
+resumes = takes_put("after", 30)
 verdict(not resumes, f"after the deletion, puts {'resume' if resumes else 'are still refused'}")
