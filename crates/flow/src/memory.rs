@@ -37,7 +37,7 @@ pub use account::{Account, Held, Owed, Purse, Shared, Waiting};
 pub use arrival::Arrival;
 pub use claim::Claim;
 use claim::Seat;
-pub use line::{Claimant, Line, Pace};
+pub use line::{Claimant, Line, Pace, Standing};
 pub use stock::{Holding, Stock};
 
 /// What memory is held for.

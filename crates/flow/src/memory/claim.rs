@@ -10,7 +10,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use super::{Budget, Use};
+use super::{Budget, USES, Use};
 
 /// With one, a single slow reader would keep every other such reply waiting.
 const SEATS: usize = 2;
@@ -23,30 +23,38 @@ const UPLOAD_SEATS: usize = 16;
 #[must_use]
 pub(super) struct Seat {
     budget: Arc<Budget>,
-    purpose: Use,
+    /// Each use has a row, and the last is the small seat's.
+    row: usize,
 }
 
 impl Seat {
     pub fn take(budget: &Arc<Budget>, purpose: Use) -> Option<Self> {
-        Self::take_sparing(budget, purpose, 0)
-    }
-
-    fn take_sparing(budget: &Arc<Budget>, purpose: Use, spare: usize) -> Option<Self> {
         let most = match purpose {
             Use::Uploads => UPLOAD_SEATS,
             _ => SEATS,
         };
-        let one_more = |taken| (taken + spare < most).then_some(taken + 1);
-        let seats = &budget.seats[purpose as usize];
-        seats.fetch_update(Relaxed, Relaxed, one_more).ok()?;
+        Self::take_in(budget, purpose as usize, most)
+    }
+
+    /// The one for a revision of ordinary size whose reader may be slow. With it such readers get on
+    /// however full the node is, and keep no other seat taken.
+    pub fn take_small(budget: &Arc<Budget>) -> Option<Self> {
+        Self::take_in(budget, USES, 1)
+    }
+
+    fn take_in(budget: &Arc<Budget>, row: usize, most: usize) -> Option<Self> {
+        let one_more = |taken| (taken < most).then_some(taken + 1);
+        budget.seats[row]
+            .fetch_update(Relaxed, Relaxed, one_more)
+            .ok()?;
         let budget = Arc::clone(budget);
-        Some(Self { budget, purpose })
+        Some(Self { budget, row })
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.budget.seats[self.purpose as usize].fetch_sub(1, Relaxed);
+        self.budget.seats[self.row].fetch_sub(1, Relaxed);
     }
 }
 
@@ -77,12 +85,20 @@ impl Claim {
     /// False, with nothing changed, if there is no room. Its client has claimed `beside` more.
     pub fn try_resize(&mut self, bytes: usize, beside: usize) -> bool {
         // One client does not get every seat.
-        let may_sit = beside <= self.budget.tuning.own_bytes();
-        self.try_resize_sparing(bytes, beside, if may_sit { 0 } else { SEATS })
+        let (budget, purpose) = (Arc::clone(&self.budget), self.purpose);
+        let may_sit = beside <= budget.tuning.own_bytes();
+        self.try_resize_sparing(bytes, beside, || {
+            may_sit.then(|| Seat::take(&budget, purpose))?
+        })
     }
 
-    /// The same, if it leaves `spare` bytes of its share, or else `seats`.
-    pub(super) fn try_resize_sparing(&mut self, bytes: usize, spare: usize, seats: usize) -> bool {
+    /// The same, if it leaves `spare` bytes of its share, or else gets a `seat`.
+    pub(super) fn try_resize_sparing(
+        &mut self,
+        bytes: usize,
+        spare: usize,
+        seat: impl FnOnce() -> Option<Seat>,
+    ) -> bool {
         let budget = Arc::clone(&self.budget);
         let _one_at_a_time = budget.claiming.lock().expect("nothing panics under it");
         let counted = if self.seat.is_some() { 0 } else { self.bytes };
@@ -91,7 +107,7 @@ impl Claim {
             self.resize(0);
             self.seat = None;
         } else if bytes > self.bytes && self.seat.is_none() {
-            let Some(seat) = Seat::take_sparing(&budget, self.purpose, seats) else {
+            let Some(seat) = seat() else {
                 return false;
             };
             self.resize(0);
@@ -118,4 +134,4 @@ impl Drop for Claim {
     }
 }
 
-pub(super) type Seats = [AtomicUsize; super::USES];
+pub(super) type Seats = [AtomicUsize; USES + 1];

@@ -9,33 +9,47 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Budget, Claim, Use};
+use super::{Budget, Claim, Seat, Use};
 
 /// How long one waits while none who came before it is served. Readers that have stopped are cut
 /// off well within it.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A prompt reader takes no longer than this, and a microsecond for each byte.
 const PROMPT: Duration = Duration::from_millis(250);
-/// A reader that is not prompt needs a longer claim than this to take the last seat.
+/// A reader that is not prompt needs a longer claim than this for any but the small seat.
 const VAST_BYTES: usize = 4 << 20;
 
-/// How a reader did with its last claim. The better comes first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// How a reader did with its last claims. The better comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Pace {
     Prompt,
-    #[default]
     Unknown,
     Slow,
 }
 
-impl Pace {
-    pub fn of(bytes: usize, held: Duration) -> Self {
-        match held <= PROMPT + Duration::from_micros(bytes as u64) {
-            true => Self::Prompt,
-            false => Self::Slow,
-        }
+/// What a reader's last few claims add up to. One pause does not make a fast reader slow, nor does
+/// one revision that fits in its buffers make a slow one prompt.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing(i8);
+
+impl Standing {
+    pub fn note_claim(&mut self, bytes: usize, held: Duration) {
+        self.0 = match held <= PROMPT + Duration::from_micros(bytes as u64) {
+            true => (self.0 + 1).min(4),
+            false => (self.0 - 3).max(-2),
+        };
     }
 
+    pub fn pace(self) -> Pace {
+        match self.0 {
+            1.. => Pace::Prompt,
+            0 => Pace::Unknown,
+            ..0 => Pace::Slow,
+        }
+    }
+}
+
+impl Pace {
     /// Of all the room that events could have.
     fn eighths_left_to_others(self) -> usize {
         match self {
@@ -137,9 +151,12 @@ impl<T: Claimant> Line<T> {
     fn try_claim(&self, bytes: usize, pace: Pace) -> Option<Claim> {
         let room = self.budget.free(Use::Events) + self.budget.used(Use::Events);
         let left_to_others = room / 8 * pace.eighths_left_to_others();
-        let spare_seats = usize::from(pace != Pace::Prompt && bytes <= VAST_BYTES);
+        let seat = || match pace == Pace::Prompt || bytes > VAST_BYTES {
+            true => Seat::take(&self.budget, Use::Events),
+            false => Seat::take_small(&self.budget),
+        };
         let mut claim = Claim::new(&self.budget, Use::Events);
-        (claim.try_resize_sparing(bytes, left_to_others / 2, spare_seats)).then_some(claim)
+        (claim.try_resize_sparing(bytes, left_to_others / 2, seat)).then_some(claim)
     }
 
     fn note_waiting(&self, more: isize) {

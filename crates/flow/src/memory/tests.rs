@@ -243,6 +243,8 @@ fn a_seat_is_left_for_a_prompt_reader_or_a_vast_revision_when_the_budget_is_over
     let (client, now) = (clients(1).remove(0), Instant::now());
     let _all = client.hold(Use::Events, TUNING.total_bytes);
     let mut line = Line::new(client.budget());
+    let vast = Reader::join(&mut line, Pace::Slow, 1000 * MIB, now);
+    assert_eq!(vast.has_room(), Some(true));
     let slow = crowd(&mut line, Pace::Slow, now);
     assert_eq!(slow[0].has_room(), Some(true));
     for (pace, bytes) in [(Pace::Prompt, REVISION_BYTES), (Pace::Slow, 1000 * MIB)] {
@@ -276,4 +278,21 @@ fn equals_are_served_in_order_and_refused_only_once_their_line_stands_still() {
             .iter()
             .all(|it| it.has_room() == Some(false))
     );
+}
+
+#[test]
+fn one_claim_changes_the_pace_of_a_new_reader_and_of_no_settled_one() {
+    let pace_after = |seconds: &[u64]| {
+        let mut standing = Standing::default();
+        for &held in seconds {
+            standing.note_claim(REVISION_BYTES, Duration::from_secs(held));
+        }
+        standing.pace()
+    };
+    assert_eq!(pace_after(&[]), Pace::Unknown);
+    assert_eq!(pace_after(&[0]), Pace::Prompt);
+    assert_eq!(pace_after(&[0, 0, 0, 0, 2]), Pace::Prompt);
+    assert_eq!(pace_after(&[0, 0, 0, 0, 0, 0, 2, 2]), Pace::Slow);
+    assert_eq!(pace_after(&[2, 0]), Pace::Slow);
+    assert_eq!(pace_after(&[2, 2, 2, 0, 0, 0]), Pace::Prompt);
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_flow::memory::{Budget, Claim, Claimant, Line, Pace, Use};
+use tidewater_flow::memory::{Budget, Claim, Claimant, Line, Pace, Standing, Use};
 use tidewater_storage::{History, HistoryError, Long, Page};
 use tidewater_watch::{Fetch, LongRevision, Output, Selection};
 use tidewater_wire::{Code, Revision, Status};
@@ -55,15 +55,11 @@ enum Found {
     Long,
 }
 
-/// How one stream did with the last of these that it had to hold.
+/// How one stream did with what it has had to hold.
 #[derive(Clone, Default)]
-pub(super) struct Pacer(Arc<Mutex<Pace>>);
+pub(super) struct Pacer(Arc<Mutex<Standing>>);
 
 impl Pacer {
-    pub fn pace(&self) -> Pace {
-        *self.0.lock()
-    }
-
     /// Keeps what was fetched for as long as `out` needs it, and times that. A little leaves at
     /// once however slow its reader.
     pub fn keep(&self, fetched: impl Send + Sync + 'static, out: &mut Output) {
@@ -83,7 +79,7 @@ struct Kept<T> {
 impl<T> Drop for Kept<T> {
     fn drop(&mut self) {
         if let Some((pacer, bytes, since)) = &self.timing {
-            *pacer.0.lock() = Pace::of(*bytes, since.elapsed());
+            pacer.0.lock().note_claim(*bytes, since.elapsed());
         }
     }
 }
@@ -169,7 +165,7 @@ impl Drop for SharedRevision {
 pub(super) async fn read(
     connection: Rc<Connection>,
     fetch: Fetch,
-    pace: Pace,
+    pacer: Pacer,
 ) -> Result<Fetched, Failure> {
     let shard = &connection.shard;
     let length = match fetch.first {
@@ -188,6 +184,8 @@ pub(super) async fn read(
     };
     // A stream that has no room stops polling this, and goes on holding the revision.
     let _owed = connection.memory.owe(Use::Events, 0);
+    // Only now has the stream's last revision been sent, and timed.
+    let pace = pacer.0.lock().pace();
     let shared = join(shard, selection, pace, bytes);
     match shared.read.wait().await {
         Ok(_) => Ok(Fetched::Long(Arc::clone(&shared))),

@@ -254,7 +254,7 @@ impl Subscription {
             self.fetching = Some(Box::pin(history_reads::read(
                 Rc::clone(&self.connection),
                 fetch,
-                self.pacer.pace(),
+                self.pacer.clone(),
             )));
         }
         drop(hub);

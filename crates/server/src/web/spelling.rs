@@ -30,14 +30,14 @@ pub(super) fn normalize(kind: MessageDescriptor, json: &[u8]) -> serde_json::Res
     for (old, new) in respelt {
         let start = old.as_ptr().addr() - json.as_ptr().addr();
         normal.extend(&json[copied..start]);
-        normal.extend(Value::String(new).to_string().as_bytes());
+        normal.extend(new.as_bytes());
         copied = start + old.len();
     }
     normal.extend(&json[copied..]);
     Ok(normal.into())
 }
 
-/// Goes through one value, and notes the parts of the text that a string must replace.
+/// Goes through one value, and notes the parts of the text that others must replace.
 #[derive(Clone)]
 struct Walk<'a, 'json> {
     kind: Kind,
@@ -54,11 +54,15 @@ impl<'json> DeserializeSeed<'json> for Walk<'_, 'json> {
         }
         let old = <&RawValue as serde::Deserialize>::deserialize(json)?.get();
         let string = || serde_json::from_str::<String>(old).ok();
+        let quoted = |text| Value::String(text).to_string();
         let new = match self.kind {
-            Kind::Bytes if old.contains('\\') => string().map(|it| it.replace(['\r', '\n'], "")),
+            Kind::Bytes if old.contains('\\') => {
+                string().map(|it| quoted(it.replace(['\r', '\n'], "")))
+            }
+            Kind::Enum(_) if !is_plain_number(old) => in_digits(old),
             Kind::Int64 | Kind::Uint64 if !is_plain_number(old) && old != "null" => {
                 let text = string().unwrap_or_else(|| old.to_owned());
-                Some(in_digits(&text).unwrap_or(text))
+                Some(quoted(in_digits(&text).unwrap_or(text)))
             }
             _ => None,
         };
@@ -123,14 +127,16 @@ pub(crate) fn in_digits(text: &str) -> Option<String> {
         None => ("", mantissa.strip_prefix('+').unwrap_or(mantissa)),
     };
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let (all, exponent) = ([whole, fraction].concat(), exponent.parse::<i32>().ok()?);
-    if all.is_empty() || !all.bytes().all(|it| it.is_ascii_digit()) {
+    let all = [whole, fraction].concat();
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    if !is_digits(&all) || !is_digits(exponent.strip_prefix(['+', '-']).unwrap_or(exponent)) {
         return None;
     }
     let digits = all.trim_matches('0');
     if digits.is_empty() {
         return Some("0".to_owned());
     }
+    let exponent = exponent.parse::<i32>().ok()?;
     let trailing = all.len() - all.trim_end_matches('0').len();
     let zeros = (trailing.checked_add_signed(exponent as isize)?).checked_sub(fraction.len())?;
     (digits.len() + zeros <= MAX_DIGITS).then(|| [sign, digits, &"0".repeat(zeros)].concat())
@@ -159,6 +165,8 @@ mod tests {
             ("9223372036854775807", Some(i64::MAX)),
             ("1200e-2", Some(12)),
             ("0.0e7", Some(0)),
+            ("0e99999999999", Some(0)),
+            ("\"0e\"", None),
             ("null", Some(0)),
             ("9007199254740995.5", None),
             ("1.00000000000000000001", None),
@@ -170,6 +178,20 @@ mod tests {
         ] {
             assert_eq!(id(number), expected, "{number}");
         }
+    }
+
+    #[test]
+    fn an_enum_may_be_written_as_a_whole_float() {
+        let range = |order: &str| {
+            let json = format!(r#"{{"sort_order": {order}}}"#);
+            request_from_json(Method::Range, json.as_bytes()).ok()
+        };
+        let descending = range(r#""DESCEND""#).filter(|it| !it.is_empty()).unwrap();
+        assert_eq!(
+            ["2", "2.0", "20e-1"].map(|it| range(it).unwrap()),
+            [&descending; 3]
+        );
+        assert_eq!(range("2.5"), None);
     }
 
     #[test]
