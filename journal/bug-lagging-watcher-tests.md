@@ -6,7 +6,9 @@
 **Cause.** The tests were wrong. Each paused its watcher and then wrote 48 MB. A node closes a connection that has been silent for 20 s,
 as the manual says, so where the writes took longer no watcher was left. By hand, the gauge rose to 16 s and was 0 from 20 s on.
 
-**Fix.** They write the same 48 MB first, and then start the watcher and pause it. Their assertions are unchanged.
+**Fix.** They write the same 48 MB first, and then start the watcher and pause it. Their assertions are unchanged. They now show a
+watcher that is catching up, so the test of a large revision in `unruly.rs` reads the gauge for a live one.
 
 That showed a second race. The watcher, once kicked, dropped its connection with data unread, and a debug assertion of the `h2` crate
-ended it. The assertion is meant for that crate's own tests and is in no release build, so it is now off in debug builds too.
+ended it. The assertion is meant for that crate's own tests and is in no release build, so that crate's
+debug assertions are now off.

@@ -126,6 +126,7 @@ async fn repair_each_other(size: usize, per_revision: usize) {
     });
     cluster.node(0).write(proposal(ops)).await.unwrap();
     cluster.fill("key", 300).await;
+    cluster.converge().await;
     for (n, member) in cluster.members.iter_mut().enumerate() {
         member.stop().await;
         let (path, size) = history_files(member).remove(0);

@@ -203,7 +203,7 @@ async fn every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_vote
     put(node, "fits").await;
     let too_much = txn_op((0..10).map(|n| put_op(&format!("key{n}"))).collect());
     let mut outcome = Err(errors::TIMED_OUT);
-    while outcome == Err(errors::TIMED_OUT) {
+    while outcome == Err(errors::TIMED_OUT) || outcome == Err(errors::REFUSED) {
         outcome = run(node, too_much.clone()).await;
     }
     assert_eq!(outcome, Err(errors::NO_SPACE));

@@ -199,7 +199,8 @@ async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
         cluster.wait_for(node).await;
     }
     // A busy machine can hold the note up too, but not in every try.
-    for _ in 0..20 {
+    let began = Instant::now();
+    while began.elapsed() < 5 * PATIENCE {
         cluster.pause(2).unwrap();
         if notes_keep_up(&cluster).await {
             return;

@@ -14,7 +14,10 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::support::{LONG_TTL, TestCluster, eventually, prefix, soon, status};
+use crate::{
+    signals::metric,
+    support::{LONG_TTL, TestCluster, eventually, prefix, soon, status},
+};
 
 fn watch_request(key: impl Into<Bytes>) -> Bytes {
     let create = pb::WatchCreateRequest {
@@ -229,6 +232,8 @@ async fn a_large_revision_waits_for_its_reader_whose_watch_then_counts_as_laggin
         client.put("key", vec![b'v'; 1 << 20]).await.unwrap();
     }
     eventually(async || lagging().await == 1).await;
+    let lag = async || metric(cluster.client_address(0), "tidewater_watch_lag_seconds").await;
+    eventually(async || lag().await >= 2.0).await;
     for revision in 2..22 {
         let kv = next_response(&mut events)
             .await
