@@ -5,7 +5,7 @@
 **Cause.** A node that was 3 s behind ended every stream, even for a lapse of a tenth of a second, and even if all the others were as far behind. Each client then
 brought its watches to a node that had no room either.
 
-**Fix.** It keeps its streams while it still gets confirmations, and half of the other nodes that have sessions are replicas that lag. It refuses new calls as before,
+**Tried, and undone.** In `96d5a2c` it keeps its streams while it still gets confirmations, and half of the other nodes that have sessions are replicas that lag. It refuses new calls as before,
 so no read is staler. A node that is cut off, or alone in being behind, ends them after 3 s as before, and any node does after 6 s.
 
 A blip of 20,000 on three voters and 20 replicas of one core each. A local patch made every replica's apply sleep for 3.8 s in each 12. One run each; all passed every check.
@@ -15,9 +15,8 @@ A blip of 20,000 on three voters and 20 replicas of one core each. A local patch
 | `--go-client 2` | 19,083 and 0 | 16,591 and 328 | 7.3 and 4.0 s |
 | The drill's own | 33,604 and 0, but 15,237 then left by themselves, for a late renewal | 23,227 and 15,736 | 7.4 and 5.2 s |
 
-**Cost.** In such a crowd a watch may be 6 s late before it ends, where it was 3. 400,000 instances were not run again.
-
-**Test.** `a_replica_that_falls_behind_keeps_its_streams_only_while_others_have_no_room` in `stories/tiers.rs`. Only the runs above show the front end's part.
+**Why it was undone.** In such a crowd a watch could be quiet for 6 s before it ended, and P5 promises 3. Any fix in the node must keep a stream past those 3 s, so this loop
+stays. The loop costs time, and no session was lost to it. 400,000 instances were not run again.
 
 ## Load alone still costs sessions on starved voters (K27)
 

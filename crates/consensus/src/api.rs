@@ -215,10 +215,8 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// Within the last three election timeouts, this node has applied everything that a leader
     /// confirmed as committed, and it awaits no vote. While false, it must answer no client,
-    /// except as `cut_off` and `keeps_streams` allow.
+    /// except as `cut_off` allows.
     pub serving: bool,
-    /// It hears its leader and is only behind, like many others. The streams that it has may go on.
-    pub keeps_streams: bool,
     /// This node has been current since it started, and now knows of no leader, nor of any reason
     /// to doubt its history. It may answer serializable reads.
     pub cut_off: bool,

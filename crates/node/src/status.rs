@@ -13,8 +13,6 @@ pub struct Health {
     /// The node has caught up since it started, and has lately been in touch with a leader.
     /// While this is false the front end ends its streams and refuses calls.
     pub serving: bool,
-    /// It is not serving, but only for load that others share. Its streams go on all the same.
-    pub keeps_streams: bool,
     /// It has caught up since it started, but has lost its leader. It answers serializable reads.
     pub cut_off: bool,
     /// The others cannot yet count on it for a majority, so none of them should be taken away.

@@ -399,7 +399,6 @@ impl Core {
             term: self.term(),
             leader: self.leader().and_then(|id| self.members.member_of(id)),
             serving,
-            keeps_streams: may_answer && !self.is_muted() && self.is_behind_in_a_crowd(),
             cut_off,
             recovering,
             stalled: self.is_stalled(),

@@ -104,19 +104,6 @@ impl Core {
             .is_some_and(|at| self.now < at + Self::current_for(self.config.election_timeout))
     }
 
-    /// Whether this node is only behind, and half of the others that have sessions are replicas that lag.
-    /// Its clients would find no room elsewhere, and their moves would put those further behind.
-    pub(super) fn is_behind_in_a_crowd(&self) -> bool {
-        let current_for = Self::current_for(self.config.election_timeout);
-        let is_only_behind = !self.is_current()
-            && self.now < self.reads.confirmed_at + self.config.election_timeout
-            && (self.reads.current_at).is_some_and(|at| self.now < at + 2 * current_for);
-        let others = || (self.roster().iter()).filter(|it| it.id != self.config.id.0);
-        let behind = || others().filter(|it| it.is_strained && it.sessions > 0);
-        let with_room = || others().filter(|it| !it.is_strained && it.sessions > 0);
-        is_only_behind && behind().count() >= with_room().count().max(1)
-    }
-
     /// How long a node serves without a fresh confirmation.
     pub fn current_for(election_timeout: Duration) -> Duration {
         election_timeout * CURRENT_TIMEOUTS

@@ -204,29 +204,3 @@ fn no_replica_counts_as_slow_while_most_lag_or_once_they_have_recovered() {
         assert_eq!(shedding(&cluster), [0; 0], "at {tenth}");
     }
 }
-
-#[test]
-fn a_replica_that_falls_behind_keeps_its_streams_only_while_others_have_no_room() {
-    // How many of eight replicas stall, and whether the first is then cut off.
-    for (stalled, is_cut_off, keeps) in [(6, false, true), (3, false, false), (6, true, false)] {
-        let mut cluster = Cluster::with_edge(8);
-        (REPLICA..REPLICA + 8).for_each(|id| cluster.core(id).report_sessions(100));
-        cluster.run(3 * SECOND);
-        (REPLICA..REPLICA + stalled).for_each(|id| cluster.node(id).apply_stalled = true);
-        for tenth in 0..70 {
-            if is_cut_off && tenth == 15 {
-                let others = Vec::from_iter((1..=5).chain(REPLICA + 1..REPLICA + 8));
-                cluster.separate(&[REPLICA], &others);
-            }
-            cluster.propose(1, "");
-            cluster.run(100 * MS);
-            let status = cluster.status(REPLICA);
-            match tenth {
-                ..25 => assert!(status.serving),
-                33..55 => assert_eq!((status.serving, status.keeps_streams), (false, keeps)),
-                63.. => assert!(!status.keeps_streams, "it has gone quiet"),
-                _ => assert!(status.serving || tenth > 55 || status.keeps_streams == keeps),
-            }
-        }
-    }
-}

@@ -288,7 +288,6 @@ impl ConsensusThread {
             role: status.role,
             recovering: status.recovering,
             badly_linked: status.badly_linked,
-            keeps_streams: status.keeps_streams,
             stalled: status.stalled,
             cut_off: status.cut_off,
             serving,

@@ -14,7 +14,7 @@ pub(super) fn check(call: &Call, request: &HealthCheckRequest) -> Result<Answer,
     if !request.service.is_empty() {
         return Err(Status::constant(Code::NotFound, "unknown service"));
     }
-    Ok(describe(call, call.shard().service()).into())
+    Ok(describe(call.shard().service()).into())
 }
 
 pub(super) async fn watch(
@@ -32,19 +32,16 @@ pub(super) async fn watch(
     }
     loop {
         let told = call.shard().service();
-        outbound.send(describe(call, told)).await?;
+        outbound.send(describe(told)).await?;
         call.shard()
             .service_becomes(|service| service != told)
             .await;
     }
 }
 
-fn describe(call: &Call, service: Service) -> HealthCheckResponse {
-    // A client asks because its renewal is late, and would leave a node that still serves it.
-    let is_kept = call.shard().health().keeps_streams && call.connection.renewals.get() > 0;
+fn describe(service: Service) -> HealthCheckResponse {
     let status = match service {
         Service::Open => ServingStatus::Serving,
-        Service::NotCurrent if is_kept => ServingStatus::Serving,
         Service::NotCurrent | Service::Stopping => ServingStatus::NotServing,
     };
     HealthCheckResponse {

@@ -266,7 +266,6 @@ async fn lasting(call: &Call, inbound: Inbound, outbound: &Rc<Outbound>) -> Resu
     let _counted = counted.ok_or(errors::REFUSED)?;
     let interrupted = call.shard().service_becomes(|service| match service {
         Service::Open => false,
-        Service::NotCurrent if call.shard().health().keeps_streams => false,
         Service::NotCurrent => !is_local(call.method) && !may_read_stale(call),
         Service::Stopping => true,
     });

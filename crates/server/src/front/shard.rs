@@ -143,7 +143,6 @@ impl Shard {
     /// leader keeps its own, so that nodes which all fall behind do not all send theirs away.
     pub(super) fn should_leave_rotation(&self) -> bool {
         self.is_recovering()
-            && !self.health().keeps_streams
             && self.service_age() > BRIEF_CATCH_UP
             && self.node().health().borrow().leader != Some(self.node().id())
     }
@@ -160,11 +159,7 @@ impl Shard {
         let mut health = self.node().health();
         let mut stopping = self.server.stopping.subscribe();
         loop {
-            let before = self.health.replace(*health.borrow_and_update());
-            if before.keeps_streams && !self.health().keeps_streams {
-                // Those that were kept must look again, though the service may be the same.
-                self.service.send_modify(|_| {});
-            }
+            self.health.set(*health.borrow_and_update());
             let now = match self.health().serving {
                 true => Service::Open,
                 false => Service::NotCurrent,
