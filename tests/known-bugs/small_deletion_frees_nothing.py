@@ -1,6 +1,6 @@
 """A restored store fills its disk, and a fifth of the restored keys are deleted and compacted.
 
-Puts should resume. Control: all of them are deleted. It needs root, for a tmpfs.
+Puts should get most of that room. Control: all of them are deleted. It needs root, for a tmpfs.
 """
 
 import atexit
@@ -32,5 +32,5 @@ while takes_put(f"new/{number}"):
 end = b64("old0" if CONTROL else "old/080")
 deleted = node.must("kv/deleterange", {"key": b64("old/"), "range_end": end})
 node.call("kv/compaction", {"revision": deleted["header"]["revision"]})
-resumes = takes_put("after", 30)
-verdict(not resumes, f"after the deletion, puts {'resume' if resumes else 'are still refused'}")
+resumes = all(takes_put(f"after/{at}", 30) for at in range(60))
+verdict(not resumes, f"after the deletion, puts {'resume' if resumes else 'get under 60 MiB'}")
