@@ -22,6 +22,9 @@ The recorded check of the core found these on real processes.
 
 Tests: `apart::the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage`, `damage::the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent`. The note also stands still while the data disk hangs or is full, since it has nowhere else to go.
 
+**Open: full-3,** found by a test of those fixes. If the log is put back from a *copy*, beside the original data folder, `weigh_folders` skips the note, and a lone voter serves the past.
+It skips it because a copy of both folders may have a note from later than its log. It should do so only if the data folder is a copy too. No fix has been tried.
+
 ## A data volume that is mounted late (K20)
 
 **How it showed.** With `--wal-dir`, four of five nodes ran on bare mount points, and trimmed their logs against checkpoints there. The volumes were then mounted and hid those. No node could get from its old checkpoint to its log, and all waited.

@@ -31,8 +31,6 @@ pub(crate) struct Room {
     /// Whether the last checkpoint did not fit.
     pub is_cramped: bool,
     pub is_log_waiting: bool,
-    /// Room has been [made](super::outgrown) for a whole checkpoint, and the log must not take it.
-    pub is_rebuilding: bool,
     /// As last seen.
     live_bytes: u64,
     history_bytes: u64,
@@ -42,12 +40,6 @@ pub(crate) struct Room {
     pub history_limit: Option<u64>,
     /// What each other voter [can afford](Store::affordable_from), or `None` if it is too old to say.
     pub affordable: BTreeMap<NodeId, Option<Revision>>,
-}
-
-impl Room {
-    pub fn is_lacking(&self) -> bool {
-        self.is_log_waiting || self.is_cramped || self.is_rebuilding
-    }
 }
 
 impl Store {
@@ -64,10 +56,6 @@ impl Store {
     /// Keeps the log off the next checkpoint's room. Returns the free space on the data folder's
     /// disk below which puts must be refused.
     pub(super) fn claim_room(&self) -> Result<u64, StorageError> {
-        if self.notes().room.is_rebuilding && self.has_one_disk()? {
-            self.log.leave_free(u64::MAX);
-            return Ok(u64::MAX);
-        }
         let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
         let (index, applied, is_cramped) = {
             let notes = self.notes();
@@ -194,7 +182,7 @@ impl Store {
     }
 
     /// What the node's own files take there.
-    pub(super) fn bytes_on_data_disk(&self) -> Result<u64, StorageError> {
+    fn bytes_on_data_disk(&self) -> Result<u64, StorageError> {
         let log_bytes = match self.has_one_disk()? {
             true => self.log.bytes_after(self.log.base().index),
             false => 0,

@@ -34,10 +34,7 @@ pub trait Call: Send {
 
 #[derive(Clone, prost::Message)]
 pub struct Request {
-    #[prost(
-        oneof = "Question",
-        tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27, 28"
-    )]
+    #[prost(oneof = "Question", tags = "1, 2, 3, 4, 5, 15, 16, 17, 18, 25, 26, 27")]
     pub(super) question: Option<Question>,
 }
 
@@ -78,9 +75,6 @@ pub(super) enum Question {
     /// Answered with the next bytes of what damage has left of these revisions, or with nothing at their end.
     #[prost(message, tag = "27")]
     Remains(Span),
-    /// Answered with the size of the state, by a sound node with room that has applied this log index.
-    #[prost(uint64, tag = "28")]
-    Footprint(u64),
 }
 
 #[derive(Clone, prost::Message)]
@@ -241,7 +235,6 @@ impl Session {
                 let length = self.remains.len().min(HISTORY_BYTES_PER_ANSWER);
                 Ok(self.remains.split_to(length))
             }
-            Question::Footprint(index) => store.offer_footprint(LogIndex(index)),
             Question::Seal(through) => {
                 let (history, through) = (&store.history, Revision(through));
                 history.seal_soon(through.min(history.head()));

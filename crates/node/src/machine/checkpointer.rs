@@ -22,7 +22,6 @@ use super::{
     compaction::DateKeeper,
     manifest::{NamedRun, Runs},
     merger::Merger,
-    outgrown::Rebuilder,
     scrub::Scrubber,
     shelf::{Contents, Loaded},
     store::Notes,
@@ -72,7 +71,6 @@ pub struct Checkpointer {
     dates: DateKeeper,
     /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
     cramped: Option<Cramped>,
-    rebuilder: Rebuilder,
     scrubber: Scrubber,
     /// With a checkpoint that could not be read.
     patience: Patience,
@@ -155,7 +153,6 @@ impl Checkpointer {
             last_written: None,
             dates,
             cramped: None,
-            rebuilder: Rebuilder::default(),
             scrubber: Scrubber::default(),
             patience: Patience::default(),
         }
@@ -266,12 +263,6 @@ impl Checkpointer {
             return Ok(Progress::Fetched(point));
         }
         self.unblock_apply(now);
-        if self.job.is_none()
-            && let Some((peer, applied)) = self.rebuilder.step(&self.store, peers, now)?
-        {
-            (self.merger, self.merged, self.cramped) = (None, None, None);
-            self.want_snapshot(peer, applied);
-        }
         if let Some((from, at_least)) = self.wanted.take() {
             self.job = None;
             self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
@@ -677,15 +668,11 @@ impl Checkpointer {
         let mut notes = store.notes();
         notes.adopt(&job.point, contents);
         notes.room.is_cramped = false;
-        let was_rebuilding = std::mem::take(&mut notes.room.is_rebuilding);
         notes.checkpoint_is_damaged &= !is_whole;
         drop(notes);
         self.cadence.cover(job.stamp);
         self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
         store.shelf.keep_only(index)?;
-        if was_rebuilding {
-            store.claim_room()?;
-        }
         self.remove_unneeded_runs()?;
 
         let Source::Own { walk, is_warm, .. } = job.source else {

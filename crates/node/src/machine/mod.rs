@@ -44,7 +44,6 @@ mod log;
 mod manifest;
 mod mend;
 mod merger;
-mod outgrown;
 mod piecing;
 mod planted;
 mod recovery;

@@ -79,13 +79,6 @@ impl Shelf {
         self.checkpoints.remove_set_aside()
     }
 
-    /// Removes the checkpoint, the index first.
-    pub fn clear(&self) -> Result<(), StorageError> {
-        self.deltas.remove_before(EVERY_INDEX)?;
-        self.checkpoints.remove_before(EVERY_INDEX)?;
-        self.checkpoints.remove_runs_but(&[])
-    }
-
     /// Empties the shelf, and keeps the files until a new checkpoint is in place.
     pub fn set_aside(&self) -> Result<(), StorageError> {
         self.deltas.set_aside()?;

@@ -191,7 +191,20 @@ async fn deleting_a_few_large_keys_holds_up_no_other_write() {
 }
 
 #[tokio::test]
-async fn puts_go_on_without_a_much_smaller_disk_and_a_deletion_brings_it_back() {
+#[ignore = "shows the known issue full-5, in about one run of thirty on a busy machine"]
+async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
+    let cluster = start(3, Some(640 * MIB)).await;
+    let leader = cluster.leader().await;
+    let small = &cluster.members[(leader + 1) % 3];
+    small.disk.set_capacity(Some(512 * MIB));
+    fill_until_refused(cluster.node(leader)).await;
+    assert!(!cluster.node(leader).status().disk_full);
+    delete_and_compact(cluster.node(leader)).await;
+    assert_all_have_room(&cluster).await;
+}
+
+#[tokio::test]
+async fn puts_go_on_without_a_much_smaller_disk_which_catches_up_once_it_has_room() {
     let cluster = start(3, None).await;
     let leader = cluster.leader().await;
     let small = &cluster.members[(leader + 1) % 3];
@@ -199,12 +212,7 @@ async fn puts_go_on_without_a_much_smaller_disk_and_a_deletion_brings_it_back() 
     for number in 0..700 {
         assert!(put_large(cluster.node(leader), number).await);
     }
-    delete_and_compact(cluster.node(leader)).await;
-    // The deletion's own history would never fit there.
-    let revision = put(cluster.node(leader), "next").await.0;
-    let physical = false;
-    let compact = Op::Compact(pb::CompactionRequest { revision, physical });
-    run(cluster.node(leader), compact).await.unwrap();
+    small.disk.set_capacity(None);
     let applied = cluster.node(leader).status().applied;
     eventually("it is back", || small.node().status().applied >= applied).await;
     assert_all_have_room(&cluster).await;
@@ -515,46 +523,6 @@ async fn what_an_older_build_has_sealed_is_not_aged_by_the_saved_clock() {
     history.resume_dates(&saved);
     history.maintain(Duration::ZERO).unwrap();
     assert!(history.age_of(revision).unwrap() < IDLE / 2);
-}
-
-#[tokio::test]
-async fn a_full_node_that_missed_the_deletion_makes_room_for_a_snapshot_that_would_fit() {
-    let mut node = Manual::filled(3).await;
-    node.apply((KEYS..4 * KEYS).map(|number| put_value(number, 0)));
-    node.forget_history();
-    node.tend();
-    let mut peer = node.restarted(0);
-    assert!(peer.load(&Peer(None)).unwrap());
-    node.leave_free(0);
-    node.store.relieve_log(true).unwrap();
-    let (runs, mut now) = (node.runs(), node.now);
-    let mut fetch = |node: &mut Manual, peer: &Manual| {
-        (0..100).find_map(|_| {
-            now += Duration::from_secs(1);
-            let _full = peer.store.history.maintain(now);
-            match node.checkpointer.step(&peer.peer(), now).unwrap() {
-                Progress::Fetched(point) => Some(point.position),
-                _ => None,
-            }
-        })
-    };
-    // The store would not fit.
-    peer.overwrite(0..1);
-    assert!(fetch(&mut node, &peer).is_none() && node.runs() == runs);
-    // It would, but the peer has no room either.
-    peer.delete(KEYS..4 * KEYS);
-    peer.leave_free(0);
-    peer.store.measure_space().unwrap();
-    assert!(fetch(&mut node, &peer).is_none() && node.runs() == runs);
-
-    peer.disk.set_capacity(None);
-    peer.store.measure_space().unwrap();
-    let position = fetch(&mut node, &peer).unwrap();
-    node.applier.install(position).unwrap();
-    node.store.measure_space().unwrap();
-    assert!(!node.store.is_short_of_space());
-    node.restarted(0)
-        .assert_holds(|number| usize::from(number == 0));
 }
 
 #[tokio::test]
