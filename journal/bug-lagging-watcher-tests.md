@@ -12,3 +12,9 @@ watcher that is catching up, so the test of a large revision in `unruly.rs` read
 That showed a second race. The watcher, once kicked, dropped its connection with data unread, and a debug assertion of the `h2` crate
 ended it. The assertion is meant for that crate's own tests and is in no release build, so that crate's
 debug assertions are now off.
+
+## A third test
+
+`history::the_only_holder_of_a_revision_is_not_removed` failed once in six runs on a busy machine. The removal was rightly refused, but the refusal named revisions
+6804 to 6867, where the test wanted those from 2. A refusal names the newest gap, and a cramped member can have several. The test now takes any gap, and checks by itself
+that the member lacks revision 2. The test of two removals at once had the same assumption.

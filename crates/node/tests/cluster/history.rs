@@ -81,14 +81,23 @@ async fn a_learner_is_promoted_only_once_it_has_the_history() {
     cluster.node(0).promote_member(id).await.unwrap();
 }
 
+/// A refusal names the newest gap, and a disk that drops history to make room can have several.
+fn assert_names_a_gap(refusal: &str) {
+    let (_, gap) = refusal.split_once("history of revisions ").expect(refusal);
+    let first: i64 = gap.split_once(" to ").unwrap().0.parse().unwrap();
+    assert!(first >= 2, "{refusal}");
+}
+
 #[tokio::test]
 async fn the_only_holder_of_a_revision_is_not_removed() {
     let (mut cluster, _) = with_cramped_newcomer(false).await;
     let holder = cluster.node(0).id();
     for node in cluster.running() {
         let refusal = node.remove_member(holder).await.unwrap_err();
-        assert!(refusal.message.contains("revisions 2 to"), "{refusal}");
+        assert_names_a_gap(&refusal.message);
     }
+    let held = cluster.node(1).history().held();
+    assert!(held.iter().all(|span| span.after.0 >= 2), "{held:?}");
 
     cluster.members[1].disk.set_capacity(None);
     cluster.converge().await;
@@ -111,7 +120,7 @@ async fn two_removals_at_once_do_not_count_on_each_others_history() {
     );
     first.unwrap();
     let refusal = second.unwrap_err();
-    assert!(refusal.message.contains("revisions 2 to"), "{refusal}");
+    assert_names_a_gap(&refusal.message);
 }
 
 /// Damages the next of 90 changes on each node. They are written `per_revision` at a time.
