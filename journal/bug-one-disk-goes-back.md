@@ -22,8 +22,17 @@ The recorded check of the core found these on real processes.
 
 Tests: `apart::the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage`, `damage::the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent`. The note also stands still while the data disk hangs or is full, since it has nowhere else to go.
 
-**Open: full-3,** found by a test of those fixes. If the log is put back from a *copy*, beside the original data folder, `weigh_folders` skips the note, and a lone voter serves the past.
-It skips it because a copy of both folders may have a note from later than its log. It should do so only if the data folder is a copy too. No fix has been tried.
+### An old copy of the log (full-3)
+
+**Found by** a test of those fixes on real processes. A lone voter's `--wal-dir` was put back from a *copy*, beside the original data folder, and it served the past.
+
+**Cause.** `weigh_folders` skipped the note for any copied log, because a copy of both folders may have a note from later than its log.
+
+**Fix.** The note holds its own birthmark, and a lone voter skips it only if it is a copy too. The folder's birthmark would not do, since a mount point outlasts its contents. The move of the log is now counted after that check, or the refused copy would have superseded the original. A node with peers is in doubt on any copy, as before.
+
+**Cost.** 16 bytes in the note. If the old copy is all that is left, the way on is `backup --from-data-dir --accept-loss` and a restore. Copies of both folders still start, however far apart they were made.
+
+Tests: `apart::a_lone_voter_refuses_an_old_copy_of_its_log_and_goes_on_with_the_original`, `apart::a_lone_voter_starts_on_a_copy_of_both_folders_whichever_was_copied_first`.
 
 ## A data volume that is mounted late (K20)
 

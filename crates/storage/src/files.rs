@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Disk, DiskFile, Io,
+    Birthmark, Disk, DiskFile, Io,
     codec::{self, CHECKSUM_BYTES, Decoder, Format, PREAMBLE_BYTES},
     error::{Result, StorageError},
 };
@@ -44,13 +44,26 @@ pub fn write_small_file_for(
     name: &str,
     contents: &[u8],
 ) -> Result<()> {
+    begin_small_file(version, disk, name)?.install_with(contents)
+}
+
+/// [`write_small_file`], for a file that holds its own birthmark, and so tells whether it is a copy.
+pub fn write_birthmarked_file(
+    disk: &Arc<dyn Disk>,
+    name: &str,
+    contents: impl FnOnce(Birthmark) -> Vec<u8>,
+) -> Result<()> {
+    let new = begin_small_file(1, disk, name)?;
+    let birthmark = new.file.birthmark()?;
+    new.install_with(&contents(birthmark))
+}
+
+fn begin_small_file(version: u32, disk: &Arc<dyn Disk>, name: &str) -> Result<NewFile> {
     let format = Format {
         version,
         ..SMALL_FILE
     };
-    let mut file = NewFile::create(disk, name, format)?;
-    file.write_block(contents, 0)?;
-    file.install()
+    NewFile::create(disk, name, format)
 }
 
 /// What [`write_small_file`] wrote, or `None` if there is no such file.
@@ -166,6 +179,11 @@ impl NewFile {
         let footer = self.write_block(contents, seed)?;
         self.write_block(&footer.len.to_le_bytes(), seed)?;
         Ok(())
+    }
+
+    fn install_with(mut self, block: &[u8]) -> Result<()> {
+        self.write_block(block, 0)?;
+        self.install()
     }
 
     pub fn install(mut self) -> Result<()> {

@@ -20,7 +20,10 @@ pub use disk::{Birthmark, Disk, DiskFile, FolderLock, Io, IoScope, Overlay, Real
 #[cfg(feature = "sim")]
 pub use disk::{DiskSpeed, MemDisk};
 pub use error::StorageError;
-pub use files::{Pace, read_small_file, scrub_small_file, write_small_file, write_small_file_for};
+pub use files::{
+    Pace, read_small_file, scrub_small_file, write_birthmarked_file, write_small_file,
+    write_small_file_for,
+};
 pub use history::{
     Backfill, Backlog, Bookmark, Gap, History, HistoryError, HistoryOptions, Long, Page, Query,
 };

@@ -2,13 +2,15 @@
 //!
 //! | What goes back | How | What is done about it |
 //! |---|---|---|
-//! | The log | Its disk is rolled back in place | The data folder notes how far the log has been synced, which shows it |
+//! | The log | Its disk is rolled back in place, or an old copy is put there | The data folder notes how far the log has been synced, which shows it |
 //! | The data folder | The node ran on a bare mount point, and the volume is then mounted | Meanwhile the log keeps what that volume's checkpoint needs |
 
 use std::sync::Arc;
 
 use bytes::Buf;
-use tidewater_storage::{Disk, Log, Position, StorageError, read_small_file, write_small_file};
+use tidewater_storage::{
+    Birthmark, Disk, Log, Position, StorageError, read_small_file, write_birthmarked_file,
+};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::{Recovery, Store};
@@ -28,6 +30,23 @@ pub(crate) struct Reach {
     /// The last entry, if it is of `term`. Only a later term's leader can take it away, and it may be
     /// committed long before a quiet log says so.
     tip: LogIndex,
+}
+
+/// The incarnation, its [`Reach`], and the birthmark of the file itself. Zeroes for what is missing.
+fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
+    let bytes = match read_small_file(data, FILE) {
+        Err(StorageError::Damaged { .. }) => Vec::new(),
+        read => read?.unwrap_or_default(),
+    };
+    let mut fields = &bytes[..];
+    Ok([(); 6].map(|()| fields.try_get_u64_le().unwrap_or(0)))
+}
+
+/// A copy of the note may have been made later than a copy of the log.
+fn is_note_original(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
+    let [.., inode, born] = read_note(data)?;
+    let written = Birthmark { inode, born };
+    Ok(written != Birthmark::default() && data.open(FILE)?.birthmark()?.matches(written))
 }
 
 impl Reach {
@@ -51,12 +70,7 @@ impl Reach {
 
     /// The default, unless the data folder has a note of this incarnation.
     pub(super) fn noted(data: &Arc<dyn Disk>, incarnation: NodeId) -> Result<Self, StorageError> {
-        let bytes = match read_small_file(data, FILE) {
-            Err(StorageError::Damaged { .. }) => return Ok(Self::default()),
-            read => read?.unwrap_or_default(),
-        };
-        let mut fields = &bytes[..];
-        let [id, term, committed, tip] = [(); 4].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        let [id, term, committed, tip, ..] = read_note(data)?;
         let noted = (NodeId(id) == incarnation).then_some(Self {
             term: Term(term),
             committed: LogIndex(committed),
@@ -84,14 +98,15 @@ impl Recovery {
         store.notes().holds_log = identity.provisional;
         store.notes().reach = Reach::of(&self.log);
         let (term, last) = (self.log.hard_state().term, self.log.last());
-        if self.recovered.copied
-            || identity.replica
-            || !Reach::noted(&store.disks.data, store.id)?.shows_rollback(term, last)
-        {
+        let (data, is_copy) = (&store.disks.data, self.recovered.copied);
+        if identity.replica || !Reach::noted(data, store.id)?.shows_rollback(term, last) {
             return Ok(());
         }
-        if identity.is_alone() {
+        if identity.is_alone() && (!is_copy || is_note_original(data)?) {
             return Err(Fatal::NoPeerToRepair(GONE_BACK.into()));
+        }
+        if is_copy {
+            return Ok(());
         }
         tracing::warn!("{GONE_BACK}, so a bare majority's word will not do");
         self.recovered.copied = true;
@@ -113,9 +128,11 @@ impl Store {
     }
 
     fn note_reach(&self, reach: Reach) -> Result<(), StorageError> {
-        let fields =
-            [self.id.0, reach.term.0, reach.committed.0, reach.tip.0].map(u64::to_le_bytes);
-        write_small_file(&self.disks.data, FILE, fields.as_flattened())
+        let (term, committed, tip) = (reach.term.0, reach.committed.0, reach.tip.0);
+        write_birthmarked_file(&self.disks.data, FILE, |Birthmark { inode, born }| {
+            let fields = [self.id.0, term, committed, tip, inode, born];
+            fields.map(u64::to_le_bytes).concat()
+        })
     }
 }
 

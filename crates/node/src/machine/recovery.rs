@@ -187,9 +187,7 @@ fn open(
         identity.save(&disks.data)?;
     }
     let (id, stamp_once_sound) = stamp_log(&mut log, &disks, &identity, &enrolled)?;
-    if is_examined {
-        disks.pair(id, stamp_once_sound.is_some())?;
-    }
+    let is_copy = stamp_once_sound.is_some();
 
     let history = History::open(
         history_folder,
@@ -200,7 +198,7 @@ fn open(
     history.values().lend_from(&shelf.checkpoints);
     history.values().begin(loading);
 
-    let recovered = for_consensus(&log, &identity, &point, stamp_once_sound.is_some())?;
+    let recovered = for_consensus(&log, &identity, &point, is_copy)?;
     let notes = Notes {
         applied: applied.index,
         work: point.work,
@@ -243,6 +241,8 @@ fn open(
     };
     if is_examined {
         recovery.weigh_folders()?;
+        // Only now, or a copy that is refused would supersede its original.
+        recovery.store.disks.pair(id, is_copy)?;
     }
     Ok((recovery, unloaded))
 }

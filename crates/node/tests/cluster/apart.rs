@@ -97,6 +97,30 @@ fn a_lone_voter_whose_log_alone_was_rolled_back_stops() {
 }
 
 #[test]
+fn a_lone_voter_refuses_an_old_copy_of_its_log_and_goes_on_with_the_original() {
+    let (disk, config) = (MemDisk::new(), lone_config());
+    let old = advance(&disk, &config).noticed_copy();
+    for _ in 0..2 {
+        let error = start(&disk, &old, &config).err().expect("it stops");
+        assert!(error.to_string().contains("gone back in time"), "{error}");
+    }
+    start(&disk, &disk, &config).unwrap();
+    start(&disk, &disk.noticed_copy(), &config).unwrap();
+}
+
+#[test]
+fn a_lone_voter_starts_on_a_copy_of_both_folders_whichever_was_copied_first() {
+    let (disk, config) = (MemDisk::new(), lone_config());
+    let old = advance(&disk, &config);
+    for (data, log) in [(&disk, &old), (&old, &disk), (&disk, &disk)] {
+        let (data, log) = (data.noticed_copy(), log.noticed_copy());
+        for _ in 0..2 {
+            start(&data, &log, &config).unwrap();
+        }
+    }
+}
+
+#[test]
 fn the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage() {
     let (disk, config) = (MemDisk::new(), lone_config());
     advance(&disk, &config);
