@@ -28,7 +28,7 @@ by key, so no part of it can go before the rest without a new format. These were
 | Keep room for the largest run | It halves the usable disk, and refuses puts on stores that run today |
 | Punch holes, or copy the run's end and truncate it | Deletions are spread over its blocks, so live values must move. A crash then leaves two part files, which no build can load |
 | Bound the size of runs | Loading and merging rest on there being about ten, and a snapshot arrives in key order. Today's large runs would stay |
-| Remove the run first, since its values are in memory | A crash would lose them. It is safe only where a majority has gone on without the node, and [is done there](bug-outgrown-voter.md) |
+| Remove the run first, since its values are in memory | A crash would lose them. Even where a majority has gone on without the node, [it was not safe](bug-outgrown-voter.md) |
 
 **Tests.** `the_log_leaves_a_checkpoint_its_room_and_can_still_be_trimmed`, `an_ordinary_checkpoint_gets_the_ballast`,
 and `a_full_disk_gets_back_the_room_of_deleted_keys_one_run_at_a_time`.

@@ -9,14 +9,18 @@ store had outgrown it made the others refuse every put.
 **Cause.** Nothing could free that node's disk but a deletion that could no longer reach it. That is also why the
 others had to stop taking puts as soon as one voter was full.
 
-**Fix.** A node stops puts for one full voter only if its own disk is likely to be next: if the store could not grow by half
-there. So equal disks still stop together, with every voter current, and one much smaller disk is left behind. A node that is not serving does not ask the others to stop.
+**Fix.** A node that is not serving does not ask the others to stop. One that is current still does, as in 76c9deb, so that a deletion can reach it.
 
-**Cost.** While a small voter is left behind, the cluster can lose one voter fewer.
+**Tests.** `puts_stop_before_they_fill_the_log_of_the_smallest_disk`, `one_full_voter_stops_puts_only_if_the_store_has_outgrown_it`.
+`tests/known-bugs/outgrown_voter_stays_behind.py` shows what is left: the voter that missed the deletion stays behind.
 
-**Tests.** `puts_stop_before_they_fill_the_log_of_the_smallest_disk`,
-`puts_go_on_without_a_much_smaller_disk_which_catches_up_once_it_has_room`,
-`an_outgrown_voter_stops_puts_only_where_the_disk_is_likely_to_be_next`.
+## Going on without a much smaller disk was tried, and undone (X17)
+
+In `754e7b5` a node refused puts for a full voter only if the store could not grow by half on its own disk. That rested on the small voter making room
+for a snapshot by itself, which was undone (below). So a voter that 76c9deb kept current, and freed by a deletion, was left behind until an operator came,
+and the cluster could lose one voter fewer. The author of the change saw that, and 76c9deb's test, which had been changed to suit it, is back.
+
+X17 therefore stays: the smallest voter's disk bounds the store, like a quota. Deletions, renewals and compactions commit meanwhile. To let puts go on, remove or stop that voter.
 
 ## Making room by itself was tried, and undone (full-1, full-2, full-4)
 

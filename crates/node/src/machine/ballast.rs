@@ -191,12 +191,6 @@ impl Store {
         Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes)
     }
 
-    /// Whether the store could grow by half on this disk, so that another's being full says nothing of it.
-    pub fn is_roomy(&self) -> Result<bool, StorageError> {
-        let room = (self.disks.data.available_bytes()?).saturating_add(self.history.disk_bytes());
-        Ok(room > self.notes().checkpoint_bytes / 2 + ROOMY_RESERVES * self.tuning.reserve_bytes)
-    }
-
     /// Zero if there is no ballast.
     pub(super) fn ballast_bytes(&self) -> Result<u64, StorageError> {
         match self.disks.data.open(NAME) {

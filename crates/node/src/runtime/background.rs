@@ -40,7 +40,6 @@ pub fn keep_history(shared: &Shared) -> Result<(), Fatal> {
             .room
             .is_outgrown
             .store(is_outgrown && is_serving, Relaxed);
-        (shared.room.is_roomy).store(shared.store.is_roomy()?, Relaxed);
     }
     Ok(())
 }

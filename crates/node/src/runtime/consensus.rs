@@ -139,8 +139,7 @@ impl ConsensusThread {
                 });
             }
         }
-        let is_roomy = self.shared.room.is_roomy.load(Relaxed);
-        let forbidden = disks.forbid_puts(now, store.id, is_roomy, &self.voters);
+        let forbidden = disks.forbid_puts(now, store.id, &self.voters);
         self.shared
             .room
             .is_lacking_elsewhere

@@ -6,8 +6,8 @@
 //!
 //! | A voter's disk is full of | The others refuse puts |
 //! |---|---|
-//! | The store | Yes, as at the quota, if their own disks are likely to be next |
-//! | The store, on a much smaller disk, or something else | Only if they are no majority without it |
+//! | The store | Yes, as at the quota. Their own disks are likely to be next |
+//! | Something else | Only if they are no majority without it |
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,8 +29,6 @@ const NOTICE_LASTS: Duration = Duration::from_secs(1);
 pub struct Room {
     /// See [`Store::relieve_disk`](crate::machine::Store::relieve_disk).
     pub is_outgrown: AtomicBool,
-    /// See [`Store::is_roomy`](crate::machine::Store::is_roomy).
-    pub is_roomy: AtomicBool,
     /// See [`FullDisks::forbid_puts`].
     pub is_lacking_elsewhere: AtomicBool,
 }
@@ -78,20 +76,13 @@ impl FullDisks {
     }
 
     /// Whether the other voters' disks are a reason to refuse puts here.
-    pub fn forbid_puts(
-        &mut self,
-        now: Duration,
-        own: NodeId,
-        is_roomy: bool,
-        voters: &[NodeId],
-    ) -> bool {
+    pub fn forbid_puts(&mut self, now: Duration, own: NodeId, voters: &[NodeId]) -> bool {
         self.notices.retain(|_, (_, until)| now < *until);
         let is_up = |id: &NodeId| *id == own || self.linked.contains(id);
         let has_room = |id: &&NodeId| is_up(id) && !self.notices.contains_key(id);
         let mut notices = voters.iter().filter_map(|id| self.notices.get(id));
         notices.any(|(notice, _)| {
-            (notice.is_outgrown && !is_roomy)
-                || voters.iter().filter(has_room).count() <= voters.len() / 2
+            notice.is_outgrown || voters.iter().filter(has_room).count() <= voters.len() / 2
         })
     }
 }
@@ -101,14 +92,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_outgrown_voter_stops_puts_only_where_the_disk_is_likely_to_be_next() {
+    fn one_full_voter_stops_puts_only_if_the_store_has_outgrown_it() {
         let (now, voters) = (Duration::ZERO, [1, 2, 3].map(NodeId));
         let mut disks = FullDisks::default();
         disks.linked.extend(&voters[1..]);
-        disks.handle_notice(now, voters[1], Notice { is_outgrown: true });
-        assert!(disks.forbid_puts(now, voters[0], false, &voters));
-        assert!(!disks.forbid_puts(now, voters[0], true, &voters));
-        disks.handle_notice(now, voters[2], Notice { is_outgrown: true });
-        assert!(disks.forbid_puts(now, voters[0], true, &voters));
+        for is_outgrown in [true, false] {
+            disks.handle_notice(now, voters[1], Notice { is_outgrown });
+            assert_eq!(disks.forbid_puts(now, voters[0], &voters), is_outgrown);
+        }
+        disks.handle_notice(now, voters[2], Notice { is_outgrown: false });
+        assert!(disks.forbid_puts(now, voters[0], &voters));
     }
 }

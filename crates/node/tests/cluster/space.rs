@@ -193,28 +193,13 @@ async fn deleting_a_few_large_keys_holds_up_no_other_write() {
 #[tokio::test]
 #[ignore = "shows the known issue full-5, in about one run of thirty on a busy machine"]
 async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
-    let cluster = start(3, Some(640 * MIB)).await;
-    let leader = cluster.leader().await;
-    let small = &cluster.members[(leader + 1) % 3];
-    small.disk.set_capacity(Some(512 * MIB));
-    fill_until_refused(cluster.node(leader)).await;
-    assert!(!cluster.node(leader).status().disk_full);
-    delete_and_compact(cluster.node(leader)).await;
-    assert_all_have_room(&cluster).await;
-}
-
-#[tokio::test]
-async fn puts_go_on_without_a_much_smaller_disk_which_catches_up_once_it_has_room() {
     let cluster = start(3, None).await;
     let leader = cluster.leader().await;
-    let small = &cluster.members[(leader + 1) % 3];
-    small.disk.set_capacity(Some(512 * MIB));
-    for number in 0..700 {
-        assert!(put_large(cluster.node(leader), number).await);
-    }
-    small.disk.set_capacity(None);
-    let applied = cluster.node(leader).status().applied;
-    eventually("it is back", || small.node().status().applied >= applied).await;
+    cluster.members[(leader + 1) % 3]
+        .disk
+        .set_capacity(Some(512 * MIB));
+    fill_until_refused(cluster.node(leader)).await;
+    delete_and_compact(cluster.node(leader)).await;
     assert_all_have_room(&cluster).await;
 }
 
