@@ -113,7 +113,7 @@ func TestNodeWithABadLinkKeepsNoCallWaiting(t *testing.T) {
 	node := followers[0]
 	s.narrow(node)
 	var refusals atomic.Int64
-	for end := time.Now().Add(3 * trial.Patience); refusals.Load() == 0; {
+	for end := time.Now().Add(trial.Patience); refusals.Load() == 0; {
 		require.True(t, time.Now().Before(end), "every call waited out the line")
 		// A link that has only ever been timed with the delay takes it for distance.
 		s.Delay(0, node)
@@ -126,7 +126,7 @@ func TestNodeWithABadLinkKeepsNoCallWaiting(t *testing.T) {
 			}
 			defer c.Close()
 			c.Timeout = trial.Patience
-			ctx, cancel := context.WithTimeout(s.ctx, 3*trial.Patience)
+			ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
 			defer cancel()
 			_, err = load.Insist(ctx, func() history.Op {
 				put := c.Put(ctx, s.Load.Key("waiting/%d", i), 0, 0)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,9 +110,9 @@ func TestSlowCommitsAdmitAFleet(t *testing.T) {
 	}))
 }
 
-// P8: far more instances start at once than a node has time for. It judges by proportions, so the
-// machine's speed does not matter. A node that let all in together would finish all at the end, and
-// keep a running client waiting for a good part of the storm.
+// P8: far more instances start at once than a node has time for. A node that let all in together would
+// finish all at the end, and keep a running client waiting for a good part of the storm. The clock is
+// the count of the storm's answers, since the crowded core also stops the whole node now and then.
 func TestStormIsServedAFewAtATime(t *testing.T) {
 	const instances, calls, together, keys = 400, 100, 20, 1000
 	s := start(t, trial.Config{Direct: true, Voters: 1, PlainDisks: true})
@@ -123,14 +124,15 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 	relieve := s.crowd(node)
 	defer relieve()
 
-	began, ended := time.Now(), make(chan struct{})
-	var longestCall time.Duration
+	ended := make(chan struct{})
+	var answers atomic.Int64
+	var longestCall int64
 	var bystander sync.WaitGroup
 	bystander.Go(func() {
 		for {
-			sent := time.Now()
+			sent := answers.Load()
 			_, _ = running.Get(s.ctx, bulkKey(0)) // The storm's own calls show a failure.
-			longestCall = max(longestCall, time.Since(sent))
+			longestCall = max(longestCall, answers.Load()-sent)
 			select {
 			case <-ended:
 				return
@@ -138,17 +140,18 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 			}
 		}
 	})
-	ready := make([]time.Duration, instances)
+	ready := make([]int64, instances)
 	err := each(instances, instances, func(i int) error {
 		client, err := node.Client()
 		if err != nil {
 			return err
 		}
 		t.Cleanup(func() { client.Close() })
-		defer func() { ready[i] = time.Since(began) }()
+		defer func() { ready[i] = answers.Load() }()
 		// Each call is dear for the node and cheap for this process, which must not set the pace.
 		return each(calls, together, func(int) error {
 			_, err := client.Txn(s.ctx).If(clientv3.Compare(clientv3.Value(bulk), "!=", "").WithPrefix()).Commit()
+			answers.Add(1)
 			return err
 		})
 	})
@@ -157,7 +160,7 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 	s.must(err)
 	slices.Sort(ready)
 	storm := ready[instances-1]
-	t.Logf("a quarter were ready after %v, and all after %v; a running client waited up to %v", ready[instances/4], storm, longestCall)
-	require.Less(t, ready[instances/4], storm*2/3, "instances were not finished before others were begun")
-	require.Less(t, longestCall, storm/4, "a running client waited behind new ones")
+	t.Logf("a quarter were ready after %d answers, and all after %d; a running client waited for up to %d", ready[instances/4], storm, longestCall)
+	require.Less(t, ready[instances/4], storm*3/5, "instances were not finished before others were begun")
+	require.Less(t, longestCall, storm/5, "a running client waited behind new ones")
 }

@@ -10,7 +10,7 @@ use tidewater_client::{
 };
 
 use crate::{
-    support::{TestCluster, soon},
+    support::{TestCluster, soon, unhurried},
     web_client::{base64, next_json, post},
 };
 
@@ -30,7 +30,7 @@ pub struct Replies(Receiver, Method);
 
 impl Caller {
     pub async fn at(cluster: &TestCluster, node: usize) -> Self {
-        Self::with_options(cluster, node, &Options::default())
+        Self::with_options(cluster, node, &unhurried())
             .await
             .unwrap()
     }

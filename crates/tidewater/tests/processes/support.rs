@@ -42,6 +42,14 @@ pub fn spec(voters: usize) -> Spec {
     }
 }
 
+/// A bare connection is never dialled again, so it waits out a starved node as its calls do.
+pub fn unhurried() -> Options {
+    Options {
+        keepalive: None,
+        ..Options::default()
+    }
+}
+
 impl TestCluster {
     pub async fn start(voters: usize) -> Self {
         let mut cluster = Self::stopped(spec(voters));
@@ -89,9 +97,7 @@ impl TestCluster {
     /// A bare connection, for requests that the client library would not make.
     pub async fn connection(&self, node: usize) -> Connection {
         let endpoint = self.client_url(node).parse().unwrap();
-        Connection::connect(&endpoint, &Options::default())
-            .await
-            .unwrap()
+        Connection::connect(&endpoint, &unhurried()).await.unwrap()
     }
 
     /// The node that `client` is connected to.
