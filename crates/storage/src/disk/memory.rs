@@ -304,7 +304,8 @@ impl MemDisk {
         }
     }
 
-    /// Makes reads that start at this offset block until the result is dropped.
+    /// Makes reads that start at this offset block until the result is dropped. Its weak count
+    /// is one more than the number that wait. Later reads go by the file's newest stall.
     ///
     /// # Panics
     /// If there is no such file.
@@ -438,7 +439,8 @@ impl DiskFile for MemFile {
     fn read_into(&self, offset: u64, len: usize, bytes: &mut Vec<u8>) -> Result<()> {
         let mut volume = self.volume.lock();
         let stalls = |(at, guard): &(u64, Weak<()>)| *at == offset && guard.strong_count() > 0;
-        while volume.inode(self.id).stall.as_ref().is_some_and(stalls) {
+        let stall = volume.inode(self.id).stall.clone().filter(stalls);
+        while stall.as_ref().is_some_and(stalls) {
             MutexGuard::unlocked(&mut volume, || std::thread::sleep(Duration::from_millis(1)));
         }
         if let Some(reads) = &mut volume.reads {

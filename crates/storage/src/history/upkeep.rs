@@ -357,6 +357,9 @@ impl History {
     /// Stops reading these segments, and starts reading their replacement in the same step.
     pub(super) fn condemn(&self, segments: &[Segment], replacement: Option<Segment>) {
         let mut condemned = self.condemned.lock();
+        // Two readers can find the same damage, and a file that is listed twice is never salvaged.
+        let view = self.view.load_full();
+        let newly = segments.iter().filter(|it| view.segments.contains(it));
         self.update(|view| {
             let mut kept = view.segments.to_vec();
             kept.retain(|segment| !segments.contains(segment));
@@ -365,7 +368,7 @@ impl History {
             }
             view.segments = kept.into();
         });
-        condemned.extend(segments.iter().copied().map(Condemned::from));
+        condemned.extend(newly.copied().map(Condemned::from));
     }
 
     fn drop_compacted(&self, upkeep: &mut Upkeep, now: Duration) {

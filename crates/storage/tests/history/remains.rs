@@ -1,7 +1,9 @@
 //! Revisions that are broken on every node.
 
+use std::{sync::Arc, thread, time::Instant};
+
 use tidewater_state::{Change, Record};
-use tidewater_storage::{Disk, History, MemDisk};
+use tidewater_storage::{Disk, History, HistoryError, MemDisk};
 use tidewater_wire::{LeaseId, Revision};
 
 use crate::{
@@ -26,8 +28,8 @@ fn changes() -> Vec<Change> {
     all
 }
 
-/// A node that has found that the change with this number is damaged.
-fn damaged_in(number: usize) -> History {
+/// A node that has yet to find that the change with this number is damaged.
+fn unaware_of(number: usize) -> (MemDisk, History) {
     let (disk, changes) = (MemDisk::new(), changes());
     let history = open(&disk, OPTIONS, START);
     history.append(changes.clone());
@@ -38,6 +40,12 @@ fn damaged_in(number: usize) -> History {
     let at = bytes.windows(value.len()).position(|it| it == value);
     disk.damage(&name, at.unwrap() as u64, 1);
     let history = open(&disk, OPTIONS, history.head());
+    (disk, history)
+}
+
+/// One that has found it.
+fn damaged_in(number: usize) -> History {
+    let (_, history) = unaware_of(number);
     (0..3).for_each(|minute| history.maintain(seconds(60 * minute)).unwrap());
     assert!(!history.lacking().is_empty());
     history
@@ -72,4 +80,31 @@ fn any_three_damaged_changes_are_pieced_together_unless_they_are_the_same() {
             assert_eq!(read_all(&nodes[0], held).unwrap(), owed, "{numbers:?}");
         }
     }
+}
+
+#[test]
+fn damage_that_a_reader_finds_during_a_scrub_is_salvaged_once() {
+    let (disk, history) = unaware_of(9);
+    let (name, _) = disk.files().remove(0);
+    history.maintain(seconds(0)).unwrap();
+    thread::scope(|scope| {
+        let stall = disk.stall_reads(&name, 0);
+        scope.spawn(|| history.maintain(seconds(60)).unwrap());
+        let began = Instant::now();
+        while Arc::weak_count(&stall) == 1 {
+            assert!(began.elapsed() < seconds(120), "the scrub does not begin");
+            thread::yield_now();
+        }
+        // Only the scrub is to wait.
+        drop(disk.stall_reads(&name, 0));
+        let read = history.read(&query(all_keys(), START));
+        assert!(matches!(read, Err(HistoryError::Damaged(_))));
+    });
+    (2..5).for_each(|minute| history.maintain(seconds(60 * minute)).unwrap());
+
+    let [lost] = history.gaps()[..] else {
+        panic!("{:?}", history.gaps());
+    };
+    assert_eq!(history.lacking(), [lost]);
+    assert_eq!(history.remains(lost), damaged_in(9).remains(lost));
 }
