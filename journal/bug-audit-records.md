@@ -9,7 +9,7 @@
 | access-22: a deleted user's certificate was recorded as a login | Any common name was | While authentication is on, only a user's is. The calls that it makes are recorded as denials |
 | access-16: a fleet's denials used up the reserve, and a quiet user's were dropped | The reserve went to each user and host, first come | Half of it is kept for users with few records on all their hosts together |
 
-**What cannot be had.** S19 promises a bounded disk, an hour of records, and 10 records in 5 s for each user and host. For 12,000
+**What cannot be had.** The manual promises a bounded disk, an hour of records, and 10 records in 5 s for each user and host. For 12,000
 hosts that is 21 GB an hour, so the three cannot all hold. A quiet host of a user whose other hosts flood can still lose records,
 which are counted.
 

@@ -24,7 +24,7 @@ peers. An older build answers neither, and is then treated as before.
 - **Damage to the same bytes everywhere.** If no member has a change, its previous value, or it together with its neighbour,
   nothing shows what the revision held. A watch is one position, so a gap cannot be passed over without a
   wrong answer, and "compacted" takes all before it.
-- **A crash on a disk with no room.** Deletions must go on there (C36). Each adds log, and on a finite disk
+- **A crash on a disk with no room.** Deletions must go on there. Each adds log, and on a finite disk
   the log must then be trimmed, which needs a checkpoint. If the history of the trimmed entries does not fit
   beside it, either the deletions stop for good or that history is only in memory. It is written as soon as it
   fits, and peers fill the gap, so it is lost only if every member crashes in that state. The simulator
@@ -32,7 +32,7 @@ peers. An older build answers neither, and is then treated as before.
 - **A lone voter whose log has no room left,** even in its spare segments. Renewals must go on, and its oldest history is all that it can free.
 - **A lost majority,** whose disks took the only copies. Only reckless seeds are excused for it (`8ae92c9`).
 - **More history than the disks hold (X6).** Writes at any rate for four hours fit on no disk. Refusing writes instead would let history stop the
-  cluster (B20), and a slow reader that held compaction back could do the same. A silent member is K23.
+  cluster (P8), and a slow reader that held compaction back could do the same. A silent member is K23.
 
 **Tests.** `any_three_damaged_changes_are_pieced_together_unless_they_are_the_same`,
 `three_nodes_damaged_in_adjacent_changes_repair_each_other`,

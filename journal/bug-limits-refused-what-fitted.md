@@ -16,7 +16,7 @@ The first five change what apply decides, so they act only on proposals that nam
 
 Cost: a request whose puts alone do not fit looks at the keys that it deletes. That counts as work for replay.
 
-**Left:** a node whose disk is full still refuses every transaction with a put, whatever it deletes.
+A full disk has [a rule of its own](bug-transaction-on-a-full-disk.md).
 
 **Tests:** the last four in `crates/state/tests/state/tenants.rs` and
 `lowering_a_permission_that_an_import_repeated_lowers_every_copy`, each under both rules;

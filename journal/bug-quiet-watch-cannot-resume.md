@@ -14,8 +14,8 @@ them, and a node then goes by its own flags, as before.
 
 ## The notice that nobody asked for (K41)
 
-It stays, because two promises meet. C12 says that a quiet Go or Java watch gets a notice, so that it can resume however
-long it has waited. L1 says that a program sees what it would on etcd.
+It stays, because two promises meet. One is that a quiet Go or Java watch gets a notice, so that it can resume however
+long it has waited. The other is that a program sees what it would on etcd.
 
 Go's client resumes from the last revision that it was told of, and hands the program every response that moves that
 place ([watch-positions.md](watch-positions.md)). So after more than the retention, a client that was told nothing asks for a

@@ -16,7 +16,7 @@ Behind an older leader or relay it goes by its own, as before.
 
 ## Replicas
 
-A replica holds all live data in memory, and never limits others' writes (C39). If the others may write more than its memory takes,
+A replica holds all live data in memory, and never limits others' writes. If the others may write more than its memory takes,
 both cannot hold. Counting replicas would let any small one that attaches stop every put and, past the reserve, every new session. Having it
 stop at its quota would end replicas that still have room, since the quota is under half of memory. So a replica, like
 a learner, must have the voters' memory. Its `status` and the quota's alert fail well before it runs out.

@@ -14,7 +14,7 @@ and reading (K37).
 
 The cause was one: `Call` found its caller once, and judged it by the node's own rules without asking whether those were current.
 
-**What cannot be had.** A cut-off node cannot know whether a right was withdrawn, so S6 and C6 cannot both hold there. S6 wins while
+**What cannot be had.** A cut-off node cannot know whether a right was withdrawn, so it cannot both honour every withdrawal and answer serializable reads. Withdrawals win while
 authentication is on. A node that has not yet heard of `auth enable` still answers serializable reads.
 
 Cost, with authentication on: a serializable read, a renewal, a Lock call and a turn of new watches each wait for one more round of

@@ -12,4 +12,4 @@
 **Cost.** A node refuses watches past about 600 MiB of them. On a node of over 6 GiB the default quota is up to 181 MiB lower.
 
 **Left.** A node of 6 GiB keeps its reserve, or 2,000,000 values of 1 KiB would not fit. With over 5,000 clients it lacks room only
-if nearly every value is also replaced during one checkpoint or backup. Connections are limited only by descriptors.
+if nearly every value is also replaced during one checkpoint or backup. Connections have [their own entry](bug-unbounded-connections-and-calls.md).

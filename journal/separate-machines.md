@@ -8,8 +8,7 @@ figure is a single run, with 200,000 data keys unless it says otherwise.
 
 ## The machines
 
-Machines were scarce: of the second sitting's twelve requests, four were refused and three were filled in
-part. At most there were 130, with 366 cores: five voters and a coordinator of 4 cores, 58 one-core
+Machines were scarce. In the second sitting there were at most 130, with 366 cores: five voters and a coordinator of 4 cores, 58 one-core
 generators where 200 were planned, and 61 machines of 4 cores and five of 8 for replicas and more
 generators. The last sitting had 206 machines with 624 cores, of which 100 two-core machines ran
 the generators. Its runs at 40,000 had 20 of those.
