@@ -1,4 +1,4 @@
-# A damaged log waited for a leader that needed its vote (K22, K42)
+# A damaged log waited for a leader that needed its vote (K22, K42, open), and its repair lost writes (mend-1 to mend-5)
 
 **Found by** the simulator, which was then told not to deal the fault (3e7bfe6), and a review of the known limits (K22).
 
@@ -6,18 +6,22 @@
 
 **Cause.** A log could be repaired only to exactly what it had been. Failing that, the node waited for a leader to overwrite it or to admit it anew, and there is no leader without its vote.
 
-**Fix.** When no majority is whole, the node asks every member how its log ends (`machine/mend/census.rs`). If one whole log provably holds all that can be committed, the node sets its own aside, copies that one, and keeps its incarnation.
+## A repair was tried, and undone
 
-- A log that has synced a committed entry ends at or after it for ever. At least half of today's voters have, whichever side of a change of members it committed on. So if fewer than half end past the best whole log, nothing past it is committed, and as the best of such logs it holds the rest.
-- A log that is a copy, has lost its tail, or shows any sign of having gone back counts as ending past every other.
-- Of two voters, half is one. But a write is on both, unless it committed among other voters. So a leader now logs nothing behind a change that leaves two voters until that has committed, and the peer must have applied the newest change and logged no later one.
-- Every member must answer and have no leader, so nobody can still count one of the node's old acknowledgements. A node that has forgotten its vote takes the latest term of all, as one in which it has voted.
-- It does not go on if its own log, checkpoint or data folder knows of a commit that the peer lacks.
+In `04ee8db`, when no majority was whole, the node asked every member how its log ended. If those ends showed that one whole log held all that could be committed, it set its own aside,
+copied that one, and kept its vote. For two voters that rested on every write being on both. A test of the change on real processes found five faults.
 
-Cutting the log short and leaving the rest to the survey was simpler. But after one more restart the cut log would pass for a sound one.
+- **mend-4.** A second voter that had just been promoted passed for holding every write, because its identity file was ahead of its log. The first could not read its log's end for 8 s, and dropped about 58 acknowledged writes. No byte was damaged, and no disk rolled back.
+- **mend-2.** The peer had been rolled back. The node dropped 50 acknowledged writes that it could not read for a moment, or that `log/synced` showed to be committed. 76c9deb waited, and had them all once the reads worked.
+- **mend-1, mend-3, mend-5.** It did not help a node that restarted at once, beside a learner, or as three voters became two.
 
-**What cannot be fixed.** If the damaged logs that end past the best whole one are half of the voters or more, their lost entries may have been acknowledged, and the same files are left whether or not they were. Those nodes wait, with their files. So do two lost tails of three.
+Those cases could be narrowed, but not closed. A write that is on both voters, of which one loses it and the other is rolled back, leaves the same files as one that never reached the second.
+So any repair of one of two can lose a write where waiting loses none. With more voters it had next to no use, since peers fill the gaps and then elect a leader. The whole repair is gone.
 
-**Cost.** Writes pause for one commit at a change that leaves two voters. The repair needs format 3. If one of two voters is silently rolled back *and* the other loses every trace of the writes in between, the two now go on, where they used to wait.
+One part stays: a leader logs nothing behind a change that leaves two voters until that has committed (`no_write_is_logged_behind_a_change_that_leaves_two_voters`).
 
-**Tests.** In `tests/cluster/repair.rs`: `a_lost_entry_that_no_peer_had_is_dropped` and `one_of_two_survives_a_lost_tail`, and for where it must wait, `a_lost_entry_that_a_majority_had_is_waited_for` and `a_lost_tail_is_not_replaced_by_a_log_that_has_gone_back`. `no_write_is_logged_behind_a_change_that_leaves_two_voters`. The simulator again damages frames that not every member has.
+**Cost.** As in 76c9deb, one of two voters with a lost tail, or with a lost entry that its peer lacks, waits for an operator. Outside reckless seeds, the simulator again damages only frames that every member has.
+
+**Tests.** In `tests/cluster/repair.rs`: `a_tail_that_cannot_be_read_for_a_while_outlasts_a_peer_that_went_back_within_its_term` (mend-2),
+`one_of_two_drops_no_lost_tail_on_its_peers_word`, `one_of_two_drops_no_lost_entry_on_its_peers_word`,
+`a_lost_entry_that_a_majority_had_is_waited_for` and `a_lost_tail_is_not_replaced_by_a_log_that_has_gone_back`. `tests/known-bugs/one_of_two_wiped.py tail` shows the wait.

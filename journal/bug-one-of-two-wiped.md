@@ -16,7 +16,7 @@ So at most one of the two may have the right to go on alone, chosen beforehand, 
 
 | Case | |
 |---|---|
-| One of two has a damaged frame or a lost tail; a majority each lack an uncommitted entry | [Fixed](bug-damage-without-a-majority.md), wherever the entry is provably uncommitted |
+| One of two has a damaged frame or a lost tail; a majority each lack an uncommitted entry | They wait. [A repair lost writes, and was undone](bug-damage-without-a-majority.md) |
 | Every index is damaged, and the logs are trimmed | No whole state is left to go on from, and [none can be pieced together](repair.md#checkpoints-that-are-all-damaged) |
 | A disk is lost while 0.1.0 still runs | 0.1.0 knows a voter only by its member id, so it would count the empty log as the old one. The rest commit meanwhile, and the node rejoins once they are upgraded |
 

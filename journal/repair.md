@@ -39,7 +39,7 @@ and that rewritten frames of 256 KiB let the next flipped bit cost hundreds of e
 
 What it does not do: protocol-aware recovery discards a lost entry once a majority says that it never
 had it. Here such a node waits for a leader instead, which saves a second voting protocol. If there can be none,
-it [copies a peer's log](bug-damage-without-a-majority.md) when that is provably safe.
+it waits for an operator: [copying a peer's log lost writes](bug-damage-without-a-majority.md).
 
 ## Making the repair durable
 | Option | Verdict |

@@ -24,7 +24,7 @@ the product (K45).
 |---|---|---|
 | 3e7bfe6 | Faults on most nodes before each had saved a change of members | Dealt |
 | 3e7bfe6, b7728a0 | A damaged or restored node was allowed to stop as foreign | Only one on another cluster's folder may |
-| 3e7bfe6 | Damage to a frame that not every member had | Dealt, and [the product mended](bug-damage-without-a-majority.md) |
+| 3e7bfe6 | Damage to a frame that not every member had | Dealt only in reckless seeds. [A repair lost writes, and was undone](bug-damage-without-a-majority.md) |
 | cbca601 | A trim whose sync failed counts as made | Kept, since that frame can survive. If a start finds that it did not, its entries count again |
 | a0e1583 | It narrowed an earlier excuse for lost history | See [the history that could be kept](bug-history-that-could-be-kept.md) |
 

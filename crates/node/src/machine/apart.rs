@@ -79,15 +79,10 @@ impl Reach {
         Ok(noted.unwrap_or_default())
     }
 
-    /// Whether any member's log in this term, and with this last entry, lacks what was committed.
-    pub(super) fn is_beyond(self, term: Term, last: LogIndex) -> bool {
-        term < self.term || last < self.committed
-    }
-
     /// Whether the log that this is a note of has gone back, if it now ends there.
     pub(super) fn shows_rollback(self, term: Term, last: Position) -> bool {
         let lacks_tip = self.tip.0 > 0 && (last.term, last.index) < (self.term, self.tip);
-        self.is_beyond(term, last.index) || (term == self.term && lacks_tip)
+        term < self.term || last.index < self.committed || (term == self.term && lacks_tip)
     }
 }
 

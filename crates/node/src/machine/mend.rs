@@ -9,15 +9,11 @@
 //! | Peers hold the lost entries, even damaged peers | Fetches them | `gaps_on_every_node_cost_no_incarnation` |
 //! | A peer has applied past them | Starts its log there, and fetches a snapshot | `a_gap_that_peers_have_trimmed_is_closed_by_a_snapshot` |
 //! | Its tail is lost and a peer has a leader, or it is a replica | Becomes a new incarnation | `a_lost_tail_costs_the_incarnation` |
-//! | No majority is whole, and a peer's log holds all that can be committed | [Copies that log](census) | `a_lost_entry_that_no_peer_had_is_dropped`, `one_of_two_survives_a_lost_tail` |
 //! | Reads had failed, and succeed now | Uses its log as it is | `a_log_that_could_not_be_read_is_used_once_it_can_be` |
 //! | None of these | Waits, changes nothing, and answers its peers | `a_lost_tail_costs_the_incarnation` |
 //!
 //! Only a new incarnation gives up a promise. The others keep their term and their vote, and every
-//! entry that they acknowledged, unless it is committed, conflicts with one that is, or was on too
-//! few logs to be.
-
-mod census;
+//! entry that they acknowledged, unless it is committed or conflicts with one that is.
 
 use std::{
     io,
@@ -28,12 +24,10 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use prost::Message;
 use tidewater_storage::{DamagedLog, Entry, LogGap, Position, StorageError};
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{LogIndex, Term};
 
-use self::census::End;
 use super::{
     Call, Description, Disks, Enrolled, Identity, Point, Request, Response, Stage, Store, Tuning,
-    apart::Reach,
     calls::{OTHER_LINEAGE, Question, UNKNOWN_QUESTION, ask, describe},
     enrolment::Tenure,
     shelf::Shelf,
@@ -52,9 +46,6 @@ pub struct Mender {
     log: RwLock<DamagedLog>,
     damage: String,
     checkpoint: Position,
-    /// How the log ended when it was opened, and how far the data folder has seen it.
-    end: Option<End>,
-    noted: Reach,
     waits: AtomicU32,
     description: Description,
 }
@@ -89,8 +80,6 @@ struct Offer {
     entries: Vec<Item>,
     #[prost(message, optional, tag = "2")]
     applied: Option<Item>,
-    #[prost(message, optional, tag = "3")]
-    end: Option<End>,
 }
 
 /// An entry, or only its position.
@@ -119,13 +108,6 @@ impl Mender {
         let checkpoint = checkpoint.as_ref().map(position).unwrap_or_default();
         let damage = log.damage().map(ToString::to_string).unwrap_or_default();
         log.skip_to_checkpoint(checkpoint);
-        let incarnation = enrolled.stamp.names.incarnation;
-        let noted = Reach::noted(&disks.data, incarnation)?;
-        let (last, term) = (log.last(), log.hard_state().term);
-        let is_known = !log.tail_is_lost()
-            && is_sound_log_of(&log, incarnation)
-            && !noted.shows_rollback(term, last)
-            && !disks.is_log_superseded(incarnation)?;
         if !log.is_whole() && identity.is_alone() {
             return Err(Fatal::NoPeerToRepair(damage));
         }
@@ -134,12 +116,10 @@ impl Mender {
             log: RwLock::new(log),
             damage,
             checkpoint,
-            end: is_known.then(|| End::of_damaged(last, term)),
-            noted,
             waits: 0.into(),
             description: Description {
                 identity,
-                incarnation,
+                incarnation: enrolled.stamp.names.incarnation,
                 stage: Stage::Leaderless,
                 copied: enrolled.tenure != Tenure::Kept,
                 ..Description::default()
@@ -158,9 +138,7 @@ impl Mender {
         };
         let gap = wanted.gap_for(&self.description.identity);
         let entries = gap.map(|gap| self.log.read().supply(gap, BYTES_PER_OFFER));
-        entries
-            .map(|entries| Offer::of(entries, None, self.end))
-            .into()
+        entries.map(|entries| Offer::of(entries, None)).into()
     }
 
     /// Asks each of the contacts that could be reached. Call it first with none.
@@ -188,9 +166,6 @@ impl Mender {
         let Some(needed) = needed else {
             return self.log.read().rewrite().map(|()| Mending::Done);
         };
-        if self.copy_a_log(peers)? {
-            return Ok(Mending::Busy);
-        }
         let is_time_to_read = self.waits.fetch_add(1, Relaxed) % WAITS_PER_READ == 1;
         if is_time_to_read && self.log.read().has_healed()? {
             return Ok(Mending::Done);
@@ -215,58 +190,22 @@ impl Mender {
         Ok(Offer {
             entries: Vec::new(),
             applied: is_ours(&self.description.identity, &point).then(|| position(&point).into()),
-            end: None,
         })
     }
 
-    fn wanted(&self, gap: LogGap) -> Question {
+    /// Returns whether the gap has shrunk.
+    fn close(&self, gap: LogGap, peers: &mut [Box<dyn Call>]) -> bool {
         let identity = &self.description.identity;
-        Question::Entries(Wanted {
+        let wanted = Wanted {
             cluster: identity.cluster.0,
             lineage: identity.membership.lineage,
             after: gap.after.0,
             through: gap.through.0,
             anchor: gap.anchor.into(),
-        })
-    }
-
-    /// Returns whether the log is now to end as a peer's does.
-    fn copy_a_log(&self, peers: &mut [Box<dyn Call>]) -> Result<bool, StorageError> {
-        let nothing = LogGap {
-            after: LogIndex(0),
-            through: LogIndex(0),
-            anchor: Position::default(),
         };
-        let answers = peers.iter_mut().filter_map(|peer| {
-            let description = describe(&mut **peer).ok()?;
-            let offer = Offer::decode(ask(&mut **peer, self.wanted(nothing)).ok()?).ok()?;
-            Some((description, offer.end))
-        });
-        let own = &self.description;
-        let Some((last, term)) = census::log_to_copy(own, self.end, &Vec::from_iter(answers))
-        else {
-            return Ok(false);
-        };
-        // If this node knows of more that is committed, the peers have lost something too.
-        let is_short = last.index < self.checkpoint.index || self.noted.is_beyond(term, last.index);
-        let is_own = is_sound_log_of(&self.log.read(), own.incarnation);
-        if is_short || !is_own || self.log.read().has_healed()? {
-            return Ok(false);
-        }
-        let mut log = self.log.write();
-        let has_changed = log.end_at(last, term, own.incarnation);
-        if has_changed {
-            tracing::warn!(last = %last.index, "setting the damaged log aside, to copy a peer's that holds every committed entry");
-            log.skip_to_checkpoint(self.checkpoint);
-        }
-        Ok(has_changed)
-    }
-
-    /// Returns whether the gap has shrunk.
-    fn close(&self, gap: LogGap, peers: &mut [Box<dyn Call>]) -> bool {
         let mut applied = Vec::new();
         for peer in peers {
-            let offer = match ask(&mut **peer, self.wanted(gap)) {
+            let offer = match ask(&mut **peer, Question::Entries(wanted.clone())) {
                 Err(error) if error.to_string() == UNKNOWN_QUESTION => self.ask_old(&mut **peer),
                 answer => answer.and_then(|it| Offer::decode(it).map_err(io::Error::other)),
             };
@@ -303,16 +242,8 @@ impl Store {
         let gap = wanted.gap_for(&self.identity())?;
         let applied = position(&self.point.lock());
         let entries = self.log.supply(gap, BYTES_PER_OFFER);
-        let is_census = gap.through == LogIndex(0);
-        let end = is_census.then(|| self.end_of_log()).flatten();
-        Ok(Offer::of(entries, Some(applied), end))
+        Ok(Offer::of(entries, Some(applied)))
     }
-}
-
-/// Whether it will keep this incarnation once it is whole.
-fn is_sound_log_of(log: &DamagedLog, incarnation: NodeId) -> bool {
-    let state = log.hard_state();
-    !state.lost_entries && Names::in_state(state).is_some_and(|it| it.incarnation == incarnation)
 }
 
 fn is_ours(identity: &Identity, point: &Point) -> bool {
@@ -341,7 +272,7 @@ impl Wanted {
 }
 
 impl Offer {
-    fn of(entries: Vec<Entry>, applied: Option<Position>, end: Option<End>) -> Bytes {
+    fn of(entries: Vec<Entry>, applied: Option<Position>) -> Bytes {
         let item = |entry: Entry| Item {
             data: entry.data.clone(),
             ..entry.position().into()
@@ -349,7 +280,6 @@ impl Offer {
         let offer = Self {
             entries: entries.into_iter().map(item).collect(),
             applied: applied.map(Item::from),
-            end,
         };
         offer.encode_to_vec().into()
     }

@@ -159,19 +159,6 @@ fn lose_an_entry_that_only_some_had(cluster: &Cluster, holders: usize) {
     }
 }
 
-/// Shows that the cluster comes back with every write, and with the logs' incarnations.
-async fn assert_recovers(cluster: &mut Cluster) {
-    let stamps: Vec<_> = cluster.members.iter().map(stamp).collect();
-    let starts: Vec<_> = cluster.members.iter().map(Member::begin).collect();
-    eventually("all start", || starts.iter().all(|it| it.is_finished())).await;
-    for (member, start) in cluster.members.iter_mut().zip(starts) {
-        member.node = Some(start.join().unwrap().unwrap());
-    }
-    cluster.assert_holds("key", KEYS).await;
-    put(cluster.node(0), "after").await;
-    assert!(cluster.members.iter().map(stamp).eq(stamps));
-}
-
 /// Shows that the first `damaged` members do not start beside the rest, and change no log.
 async fn assert_damaged_wait(cluster: &mut Cluster, damaged: usize) {
     let (damaged, whole) = cluster.members.split_at_mut(damaged);
@@ -181,12 +168,13 @@ async fn assert_damaged_wait(cluster: &mut Cluster, damaged: usize) {
     assert!(!starts.iter().any(|it| it.is_finished()) && !damaged.iter().any(has_set_aside));
 }
 
+/// These are also the files of a peer that had the entry, and was rolled back.
 #[tokio::test]
-async fn a_lost_entry_that_no_peer_had_is_dropped() {
+async fn one_of_two_drops_no_lost_entry_on_its_peers_word() {
     let mut cluster = filled(2, keep_whole_log).await;
     stop_all(&mut cluster).await;
     lose_an_entry_that_only_some_had(&cluster, 1);
-    assert_recovers(&mut cluster).await;
+    assert_damaged_wait(&mut cluster, 1).await;
 }
 
 #[tokio::test]
@@ -198,11 +186,11 @@ async fn a_lost_entry_that_a_majority_had_is_waited_for() {
 }
 
 #[tokio::test]
-async fn one_of_two_survives_a_lost_tail() {
+async fn one_of_two_drops_no_lost_tail_on_its_peers_word() {
     let mut cluster = filled(2, keep_whole_log).await;
     stop_all(&mut cluster).await;
     lose_tail(&cluster.members[0].disk);
-    assert_recovers(&mut cluster).await;
+    assert_damaged_wait(&mut cluster, 1).await;
 }
 
 #[tokio::test]
@@ -219,6 +207,38 @@ async fn a_lost_tail_is_not_replaced_by_a_log_that_has_gone_back() {
     lose_tail(&cluster.members[0].disk);
     cluster.members[1].disk = early;
     assert_damaged_wait(&mut cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_tail_that_cannot_be_read_for_a_while_outlasts_a_peer_that_went_back_within_its_term() {
+    let mut cluster = Cluster::start_members(2, keep_whole_log).await;
+    // The notes of the logs' reach are written by then, and the first page is full.
+    for _ in 0..KEYS {
+        put(cluster.node(1), "early").await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let early = cluster.members[1].disk.image();
+    for number in 0..KEYS {
+        put(cluster.node(0), &key(number)).await;
+    }
+    stop_all(&mut cluster).await;
+    cluster.members[1].disk = early;
+    let disk = cluster.members[0].disk.clone();
+    let first = find(&disk, "log/", &key(0)).unwrap();
+    let segments = disk.files().into_iter();
+    for (path, size) in segments.filter(|(path, _)| path.ends_with(".log")) {
+        let lost = (0..size).filter(|at| (&path, *at) >= (&first.0, first.1));
+        lost.for_each(|at| disk.make_unreadable(&path, at));
+    }
+
+    let start = cluster.members[0].begin();
+    cluster.members[1].start();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!start.is_finished());
+    disk.make_readable();
+    eventually("it starts", || start.is_finished()).await;
+    cluster.members[0].node = Some(start.join().unwrap().unwrap());
+    cluster.assert_holds("key", KEYS).await;
 }
 
 #[tokio::test]

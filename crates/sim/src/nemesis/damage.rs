@@ -42,7 +42,7 @@ impl World {
     }
 
     /// Damages an entry that every member has logged. That loses its whole frame, so an ordinary run
-    /// keeps clear of the `gaps` in the other logs.
+    /// keeps to frames that all have, and clear of the `gaps` in the other logs.
     pub(super) fn rot(&mut self, index: usize, gaps: &mut Vec<LogGap>) {
         let writes: Vec<_> = (self.oracle.payloads_after(self.trimmed_anywhere()))
             .take_while(|(entry, _)| self.is_everywhere(*entry))
@@ -69,7 +69,7 @@ impl World {
             return;
         };
         let is_apart = |other: &LogGap| other.through <= gap.after || gap.through <= other.after;
-        if self.nemesis.reckless || gaps.iter().all(is_apart) {
+        if self.nemesis.reckless || (self.is_everywhere(gap.through) && gaps.iter().all(is_apart)) {
             tracing::info!(machine = index, ?gap, "damaged");
             damage(&self.machines[index].volumes);
             self.machines[index].damaged |= self.nemesis.reckless;
@@ -81,7 +81,8 @@ impl World {
 
     fn is_everywhere(&self, entry: LogIndex) -> bool {
         let mut ids = self.members().map(|(_, machine)| machine.id);
-        ids.all(|id| id.is_some_and(|id| self.oracle.has_synced(id, entry)))
+        entry <= self.oracle.committed()
+            && ids.all(|id| id.is_some_and(|id| self.oracle.has_synced(id, entry)))
     }
 
     /// The log as the damage would leave it, unless that would be a shorter one with no sign of loss.

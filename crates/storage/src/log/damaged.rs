@@ -19,7 +19,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{LogIndex, Term};
 
 use super::{
     Entry, HardState, LogOptions, LogReader, Position,
@@ -153,7 +153,7 @@ impl DamagedLog {
     }
 
     /// Whether nothing tells how the log ended. Its node has then forgotten what it promised, and
-    /// must [`give_up`](Self::give_up), or [`end_at`](Self::end_at) another log's end.
+    /// the only way on is to [`give_up`](Self::give_up).
     pub fn tail_is_lost(&self) -> bool {
         self.tail_is_lost
     }
@@ -227,25 +227,6 @@ impl DamagedLog {
         let skipped = self.skip_to_checkpoint(applied);
         self.keeps_old_files |= skipped;
         skipped
-    }
-
-    /// Makes it a copy of a log that ends at `last`, with a gap for whatever it lacks of that. The
-    /// caller knows that this log holds every committed entry, and that nobody is past `term`. A vote
-    /// that may be forgotten counts as cast for `own`. Returns whether that changed anything.
-    pub fn end_at(&mut self, last: Position, term: Term, own: NodeId) -> bool {
-        let is_new = self.tail_is_lost || last != self.summary.last;
-        let summary = &mut self.summary;
-        let state = &mut summary.hard_state;
-        if last.index < state.commit.max(summary.base.index) || !is_new {
-            return false;
-        }
-        if state.term < term || self.tail_is_lost {
-            (state.term, state.vote) = (state.term.max(term), Some(own));
-        }
-        summary.last = last;
-        self.fetched.clear();
-        (self.tail_is_lost, self.keeps_old_files) = (false, true);
-        true
     }
 
     /// Goes back to the newest state of the log that is whole, given the node's own `checkpoint`,

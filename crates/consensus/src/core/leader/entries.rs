@@ -121,7 +121,7 @@ impl Core {
     /// Whether the followers, the disk and the state machine are all keeping up.
     ///
     /// A write behind a change could commit with it, among the former voters. Of two new ones only one
-    /// might then hold it, and the repair of a log relies on both.
+    /// might then hold it, and a backup of the other would lack it.
     fn has_room(&mut self) -> bool {
         self.lead().handover.is_none()
             && !self.members.awaits_a_pair()
