@@ -6,7 +6,7 @@
 
 **Cause.** The new log gets its vote only from a committed entry, which needs the vote of the log that it replaces.
 
-**Why the survivor cannot always go on alone.** Call the voters a and b. Suppose that a goes on once b's URL leads to an empty node, and b likewise. Now cut the two apart, and start an empty twin of each on the other's side, as an orchestrator does for a pod that it cannot reach. Each sees exactly what it would after the other's wipe, so both go on, and there are two histories. C32 promises that twins cost only availability. 0.1.0 had that fault. No wait helps, since a cut can last as long.
+**Why the survivor cannot always go on alone.** Call the voters a and b. Suppose that a goes on once b's URL leads to an empty node, and b likewise. Now cut the two apart, and start an empty twin of each on the other's side, as an orchestrator does for a pod that it cannot reach. Each sees exactly what it would after the other's wipe, so both go on, and there are two histories. P9 promises that twins cost only availability. 0.1.0 had that fault. No wait helps, since a cut can last as long.
 
 So at most one of the two may have the right to go on alone, chosen beforehand, and a wipe of that one still stops the cluster.
 

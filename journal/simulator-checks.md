@@ -4,7 +4,7 @@ Both showed in 4,000 fresh seeds, from 30,000,000 on.
 
 **"Lost a log that no fault took"** (seeds 30000098, 30000810, 30001427, 30002576, 30002748). A node now notes each change of its
 folders, and takes a log from before one for superseded. The check expected a log that was rolled back to keep its incarnation even
-then. At first it excused every rollback of the log alone, which a reviewer found too broad. It now excuses only a rollback of
+then. At first it excused every rollback of the log alone, which a review by another model found too broad. It now excuses only a rollback of
 the log alone to before the node's folders were exchanged, or a log from before a copy. The node notes an exchange only at its next
 start, so an image from between the two counts as before it (seed 46003675).
 
