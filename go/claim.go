@@ -60,7 +60,7 @@ func (s *Session) newClaim(name, value string) *claim {
 	c.ctx, c.end = context.WithCancelCause(s.ctx)
 	c.withdraw = sync.OnceValue(func() *wake.Outcome {
 		c.end(errReleased)
-		return s.remove([]string{c.key}, c.mayReturn)
+		return s.remove([]string{c.key}, nil, c.mayReturn)
 	})
 	return c
 }

@@ -59,14 +59,44 @@ func isDeletion(event *mvccpb.Event) bool { return event.Type == mvccpb.Event_DE
 // owns is false for nil.
 func (s *Session) owns(kv *mvccpb.KeyValue) bool { return kv.GetLease() == int64(s.id) }
 
-// remove deletes those of the keys that are the session's, in the background.
+// deletion deletes the key if it is the session's, and the conditions hold.
+func (s *Session) deletion(key string, conditions ...clientv3.Cmp) clientv3.Op {
+	conditions = append(conditions, clientv3.Compare(clientv3.LeaseValue(key), "=", s.id))
+	return clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpDelete(key)}, nil)
+}
+
+// removeAsRead deletes those of the keys that are the session's now, and nothing that is put later.
+func (s *Session) removeAsRead(ctx context.Context, keys []string) error {
+	answers, err := s.read(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var deletions []clientv3.Op
+	for i, key := range keys {
+		if kv := keyIn(answers[i].ResponseOp); s.owns(kv) {
+			deletions = append(deletions, s.deletion(key, clientv3.Compare(clientv3.ModRevision(key), "=", kv.ModRevision)))
+		}
+	}
+	_, err = s.transact(ctx, s.client.router.Insist(), len(deletions), func(i int) clientv3.Op { return deletions[i] })
+	return err
+}
+
+// remove deletes those of the keys that are the session's, in the background. One that is in values
+// must also have that value, or a deletion that lands late could undo a later put of the program's.
 //
 // No condition can stop a put that went unanswered from being applied later. So if they mayReturn,
 // they are deleted whenever they turn up, for as long as the session lives.
-func (s *Session) remove(keys []string, mayReturn bool) *wake.Outcome {
+func (s *Session) remove(keys []string, values map[string]string, mayReturn bool) *wake.Outcome {
 	removed := wake.NewOutcome()
 	deleteOwn := func(i int) clientv3.Op {
-		return when(clientv3.Compare(clientv3.LeaseValue(keys[i]), "=", s.id), clientv3.OpDelete(keys[i]))
+		if value, ok := values[keys[i]]; ok {
+			return s.deletion(keys[i], clientv3.Compare(clientv3.Value(keys[i]), "=", value))
+		}
+		return s.deletion(keys[i])
+	}
+	isBack := func(key string, kv *mvccpb.KeyValue) bool {
+		value, ok := values[key]
+		return s.owns(kv) && (!ok || string(kv.Value) == value)
 	}
 	go func() {
 		// The keys go with the session.
@@ -85,7 +115,7 @@ func (s *Session) remove(keys []string, mayReturn bool) *wake.Outcome {
 				return
 			}
 			from := answers[0].from
-			s.awaitChange(s.ctx, from, clock.NewLatest(from.Sent), keys, func(_ string, kv *mvccpb.KeyValue) bool { return s.owns(kv) })
+			s.awaitChange(s.ctx, from, clock.NewLatest(from.Sent), keys, isBack)
 		}
 	}()
 	return removed

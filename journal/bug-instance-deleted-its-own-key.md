@@ -9,3 +9,21 @@
 **Fix.** A join's write, and `Session::put`, take their keys off the session's list of strays. The sweep looks at the list again before each deletion. Go keeps no such list. It costs nothing.
 
 **Test.** `a_key_that_is_put_on_purpose_is_no_longer_swept_away`.
+
+## The rest: a confirmed put was still deleted (pace-2)
+
+**Found by** a test of that fix on real processes (pace-2).
+
+**How it showed.** A Rust program dropped a `Registration`, and put its key again under the same session. With `Session::put` and one reset connection, 31 of 100 confirmed puts were deleted. With `Operation::put_leased` all were, with no fault.
+
+**Cause.** The deletion was guarded only by the lease, which the new put shares, and was repeated after the key had been reclaimed. A transaction reclaimed nothing. `leave`, in Rust and in Go, had the same guard, so a deletion that landed late undid what the drain had put. The recipes delete no keys.
+
+**Fix.** Rust reads the key, waits for the program's puts of it that are in flight, and deletes it at the revision that it read, if it is still a stray. Any put that the client has applied, or may have, reclaims the key. One in a branch that was not taken does not. A guard by value would have left a key listed whose value the program had changed before the drop.
+
+Go's deletions in the background are guarded by the plan's value. `Leave` then reads the keys, and deletes any with another value at the revision that it read.
+
+**What is left.** Both are in the docs. Rust does not see another client's put under its session. Go cannot tell a drain's put of the plan's own value from a late copy of the join's.
+
+**Cost.** One more read for each `leave`, and for each sweep that finds a key.
+
+**Tests.** `a_sweep_spares_a_key_that_the_program_has_put_again`, `a_deletion_that_lands_late_does_not_undo_a_put` and `TestADeletionThatArrivesLateSparesWhatTheDrainPuts`.

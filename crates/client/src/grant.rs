@@ -324,10 +324,10 @@ impl Fence {
             return Ok(());
         };
         let queue = &self.key[..=slash];
-        let is_plain = |put: &pb::PutRequest| {
+        let is_plain = |put: &&pb::PutRequest| {
             put.key.starts_with(queue) && put.lease == 0 && !put.ignore_lease
         };
-        txn.find_put(&is_plain).map_or(Ok(()), |put| {
+        txn.puts().into_iter().find(is_plain).map_or(Ok(()), |put| {
             Err(Error::Invalid(format!(
                 "\"{}\" would hold the lock for good, since every key under \"{}\" is in its \
                  queue: choose a key outside that prefix",

@@ -115,8 +115,12 @@ impl Client {
         lease: LeaseId,
     ) -> Result<Revision> {
         let request = put_request(key, value, lease);
-        let reply: pb::PutResponse = self.write(Method::Put, &request).await?;
-        Ok(revision_of(reply.header))
+        let stray = self.router.strays.note(&request);
+        let reply: Result<pb::PutResponse> = self.write(Method::Put, &request).await;
+        if let Some(stray) = stray {
+            stray.end(matches!(reply, Ok(_) | Err(Error::OutcomeUnknown(_))));
+        }
+        Ok(revision_of(reply?.header))
     }
 
     /// Deletes keys. The reply says how many there were.
@@ -128,10 +132,19 @@ impl Client {
     /// Runs a transaction. The reply's `succeeded` says whether its conditions held.
     pub async fn txn(&self, txn: Txn) -> Result<pb::TxnResponse> {
         if txn.only_reads() {
-            self.read(Method::Txn, &txn.0).await
-        } else {
-            self.write(Method::Txn, &txn.0).await
+            return self.read(Method::Txn, &txn.0).await;
         }
+        let note = |put| self.router.strays.note(put);
+        let strays: Vec<_> = txn.puts().into_iter().filter_map(note).collect();
+        let reply = self.write(Method::Txn, &txn.0).await;
+        for stray in strays {
+            let may_be_applied = match &reply {
+                Ok(reply) => txn.puts_applied(reply).iter().any(|put| stray.is(put)),
+                Err(error) => matches!(error, Error::OutcomeUnknown(_)),
+            };
+            stray.end(may_be_applied);
+        }
+        reply
     }
 }
 

@@ -13,21 +13,18 @@
 //! trying, and is lost only when the cluster says so. For the same reason a session that is closed
 //! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
 
-use std::{
-    collections::HashSet, convert::Infallible, future::pending, mem::take, sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, future::pending, mem::take, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{Code, Method, Status, errors, pb};
 use tokio::{
     runtime::Handle,
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{
-    Client, Condition, Error, KeyRange, LeaseId, Operation, Result, Revision, SessionState, Txn,
+    Client, Error, KeyRange, LeaseId, Result, Revision, SessionState,
     client::{Attempts, revision_of},
     clock::Moment,
     link::LinkId,
@@ -35,6 +32,7 @@ use crate::{
     retry::Backoff,
     roll::{Ownership, Roll},
     route::Route,
+    strays::Strays,
     txn::delete_request,
 };
 
@@ -46,9 +44,6 @@ const LATE_DIVISOR: u32 = 3;
 const SLOW_DIVISOR: u32 = 8;
 /// Doubt begins with this share of the TTL left, so that the holder has time to stop.
 const WARNING_DIVISOR: u32 = 5;
-/// The pause between searches for stray keys doubles from the first of these to the second.
-const FIRST_SWEEP: Duration = Duration::from_millis(50);
-const LONGEST_SWEEP: Duration = Duration::from_secs(4);
 
 const STILL_HELD: Status = Status::constant(
     Code::Unavailable,
@@ -67,9 +62,7 @@ pub(crate) struct Lease {
     /// Where it is renewed, for clean-ups that begin on other threads.
     pub runtime: Handle,
     standing: watch::Sender<Standing>,
-    /// Keys that nobody wants, but that a request which went unanswered may yet create. It gains
-    /// one for each claim that was in flight when a connection broke.
-    strays: watch::Sender<HashSet<Bytes>>,
+    pub strays: Arc<Strays>,
     /// Each grant holds a receiver.
     grants: watch::Sender<()>,
 }
@@ -97,6 +90,7 @@ impl Lease {
     /// Takes over a lease that the last of `attempts` was granted.
     pub fn start(client: Client, granted: &pb::LeaseGrantResponse, attempts: &Attempts) -> Self {
         let lease = Self {
+            strays: client.router.strays.open(LeaseId(granted.id)),
             client,
             id: LeaseId(granted.id),
             ttl: Duration::from_secs(granted.ttl.unsigned_abs()),
@@ -108,7 +102,6 @@ impl Lease {
             })),
             roll: Arc::default(),
             runtime: Handle::current(),
-            strays: watch::Sender::default(),
             grants: watch::Sender::default(),
         };
         tokio::spawn(lease.clone().maintain());
@@ -251,9 +244,10 @@ impl Lease {
                 Some(Ok(()))
             }
             never = self.log_doubts() => match never {},
-            never = self.sweep_strays() => match never {},
+            never = self.strays.keep_sweeping(&self.client) => match never {},
             never = self.roll.keep_calling(&self.client, self.ttl) => match never {},
         };
+        self.client.router.strays.close(self.id);
         if matches!(*self.standing.borrow(), Standing::Resigning) {
             self.grants.closed().await;
         }
@@ -356,60 +350,6 @@ impl Lease {
             _ => Ok(()),
         }
     }
-
-    /// Has `key` deleted whenever it turns up, for as long as the session lives.
-    pub fn disown(&self, key: Bytes) {
-        self.strays.send_modify(|strays| _ = strays.insert(key));
-    }
-
-    /// Undoes [`Self::disown`], for a key that is about to be put on purpose.
-    pub fn reclaim(&self, key: &[u8]) {
-        self.strays.send_if_modified(|strays| strays.remove(key));
-    }
-
-    pub fn is_stray(&self, key: &[u8]) -> bool {
-        self.strays.borrow().contains(key)
-    }
-
-    /// One call lists all the lease's keys, so a thousand strays cost no more than one.
-    async fn sweep_strays(&self) -> Infallible {
-        let (client, mut strays) = (self.client.patient(), self.strays.subscribe());
-        let mut pause = FIRST_SWEEP;
-        loop {
-            let _ = strays.wait_for(|strays| !strays.is_empty()).await;
-            sleep(FIRST_SWEEP).await;
-            if let Err(error) = self.sweep(&client).await {
-                tracing::warn!(lease = %self.id, %error, "cannot clear abandoned keys");
-            }
-            pause = match timeout(pause, strays.changed()).await {
-                Ok(_) => FIRST_SWEEP,
-                Err(_) => LONGEST_SWEEP.min(pause * 2),
-            };
-        }
-    }
-
-    async fn sweep(&self, client: &Client) -> Result<()> {
-        let request = pb::LeaseTimeToLiveRequest {
-            id: self.id.0,
-            keys: true,
-        };
-        let reply: pb::LeaseTimeToLiveResponse =
-            client.read(Method::LeaseTimeToLive, &request).await?;
-        for key in reply.keys.into_iter().filter(|key| self.is_stray(key)) {
-            let _: pb::TxnResponse = client
-                .write_repeatably(Method::Txn, &delete_if_leased(&key, self.id).0)
-                .await?;
-        }
-        Ok(())
-    }
-}
-
-/// Never removes a successor's key, so it is safe to repeat.
-pub(crate) fn delete_if_leased(key: &Bytes, lease: LeaseId) -> Txn {
-    let delete = Operation::delete(KeyRange::Key(key.clone()));
-    Txn::new()
-        .when(Condition::leased_to(key, lease))
-        .then(delete)
 }
 
 /// Repeating this is safe, because no later claim uses the same key.

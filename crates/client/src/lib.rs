@@ -65,6 +65,7 @@ mod route;
 mod serializable;
 mod service;
 mod session;
+mod strays;
 mod task;
 mod tenure;
 pub mod transport;

@@ -7,8 +7,8 @@ use tokio::sync::Mutex;
 
 use crate::{
     Client, Error, Grant, Operation, Plan, Registration, RegistrationState, Result, Session, Txn,
-    batches::Batches, grant::Candidate, lease::delete_if_leased, queue::Claim,
-    registration::Announcer, session::Sessions, txn::entries_in,
+    batches::Batches, grant::Candidate, queue::Claim, registration::Announcer, session::Sessions,
+    txn::entries_in,
 };
 
 pub(crate) struct Presence {
@@ -49,9 +49,9 @@ impl Presence {
         plan: &Plan,
     ) -> Result<Self> {
         let before = session.lease().renewal().ok_or(Error::SessionLost)?;
-        // The registrations of an attempt that failed may have disowned them on this very session.
+        // The registrations of an attempt that failed may have left them as strays of this very session.
         for key in plan.keys.keys() {
-            session.lease().reclaim(key);
+            session.lease().strays.reclaim(key);
         }
         let announcer = |(key, value): (&Bytes, &Bytes)| Announcer {
             client: client.clone(),
@@ -177,11 +177,10 @@ impl Presence {
         let Some(session) = self.sessions.latest() else {
             return Ok(());
         };
-        let keys = self.registrations.iter().map(Registration::key);
-        keys.clone()
-            .for_each(|key| session.lease().disown(key.clone()));
-        let deletes = keys.map(|key| Operation::txn(delete_if_leased(key, session.id())));
-        Batches::new(client, deletes).finish().await.map(drop)
+        let keys = self.registrations.iter().map(Registration::key).cloned();
+        let strays = &session.lease().strays;
+        keys.clone().for_each(|key| strays.add(key));
+        strays.delete(client, keys.collect()).await
     }
 }
 

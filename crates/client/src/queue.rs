@@ -216,7 +216,7 @@ impl Drop for Claim {
     fn drop(&mut self) {
         let (lease, key) = (self.session.lease().clone(), self.fence.key.clone());
         if self.may_reappear {
-            lease.disown(key.clone());
+            lease.strays.add(key.clone());
         }
         if self.exists {
             self.session.lease().runtime.spawn(async move {
@@ -224,7 +224,7 @@ impl Drop for Claim {
                 tokio::select! {
                     () = lease.over() => {}
                     deleted = delete_claim(&client, key.clone()) => if deleted.is_err() {
-                        lease.disown(key);
+                        lease.strays.add(key);
                     },
                 }
             });

@@ -330,7 +330,7 @@ impl Drop for Registration {
     /// The program may have kept the session, which then outlives this.
     fn drop(&mut self) {
         if let Some(session) = self.sessions.latest() {
-            session.lease().disown(self.key.clone());
+            session.lease().strays.add(self.key.clone());
         }
     }
 }

@@ -27,6 +27,7 @@ use crate::{
     link::{Link, LinkId},
     login::Login,
     retry::{Failure, OVERLOAD_PATIENCE, hint_of},
+    strays::StraysByLease,
     transport::{Connection, Endpoint, Metadata, Options},
 };
 
@@ -41,6 +42,7 @@ type Outcome = Result<Arc<Route>, Status>;
 pub(crate) struct Router {
     pub dialler: Arc<Dialler>,
     pub state: watch::Sender<ConnectionState>,
+    pub strays: StraysByLease,
     shared: Mutex<Shared>,
 }
 
@@ -75,6 +77,7 @@ impl Router {
         Self {
             dialler: Arc::new(Dialler::new(endpoints, options)),
             state: watch::Sender::new(ConnectionState::Idle),
+            strays: StraysByLease::default(),
             shared: Mutex::new(Shared {
                 login: credentials.map(|credentials| Login {
                     credentials,

@@ -182,7 +182,6 @@ impl Session {
 
     /// Sets a key that is deleted when the session ends.
     pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Revision> {
-        self.lease().reclaim(key.as_ref());
         let put = self.lease().client.put_leased(key, value, self.id());
         put.await.map_err(Error::in_session)
     }
@@ -246,7 +245,7 @@ mod tests {
         let session = Session::over(Lease::start(client.clone(), &granted, &Attempts::new()));
         let keys = ["planned", "put", "abandoned"];
         keys.iter()
-            .for_each(|&key| session.lease().disown(key.into()));
+            .for_each(|&key| session.lease().strays.add(key.into()));
 
         let sessions = Sessions::new(&client, session.ttl(), Some(session.clone()));
         let plan = Plan::new(session.ttl()).key("planned", "");
@@ -255,7 +254,7 @@ mod tests {
             tokio::join!(join, session.put("put", ""))
         };
         assert!(timeout(Duration::from_secs(1), writes).await.is_err());
-        let are_strays = keys.map(|key| session.lease().is_stray(key.as_bytes()));
+        let are_strays = keys.map(|key| session.lease().strays.contains(key.as_bytes()));
         assert_eq!(are_strays, [false, false, true]);
     }
 }

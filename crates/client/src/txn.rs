@@ -60,24 +60,46 @@ impl Txn {
         only_reads(&self.0)
     }
 
-    pub(crate) fn find_put(
-        &self,
-        wanted: &impl Fn(&pb::PutRequest) -> bool,
-    ) -> Option<&pb::PutRequest> {
-        find_put(&self.0, wanted)
+    /// The puts of both branches, at any depth.
+    pub(crate) fn puts(&self) -> Vec<&pb::PutRequest> {
+        puts(&self.0)
+    }
+
+    /// The puts of the branches that `reply` shows to have been taken.
+    pub(crate) fn puts_applied(&self, reply: &pb::TxnResponse) -> Vec<&pb::PutRequest> {
+        puts_applied(&self.0, reply)
     }
 }
 
-fn find_put<'a>(
-    txn: &'a pb::TxnRequest,
-    wanted: &impl Fn(&pb::PutRequest) -> bool,
-) -> Option<&'a pb::PutRequest> {
-    let mut operations = txn.success.iter().chain(&txn.failure);
-    operations.find_map(|operation| match &operation.request {
-        Some(Request::RequestTxn(nested)) => find_put(nested, wanted),
-        Some(Request::RequestPut(put)) if wanted(put) => Some(put),
-        _ => None,
-    })
+fn puts(txn: &pb::TxnRequest) -> Vec<&pb::PutRequest> {
+    let mut found = Vec::new();
+    for operation in txn.success.iter().chain(&txn.failure) {
+        match &operation.request {
+            Some(Request::RequestTxn(nested)) => found.extend(puts(nested)),
+            Some(Request::RequestPut(put)) => found.push(put),
+            _ => {}
+        }
+    }
+    found
+}
+
+fn puts_applied<'a>(txn: &'a pb::TxnRequest, reply: &pb::TxnResponse) -> Vec<&'a pb::PutRequest> {
+    let taken = if reply.succeeded {
+        &txn.success
+    } else {
+        &txn.failure
+    };
+    let mut found = Vec::new();
+    for (operation, reply) in taken.iter().zip(&reply.responses) {
+        match (&operation.request, &reply.response) {
+            (Some(Request::RequestTxn(nested)), Some(Response::ResponseTxn(reply))) => {
+                found.extend(puts_applied(nested, reply));
+            }
+            (Some(Request::RequestPut(put)), _) => found.push(put),
+            _ => {}
+        }
+    }
+    found
 }
 
 pub(crate) fn owned(bytes: impl AsRef<[u8]>) -> Bytes {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidewater"
 	"tidewater/tests/internal/cluster"
@@ -135,6 +136,30 @@ func TestAWriteThatArrivesLateIsUndone(t *testing.T) {
 		s.untilCount("/", 0)
 		require.NoError(t, (<-late).forward())
 		s.untilCount("/", 0)
+		return nil
+	}))
+}
+
+func TestADeletionThatArrivesLateSparesWhatTheDrainPuts(t *testing.T) {
+	s := start(t, 1)
+	late := make(chan call, 1)
+	var deletions atomic.Int32
+	p := s.proxy(func(_ *proxy, c call) error {
+		if strings.Contains(c.txn.String(), "request_delete_range") && deletions.Add(1) == 1 {
+			late <- c
+			return errLost
+		}
+		return c.forward()
+	})
+	instance := s.join(s.client(through(p)), tidewater.Plan{TTL: longTTL, Keys: map[string]string{"/peers/a": "up", "/peers/b": "up"}})
+	leased := clientv3.WithLease(must(instance.Session(s.ctx)).Lease())
+	s.insist(clientv3.OpPut("/peers/b", "busy", leased))
+
+	require.NoError(t, instance.Leave(s.ctx, func(context.Context) error {
+		require.Zero(t, s.list("/peers/").Count)
+		s.insist(clientv3.OpPut("/peers/a", "draining", leased))
+		require.NoError(t, receive(s, late).forward())
+		require.EqualValues(t, 1, s.list("/peers/").Count)
 		return nil
 	}))
 }

@@ -8,12 +8,14 @@ use std::{
 
 use bytes::Bytes;
 use h2::{RecvStream, server::SendResponse};
+use prost::Message;
 use tidewater_client::{
     Client,
     transport::{Connection, Metadata},
     wire::{
         Method, Status,
         frame::{self, Deframer},
+        pb,
     },
 };
 use tokio::{net::TcpListener, sync::watch};
@@ -52,6 +54,8 @@ pub enum Fault {
     Fail(Status),
     /// They fail with this, and reach the node only if [`Gate::land_late_calls`] is called.
     Late(Status),
+    /// As [`Self::Late`], for those transactions that delete. The others pass.
+    LateDeletion(Status),
 }
 
 impl Gate {
@@ -150,6 +154,10 @@ impl Gate {
         self.shared.openings.send_replace((u32::MAX, None));
     }
 
+    pub fn has_late_calls(&self) -> bool {
+        !self.shared.late.lock().unwrap().is_empty()
+    }
+
     /// Has the node carry out the calls that were [`Fault::Late`].
     pub async fn land_late_calls(&self) {
         let late = std::mem::take(&mut *self.shared.late.lock().unwrap());
@@ -171,6 +179,15 @@ impl Gate {
     }
 }
 
+fn framed(message: &[u8]) -> Bytes {
+    [&frame::prefix(message.len())[..], message].concat().into()
+}
+
+fn deletes(framed: &[u8]) -> bool {
+    let txn = pb::TxnRequest::decode(&framed[frame::prefix(0).len()..]).unwrap();
+    format!("{txn:?}").contains("DeleteRange")
+}
+
 async fn forward(
     request: http::Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
@@ -184,10 +201,15 @@ async fn forward(
     );
     let fault = shared.faults.lock().unwrap().get(&method).cloned();
     shared.calls.lock().unwrap().push(method);
-    if let Some(Fault::Late(status)) = fault {
+    if let Some(late @ (Fault::Late(status) | Fault::LateDeletion(status))) = &fault {
         let message = request.into_body().data().await?.ok()?;
-        shared.late.lock().unwrap().push((node, method, message));
         let mut out = respond.send_response(http::Response::new(()), false).ok()?;
+        if matches!(late, Fault::LateDeletion(_)) && !deletes(&message) {
+            let reply = node.unary_raw(method, message, &Metadata::default()).await;
+            out.send_data(framed(&reply.ok()?), false).ok()?;
+            return out.send_trailers(Status::OK.to_trailers()).ok();
+        }
+        shared.late.lock().unwrap().push((node, method, message));
         return out.send_trailers(status.to_trailers()).ok();
     }
     let (mut requests, mut replies) = node.stream(method, &Metadata::default()).ok()?;
@@ -221,8 +243,7 @@ async fn forward(
         }
         let mut out = respond.send_response(head.body(()).ok()?, false).ok()?;
         while let Ok(Some(message)) = reply {
-            let framed = [&frame::prefix(message.len())[..], &message].concat();
-            out.send_data(framed.into(), false).ok()?;
+            out.send_data(framed(&message), false).ok()?;
             if let Some(Fault::FallSilent) = fault {
                 pending::<()>().await;
             }

@@ -3,7 +3,7 @@
 use std::{fs::File, io::pipe, time::Duration};
 
 use tidewater_client::{
-    Error, RegistrationState,
+    Condition, Error, Operation, RegistrationState, Txn,
     wire::{Method, errors},
 };
 
@@ -53,6 +53,54 @@ async fn a_registration_that_lands_late_does_not_undo_its_replacement() {
     gate.land_late_calls().await;
     assert_eq!(direct.get(older.key()).await.unwrap().unwrap().value, "new");
     assert_eq!(newer.unwrap().state(), RegistrationState::Listed);
+}
+
+#[tokio::test]
+async fn a_sweep_spares_a_key_that_the_program_has_put_again() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let client = gate.client();
+    let registration = client.register("api", "one", "up", LONG_TTL).await.unwrap();
+    let (session, key) = (registration.session().unwrap(), registration.key().clone());
+    let is_gone = async |key: &[u8]| direct.get(key).await.unwrap().is_none();
+    let put = Txn::new().then(Operation::put_leased(&key, "up", session.id()));
+
+    // A put in a branch that is not taken calls nothing off.
+    gate.spoil(Method::LeaseTimeToLive, Fault::Late(errors::NO_SPACE));
+    drop(registration);
+    let if_free = Operation::txn(put.clone().when(Condition::absent(&key)));
+    client.txn(Txn::new().then(if_free)).await.unwrap();
+    gate.mend(Method::LeaseTimeToLive);
+    eventually(async || is_gone(&key).await).await;
+
+    // The claim of a lock whose first reply is lost keeps the sweeps going.
+    let known = gate.calls_of(Method::Txn);
+    gate.spoil(Method::Txn, Fault::Fail(errors::LEADER_CHANGED));
+    let (grant, ()) = tokio::join!(soon(session.lock("l")), async {
+        gate.called_again(Method::Txn, known).await;
+        gate.mend(Method::Txn);
+    });
+    drop(grant.unwrap());
+    client.txn(put).await.unwrap();
+    let known = gate.calls_of(Method::LeaseTimeToLive);
+    gate.called_again(Method::LeaseTimeToLive, known + 1).await;
+    assert!(!is_gone(&key).await);
+}
+
+#[tokio::test]
+async fn a_deletion_that_lands_late_does_not_undo_a_put() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let client = gate.client();
+    let registration = client.register("api", "one", "up", LONG_TTL).await.unwrap();
+    let (session, key) = (registration.session().unwrap(), registration.key().clone());
+    gate.spoil(Method::Txn, Fault::LateDeletion(errors::LEADER_CHANGED));
+    drop(registration);
+    eventually(async || gate.has_late_calls()).await;
+
+    session.put(&key, "draining").await.unwrap();
+    gate.land_late_calls().await;
+    assert_eq!(direct.get(&key).await.unwrap().unwrap().value, "draining");
 }
 
 #[tokio::test]
