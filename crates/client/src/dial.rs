@@ -51,6 +51,9 @@ const FAILURES_LAST: Duration = Duration::from_secs(10);
 /// A client with a session stays away from all nodes for no longer than this.
 const LONGEST_WAIT_WITH_SESSION: Duration = Duration::from_secs(1);
 
+/// Each failed call asks for the time until doubt, so one look at all sessions serves for this long.
+const SCAN_LASTS: Duration = Duration::from_millis(50);
+
 /// Says how soon a session falls into doubt, unless it has already.
 type Countdown = dyn Fn() -> Option<Duration> + Send + Sync;
 
@@ -59,6 +62,13 @@ pub(crate) struct Dialler {
     state: Mutex<State>,
     /// One for each session that is being renewed.
     sessions: Mutex<Vec<Weak<Countdown>>>,
+    last_scan: Mutex<Option<Scan>>,
+}
+
+#[derive(Clone, Copy)]
+struct Scan {
+    ended: Instant,
+    next_doubt: Option<Instant>,
 }
 
 struct State {
@@ -106,6 +116,7 @@ impl Dialler {
             options,
             state: Mutex::new(state),
             sessions: Mutex::default(),
+            last_scan: Mutex::default(),
         }
     }
 
@@ -217,6 +228,9 @@ impl Dialler {
             sessions.retain(|session| session.strong_count() > 0);
         }
         sessions.push(Arc::downgrade(&countdown));
+        drop(sessions);
+        let mut last_scan = self.last_scan.lock().unwrap();
+        last_scan.take_if(|scan| scan.next_doubt.is_none());
         countdown
     }
 
@@ -228,7 +242,15 @@ impl Dialler {
     /// How soon the next session falls into doubt. Those that are in doubt already do not count, so
     /// a fleet is in no hurry after a long outage.
     pub fn time_left(&self) -> Option<Duration> {
-        self.sessions().iter().filter_map(|left| left()).min()
+        let mut last_scan = self.last_scan.lock().unwrap();
+        let recent = last_scan.filter(|scan| scan.ended.elapsed() < SCAN_LASTS);
+        let scan = last_scan.insert(recent.unwrap_or_else(|| {
+            let least = self.sessions().iter().filter_map(|left| left()).min();
+            let ended = Instant::now();
+            let next_doubt = least.map(|least| ended + least);
+            Scan { ended, next_doubt }
+        }));
+        Some(scan.next_doubt?.saturating_duration_since(Instant::now()))
     }
 
     /// Whether some node has neither asked the client to stay away, nor lately been found dead.
@@ -389,9 +411,29 @@ async fn connect(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_calls_share_one_look_at_the_sessions() {
+        let dialler = Dialler::new(Vec::new(), Options::default());
+        let (looks, left) = (Arc::new(AtomicUsize::new(0)), Duration::from_secs(1));
+        assert_eq!(dialler.time_left(), None);
+        let counter = looks.clone();
+        let _counted = dialler.count_session(Arc::new(move || {
+            counter.fetch_add(1, Relaxed);
+            Some(left)
+        }));
+        assert_eq!(dialler.time_left(), Some(left));
+        tokio::time::advance(SCAN_LASTS / 2).await;
+        assert_eq!(dialler.time_left(), Some(left - SCAN_LASTS / 2));
+        assert_eq!(looks.load(Relaxed), 1);
+        tokio::time::advance(SCAN_LASTS / 2).await;
+        assert_eq!(dialler.time_left(), Some(left));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_silent_endpoint_is_dialled_again_as_a_session_nears_doubt() {

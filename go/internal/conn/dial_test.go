@@ -53,6 +53,23 @@ func TestAPauseEndsBeforeASessionFallsIntoDoubt(t *testing.T) {
 	require.Equal(t, time.Second, r.sessions.shorten(time.Second))
 }
 
+func TestFailedCallsShareOneLookAtTheSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, looks := NewRouter(t.Context(), Options{}), 0
+		require.Greater(t, r.sessions.timeLeft(), time.Hour)
+		r.CountSession(func() time.Duration {
+			looks++
+			return time.Second
+		})
+		require.Equal(t, time.Second, r.sessions.timeLeft())
+		time.Sleep(scanLasts / 2)
+		require.Equal(t, time.Second-scanLasts/2, r.sessions.timeLeft())
+		require.Equal(t, 1, looks)
+		time.Sleep(scanLasts / 2)
+		require.Equal(t, time.Second, r.sessions.timeLeft())
+	})
+}
+
 // balancer gives connections to a paused node, unless three others are waiting there.
 type balancer struct {
 	net.Listener
