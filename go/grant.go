@@ -53,6 +53,7 @@ func (g *Grant) followKey(at *place) {
 	}
 	for clock.Sleep(g.ctx, watchAfter); g.ctx.Err() == nil; {
 		ctx, cancel := wake.Either(g.ctx, at.run.ctx)
+		go g.standInForRoll(ctx, at.run)
 		taken := session.awaitChange(ctx, at.from, at.run.proof, []string{key}, isTaken)
 		cancel()
 		if taken {
@@ -63,11 +64,53 @@ func (g *Grant) followKey(at *place) {
 		g.run.Store(at.run.frozen())
 		for at = nil; at == nil && g.ctx.Err() == nil; {
 			var err error
-			if at, err = g.claim.look(g.ctx); err != nil {
+			if at, err = g.lookAgain(g.ctx); err != nil {
 				session.client.rejected(g.ctx, "cannot read the lock's key", err)
 			} else if g.Err() == nil {
 				g.run.Store(at.run)
 			}
+		}
+	}
+}
+
+// standInForRoll reads the key if a roll call behind a proxy is so late that renewals stop counting.
+func (g *Grant) standInForRoll(ctx context.Context, r *run) {
+	left := func() time.Duration { return r.proof.Load().Left(proofTTLs * r.ttl) }
+	for clock.Sleep(ctx, max(left(), pauseAfterRejection)) {
+		if left() > 0 || !r.link.IsProxied() {
+			continue
+		}
+		if at, err := g.lookAgain(ctx); err == nil {
+			r.proof.Raise(at.from.Sent)
+		}
+	}
+}
+
+// lookAgain must be answered before any renewal counts. So behind a proxy it is repeated as a renewal is.
+func (g *Grant) lookAgain(ctx context.Context) (*place, error) {
+	type outcome struct {
+		at  *place
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, silent := make(chan outcome, 1), make(chan struct{}, 1)
+	for silences := 0; ; silences++ {
+		current, err := g.claim.session.soundRun(ctx)
+		if err != nil {
+			return nil, err
+		}
+		go func() {
+			at, err := g.claim.look(ctx)
+			wake.Offer(outcomes, outcome{at, err})
+		}()
+		answered := current.link.AfterSilence(g.run.Load().patience(silences), func() { wake.Offer(silent, struct{}{}) })
+		select {
+		case first := <-outcomes:
+			answered()
+			return first.at, first.err
+		case <-silent:
+			answered()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -24,7 +25,7 @@ const (
 	proofTTLs = 2
 	// Doubt begins with this share of the TTL left, so that a holder has time to stop.
 	warningDivisor = 5
-	// Behind a proxy, a renewal is repeated by the time that this share of the time until doubt has gone.
+	// Behind a proxy, what a holder depends on is repeated by the time that this share of its time until doubt has gone.
 	hurryDivisor       = 4
 	leastPatience      = 150 * time.Millisecond
 	mostRenewalStreams = 8
@@ -146,7 +147,10 @@ func (s *Session) renewOn(link *conn.Link, retry *conn.Retry, renewed func()) er
 	}
 	defer func() { stream.Close() }()
 	for {
-		first := s.renewOnce(link, stream, open)
+		first, err := s.renewOnce(link, stream, open)
+		if err != nil {
+			return err
+		}
 		if stream = first.stream; first.reply == nil {
 			return stream.Err()
 		}
@@ -180,56 +184,86 @@ type renewal struct {
 }
 
 // renewOnce renews on stream and, while that is silent behind a proxy, on others beside it. Each is
-// heard out, since the link may be only slow. The first to answer or end is the only one left open.
-func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() (*renewalStream, error)) (first renewal) {
+// heard out, since the link may be only slow, unless there is no room for another and later renewals
+// have overtaken it. The first to answer or end is the only one left open.
+func (s *Session) renewOnce(link *conn.Link, stream *renewalStream, open func() (*renewalStream, error)) (renewal, error) {
 	defer link.Expect()()
-	outcomes, silent := make(chan renewal, mostRenewalStreams), make(chan struct{}, 1)
+	outcomes, silent, done := make(chan renewal), make(chan struct{}, 1), make(chan struct{})
+	defer close(done)
 	noteSilence := func() { wake.Offer(silent, struct{}{}) }
-	var streams []*renewalStream
+	var unanswered []renewal
 	send := func(stream *renewalStream) {
-		sent := clock.Now()
-		streams = append(streams, stream)
+		attempt := renewal{stream: stream, sent: clock.Now()}
+		unanswered = append(unanswered, attempt)
 		stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(s.id)})
-		go func() { outcomes <- renewal{stream, sent, <-stream.Replies} }()
+		go func() {
+			attempt.reply = <-stream.Replies
+			select {
+			case outcomes <- attempt:
+			case <-done:
+			}
+		}()
+	}
+	repeat := func() error {
+		if len(unanswered) == mostRenewalStreams {
+			return errLateRenewal
+		}
+		another, err := open()
+		if err == nil {
+			send(another)
+		}
+		return err
 	}
 	send(stream)
-	late := time.NewTicker(s.ttl / lateDivisor)
+	late, waitingSince := time.NewTicker(s.ttl/lateDivisor), clock.Now()
 	defer late.Stop()
-	answered := link.AfterSilence(s.patience(0), noteSilence)
-	for first.stream == nil {
+	answered := link.AfterSilence(s.run.Load().patience(0), noteSilence)
+	defer func() { answered() }()
+	for silences := 0; ; {
 		select {
-		case first = <-outcomes:
+		case first := <-outcomes:
+			at := slices.IndexFunc(unanswered, func(r renewal) bool { return r.stream == first.stream })
+			if at < 0 {
+				// It was given up to make room.
+				continue
+			}
+			for _, other := range slices.Delete(unanswered, at, at+1) {
+				other.stream.Close()
+			}
+			return first, nil
 		case <-silent:
-			// There may be no room for another.
-			if another, err := open(); err == nil {
-				send(another)
+			if repeat() != nil && link.HasOvertaken(unanswered[0].sent) {
+				unanswered[0].stream.Close()
+				unanswered = unanswered[1:]
+				if err := repeat(); len(unanswered) == 0 {
+					return renewal{}, err
+				}
 			}
-			if answered(); len(streams) < mostRenewalStreams {
-				answered = link.AfterSilence(s.patience(len(streams)-1), noteSilence)
-			}
-		// A node can be alive and still unable to renew. Leave it while there is time.
+			answered()
+			silences++
+			answered = link.AfterSilence(s.run.Load().patience(silences), noteSilence)
+		// A node can be alive and still unable to renew. Leave it while there is time. But leaving a
+		// proxy would take the other sessions off the nodes that answer them.
 		case <-late.C:
-			link.SeekOther(errLateRenewal)
+			if s.run.Load().inDoubt() || !link.HasOvertaken(waitingSince) {
+				link.SeekOther(errLateRenewal)
+			}
+			waitingSince = clock.Now()
 		}
 	}
-	answered()
-	for _, other := range streams {
-		if other != first.stream {
-			other.Close()
-		}
-	}
-	return first
 }
 
-func (s *Session) patience(silences int) time.Duration {
+// patience is how long to wait before a request that a holder depends on is repeated.
+func (r *run) patience(silences int) time.Duration {
 	patience := conn.Patience(silences)
-	if left := s.run.Load().untilDoubt(); left > 0 {
+	if left := r.untilDoubt(); left > 0 {
 		return min(patience, max(left/hurryDivisor, leastPatience))
 	}
 	return patience
 }
 
 func (s *Session) noteRenewal(link *conn.Link, sent clock.Moment) {
+	link.NoteRenewal(sent)
 	last := s.run.Load()
 	if last.link == link && !last.inDoubt() {
 		last.sent.Raise(sent)

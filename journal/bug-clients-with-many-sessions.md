@@ -1,10 +1,41 @@
-# Two open faults in the clients (pace-1, pace-3)
+# A client with many sessions stopped its holders (pace-1, pace-3)
 
-**Found by** a test of `0c87205` on real processes. No fix has been tried, and none has a script in `tests/known-bugs` yet.
+**Found by** a test of `0c87205` on real processes. Its third find, pace-2, is in [bug-instance-deleted-its-own-key.md](bug-instance-deleted-its-own-key.md).
 
-**pace-1.** Behind the shipped nginx file, one paused follower stopped 25 to 35 of one Rust client's 200 holders, and 3 to 9 of a Go client's. Before `0c87205` it was 192 and 22.
-One late renewal makes the client leave the whole connection (`renewOnce` in `go/renew.go`, `Lease::renew_on`). By reading, each grant must then read its key again, and that
-read is not hurried as doubt nears. Proposed: keep a proxied connection that answers other streams, and pace that read like a renewal.
+## A paused follower behind nginx (pace-1)
 
-**pace-3.** An outage of 3 s stopped nearly every holder of a Go client with 1,000 sessions, or a Rust one with 6,000; none with 500 and 4,000. `0c87205` made it worse. Each failed
-call scans all sessions for the time until doubt (`sessions.timeLeft`, `Dialler::time_left`). Proposed: keep that time for 10 to 50 ms.
+**How it showed.** Behind the shipped nginx file, one paused follower stopped 26 of one Rust client's 200 holders, and 12 of a Go client's. Each new stream has a third's chance of the paused node.
+
+| Cause | Fix |
+|---|---|
+| One late renewal made the client leave the connection, so every session drew again, and another was soon late | A proxy that has answered a later renewal is kept, until the late session is in doubt. If there is no room for a repeat, the oldest stream that has been overtaken is closed |
+| On a new connection no renewal counts until the key has been read, and that read was repeated only after 1, 1.5, 2.25 s | It is repeated beside the earlier ones, sooner as doubt nears, as a renewal is |
+| The roll call had the same pace. Five or six unlucky attempts in a row stopped a holder, even a client's only one | When the roll call is so late that renewals stop counting, the holder reads its key in that way too |
+| nginx closes a connection after 1,000 calls. 200 Rust sessions made that many to resume, so they lost a connection every 2 s | The shipped file sets `keepalive_requests` |
+
+The last two showed only once the first two were fixed. In 48 s with a paused follower, the roll call alone stopped 7 of 600 Rust holders and 4 of 1,000 in Go. Now none stop.
+
+The sessions that a Rust client lost with nginx's default of 128 streams are not this bug: 35 of 100 are lost with no fault. Each session and each grant needs a stream, as docs/client.md says, and the later sessions get none.
+
+**Cost.** Behind a proxy, a holder whose reads go unanswered sends about ten more before it falls into doubt. There is none on a direct connection. An nginx that is in use needs the new line.
+
+**Tests.**
+
+| Of | Go | Rust |
+|---|---|---|
+| Staying, and making room | `TestARenewalThatIsOvertakenKeepsItsProxyAndMakesRoomForItsRepeat` | `a_proxy_is_left_for_a_late_renewal_only_if_it_answers_no_others`, `a_renewal_that_is_overtaken_makes_room_for_its_repeat` |
+| Reads | `TestAReadThatAHolderDependsOnIsRepeatedBesideALateOne` | `a_holders_read_on_a_new_connection_is_repeated_beside_a_late_one`, `a_holder_repeats_reads_of_its_key_when_the_roll_call_is_overdue` |
+
+The line in the nginx file has no test of its own.
+
+## An outage of 3 s (pace-3)
+
+**How it showed.** It stopped every holder of a Go client with 1,500 sessions, and of a Rust one with 6,000.
+
+**Cause.** Each failed call scanned all sessions for the time until doubt, with a system call for each. That was quadratic, and renewals waited behind it.
+
+**Fix.** One scan serves for 50 ms. None of those holders stop now, and the client uses under half the CPU.
+
+**Cost.** The pace of retries follows a change in that time up to 50 ms late. A session's own state does not depend on it.
+
+**Tests.** `TestFailedCallsShareOneLookAtTheSessions` and `failed_calls_share_one_look_at_the_sessions`.

@@ -13,7 +13,7 @@
 //! trying, and is lost only when the cluster says so. For the same reason a session that is closed
 //! keeps trying to revoke: otherwise its locks would outlast an outage by a whole TTL.
 
-use std::{convert::Infallible, future::pending, mem::take, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, mem::take, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_wire::{Code, Method, Status, errors, pb};
@@ -28,7 +28,7 @@ use crate::{
     client::{Attempts, revision_of},
     clock::Moment,
     link::LinkId,
-    renewal_stream::RenewalStream,
+    renewal_stream::{Answer, RenewalStream},
     retry::Backoff,
     roll::{Ownership, Roll},
     route::Route,
@@ -130,8 +130,11 @@ impl Lease {
 
     /// How soon the session falls into doubt, unless it has already.
     fn time_left(&self) -> Option<Duration> {
-        let age = self.renewal()?.sent.elapsed();
-        self.time_to_doubt().checked_sub(age)
+        self.time_left_after(self.renewal()?)
+    }
+
+    pub fn time_left_after(&self, renewal: Renewal) -> Option<Duration> {
+        self.time_to_doubt().checked_sub(renewal.sent.elapsed())
     }
 
     pub fn expiry_after(&self, renewal: Renewal) -> Instant {
@@ -314,11 +317,7 @@ impl Lease {
                     return Err(cause);
                 }
             }
-            let answer = stream.renew(route, self.id, || self.time_left());
-            // A node can be alive and still unable to renew. Leave it while there is time.
-            let answer = timeout(self.ttl / LATE_DIVISOR, route.probing(answer))
-                .await
-                .unwrap_or(Err(errors::TIMED_OUT))?;
+            let answer = self.renew_once(route, stream).await?;
             if !answer.is_alive {
                 break;
             }
@@ -333,6 +332,27 @@ impl Lease {
             *backoff = Backoff::default();
         }
         Ok(())
+    }
+
+    async fn renew_once(
+        &self,
+        route: &Route,
+        stream: RenewalStream,
+    ) -> std::result::Result<Answer, Status> {
+        let mut answer = pin!(route.probing(stream.renew(route, self.id, || self.time_left())));
+        loop {
+            let began = Instant::now();
+            if let Ok(answer) = timeout(self.ttl / LATE_DIVISOR, &mut answer).await {
+                return answer.inspect(|answer| {
+                    route.note_renewal(answer.sent.instant_after(Duration::ZERO))
+                });
+            }
+            // A node can be alive and still unable to renew. Leave it while there is time. But
+            // leaving a proxy would take the other sessions off the nodes that answer them.
+            if self.time_left().is_none() || !route.has_overtaken(began) {
+                return Err(errors::TIMED_OUT);
+            }
+        }
     }
 
     async fn revoke(&self) -> Result<()> {
@@ -359,4 +379,87 @@ pub(crate) async fn delete_claim(client: &Client, key: Bytes) -> Result<()> {
         .write_repeatably(Method::DeleteRange, &request)
         .await?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_wire::frame;
+    use tokio::{
+        net::{TcpListener, TcpStream},
+        time::sleep,
+    };
+
+    use super::*;
+    use crate::Config;
+
+    /// It is never renewed in the background, nor in doubt, since both go by the machine's own clock.
+    const TTL: Duration = Duration::from_secs(3600);
+
+    /// A proxy with room for one stream, which leaves the first `silent` renewals unanswered.
+    async fn serve(socket: TcpStream, mut silent: usize) -> Option<()> {
+        let mut server = h2::server::Builder::new();
+        let handshake = server.max_concurrent_streams(1).handshake(socket);
+        let (mut connection, mut unanswered) = (handshake.await.ok()?, Vec::new());
+        loop {
+            let (request, mut respond) = connection.accept().await?.ok()?;
+            if request.uri().path() == Method::LeaseKeepAlive.path() && silent > 0 {
+                silent -= 1;
+                unanswered.push((request, respond));
+                continue;
+            }
+            let head = http::Response::builder().header("server", "proxy");
+            if let Ok(mut body) = respond.send_response(head.body(()).ok()?, false) {
+                let _ = body.send_data(frame::encode(&()), false);
+                let _ = body.send_trailers(Status::OK.to_trailers());
+            }
+        }
+    }
+
+    /// The route is not the one that the lease's background work uses.
+    async fn lease_behind_proxy(silent: usize) -> (Lease, Arc<Route>) {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config = Config::new([proxy.local_addr().unwrap().to_string()]).unwrap();
+        config.transport.keepalive = None;
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = proxy.accept().await {
+                tokio::spawn(serve(socket, silent));
+            }
+        });
+        let [client, other] = [config.clone(), config].map(|config| Client::new(config).unwrap());
+        let route = other.patient().route().await.unwrap();
+        let granted = pb::LeaseGrantResponse {
+            ttl: TTL.as_secs() as i64,
+            ..Default::default()
+        };
+        (Lease::start(client, &granted, &Attempts::new()), route)
+    }
+
+    async fn renew_others(route: &Route, every: Duration) -> Infallible {
+        loop {
+            sleep(every).await;
+            route.note_renewal(Instant::now());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_proxy_is_left_for_a_late_renewal_only_if_it_answers_no_others() {
+        let (lease, route) = lease_behind_proxy(usize::MAX).await;
+        tokio::time::pause();
+        let mut renewal = pin!(lease.renew_once(&route, RenewalStream::open(&route).unwrap()));
+        tokio::select! {
+            outcome = timeout(TTL / 2, &mut renewal) => assert!(outcome.is_err()),
+            never = renew_others(&route, TTL / RENEWALS_PER_TTL) => match never {},
+        }
+        assert_eq!(renewal.await.err(), Some(errors::TIMED_OUT));
+    }
+
+    #[tokio::test]
+    async fn a_renewal_that_is_overtaken_makes_room_for_its_repeat() {
+        let (lease, route) = lease_behind_proxy(1).await;
+        let renewal = lease.renew_once(&route, RenewalStream::open(&route).unwrap());
+        tokio::select! {
+            outcome = timeout(Duration::from_secs(60), renewal) => assert!(outcome.unwrap().is_ok()),
+            never = renew_others(&route, Duration::from_millis(100)) => match never {},
+        }
+    }
 }

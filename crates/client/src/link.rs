@@ -58,6 +58,8 @@ pub(crate) struct Link {
     left: watch::Sender<Option<Status>>,
     /// No probe starts before this, or while one is out, so that waiting calls share one.
     next_probe: Mutex<Option<Instant>>,
+    /// When the latest renewal to have been answered was sent, by any session.
+    renewed: Mutex<Option<Instant>>,
 }
 
 /// Has the node probed unless it is disarmed.
@@ -72,6 +74,7 @@ impl Link {
             is_suspect: watch::Sender::new(false),
             left: watch::Sender::new(None),
             next_probe: Mutex::new(Some(Instant::now())),
+            renewed: Mutex::default(),
         })
     }
 
@@ -85,6 +88,17 @@ impl Link {
 
     pub fn is_usable(&self) -> bool {
         self.left.borrow().is_none() && !self.connection.is_closed()
+    }
+
+    pub fn note_renewal(&self, sent: Instant) {
+        let mut renewed = self.renewed.lock().unwrap();
+        *renewed = Some(sent).max(*renewed);
+    }
+
+    /// Whether a proxy has answered a renewal that was sent after `since`. Then an older one is late
+    /// only because of the node that its stream was sent to.
+    pub fn has_overtaken(&self, since: Instant) -> bool {
+        self.connection.is_proxied() && *self.renewed.lock().unwrap() > Some(since)
     }
 
     /// Waits while the node is suspected, since a write that is sent to it may never be answered.

@@ -1,24 +1,24 @@
 //! Getting one renewal answered.
 //!
 //! An HTTP proxy sends each stream to a node of its own, which may be silent. So behind one, a late
-//! renewal is repeated on another stream. Each is heard out, since the link may be only slow.
+//! renewal is repeated on another stream. Each is heard out, since the link may be only slow, unless
+//! there is no room for another and later renewals have overtaken it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tidewater_wire::{Code, Method, Status, pb};
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, timeout},
+};
 
 use crate::{
     LeaseId,
     clock::Moment,
     route::Route,
     transport::{Receiver, Sender},
-    vigil::Limits,
+    vigil::hurried_patience,
 };
-
-/// A renewal is repeated by the time that this share of the time until doubt has gone.
-const HURRY_DIVISOR: u32 = 4;
-const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 
 const ENDED: Status = Status::constant(Code::Unavailable, "the node ended the renewal stream");
 
@@ -59,18 +59,28 @@ impl RenewalStream {
             return self.ask(lease).await;
         }
         let (mut attempts, mut silences) = (JoinSet::new(), 0);
-        attempts.spawn(self.ask(lease));
+        let mut unanswered = VecDeque::from([(Instant::now(), attempts.spawn(self.ask(lease)))]);
         loop {
-            let usual = Limits::of(connection, silences).patience;
-            let hurried =
-                time_left().map_or(usual, |left| LEAST_PATIENCE.max(left / HURRY_DIVISOR));
-            if let Ok(first) = timeout(usual.min(hurried), attempts.join_next()).await {
-                return first.and_then(Result::ok).unwrap_or(Err(ENDED));
+            let patience = hurried_patience(connection, silences, time_left());
+            match timeout(patience, attempts.join_next()).await {
+                // It was given up to make room.
+                Ok(Some(Err(error))) if error.is_cancelled() => {}
+                Ok(first) => return first.and_then(Result::ok).unwrap_or(Err(ENDED)),
+                Err(_) => silences += 1,
             }
-            silences += 1;
-            // There may be no room for another.
-            if let Ok(another) = Self::open(route) {
-                attempts.spawn(another.ask(lease));
+            match Self::open(route) {
+                Ok(another) => {
+                    unanswered.push_back((Instant::now(), attempts.spawn(another.ask(lease))));
+                }
+                Err(status) if attempts.is_empty() => return Err(status),
+                Err(_) => {
+                    let oldest = unanswered.front();
+                    if let Some((_, stream)) = oldest.filter(|(sent, _)| route.has_overtaken(*sent))
+                    {
+                        stream.abort();
+                        unanswered.pop_front();
+                    }
+                }
             }
         }
     }

@@ -7,19 +7,22 @@
 //! A watch can also fall silent with no gap to show for it. So any renewal counts only if the
 //! [roll call](crate::roll) has lately found the key.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
-    Fence, Revision, SessionState,
+    Client, Fence, Result, Revision, SessionState,
     clock::Moment,
     lease::{Lease, Renewal},
-    roll::{Enrolled, Ownership, prove},
+    roll::{Enrolled, Ownership, Proof, prove},
+    route::Route,
     task::Task,
+    vigil::hurried_patience,
 };
 
 /// Most locks are released sooner, and so cost no watch. It starts from the past and misses nothing.
@@ -128,6 +131,7 @@ impl Follower {
             };
             tokio::select! {
                 () = self.count_renewals(enrolled, run) => {}
+                () = self.stand_in_for_roll(&client, enrolled) => return,
                 taken = watching => match taken {
                     Ok(()) => return,
                     Err(error) if error.needs_listing() => {}
@@ -136,7 +140,7 @@ impl Follower {
             }
             let proof = loop {
                 run = self.lease.renewal().map_or(run, |latest| latest.run);
-                match prove(&client, &[ours]).await {
+                match self.read_again(&client, ours).await {
                     Ok(Some(proof)) => break proof,
                     Ok(None) => return,
                     Err(error) => self.rejected(&error).await,
@@ -144,6 +148,67 @@ impl Follower {
             };
             enrolled.note(&proof);
             seen = proof.revision;
+        }
+    }
+
+    /// No renewal counts until this is answered. So behind a proxy it is repeated as a renewal is.
+    async fn read_again(&self, client: &Client, ours: &Ownership) -> Result<Option<Proof>> {
+        let (mut reads, mut silences) = (JoinSet::new(), 0);
+        loop {
+            let (reader, ours) = (client.clone(), ours.clone());
+            reads.spawn(async move { prove(&reader, &[&ours]).await });
+            tokio::select! {
+                Some(Ok(first)) = reads.join_next() => return first,
+                () = self.until_read_is_late(client, silences) => silences += 1,
+            }
+        }
+    }
+
+    async fn until_read_is_late(&self, client: &Client, silences: u32) {
+        if let Some(route) = self.route_to_hurry_on(client).await {
+            sleep(hurried_patience(
+                route.connection(),
+                silences,
+                self.time_left(),
+            ))
+            .await;
+            if self.time_left().is_some() {
+                return;
+            }
+        }
+        pending().await
+    }
+
+    /// On a direct connection, or once the key is in doubt, a read's own retries will do.
+    async fn route_to_hurry_on(&self, client: &Client) -> Option<Arc<Route>> {
+        self.time_left()?;
+        let route = client.route().await.ok();
+        route.filter(|route| route.connection().is_proxied())
+    }
+
+    fn time_left(&self) -> Option<Duration> {
+        self.lease.time_left_after((*self.renewal.borrow())?)
+    }
+
+    /// Reads the key when the roll call is so late that renewals stop counting. Returns if it is gone.
+    async fn stand_in_for_roll(&self, client: &Client, enrolled: &Enrolled) {
+        let mut proofs = enrolled.proofs();
+        loop {
+            let Some(sent) = *proofs.borrow_and_update() else {
+                return;
+            };
+            let read = async {
+                sleep_until(sent.instant_after(self.lease.ttl * PROOF_LASTS_TTLS)).await;
+                self.route_to_hurry_on(client).await?;
+                self.read_again(client, enrolled.ownership()).await.ok()
+            };
+            tokio::select! {
+                Some(outcome) = read => match outcome {
+                    Some(proof) => enrolled.note(&proof),
+                    None => return,
+                },
+                _ = proofs.changed() => {}
+            }
         }
     }
 

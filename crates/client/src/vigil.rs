@@ -24,6 +24,9 @@ const DIRECT: Limits = Limits {
 /// Patience grows by this with each silence in a row, so that a node which is only slow gets through.
 const GROWTH: f64 = 1.5;
 const MOST_GROWTHS: u32 = 10;
+/// What a holder depends on is repeated by the time that this share of its time until doubt has gone.
+const HURRY_DIVISOR: u32 = 4;
+const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
@@ -62,6 +65,18 @@ impl Limits {
             patience: first.patience.mul_f64(growth),
         }
     }
+}
+
+/// How long to wait before a request that a holder depends on is repeated beside the earlier ones.
+pub(crate) fn hurried_patience(
+    connection: &Connection,
+    silences: u32,
+    time_left: Option<Duration>,
+) -> Duration {
+    let usual = Limits::of(connection, silences).patience;
+    time_left.map_or(usual, |left| {
+        usual.min(LEAST_PATIENCE.max(left / HURRY_DIVISOR))
+    })
 }
 
 impl Vigil {

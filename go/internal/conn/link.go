@@ -27,8 +27,10 @@ type Link struct {
 	hasSiblings bool
 	streams     *streamLimit
 	isProxied   atomic.Bool
-	socket      net.Conn
-	conn        *grpc.ClientConn
+	// renewed is when the latest renewal to have been answered was sent, by any session.
+	renewed clock.Latest
+	socket  net.Conn
+	conn    *grpc.ClientConn
 	// ctx ends when the client leaves the node.
 	ctx    context.Context
 	leave  context.CancelCauseFunc

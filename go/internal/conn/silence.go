@@ -32,6 +32,18 @@ func (l *Link) noteHeader(header metadata.MD) {
 	}
 }
 
+// IsProxied reports whether the replies have shown an HTTP proxy.
+func (l *Link) IsProxied() bool { return l.isProxied.Load() }
+
+// NoteRenewal is for one that has been answered.
+func (l *Link) NoteRenewal(sent clock.Moment) { l.renewed.Raise(sent) }
+
+// HasOvertaken reports whether a proxy has answered a renewal that was sent after since. Then an older
+// one is late only because of the node that its stream was sent to.
+func (l *Link) HasOvertaken(since clock.Moment) bool {
+	return l.isProxied.Load() && l.renewed.Load() > since
+}
+
 // Patience is how long a request behind a proxy may go unanswered, after so many silences in a row.
 func Patience(silences int) time.Duration {
 	return time.Duration(float64(proxiedPatience) * math.Pow(patienceGrowth, float64(min(silences, mostGrowths))))

@@ -186,6 +186,57 @@ func TestALateRenewalBehindAProxyIsRepeatedAndStillHeardOut(t *testing.T) {
 	s.until("it is renewed", func() bool { return session.ValidUntil().After(first.Add(5 * time.Second)) })
 }
 
+// deafToReads is a proxy that answers no read of a session's, and counts those that are still awaited.
+func (s *site) deafToReads() (*tidewater.Client, *atomic.Int32) {
+	var awaited atomic.Int32
+	return s.client(through(s.proxy(func(_ *proxy, c call) error {
+		switch c.kind {
+		case "Put":
+			return errLost
+		case "Txn":
+			awaited.Add(1)
+			defer awaited.Add(-1)
+			<-c.ctx.Done()
+			return c.ctx.Err()
+		}
+		return c.forward()
+	}, asNginx))), &awaited
+}
+
+// holdUntilReadsOverlap takes a new lock whenever the last has ended, until three reads are awaited at once.
+func (s *site) holdUntilReadsOverlap(ttl time.Duration, afterGrant func(*tidewater.Client)) {
+	client, awaited := s.deafToReads()
+	var session *tidewater.Session
+	var grant *tidewater.Grant
+	s.until("reads overlap", func() bool {
+		if grant == nil || grant.Err() != nil {
+			ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+			defer cancel()
+			if session != nil {
+				_ = session.Close(ctx) // Its reads end at once.
+			}
+			session = must(client.NewSession(s.ctx, ttl))
+			if grant, _ = session.Lock(ctx, fmt.Sprint("/lock", session.Lease())); grant != nil {
+				afterGrant(client)
+			}
+		}
+		return awaited.Load() >= 3
+	})
+}
+
+func TestAReadThatAHolderDependsOnIsRepeatedBesideALateOne(t *testing.T) {
+	t.Run("on a new connection", func(t *testing.T) {
+		s := start(t, 1)
+		s.holdUntilReadsOverlap(longTTL, func(client *tidewater.Client) {
+			_, err := client.Put(s.ctx, "/key", "")
+			require.ErrorIs(t, err, tidewater.ErrOutcomeUnknown)
+		})
+	})
+	t.Run("when the roll call is overdue", func(t *testing.T) {
+		start(t, 1).holdUntilReadsOverlap(5*time.Second, func(*tidewater.Client) {})
+	})
+}
+
 func TestAClientKeepsItsConnectionToASlowNodeIfItKnowsNoOther(t *testing.T) {
 	s := start(t, 1)
 	p := s.proxy(forward)

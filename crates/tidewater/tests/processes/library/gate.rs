@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    future::pending,
+    future::{pending, poll_fn},
     sync::{Arc, Mutex},
 };
 
@@ -40,6 +40,8 @@ struct Shared {
     /// How often the gate has opened, and what it last put in place of the replies.
     openings: watch::Sender<(u32, Option<Status>)>,
     faults: Mutex<HashMap<Method, Fault>>,
+    /// Each muted call holds a receiver, until its client gives it up.
+    muted: watch::Sender<()>,
     late: Mutex<Vec<(Connection, Method, Bytes)>>,
 }
 
@@ -154,6 +156,11 @@ impl Gate {
         self.shared.openings.send_replace((u32::MAX, None));
     }
 
+    /// How many calls that are [`Fault::Mute`] their clients still wait for.
+    pub fn muted_calls(&self) -> usize {
+        self.shared.muted.receiver_count()
+    }
+
     pub fn has_late_calls(&self) -> bool {
         !self.shared.late.lock().unwrap().is_empty()
     }
@@ -233,7 +240,11 @@ async fn forward(
             reply = opened.await.ok()?.1.clone().map_or(reply, Err);
         }
         match &fault {
-            Some(Fault::Mute) => pending().await,
+            Some(Fault::Mute) => {
+                let _waiting = shared.muted.subscribe();
+                let _ = poll_fn(|cx| respond.poll_reset(cx)).await;
+                return None;
+            }
             Some(Fault::Fail(status)) => reply = Err(status.clone()),
             _ => {}
         }

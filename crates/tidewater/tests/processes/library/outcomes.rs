@@ -77,7 +77,7 @@ async fn a_sweep_spares_a_key_that_the_program_has_put_again() {
     let known = gate.calls_of(Method::Txn);
     gate.spoil(Method::Txn, Fault::Fail(errors::LEADER_CHANGED));
     let (grant, ()) = tokio::join!(soon(session.lock("l")), async {
-        gate.called_again(Method::Txn, known).await;
+        gate.called_again(Method::Txn, known + 1).await;
         gate.mend(Method::Txn);
     });
     drop(grant.unwrap());

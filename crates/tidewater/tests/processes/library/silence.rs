@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::{
     Error, GrantState, KeyRange, Plan, WatchOptions,
-    wire::{Code, Method},
+    wire::{Code, Method, errors},
 };
 
 use super::{
@@ -54,6 +54,42 @@ async fn renewals_alone_do_not_keep_a_grant_held() {
     // The read that is under way is never answered, so it has to be sent again.
     gate.mend(Method::Txn);
     assert_eq!(soon(grant.changed_from(state)).await, GrantState::Held);
+}
+
+/// Leaves a holder's reads unanswered, until it awaits three at once. A session may fall into doubt
+/// first, whenever the machine is busy, and then there is another holder.
+async fn hold_until_reads_overlap(ttl: Duration, changes_connection: bool) {
+    let cluster = TestCluster::start(1).await;
+    let gate = Gate::like_nginx(&cluster).await;
+    let client = gate.client().with_renewals_per_ttl(10);
+    gate.spoil(Method::Put, Fault::Fail(errors::STOPPED));
+    let keep_holding = async {
+        loop {
+            gate.mend(Method::Txn);
+            let session = client.wait_for_session(ttl).await.unwrap();
+            if let Ok(grant) = session.lock(session.id().to_string()).await {
+                gate.spoil(Method::Txn, Fault::Mute);
+                if changes_connection {
+                    client.put("k", "v").await.unwrap_err();
+                }
+                grant.ended().await;
+            }
+        }
+    };
+    tokio::select! {
+        () = eventually(async || gate.muted_calls() >= 3) => {}
+        () = keep_holding => {}
+    }
+}
+
+#[tokio::test]
+async fn a_holders_read_on_a_new_connection_is_repeated_beside_a_late_one() {
+    hold_until_reads_overlap(Duration::from_secs(60), true).await;
+}
+
+#[tokio::test]
+async fn a_holder_repeats_reads_of_its_key_when_the_roll_call_is_overdue() {
+    hold_until_reads_overlap(Duration::from_secs(5), false).await;
 }
 
 #[tokio::test]
