@@ -96,9 +96,13 @@ impl World {
             let took_it = |[before, after]: &[Holdings; 2]| {
                 before.has(index, payload) && !after.has(index, payload)
             };
+            let was_taken_uncommitted = || {
+                index > copies.listed_through
+                    && copies.faults.iter().any(took_it)
+                    && (copies.faults.last()).is_some_and(|[_, after]| !after.has(index, payload))
+            };
             assert!(
-                copies.taken.contains(&index)
-                    || (index > copies.listed_through && copies.faults.iter().any(took_it)),
+                copies.taken.contains(&index) || was_taken_uncommitted(),
                 "P9: a node destroyed the only copy of entry {index}"
             );
         }

@@ -3,7 +3,7 @@
 use std::mem::swap;
 
 use tidewater_node::machine::Disks;
-use tidewater_storage::{MemDisk, StorageError};
+use tidewater_storage::{MemDisk, StorageError, read_small_file};
 use tidewater_wire::{LogIndex, NodeId};
 
 /// Which folders a fault takes. With one disk, it always takes both.
@@ -101,6 +101,15 @@ impl Volumes {
     pub fn remembers_without(&self, parts: &[Part]) -> bool {
         let keeps = |part| !parts.contains(&part) && !parts.contains(&Part::Both);
         (self.data_used && keeps(Part::Data)) || (self.log_notes.used && keeps(Part::Log))
+    }
+
+    /// Whether this log has counted fewer moves than the data folder of `other`.
+    pub fn has_log_before(&self, other: &Self) -> bool {
+        let moves = |disk: &MemDisk| {
+            let bytes = read_small_file(&disk.disk(), "log-moves").ok()??;
+            bytes.first_chunk().copied().map(u64::from_le_bytes)
+        };
+        self.log.as_ref().and_then(moves) < moves(&other.data)
     }
 
     fn map(&self, make: impl Fn(&MemDisk) -> MemDisk) -> Self {

@@ -144,7 +144,9 @@ impl World {
             false => old.image(),
         };
         volumes.power_loss(self.dice.number());
-        if part == Part::Log && self.machines[index].has_moved_since {
+        let machine = &self.machines[index];
+        if part == Part::Log && machine.has_moved_since && volumes.has_log_before(&machine.volumes)
+        {
             // The data folder notes each exchange, and takes a log from before one for superseded.
             volumes.log_notes.incarnation = None;
         }
