@@ -16,5 +16,9 @@ debug assertions are now off.
 ## A third test
 
 `history::the_only_holder_of_a_revision_is_not_removed` failed once in six runs on a busy machine. The removal was rightly refused, but the refusal named revisions
-6804 to 6867, where the test wanted those from 2. A refusal names the newest gap, and a cramped member can have several. The test now takes any gap, and checks by itself
-that the member lacks revision 2. The test of two removals at once had the same assumption.
+6804 to 6867, where the test wanted those from 2. A refusal names the newest gap, and a cramped member can have several. The test now checks that the refusal names exactly
+the newest gap of that member, and that the holder has those revisions. The test of two removals at once had the same assumption, and has the same check.
+
+That test also failed about once in 400 runs on a crowded machine, with the product in the right each time. It began the removal that was to lose first, and a pause of the
+test's thread let that one win. It now begins the other first, and still fails in 15 of 16 runs if a removal ignores the version that it checked. Once, the first removal was refused for too few
+started members, as it is when one is silent for three heartbeats. Those were 150 ms in this cluster, and are now 3 s.

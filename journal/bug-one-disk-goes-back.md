@@ -20,7 +20,7 @@ The recorded check of the core found these on real processes.
 - **core-42.** While a voter was paused, a rollback of 1.8 s went unnoticed, and about 70 writes were lost. The note was written by the thread that audits hashes, which waits for silent peers. It now has a thread of its own, at the priority of upkeep.
 - **core-44.** `backup --from-data-dir` saved a log that was rolled back, without a word. It now reads the note, and wants `--accept-loss`.
 
-Tests: `apart::the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage`, `damage::the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent`. The note also stands still while the data disk hangs or is full, since it has nowhere else to go.
+Tests: `apart::the_loss_of_only_the_last_entry_stops_a_start_and_a_salvage`, `apart::the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent`. The note also stands still while the data disk hangs or is full, since it has nowhere else to go.
 
 ### An old copy of the log (full-3)
 

@@ -1,5 +1,10 @@
 //! A log and a data folder of which one alone goes back in time.
 
+use std::{
+    net::TcpListener,
+    time::{Duration, Instant},
+};
+
 use tidewater_consensus::Status;
 use tidewater_node::{
     Fatal, NodeConfig, StartError,
@@ -7,7 +12,7 @@ use tidewater_node::{
         Disks, Enrolment, Heard, Notary, Recovery, Step, Tuning, recover, salvage_what_is_intact,
     },
 };
-use tidewater_storage::{Entry, HardState, Log, MemDisk};
+use tidewater_storage::{Entry, HardState, Log, MemDisk, read_small_file};
 use tidewater_wire::Term;
 
 use crate::identity::{Founders, lone_config};
@@ -153,7 +158,7 @@ async fn a_node_on_what_may_be_a_bare_mount_point_keeps_the_log_that_its_volume_
         let held = trimmed(2);
         for _ in 0..3 {
             let applied = cluster.node(2).status().applied;
-            let began = std::time::Instant::now();
+            let began = Instant::now();
             while trimmed(0).min(trimmed(1)) <= applied {
                 assert!(began.elapsed() < 3 * PATIENCE, "the others do not trim");
                 let _ = (cluster
@@ -167,4 +172,47 @@ async fn a_node_on_what_may_be_a_bare_mount_point_keeps_the_log_that_its_volume_
         assert_eq!(trimmed(2), held, "in round {round}");
         cluster.members[2].stop().await;
     }
+}
+
+/// An audit of hashes waits 3 s for a silent peer, every 6 s.
+#[tokio::test]
+async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
+    let mut cluster = Cluster::start_with(3, |config| config.wal_dir = Some("wal".into())).await;
+    cluster.members[2].stop().await;
+    let address = cluster.members[2].urls()[0].replace("http://", "");
+    // A busy machine can hold the note up too, but not in every try.
+    for _ in 0..20 {
+        // Each try has its own, since calls fail sooner once a listener's queue is full.
+        let mut silent = None;
+        eventually("the address is free", || {
+            silent = TcpListener::bind(&address).ok();
+            silent.is_some()
+        })
+        .await;
+        if notes_keep_up(&cluster).await {
+            return;
+        }
+    }
+    panic!("the note stands still");
+}
+
+/// Whether the first two nodes note their logs without a long gap, through 10 s of writes.
+async fn notes_keep_up(cluster: &Cluster) -> bool {
+    put(cluster.node(0), "key").await;
+    let began = Instant::now();
+    let mut notes = [(); 2].map(|()| (None, began));
+    while began.elapsed() < Duration::from_secs(10) {
+        put(cluster.node(0), "key").await;
+        for (member, (note, changed)) in cluster.members.iter().zip(&mut notes) {
+            if changed.elapsed() > Duration::from_millis(2500) {
+                return false;
+            }
+            let now = read_small_file(&member.disk.disk(), "log-reach").unwrap();
+            if now != *note {
+                (*note, *changed) = (now, Instant::now());
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    true
 }

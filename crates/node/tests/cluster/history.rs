@@ -1,13 +1,16 @@
 //! History that is damaged, or not yet where it should be.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use tidewater_node::{
     Node,
     machine::{Backfiller, Call, Peers, Progress},
 };
-use tidewater_storage::{Disk, HistoryError, Query};
-use tidewater_wire::{KeyRange, NodeId, Revision, errors};
+use tidewater_storage::{Disk, Gap, HistoryError, Query};
+use tidewater_wire::{KeyRange, NodeId, Revision, Status, errors};
 
 use crate::{manual::*, support::*};
 
@@ -16,13 +19,12 @@ const CRAMPED_BYTES: u64 = 700 << 10;
 
 /// One node with a long history, and a second that serves but has no room for it.
 async fn with_cramped_newcomer(learner: bool) -> (Cluster, NodeId) {
-    let mut cluster = with_long_history(1).await;
+    let mut cluster = with_long_history(Cluster::start(1).await).await;
     let id = add_cramped(&mut cluster, "newcomer", learner).await;
     (cluster, id)
 }
 
-async fn with_long_history(size: usize) -> Cluster {
-    let cluster = Cluster::start(size).await;
+async fn with_long_history(cluster: Cluster) -> Cluster {
     for _ in 0..100 {
         let puts = proposal((0..100).map(|_| put_op("key")));
         cluster.node(0).write(puts).await.unwrap();
@@ -38,6 +40,8 @@ async fn add_cramped(cluster: &mut Cluster, name: &str, learner: bool) -> NodeId
         .map(|one| (one.config.name.clone(), one.urls()))
         .collect();
     member.config.cluster_state_existing = true;
+    member.config.heartbeat = cluster.members[0].config.heartbeat;
+    member.config.election_timeout = cluster.members[0].config.election_timeout;
     member.disk.set_capacity(Some(CRAMPED_BYTES));
     let id = cluster.node(0).add_member(member.urls(), learner).await;
     member.start();
@@ -81,11 +85,29 @@ async fn a_learner_is_promoted_only_once_it_has_the_history() {
     cluster.node(0).promote_member(id).await.unwrap();
 }
 
-/// A refusal names the newest gap, and a disk that drops history to make room can have several.
-fn assert_names_a_gap(refusal: &str) {
-    let (_, gap) = refusal.split_once("history of revisions ").expect(refusal);
-    let first: i64 = gap.split_once(" to ").unwrap().0.parse().unwrap();
-    assert!(first >= 2, "{refusal}");
+fn gap_named_by(refusal: &Status) -> Gap {
+    let message = &refusal.message;
+    let (_, rest) = message.split_once("history of revisions ").expect(message);
+    let (first, last) = rest.split_once(';').unwrap().0.split_once(" to ").unwrap();
+    let [first, through] = [first, last].map(|number| Revision(number.parse().unwrap()));
+    assert!(Revision(2) <= first && first <= through, "{message}");
+    let after = first.previous();
+    Gap { after, through }
+}
+
+/// The removal is refused every time. Once the newcomer answers in time, and has stopped fetching
+/// and dropping history, the refusal names exactly the newest revisions that it lacks.
+async fn assert_is_kept_for_its_history(holder: &Node, asked: &Node, newcomer: &Node) {
+    let began = Instant::now();
+    loop {
+        let named = gap_named_by(&asked.remove_member(holder.id()).await.unwrap_err());
+        assert_eq!(named.without(&holder.history().held()), []);
+        let gaps = newcomer.history().gaps();
+        if gaps.last() == Some(&named) {
+            return;
+        }
+        assert!(began.elapsed() < PATIENCE, "{named:?}, but {gaps:?}");
+    }
 }
 
 #[tokio::test]
@@ -93,8 +115,7 @@ async fn the_only_holder_of_a_revision_is_not_removed() {
     let (mut cluster, _) = with_cramped_newcomer(false).await;
     let holder = cluster.node(0).id();
     for node in cluster.running() {
-        let refusal = node.remove_member(holder).await.unwrap_err();
-        assert_names_a_gap(&refusal.message);
+        assert_is_kept_for_its_history(cluster.node(0), node, cluster.node(1)).await;
     }
     let held = cluster.node(1).history().held();
     assert!(held.iter().all(|span| span.after.0 >= 2), "{held:?}");
@@ -108,19 +129,33 @@ async fn the_only_holder_of_a_revision_is_not_removed() {
 
 #[tokio::test]
 async fn two_removals_at_once_do_not_count_on_each_others_history() {
-    let mut cluster = with_long_history(2).await;
+    // A removal is rightly refused if a member that stays is silent for three heartbeats.
+    let patient = Cluster::start_with(2, |config| {
+        config.heartbeat = Duration::from_secs(1);
+        config.election_timeout = Duration::from_secs(10);
+    });
+    let mut cluster = with_long_history(patient.await).await;
     add_cramped(&mut cluster, "newcomer", false).await;
-    let leader = cluster.leader().await;
-    let (leader, follower) = (cluster.node(leader), cluster.node(1 - leader));
-    // The leader's check waits for nobody, so it goes first. A newcomer that came to lead would
-    // compact for lack of room, and leave no history to protect.
-    let (second, first) = tokio::join!(
-        cluster.node(2).remove_member(leader.id()),
+    let leaving = 1 - cluster.leader().await;
+    let (leader, follower) = (cluster.node(1 - leaving), cluster.node(leaving));
+    let newcomer = cluster.node(2);
+    let held_before = newcomer.history().held();
+    // The leader's check waits for nobody, so its change is on its way when the other check begins.
+    // A newcomer that came to lead would compact for lack of room, and leave no history to protect.
+    let (first, second) = tokio::join!(
         leader.remove_member(follower.id()),
+        newcomer.remove_member(leader.id()),
     );
     first.unwrap();
-    let refusal = second.unwrap_err();
-    assert_names_a_gap(&refusal.message);
+    let named = gap_named_by(&second.unwrap_err());
+    for part in named.within(&held_before) {
+        assert_eq!(part.within(&newcomer.history().held()), []);
+    }
+    assert_is_kept_for_its_history(leader, newcomer, newcomer).await;
+
+    cluster.members[leaving].stop().await;
+    cluster.members[2].disk.set_capacity(None);
+    cluster.assert_holds("last", 5).await;
 }
 
 /// Damages the next of 90 changes on each node. They are written `per_revision` at a time.

@@ -1,6 +1,6 @@
 //! A healthy cluster at work.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_node::{Node, NodeConfig};
 use tidewater_state::{Op, Proposal};
@@ -56,7 +56,7 @@ async fn writes_apply_in_the_order_of_the_calls() {
 #[tokio::test]
 async fn an_abandoned_lease_expires_on_an_idle_cluster() {
     let cluster = Cluster::start(3).await;
-    let started = std::time::Instant::now();
+    let started = Instant::now();
     run(
         cluster.node(0),
         Op::LeaseGrant(pb::LeaseGrantRequest { id: 7, ttl: 2 }),
@@ -202,8 +202,9 @@ async fn every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_vote
     eventually("it is missed", || !is_listed()).await;
     put(node, "fits").await;
     let too_much = txn_op((0..10).map(|n| put_op(&format!("key{n}"))).collect());
-    let mut outcome = Err(errors::TIMED_OUT);
+    let (mut outcome, began) = (Err(errors::TIMED_OUT), Instant::now());
     while outcome == Err(errors::TIMED_OUT) || outcome == Err(errors::REFUSED) {
+        assert!(began.elapsed() < PATIENCE, "{outcome:?}");
         outcome = run(node, too_much.clone()).await;
     }
     assert_eq!(outcome, Err(errors::NO_SPACE));

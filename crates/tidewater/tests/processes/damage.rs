@@ -6,7 +6,6 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     process::Command,
-    time::{Duration, Instant},
 };
 
 use crate::support::*;
@@ -182,53 +181,4 @@ async fn a_backup_writes_nothing_to_the_folder_that_it_reads() {
     succeed(&mut back_up(&cluster, 0));
     assert_eq!(keys_backed_up(&cluster), KEYS);
     assert!(files(&folder) == before);
-}
-
-/// An audit of hashes waits 3 s for a silent peer, every 6 s.
-#[tokio::test]
-async fn the_note_that_tells_a_rollback_keeps_up_while_a_peer_is_silent() {
-    let mut cluster = TestCluster::stopped(spec(3));
-    for node in cluster.nodes() {
-        let mut command = cluster.command(node);
-        command
-            .arg("--wal-dir")
-            .arg(cluster.dir().join(format!("wal{node}")));
-        cluster.restart_as(node, command).unwrap();
-    }
-    for node in cluster.nodes() {
-        cluster.wait_for(node).await;
-    }
-    // A busy machine can hold the note up too, but not in every try.
-    let began = Instant::now();
-    while began.elapsed() < 5 * PATIENCE {
-        cluster.pause(2).unwrap();
-        if notes_keep_up(&cluster).await {
-            return;
-        }
-        cluster.resume(2).unwrap();
-        cluster.wait_for(2).await;
-    }
-    panic!("the note stands still");
-}
-
-/// Whether the first two nodes note their logs without a long gap, through 10 s of writes.
-async fn notes_keep_up(cluster: &TestCluster) -> bool {
-    let client = cluster.client_of(&[0, 1]);
-    eventually(async || client.put("key", "value").await.is_ok()).await;
-    let began = Instant::now();
-    let mut notes = [(); 2].map(|()| (None, began));
-    while began.elapsed() < Duration::from_secs(10) {
-        let _ = client.put("key", "value").await;
-        for (node, (note, changed)) in notes.iter_mut().enumerate() {
-            if changed.elapsed() > Duration::from_millis(2500) {
-                return false;
-            }
-            let now = fs::read(cluster.data_dir(node).join("log-reach")).ok();
-            if now != *note {
-                (*note, *changed) = (now, Instant::now());
-            }
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    true
 }
