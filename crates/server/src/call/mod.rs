@@ -165,9 +165,11 @@ impl Call {
         Ok(found)
     }
 
-    /// A token may come from a node that is further on. Catches up before such a one is judged.
+    /// A token may come from a node that is further on, or have ended while this one was paused.
+    /// Catches up before such a one is judged.
     pub async fn catch_up_with_token(&self) -> Result<(), Status> {
-        if !self.knows_token() {
+        let may_have_ended = self.token.is_some() && self.node().excess_staleness().is_some();
+        if may_have_ended || !self.knows_token() {
             Box::pin(self.shard().confirm()).await?;
         }
         Ok(())

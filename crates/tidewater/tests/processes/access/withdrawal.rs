@@ -1,6 +1,6 @@
 //! Rights that have ended, or were never given, reach neither the log nor the data.
 
-use std::process::Command;
+use std::{process::Command, time::Duration};
 
 use serde_json::json;
 use tidewater_client::{
@@ -112,6 +112,34 @@ async fn a_jwt_ends_at_its_ttl_however_much_it_is_used() {
         owner.call(Method::Range, under("owner")).await == Err(errors::INVALID_AUTH_TOKEN)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_node_that_wakes_takes_no_token_that_ended_while_it_was_paused() {
+    let (cluster, anonymous) = secured(3, &["--auth-token=jwt,ttl=4s"]).await;
+    let mut waiting = Vec::new();
+    for _ in 0..4 {
+        let caller = Caller::at(&cluster, 2).await;
+        _ = caller.call(Method::Range, under("owner")).await; // The connection is now admitted.
+        waiting.push(caller);
+    }
+    let owner = anonymous.log_in("owner").await;
+    cluster.pause(2).unwrap();
+    tokio::time::sleep(Duration::from_secs(4)).await; // A token may be 3 s late anyway.
+    eventually(async || {
+        owner.call(Method::Range, under("owner")).await == Err(errors::INVALID_AUTH_TOKEN)
+    })
+    .await;
+    let put = json!({"key": base64("/owner/key")});
+    let calls = Vec::from_iter(waiting.iter_mut().flat_map(|caller| {
+        caller.token = owner.token.clone();
+        caller.open(Method::Put, &put)
+    }));
+    _ = anonymous.call(Method::Range, under("owner")).await; // The puts are sent meanwhile.
+    cluster.resume(2).unwrap();
+    for mut call in calls {
+        call.next().await.unwrap_err();
+    }
 }
 
 #[tokio::test]
