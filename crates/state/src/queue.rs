@@ -93,20 +93,31 @@ impl State {
             (is_restored && ahead < self.epoch)
                 || (ahead < self.revision && self.skipped.contains(&ahead.next()))
         };
-        let may_still_come =
-            self.leases.clock_ms < self.grants_from_ms.saturating_add(LOST_WAITERS_MS);
-        if is_waiters && may_still_come && is_lost() {
+        if is_waiters && self.awaits_lost_waiters() && is_lost() {
             let tree = &self.keys.tree;
             let span = tree.span(&key_range(&read.key, &read.range_end));
-            let queue = tree.summarize(span.clone(), &(Revision(0)..=Revision::MAX));
-            // A key without a lease shows that this is no lock's queue.
-            let would_win = (tree.created_at(span, queue.oldest))
-                .is_none_or(|first| first.create_revision() > ahead && first.lease().0 != 0);
+            let first_from = |revision| {
+                let keys = tree.summarize(span.clone(), &(revision..=Revision::MAX));
+                tree.created_at(span.clone(), keys.oldest)
+            };
+            // A key without a lease shows that this is no lock's queue, unless a restore has moved
+            // leased keys behind it.
+            let is_leased = |key: &Record| key.lease().0 != 0;
+            let would_win = first_from(Revision(0)).is_none_or(|first| {
+                first.create_revision() > ahead
+                    && (is_leased(first) || first_from(self.epoch).is_some_and(is_leased))
+            });
             if would_win {
                 return Err(errors::compacted(self.skipped.end.max(self.compacted)));
             }
         }
         Ok(())
+    }
+
+    /// Whether a restore or import is so recent that a waiter's read from before it may still come.
+    pub(crate) fn awaits_lost_waiters(&self) -> bool {
+        (self.grants_from_ms > 0 || !self.skipped.is_empty())
+            && self.leases.clock_ms < self.grants_from_ms.saturating_add(LOST_WAITERS_MS)
     }
 
     /// Call it before a transaction with a condition makes `puts`. A lock is such a put of a new key.

@@ -196,9 +196,9 @@ impl State {
     }
 
     /// Whether anything waits for the lease clock, so that an idle leader must log ticks. Login
-    /// tokens expire by it too.
+    /// tokens expire by it too, and a restore's hold ends by it.
     pub fn needs_ticks(&self) -> bool {
-        self.auth.enabled() || self.leases.len() > 0 || self.leases.clock_ms < self.grants_from_ms
+        self.auth.enabled() || self.leases.len() > 0 || self.awaits_lost_waiters()
     }
 
     /// How much longer a restored cluster grants no lease or lock.

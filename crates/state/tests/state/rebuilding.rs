@@ -292,9 +292,25 @@ fn a_waiter_from_a_lost_history_is_not_told_that_nobody_is_ahead() {
         assert_eq!(ahead_of(&store.state, 10), Ok(0));
         later.pass(599_000);
         assert!(ahead_of(&later.state, 10).is_err());
+        assert!(later.state.needs_ticks());
         later.pass(61_000);
         assert_eq!(ahead_of(&later.state, 10), Ok(0));
+        assert!(!later.state.needs_ticks());
     }
+}
+
+#[test]
+fn a_key_without_a_lease_does_not_hide_a_restored_queue() {
+    let record = |key: &[u8], at, lease| Record::new(key, b"", at, at, 1, LeaseId(lease));
+    let mut restore = Builder::default();
+    restore.replay(record(b"lock/note", Revision(12), 0));
+    restore.begin_epoch(JUMP);
+    restore.replay(record(b"lock/7", JUMP.next(), 7));
+    restore.set_leases([(LeaseId(7), 60)]);
+    restore.compact_to(JUMP.next().next());
+    restore.hold_grants(Duration::from_secs(60));
+    let refusal = ahead_of(&restore.finish(), 11).unwrap_err();
+    assert!(refusal.is(&errors::COMPACTED), "{refusal}");
 }
 
 #[test]
