@@ -437,14 +437,19 @@ impl Tasks {
     async fn watch_for_clone(&self, peer: NodeId, boot: u64, link: &Link) -> io::Error {
         loop {
             tokio::time::sleep(PING_INTERVAL).await;
-            let is_alive = |other: &Link| {
-                other.heard_at() > link.opened + PING_INTERVAL
-                    && other.heard_at().elapsed() < PING_INTERVAL * 3
+            let is_heard_beside = |heard: &Link, other: &Link| {
+                heard.heard_at() > other.opened + PING_INTERVAL
+                    && heard.heard_at().elapsed() < PING_INTERVAL * 3
             };
-            let is_doubled = (self.boots.lock().iter())
-                .any(|(id, run, other)| *id == peer && *run != boot && is_alive(other));
+            let (mut is_doubled, mut are_both_running) = (false, false);
+            for (id, run, other) in self.boots.lock().iter() {
+                if *id == peer && *run != boot && is_heard_beside(other, link) {
+                    is_doubled = true;
+                    are_both_running |= is_heard_beside(link, other);
+                }
+            }
             link.is_ignored.store(is_doubled, Relaxed);
-            if is_doubled && is_alive(link) {
+            if are_both_running {
                 let error = io::Error::other(
                     "its disk has been cloned, and both are ignored: stop one of them",
                 );
@@ -491,9 +496,10 @@ mod tests {
         Mesh::start(&caller, listeners, sources, Arc::default(), drop).unwrap()
     }
 
-    /// A run of node 2 that sends its number to node 1, until the result is dropped.
-    fn run_sender(boot: u8, url: Url) -> std::sync::mpsc::Sender<()> {
-        let (running, stopped) = std::sync::mpsc::channel();
+    /// A run of node 2 that sends its number to node 1, until the result is dropped. It falls silent,
+    /// with its links open, as it takes a message.
+    fn run_sender(boot: u8, url: Url) -> std::sync::mpsc::SyncSender<()> {
+        let (running, stopped) = std::sync::mpsc::sync_channel(0);
         let sending = async move {
             let mut mesh = start(2, boot.into(), Vec::new(), vec![url]);
             while stopped.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
@@ -501,6 +507,7 @@ mod tests {
                 mesh.send(NodeId(1), Lane::Control, |out| out.put_u8(boot));
                 sleep(Duration::from_millis(20)).await;
             }
+            _ = stopped.recv();
         };
         std::thread::spawn(|| new_runtime().unwrap().block_on(sending));
         running
@@ -514,16 +521,39 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn two_runs_of_one_incarnation_are_both_ignored_until_one_stops() {
+    /// Node 1, and its URL.
+    fn start_listening() -> (Mesh, Url) {
         let mut url: Url = "http://127.0.0.1:0".parse().unwrap();
         let listener = Listener::bind(&url, &Credentials::default()).unwrap();
         url.port = listener.socket.local_addr().unwrap().port();
-        let mut mesh = start(1, 1, vec![listener], Vec::new());
+        (start(1, 1, vec![listener], Vec::new()), url)
+    }
+
+    #[tokio::test]
+    async fn a_run_that_fell_silent_is_not_taken_for_a_clone_of_the_next() {
+        let (mut mesh, url) = start_listening();
+        let first = run_sender(1, url.clone());
+        let hear = async |mesh: &mut Mesh, boot| {
+            while next_sender(mesh).await != boot {}
+            let since = Instant::now();
+            while since.elapsed() < PING_INTERVAL * 4 {
+                next_sender(mesh).await;
+            }
+        };
+        timeout(PATIENCE, hear(&mut mesh, 1)).await.unwrap();
+        first.send(()).unwrap();
+        let _second = run_sender(2, url);
+        timeout(PATIENCE, hear(&mut mesh, 2)).await.unwrap();
+        assert_eq!(*mesh.tasks.last_complaint.lock(), None);
+    }
+
+    #[tokio::test]
+    async fn two_runs_of_one_incarnation_are_both_ignored_until_one_stops() {
+        let (mut mesh, url) = start_listening();
         let _original = run_sender(1, url.clone());
         assert_eq!(timeout(PATIENCE, next_sender(&mut mesh)).await, Ok(1));
 
-        let clone = run_sender(2, url);
+        let (clone, began) = (run_sender(2, url), Instant::now());
         let silence = async {
             while timeout(PING_INTERVAL * 4, next_sender(&mut mesh))
                 .await
@@ -531,6 +561,10 @@ mod tests {
             {}
         };
         timeout(PATIENCE, silence).await.expect("both are ignored");
+        while mesh.tasks.last_complaint.lock().is_none() {
+            _ = timeout(PING_INTERVAL, mesh.next()).await;
+            assert!(began.elapsed() < PATIENCE * 2, "the clone is not reported");
+        }
         drop(clone);
         let heard_again = async { while next_sender(&mut mesh).await != 1 {} };
         timeout(PATIENCE, heard_again).await.expect("one is heard");
