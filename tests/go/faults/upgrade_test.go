@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,6 +114,32 @@ func TestTheFormatFollowsTheOldestBuild(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(t, i+1, formatOf(s, s.Voters[0]))
 		s.fill(s.Replicas, 1, 1, 1)
+	}
+}
+
+// After a lost majority, a replica may be the survivor that holds the most.
+func TestReplicasFolderFromEachReleaseIsBackedUp(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases(t) {
+		c := cluster.StartT(t, cluster.Config{Size: 1, Dir: keptDir(t), Command: cluster.Command(release)})
+		ctx, cancel := trial.Deadline()
+		defer cancel()
+		replica, err := c.NewReplica(c.Nodes())
+		require.NoError(t, err)
+		require.NoError(t, replica.Start())
+		require.NoError(t, replica.WaitReady(ctx))
+		client, err := replica.Client()
+		require.NoError(t, err)
+		_, err = client.Put(ctx, "key", "")
+		require.NoError(t, errors.Join(err, client.Close()))
+		// A replica serves what it has yet to write. Its folder may be read only while it is stopped.
+		backup := filepath.Join(t.TempDir(), "backup")
+		require.True(t, load.Until(ctx, func() bool {
+			require.NoError(t, replica.Stop(ctx))
+			tidewater(t, "backup", backup, "--overwrite", "--from-data-dir="+replica.DataDir)
+			require.NoError(t, errors.Join(replica.Start(), replica.WaitReady(ctx)))
+			return strings.Contains(tidewater(t, "backup", "verify", backup), " 1 key")
+		}))
 	}
 }
 

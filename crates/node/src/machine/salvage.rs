@@ -77,10 +77,12 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
     };
     let is_outrun = disks.is_log_outrun(*log.indexes().end(), covered.index)?;
     let is_old = disks.is_of_an_older_build()?;
+    // 0.1.0 marks every new log so, and only a member ever clears the mark.
+    let is_mark_idle = identity.replica && Names::in_state(log.hard_state()).is_none();
     log.skip_to_checkpoint(covered);
     let loss = match log.damage() {
         Some(damage) if !log.is_whole() => Some(damage.to_string()),
-        _ if log.hard_state().lost_entries => Some(NOT_CAUGHT_UP.into()),
+        _ if log.hard_state().lost_entries && !is_mark_idle => Some(NOT_CAUGHT_UP.into()),
         _ if is_outrun || disks.is_log_left_behind()? || has_later_log(&disks, &log, &tuning)? => {
             Some(LEFT_BEHIND.into())
         }
@@ -112,7 +114,8 @@ pub fn salvage_what_is_intact(disks: Disks) -> Result<Salvaged, StartError> {
         false => None,
     };
     // Its vote shows that it had caught up, even if the identity file has yet to say so.
-    let is_behind = store.identity().incomplete && !store.membership().is_voter(store.id);
+    let is_behind =
+        !is_mark_idle && store.identity().incomplete && !store.membership().is_voter(store.id);
     let loss = loss.or(is_behind.then(|| NOT_CAUGHT_UP.into()));
     let mut image = store.capture();
     let has_later_history = is_old && store.history.newest_sealed() > image.state.revision();
