@@ -68,6 +68,8 @@ pub enum MemberChange {
     Update {
         id: NodeId,
         peer_urls: Vec<String>,
+        /// The version of the membership in which the caller found the move safe.
+        checked: Option<u64>,
     },
     Promote {
         id: NodeId,
@@ -218,15 +220,17 @@ impl Membership {
             }
             MemberChange::Remove { id, checked } => {
                 self.check_exists(id)?;
-                if self.is_past_format_1() && checked.is_some_and(|version| version != self.version)
-                {
-                    return Err(Refusal::Outdated);
-                }
+                self.check_version(checked)?;
                 next.members.retain(|_, seat| seat.id != id);
             }
-            MemberChange::Update { id, peer_urls } => {
+            MemberChange::Update {
+                id,
+                peer_urls,
+                checked,
+            } => {
                 self.check_urls(id, &peer_urls)?;
                 self.check_exists(id)?;
+                self.check_version(checked)?;
                 for seat in next.members.values_mut().filter(|seat| seat.id == id) {
                     seat.peer_urls.clone_from(&peer_urls);
                 }
@@ -245,6 +249,13 @@ impl Membership {
         match next.is_quorate(condition) {
             true => Ok(next),
             false => Err(Refusal::WouldLoseQuorum),
+        }
+    }
+
+    fn check_version(&self, checked: Option<u64>) -> Result<(), Refusal> {
+        match self.is_past_format_1() && checked.is_some_and(|version| version != self.version) {
+            true => Err(Refusal::Outdated),
+            false => Ok(()),
         }
     }
 

@@ -631,7 +631,7 @@ impl From<crate::MemberChange> for Change {
     fn from(change: crate::MemberChange) -> Self {
         use crate::MemberChange::{Add, Promote, Remove, Update};
         let checked = match change {
-            Remove { checked, .. } => checked,
+            Remove { checked, .. } | Update { checked, .. } => checked,
             _ => None,
         };
         let (kind, id, peer_urls, learner) = match change {
@@ -641,7 +641,7 @@ impl From<crate::MemberChange> for Change {
                 learner,
             } => (ChangeKind::Add, id, peer_urls, learner),
             Remove { id, .. } => (ChangeKind::Remove, id, Vec::new(), false),
-            Update { id, peer_urls } => (ChangeKind::Update, id, peer_urls, false),
+            Update { id, peer_urls, .. } => (ChangeKind::Update, id, peer_urls, false),
             Promote { id } => (ChangeKind::Promote, id, Vec::new(), false),
         };
         Self {
@@ -677,7 +677,11 @@ impl From<Change> for crate::MemberChange {
                 id,
                 checked: change.checked,
             },
-            ChangeKind::Update => Self::Update { id, peer_urls },
+            ChangeKind::Update => Self::Update {
+                id,
+                peer_urls,
+                checked: change.checked,
+            },
             ChangeKind::Promote => Self::Promote { id },
         }
     }

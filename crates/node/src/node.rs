@@ -371,8 +371,22 @@ impl Node {
 
     pub async fn update_member(&self, id: NodeId, peer_urls: Vec<String>) -> Result<(), Status> {
         let peer_urls = checked(peer_urls)?;
-        self.shared.check_move_is_safe(id, &peer_urls).await?;
-        self.change(MemberChange::Update { id, peer_urls }).await
+        loop {
+            let checked = Some(self.shared.store.membership().version);
+            self.shared.check_move_is_safe(id, &peer_urls).await?;
+            let peer_urls = peer_urls.clone();
+            match self
+                .change(MemberChange::Update {
+                    id,
+                    peer_urls,
+                    checked,
+                })
+                .await
+            {
+                Err(refusal) if refusal == MEMBERS_CHANGED => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     pub async fn promote_member(&self, id: NodeId) -> Result<(), Status> {

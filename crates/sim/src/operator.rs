@@ -103,6 +103,7 @@ impl World {
             0 => MemberChange::Update {
                 id,
                 peer_urls: member.peer_urls,
+                checked: None,
             },
             // One removal leaves every old disk and every machine's flags naming a live member.
             1 if !operator.removal_requested && self.oracle.membership.voters().count() > 2 => {

@@ -57,6 +57,24 @@ fn a_removal_is_refused_if_the_members_changed_since_it_was_checked() {
 }
 
 #[test]
+fn a_move_is_refused_if_the_members_changed_since_it_was_checked() {
+    let mut cluster = Cluster::new(3);
+    cluster.write(1, "a");
+    let update = |id, version| MemberChange::Update {
+        id: NodeId(id),
+        peer_urls: vec![format!("http://moved:{id}")],
+        checked: Some(version),
+    };
+    change(&mut cluster, 2, update(2, 0)).unwrap();
+    cluster.run(SECOND);
+    assert_eq!(
+        change(&mut cluster, 3, update(3, 0)),
+        Err(Refusal::Outdated)
+    );
+    change(&mut cluster, 3, update(3, 1)).unwrap();
+}
+
+#[test]
 fn one_voter_grows_to_three_and_survives_losing_the_first() {
     let mut cluster = Cluster::new(1);
     cluster.write(1, "a");
