@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewater_storage::Gap;
-use tidewater_wire::{NodeId, Status, errors};
+use tidewater_wire::{NodeId, Revision, Status, errors};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
@@ -34,12 +34,7 @@ impl Shared {
         let Some(gap) = self.held_by_none(staying).await else {
             return Ok(membership.version);
         };
-        let (first, last, next) = (gap.after.next(), gap.through, gap.through.next());
-        let message = format!(
-            "tidewater: no other member is known to have the history of revisions {first} to \
-             {last}; wait until `tidewater status` shows one that does, or give that history up \
-             by compacting to revision {next}"
-        );
+        let message = describe_lack(gap, self.store.state().revision());
         Err(Status::new(errors::LEARNER_NOT_READY.code, message))
     }
 
@@ -86,5 +81,29 @@ impl Shared {
             missing(&held)?;
         }
         missing(&held)
+    }
+}
+
+fn describe_lack(gap: Gap, head: Revision) -> String {
+    let (first, last, next) = (gap.after.next(), gap.through, gap.through.next());
+    let is_future = next > head;
+    let put = if is_future { "making any put and " } else { "" };
+    format!(
+        "tidewater: no other member is known to have the history of revisions {first} to \
+             {last}; wait until `tidewater status` shows one that does, or give that history up \
+             by {put}compacting to revision {next}"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compaction_past_the_head_is_advised_only_after_a_put() {
+        let (after, through) = (Revision(1), Revision(9));
+        let advice = |head| describe_lack(Gap { after, through }, Revision(head));
+        assert!(advice(9).ends_with("by making any put and compacting to revision 10"));
+        assert!(advice(10).ends_with("by compacting to revision 10"));
     }
 }

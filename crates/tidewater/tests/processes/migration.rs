@@ -180,6 +180,10 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
         let resumed = async { root.watch(prefix(""), from(start)).await?.next().await };
         assert_eq!(soon(resumed).await.unwrap_err(), lost);
     }
+
+    compact(&root, seen).await;
+    let history = cluster.run(&["history", "watched", "--user=root:secret"]);
+    assert!(history.contains(&put.to_string()), "{history}");
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ pub(super) async fn find_time(call: &Call, request: FindTimeRequest) -> Result<A
     };
     let found = call.read_slowly(false, move |state, caller| {
         state.auth().require_user(caller)?;
-        let (head, oldest) = (state.revision(), state.compact_revision().max(Revision(1)));
+        let (head, oldest) = (state.revision(), state.oldest_start().max(Revision(1)));
         // One more than is retained, to tell whether the time is before all that is.
         let first = oldest.previous().max(FIRST_CHANGE);
         let edge = Duration::from_secs(time.saturating_add(request.at_end.into()));
