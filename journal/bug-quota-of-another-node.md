@@ -5,14 +5,18 @@
 **How it showed.** A write is judged by the quota of the node that takes it, but every node holds it. So a
 node with less memory came to hold more than its own quota allowed.
 
-**Fix.** Each node lists its quota in the roster, and judges writes by the least of its own and the voters'. It
-remembers that of a voter that is down. The quota still travels in the proposal, so apply and the formats are unchanged.
+**Fix.** Each node lists its quota in the roster, and judges writes by the least of its own and the voters'.
+The quota still travels in the proposal, so apply and the formats are unchanged.
 
 **Cost.** A voter with too small a quota now stops puts everywhere, as in etcd, and raising the quota takes effect
 once every voter has it. A node learns the others' quotas within about two seconds of its start or theirs.
 Behind an older leader or relay it goes by its own, as before.
 
-**Test.** `every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_voter_is_down`.
+**A voter that is down (operator-66).** At first the others remembered its quota. A test of the operator's tools restarted one voter with a quota
+below the data, and then stopped it. The others went on refusing every put and session, against B20, and only until their own restart.
+They now forget a voter that the leader no longer lists. So the store can outgrow a smaller voter while that is down, as in `76c9deb`.
+
+**Test.** `every_node_keeps_to_the_least_of_the_voters_quotas_until_that_voter_is_down`.
 
 ## Replicas
 

@@ -10,7 +10,7 @@ use tidewater_wire::{NodeId, Revision};
 
 #[derive(Default)]
 pub struct VoterBounds {
-    /// By member. One that is down keeps its last, since it must still be able to catch up.
+    /// By member. One that is down has none, or nothing could lift a quota that is too small.
     quotas: BTreeMap<NodeId, u64>,
     half_retention: Option<Revision>,
 }
@@ -34,7 +34,9 @@ impl VoterBounds {
                 }
             }
         }
-        self.quotas.retain(|member, _| is_voter(*member));
+        let is_listed = |member: NodeId| roster.iter().any(|it| it.profile.member == member.0);
+        let is_whole = leader.is_some_and(is_listed);
+        (self.quotas).retain(|&member, _| is_voter(member) && (is_listed(member) || !is_whole));
         // The leader's flags decide, and of disks a majority.
         halves.sort_unstable();
         let most = halves.get(halves.len().saturating_sub(1) / 2);

@@ -182,7 +182,7 @@ async fn a_full_disk_takes_a_transaction_that_deletes_much_and_puts_little() {
 }
 
 #[tokio::test]
-async fn every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_voter_is_down() {
+async fn every_node_keeps_to_the_least_of_the_voters_quotas_until_that_voter_is_down() {
     const LEAST: u64 = 1000;
     let mut cluster = Cluster::start_with(3, |config| {
         if config.name == "n2" {
@@ -195,11 +195,7 @@ async fn every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_vote
         eventually("all know the quota", is_known).await;
     };
     agree_on(&cluster, LEAST).await;
-    let small = cluster.node(2).id();
-    cluster.members[2].stop().await;
     let node = cluster.node(0);
-    let is_listed = || node.roster().iter().any(|it| it.profile.member == small.0);
-    eventually("it is missed", || !is_listed()).await;
     put(node, "fits").await;
     let too_much = txn_op((0..10).map(|n| put_op(&format!("key{n}"))).collect());
     let (mut outcome, began) = (Err(errors::TIMED_OUT), Instant::now());
@@ -209,6 +205,8 @@ async fn every_node_keeps_to_the_least_of_the_voters_quotas_even_while_that_vote
     }
     assert_eq!(outcome, Err(errors::NO_SPACE));
 
+    cluster.members[2].stop().await;
+    agree_on(&cluster, cluster.members[0].config.quota_bytes).await;
     cluster.members[2].config.quota_bytes = 2 * LEAST;
     cluster.members[2].start();
     agree_on(&cluster, 2 * LEAST).await;
