@@ -42,6 +42,14 @@ impl PeerUrls {
             }
             _ => {}
         }
+        if listed.is_empty() && replica_of.is_empty() && settings.text("initial-cluster").is_some()
+        {
+            return Err(ConfigError::Conflict(
+                "--initial-cluster names no member, so this node would be a cluster of its own: \
+                 list the members, or leave it out"
+                    .into(),
+            ));
+        }
         let members = group_members(listed)?;
         Ok(Self {
             listen,

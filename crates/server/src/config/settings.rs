@@ -16,12 +16,8 @@ use crate::web::spelling::in_digits;
 
 /// On the command line, an empty value for one of these is a shell's unset variable. In a file or the
 /// environment it is how etcd's samples say "the default".
-const PLACES: [&str; 4] = [
-    "config-file",
-    "data-dir",
-    "initial-cluster",
-    "initial-cluster-state",
-];
+const PLACES: [&str; 4] = ["config-file", "data-dir", "initial-cluster", CLUSTER_STATE];
+const CLUSTER_STATE: &str = "initial-cluster-state";
 
 /// A value as the operator wrote it.
 pub struct Setting {
@@ -38,6 +34,13 @@ pub struct Settings {
     /// Where each flag was given with no value, which counts as not given.
     blanks: BTreeMap<&'static str, String>,
     pub notices: Vec<String>,
+}
+
+impl Setting {
+    /// The shipped unit and manifests say so, and no file may undo it.
+    fn forbids_founding(&self) -> bool {
+        self.flag.name == CLUSTER_STATE && self.text.trim() == "existing"
+    }
 }
 
 impl Settings {
@@ -81,9 +84,12 @@ impl Settings {
             .iter()
             .find(|setting| setting.flag.name == "config-file")
         {
-            let in_file = file::read(Path::new(&file.text))?;
+            let mut in_file = file::read(Path::new(&file.text))?;
             settings.notices.extend(in_file.notices);
             given = settings.keep_beside_file(given)?;
+            if given.iter().any(Setting::forbids_founding) {
+                (in_file.settings).retain(|setting| setting.flag.name != CLUSTER_STATE);
+            }
             given.extend(in_file.settings);
         }
         for setting in given {
@@ -96,7 +102,10 @@ impl Settings {
     fn keep_beside_file(&mut self, given: Vec<Setting>) -> Result<Vec<Setting>, ConfigError> {
         let mut kept = Vec::new();
         for setting in given {
-            if setting.flag.is_extension() || setting.flag.name == "config-file" {
+            if setting.flag.is_extension()
+                || setting.flag.name == "config-file"
+                || setting.forbids_founding()
+            {
                 kept.push(setting);
             } else if setting.flag.affects_safety() {
                 return Err(ConfigError::Conflict(format!(

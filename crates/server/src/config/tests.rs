@@ -209,6 +209,20 @@ fn a_file_is_read_however_it_was_saved() {
 }
 
 #[test]
+fn a_file_never_lets_a_node_found_what_a_flag_says_exists() {
+    for (in_file, flag, joins) in [
+        ("", "existing", true),
+        ("new", "existing", true),
+        ("existing", "new", true),
+        ("new", "new", false),
+    ] {
+        let file = format!("name: one\ninitial-cluster-state: {in_file}\n");
+        let config = load_file(&file, &format!("--initial-cluster-state {flag}")).unwrap();
+        assert_eq!(config.node.cluster_state_existing, joins, "{file}{flag}");
+    }
+}
+
+#[test]
 fn a_file_replaces_flags_but_never_silently() {
     let config = load_file(FILE, "--name two --allow-unauthenticated").unwrap();
     assert_eq!(config.node.name, "one");
@@ -311,6 +325,13 @@ fn a_used_folder_starts_with_a_list_of_first_members_that_is_out_of_date() {
     for listed in stale {
         start(listed).unwrap();
     }
+}
+
+#[test]
+fn a_list_of_no_members_founds_no_cluster() {
+    let error = load("", &[("ETCD_INITIAL_CLUSTER", ",,")]).unwrap_err();
+    assert!(error.contains("names no member"), "{error}");
+    load("", &[("ETCD_INITIAL_CLUSTER", "")]).unwrap();
 }
 
 #[test]

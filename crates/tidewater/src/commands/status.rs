@@ -232,12 +232,6 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> Survey {
     let found: Vec<Option<Answer>> = join_all(others.iter().copied().map(ask_member)).await;
     for (member, answer) in others.into_iter().zip(found) {
         match answer {
-            // Clusters that were founded from the same flags have the same member ids.
-            Some((endpoint, Ok(status)))
-                if status.leader != 0 && cluster_of(&status) != cluster =>
-            {
-                answers.push((endpoint, Err(Error::Unavailable(ANOTHER_CLUSTER))));
-            }
             Some(answer) => answers.push(answer),
             None => {
                 gaps.push(format!("member {} has not started", NodeId(member.id)));
@@ -245,6 +239,12 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> Survey {
             }
         }
         whose.push(Some(member));
+    }
+    // Clusters that were founded from the same flags have the same member ids.
+    for (_, answer) in &mut answers {
+        if (answer.as_ref()).is_ok_and(|it| it.leader != 0 && cluster_of(it) != cluster) {
+            *answer = Err(Error::Unavailable(ANOTHER_CLUSTER));
+        }
     }
     Survey {
         whose: whose.into_iter().map(Option::<&_>::cloned).collect(),
