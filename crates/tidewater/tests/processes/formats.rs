@@ -10,11 +10,16 @@ use crate::{shortcuts::*, support::*};
 /// A version that no file of this build has.
 const LATER: u32 = FORMAT as u32 + 1;
 pub const FOLDER: &[u8] = include_bytes!("../data/format-1.tar.gz");
-const FOLDERS: [&[u8]; 2] = [FOLDER, include_bytes!("../data/format-2.tar.gz")];
+const FOLDERS: [&[u8]; 3] = [
+    FOLDER,
+    include_bytes!("../data/format-2.tar.gz"),
+    include_bytes!("../data/format-3.tar.gz"),
+];
 const WITH_DELTA: &[u8] = include_bytes!("../data/format-1-delta.tar.gz");
-const BACKUPS: [&str; 2] = [
+const BACKUPS: [&str; 3] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.backup"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-2.backup"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-3.backup"),
 ];
 
 pub fn with_recorded_folder(folder: &[u8]) -> TestCluster {
