@@ -23,6 +23,10 @@ using it, to a user who shares no key with its own.
 what the receiver of a lease does, and the documented rights allow it. A filler that shares its user with the fleet, or runs with
 authentication off, looks like the fleet.
 
+**Against S24.** It promises that a full quota stops no session, that one fleet has the whole sixteenth, and that sessions pass the quota by no more.
+With two users no rule keeps all three, since the first may already have taken the sixteenth. The last gives way, because a session that cannot start stops payments.
+The default quota leaves memory for one reserve only.
+
 **Left.** A key that is moved to another lease leaves its charge behind, so a user who then ends the old lease can reach the second reserve.
 
 **Tests:** `a_lease_without_keys_is_guarded_by_its_user`, `one_users_sessions_leave_room_for_anothers`.

@@ -18,8 +18,8 @@ passed too. That shows no cure, and huge pages stay. A node that must share its 
 | As it is | 25 to 35% of the answers | 1 to 11% | 40 |
 | Patched to let all in together | 65 to 80% | 17 to 24% | 6 |
 
-Both forms of the test reject all six runs of the patched server. The new one does not notice a stop of the whole node, which
-`TestStormCostsNoElectionAndNoSession` and the mass expiry tests bound.
+Both forms of the test reject all six runs of the patched server. A second reader found the new one as strict for the order of admission, and less so
+for a stop of the whole node. That is now bounded only by a deadline of 5 s on each of the running client's calls.
 
 ## A test's own keepalive
 

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -127,11 +128,15 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 	ended := make(chan struct{})
 	var answers atomic.Int64
 	var longestCall int64
+	var failure error
 	var bystander sync.WaitGroup
 	bystander.Go(func() {
 		for {
 			sent := answers.Load()
-			_, _ = running.Get(s.ctx, bulkKey(0)) // The storm's own calls show a failure.
+			ctx, cancel := context.WithTimeout(s.ctx, callDeadline)
+			_, err := running.Get(ctx, bulkKey(0))
+			cancel()
+			failure = errors.Join(failure, err)
 			longestCall = max(longestCall, answers.Load()-sent)
 			select {
 			case <-ended:
@@ -157,7 +162,7 @@ func TestStormIsServedAFewAtATime(t *testing.T) {
 	})
 	close(ended)
 	bystander.Wait()
-	s.must(err)
+	s.must(errors.Join(err, failure))
 	slices.Sort(ready)
 	storm := ready[instances-1]
 	t.Logf("a quarter were ready after %d answers, and all after %d; a running client waited for up to %d", ready[instances/4], storm, longestCall)
