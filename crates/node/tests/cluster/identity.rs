@@ -106,6 +106,25 @@ fn hear(founder: &mut Enrolment, contacts: &[Description], complete: bool, entro
     founder.step(&heard, entropy).unwrap();
 }
 
+#[test]
+fn empty_founders_that_have_heard_of_their_cluster_found_none_when_it_falls_silent() {
+    let mut founders = Founders::new();
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+    let survivor = founders.describe(&[0]);
+    founders.disks = [(); 3].map(|()| MemDisk::new());
+    let mut running = [0, 1, 2].map(|number| founders.open(number));
+    for founder in &mut running {
+        hear(founder, &survivor, true, 100);
+    }
+    for at in (0..3).cycle().take(12) {
+        let answers = running.each_ref().map(Enrolment::description);
+        hear(&mut running[at], &answers, true, 100);
+        assert_eq!(record_of(&running[at]), 0);
+    }
+    drop(running);
+    assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+}
+
 fn record_of(founder: &Enrolment) -> u64 {
     founder.description().identity.membership.lineage
 }

@@ -105,7 +105,14 @@ impl Enrolment {
             });
         }
         if let Some(step) = self.join_best(heard, &running, None, entropy)? {
+            self.awaited_cluster = running.first().map(|peer| peer.identity.cluster);
             return Ok(step);
+        }
+        if let Some(cluster) = self.awaited_cluster.filter(|_| with_data.is_none()) {
+            return Ok(Step::Waiting(format!(
+                "waiting for cluster {cluster}, which has this member and no longer answers; to \
+                 found an empty cluster in its place, restart this node"
+            )));
         }
 
         let recorded = founders.iter().find(|founder| lineage(founder).is_some());

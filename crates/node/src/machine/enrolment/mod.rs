@@ -38,6 +38,8 @@ pub struct Enrolment {
     run: u64,
     /// See [`Description::founders_seen`].
     founders_seen: Option<u64>,
+    /// The cluster that this empty founder has found itself to be a member of, and waits for.
+    awaited_cluster: Option<ClusterId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -176,6 +178,7 @@ impl Enrolment {
             is_bare: is_empty && usage == Usage::Used,
             run: entropy.max(1),
             founders_seen: None,
+            awaited_cluster: None,
             config: config.clone(),
             log_options: tuning.log,
             disks,
