@@ -10,7 +10,7 @@
 
 **Fix.** The data folder notes the term and the committed entries that the log has synced, in `log-reach`: twice a second with `--wal-dir`, and otherwise at each start and checkpoint. A log never goes back on those. One that is behind the note gets no pass from a bare majority, at this start or a later one, until the node is sound again. A lone voter stops.
 
-**What cannot be fixed.** `k1-rollback-with-a-bare-majority` rolls back both folders. Call the voters a, b and c. In one run a write is on a and b, b is rolled back to before it, and b and c start while a is dark. In another no write was made, and the power was cut at the moment of b's image. In both, b and c hold the same bytes and hear the same silence, so they do the same. The second run must serve, since a majority is up (B20), so the first loses the write. Only a witness outside b's disks could tell them apart, and a is the only one. The 3 s pass therefore stays. The same goes for a log that is rolled back by less than the note's age.
+**What cannot be fixed.** `k1-rollback-with-a-bare-majority` rolls back both folders. Call the voters a, b and c. In one run a write is on a and b, b is rolled back to before it, and b and c start while a is dark. In another no write was made, and the power was cut at the moment of b's image. In both, b and c hold the same bytes and hear the same silence, so they do the same. The second run must serve, since a majority is up (P8), so the first loses the write. Only a witness outside b's disks could tell them apart, and a is the only one. The 3 s pass therefore stays. The same goes for a log that is rolled back by less than the note's age.
 
 ### What a test of that fix found
 
