@@ -23,7 +23,7 @@ using it, to a user who shares no key with its own.
 what the receiver of a lease does, and the documented rights allow it. A filler that shares its user with the fleet, or runs with
 authentication off, looks like the fleet.
 
-**Against S24.** It promises that a full quota stops no session, that one fleet has the whole sixteenth, and that sessions pass the quota by no more.
+**Against the promise.** The manual promised that a full quota stops no session, that one fleet has the whole sixteenth, and that sessions pass the quota by no more.
 With two users no rule keeps all three, since the first may already have taken the sixteenth. The last gives way, because a session that cannot start stops payments.
 The default quota leaves memory for one reserve only.
 
