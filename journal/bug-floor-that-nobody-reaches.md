@@ -11,6 +11,7 @@
 Dropping the highest answer after a wait would lose a write that only its holder and a rolled-back node had. So would falling back on the highest commit index that anyone reports, since followers and restarted leaders know only an old one.
 
 **What is left.** A follower has synced an entry, its leader is dead or has restarted, and the follower cannot be elected. A restarted voter that hears it cannot tell that from a committed write which it has forgotten itself: both leave the same disks and the same answers. It waits, as `an_old_or_empty_disk_does_not_elect_a_node_that_missed_a_write` requires.
+The simulator reaches this rarely, and does not excuse it. In seed 48020260 of `35708ae`, the follower knew that its own log had been rolled back. `a_write_that_only_a_copied_log_holds_is_waited_for_until_that_node_stops` has that case, and the way out.
 
 **Cost.** An answer to a survey carries the last 256 leaders' marks, up to 6 KiB.
 

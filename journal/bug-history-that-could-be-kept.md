@@ -34,6 +34,13 @@ peers. An older build answers neither, and is then treated as before.
 - **More history than the disks hold (X6).** Writes at any rate for four hours fit on no disk. Refusing writes instead would let history stop the
   cluster (P8), and a slow reader that held compaction back could do the same. A silent member is K23.
 
+## History that is dropped on purpose
+
+The simulator does not call `shed`, `relieve_log` or `measure_space`, as the runtime does. With those calls added, 17 of 14,000 seeds failed P5's check.
+Each was traced to a node that had logged dropping those very revisions on a full disk, and none to a crash. Sixteen had a lone voter. In the other, both of two
+voters were full and dropped a compaction's own revision. The manual states each of these (X6), while the check excuses only a crash. The simulator also goes on with puts
+that a full node would refuse. No seed broke another promise. The calls stay out, since they need a wider excuse.
+
 **Tests.** `any_three_damaged_changes_are_pieced_together_unless_they_are_the_same`,
 `three_nodes_damaged_in_adjacent_changes_repair_each_other`,
 `three_nodes_each_damaged_in_another_key_of_one_revision_repair_each_other`,

@@ -449,3 +449,25 @@ fn a_write_that_a_stalled_node_shares_with_a_rolled_back_one_is_waited_for() {
         assert_eq!(cluster.payloads(3)[0], "a");
     }
 }
+
+/// Node 2 cannot tell this from a write that it committed with nodes 1 and 5, and has forgotten.
+#[test]
+fn a_write_that_only_a_copied_log_holds_is_waited_for_until_that_node_stops() {
+    let mut cluster = Cluster::new(5);
+    cluster.stop(2);
+    cluster.separate(&[5], &[3, 4]);
+    strand_a_write(&mut cluster, &[5]);
+    cluster.stop(1);
+    let copy = Disk {
+        copied: true,
+        ..cluster.disks[&5].clone()
+    };
+    cluster.restart_with(5, copy);
+    cluster.cut.clear();
+    cluster.start(2);
+    cluster.run(15 * SECOND);
+    assert_eq!(cluster.leader(), None);
+    cluster.stop(5);
+    cluster.write(3, "b");
+    assert_eq!(cluster.payloads(3), ["a", "b"]);
+}
