@@ -35,11 +35,23 @@ A test of that change on real processes found three faults.
 Each could be mended, but the change broke the promise that nothing is erased before its replacement is durable, and only to save an operator
 one step. So the node stays behind until it has room or its folder is emptied, and the others go on.
 
-## A small voter may not get its room back (full-5, open)
+## A small voter did not get its room back (full-5)
 
-**Found by** `puts_stop_before_they_fill_the_log_of_the_smallest_disk` on a starved machine: 6 of 120 runs, 1 of 20 and 1 of 36, on three builds. `storage-4`'s case also
-failed once at a load of 200. In the one run that was examined, the log had taken the last byte and the ballast was gone. A checkpoint covered most of the log, but by
-reading, a trim shares its frame with the waiting entries, which need room. No fix has been tried. The test shows a real bug by chance, so it is marked `ignore` until then.
+**Found by** `puts_stop_before_they_fill_the_log_of_the_smallest_disk` on a starved machine, in about one run of thirty. The log had taken the last byte, and the ballast was gone.
+
+**Causes.**
+- A node counts as full, and its log waits, once the next checkpoint lacks room. But it asked the others to stop puts only under 32 MiB. In between it fell behind, and once it was not serving it asked no more.
+- A trim shared its frame with the waiting entries. If those did not fit, the trim that would have made room for them was never written.
+
+**Fix.** The others are asked to stop at the same mark as the node's own clients. A trim whose frame does not fit is written alone, with the last synced term, vote and end of the log.
+
+**Cost.** In a flood, a voter whose disk is mostly its own files, with at most one segment of history, can stop everybody's puts until its checkpoint is written.
+
+**Tests.** `a_disk_is_outgrown_as_soon_as_the_next_checkpoint_lacks_room` and `a_trim_goes_ahead_of_entries_that_have_taken_the_last_byte` force the two.
+With 20 copies of the first test on each core, the voter was left behind in 15 of 160 runs before, and in 1 of 160 after. Requests also timed out there, in 9 runs and in 1. With 12 copies a core, all of 240 passed.
+
+**Left.** In that one run the voter never filled up. It was starved until it needed a snapshot, and the store outgrew its disk meanwhile, which is operator-41.
+The lone trim needs a few hundred bytes in the log's segment or on the disk. If another program has taken those too, the log waits for room.
 
 ## What stays (K33)
 

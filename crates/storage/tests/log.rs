@@ -433,3 +433,45 @@ fn the_log_leaves_a_checkpoint_its_room_and_can_still_be_trimmed() {
     log.keeper().maintain().unwrap();
     assert!(disk.available_bytes().unwrap() > CLAIMED);
 }
+
+#[test]
+fn a_trim_goes_ahead_of_entries_that_have_taken_the_last_byte() {
+    const COVERED: u64 = 90;
+    for seed in 0..20 {
+        let disk = MemDisk::new();
+        let mut log = open(&disk).unwrap();
+        for index in 1..=100 {
+            log.append(entry(index, 1, 500));
+            log.sync().unwrap();
+            log.keeper().maintain().unwrap();
+        }
+        let mut synced = Contents::of(&log);
+        disk.set_capacity(Some(disk.used_bytes() + seed * 300));
+        // These replace some that are on the disk.
+        let waiting = Vec::from_iter((99..130).map(|index| entry(index, 2, 500)));
+        waiting.iter().for_each(|entry| log.append(entry.clone()));
+        log.set_hard_state(HardState {
+            term: Term(2),
+            commit: LogIndex(120),
+            ..HardState::default()
+        });
+        assert!(matches!(log.sync(), Err(StorageError::Full(_))));
+        assert_eq!(disk.available_bytes().unwrap(), 0);
+
+        log.trim(LogIndex(COVERED));
+        assert!(matches!(log.sync(), Err(StorageError::Full(_))));
+        log.keeper().maintain().unwrap();
+        let crashed = disk.image();
+        crashed.power_loss(seed);
+        synced.base = log.base();
+        synced.entries.drain(..COVERED as usize);
+        assert_eq!(Contents::of(&open(&crashed).unwrap()), synced);
+
+        log.sync().unwrap();
+        let whole = Contents::of(&log);
+        assert!(whole.entries.ends_with(&waiting) && whole.hard_state.term == Term(2));
+        drop(log);
+        disk.power_loss(seed);
+        assert_eq!(Contents::of(&open(&disk).unwrap()), whole);
+    }
+}

@@ -204,11 +204,12 @@ impl World {
         let process = self.process(machine);
         if process.staged.is_some() {
             let synced = process.store.sync_log(&mut process.log);
-            let base = process.log.base().index;
             // A frame whose sync failed may still be there at the next start, and its trim with it.
-            if !matches!(synced, Err(StorageError::Full(_))) {
-                self.machines[machine].volumes.log_notes.base = base;
-            }
+            let base = match synced {
+                Err(StorageError::Full(_)) => process.log.reader().base(),
+                _ => process.log.base(),
+            };
+            self.machines[machine].volumes.log_notes.base = base.index;
             synced?;
         }
         let process = self.process(machine);

@@ -36,7 +36,7 @@ pub use self::{
     reader::LogReader,
 };
 use self::{
-    frame::{ALIGNMENT, BLANK_BYTES, FIRST_FRAME_OFFSET, Frame, SegmentId},
+    frame::{ALIGNMENT, BLANK_BYTES, FIRST_FRAME_OFFSET, Frame, SegmentId, Summary},
     keeper::{Lists, OpenSegment, Segments},
     mark::Mark,
     recovery::{Run, Survey},
@@ -51,6 +51,8 @@ use crate::{
 pub struct Log {
     /// What the next sync will write.
     pending: Frame,
+    /// That of the last frame on the disk.
+    synced: HardState,
     is_dirty: bool,
     has_failed: bool,
     /// The segment being written, and where its next frame goes.
@@ -209,6 +211,7 @@ impl Log {
         );
         let reader = LogReader::new(disk, index);
         Ok(Self {
+            synced: summary.hard_state.clone(),
             pending: Frame {
                 number: survey.frame_count() + 1,
                 summary,
@@ -313,6 +316,7 @@ impl Log {
     /// Makes every change so far durable, atomically.
     ///
     /// After [`StorageError::Full`] the changes are still pending, and the call can be repeated.
+    /// Only a trim may have taken effect, since that is what makes room for the rest.
     /// After [`StorageError::SyncFailed`] every later call fails too.
     pub fn sync(&mut self) -> Result<()> {
         if self.has_failed {
@@ -321,8 +325,36 @@ impl Log {
         if !self.is_dirty {
             return Ok(());
         }
-        let result = self.write_pending();
+        let mut result = self.write_pending();
+        if matches!(result, Err(StorageError::Full(_))) {
+            result = self.write_trim_alone().and(result);
+        }
         self.has_failed = matches!(result, Err(StorageError::SyncFailed(..)));
+        result
+    }
+
+    /// If a trim of entries that are on the disk is waiting with new ones.
+    fn write_trim_alone(&mut self) -> Result<()> {
+        let (base, reader) = (self.base(), &self.reader);
+        if self.pending.entries.is_empty()
+            || base.index <= reader.base().index
+            || reader.term(base.index) != Some(base.term)
+        {
+            return Ok(());
+        }
+        let trim = Frame {
+            summary: Summary {
+                hard_state: self.synced.clone(),
+                base,
+                last: reader.last(),
+            },
+            entries: Vec::new(),
+            ..self.pending
+        };
+        let waiting = std::mem::replace(&mut self.pending, trim);
+        let result = self.write_pending();
+        (self.pending.summary, self.pending.entries) = (waiting.summary, waiting.entries);
+        self.is_dirty = true;
         result
     }
 
@@ -376,6 +408,7 @@ impl Log {
         let oldest_needed = index.oldest_segment().unwrap_or(segment.id.number);
         segments.release_before(oldest_needed, index.damaged_segment);
         drop(index);
+        self.synced = self.hard_state().clone();
         self.pending.number += 1;
         self.pending.entries.clear();
         self.is_dirty = false;
