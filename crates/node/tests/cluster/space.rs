@@ -191,7 +191,6 @@ async fn deleting_a_few_large_keys_holds_up_no_other_write() {
 }
 
 #[tokio::test]
-#[ignore = "shows the known issue full-5, in about one run of thirty on a busy machine"]
 async fn puts_stop_before_they_fill_the_log_of_the_smallest_disk() {
     let cluster = start(3, None).await;
     let leader = cluster.leader().await;
