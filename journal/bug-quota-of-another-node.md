@@ -13,7 +13,7 @@ once every voter has it. A node learns the others' quotas within about two secon
 Behind an older leader or relay it goes by its own, as before.
 
 **A voter that is down (operator-66).** At first the others remembered its quota. A test of the operator's tools restarted one voter with a quota
-below the data, and then stopped it. The others went on refusing every put and session, against B20, and only until their own restart.
+below the data, and then stopped it. The others went on refusing every put and session, against P8, and only until their own restart.
 They now forget a voter that the leader no longer lists. So the store can outgrow a smaller voter while that is down, as in `76c9deb`.
 
 **Test.** `every_node_keeps_to_the_least_of_the_voters_quotas_until_that_voter_is_down`.
