@@ -19,6 +19,6 @@ debug assertions are now off.
 6804 to 6867, where the test wanted those from 2. A refusal names the newest gap, and a cramped member can have several. The test now checks that the refusal names exactly
 the newest gap of that member, and that the holder has those revisions. The test of two removals at once had the same assumption, and has the same check.
 
-That test also failed about once in 400 runs on a crowded machine, with the product in the right each time. It began the removal that was to lose first, and a pause of the
-test's thread let that one win. It now begins the other first, and still fails in 15 of 16 runs if a removal ignores the version that it checked. Once, the first removal was refused for too few
+That test also failed about once in 400 runs on a crowded machine, with the product in the right each time. It took for granted which of the two removals would win, and a pause
+of one thread let the other. It now requires that exactly one is made, and that the holder that is left is kept and has the whole history. It still fails in nearly every run if a removal ignores the version that it checked. Once, a removal was refused for too few
 started members, as it is when one is silent for three heartbeats. Those were 150 ms in this cluster, and are now 3 s.

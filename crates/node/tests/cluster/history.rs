@@ -136,24 +136,28 @@ async fn two_removals_at_once_do_not_count_on_each_others_history() {
     });
     let mut cluster = with_long_history(patient.await).await;
     add_cramped(&mut cluster, "newcomer", false).await;
-    let leaving = 1 - cluster.leader().await;
-    let (leader, follower) = (cluster.node(1 - leaving), cluster.node(leaving));
+    let leads = cluster.leader().await;
+    let (leader, follower) = (cluster.node(leads), cluster.node(1 - leads));
     let newcomer = cluster.node(2);
     let held_before = newcomer.history().held();
-    // The leader's check waits for nobody, so its change is on its way when the other check begins.
-    // A newcomer that came to lead would compact for lack of room, and leave no history to protect.
-    let (first, second) = tokio::join!(
+    let outcomes = tokio::join!(
         leader.remove_member(follower.id()),
         newcomer.remove_member(leader.id()),
     );
-    first.unwrap();
-    let named = gap_named_by(&second.unwrap_err());
-    for part in named.within(&held_before) {
-        assert_eq!(part.within(&newcomer.history().held()), []);
-    }
-    assert_is_kept_for_its_history(leader, newcomer, newcomer).await;
+    let kept = match outcomes {
+        (Ok(()), Err(refusal)) => {
+            for part in gap_named_by(&refusal).within(&held_before) {
+                assert_eq!(part.within(&newcomer.history().held()), []);
+            }
+            leads
+        }
+        // The leader's check waits for nobody, so this is rare. It may stop before it answers.
+        (Err(_), Ok(())) => 1 - leads,
+        _ => panic!("exactly one must be made: {outcomes:?}"),
+    };
+    assert_is_kept_for_its_history(cluster.node(kept), newcomer, newcomer).await;
 
-    cluster.members[leaving].stop().await;
+    cluster.members[1 - kept].stop().await;
     cluster.members[2].disk.set_capacity(None);
     cluster.assert_holds("last", 5).await;
 }
