@@ -56,6 +56,6 @@ The lone trim needs a few hundred bytes in the log's segment or on the disk. If 
 ## What stays (K33)
 
 - A member whose disk something else has filled stays behind. It may acknowledge only what it has written, and it has
-  already dropped all that it can spare. It catches up by itself once there is room.
+  already dropped all that it can spare. It catches up by itself once there is room (`tests/known-bugs/crowded_member_stays_behind.py`).
 - A node that has just started sends no snapshot or backup until it has read its values. Either holds every value, so
   neither could end before that read. Beginning sooner would only overlap the two, and a node that needs a snapshot asks the other voters in turn.

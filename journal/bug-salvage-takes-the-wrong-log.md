@@ -18,7 +18,7 @@ if an older build made the move (disks-24, found by the tester of the first fix)
 
 **A folder that last ran with an older build** has no count. There a log that ends before the checkpoint counts as superseded. A crash can
 leave that too, but only on a minority, since the checkpoint's entry is committed. Any folder that has written a checkpoint since the move is covered,
-except in a cluster of several that is still in format 1, where a new incarnation would not get its vote back.
+except in a cluster of several that is still in format 1, where a new incarnation would not get its vote back, and one that has once run with this build (below).
 
 Without such a checkpoint no fix is possible in general. Each release was moved to `--wal-dir`, took 20 writes and was stopped: every file and folder
 in the data folder had the same bytes, inode and times as before the move. So the new build sees exactly the folder of a node
@@ -30,3 +30,21 @@ every upgrade. In between, a sealed segment of history is a sign that shows only
 **Tests.** `a_backup_from_the_folder_applies_no_entry_that_a_snapshot_has_superseded`, and
 `a_log_that_the_node_has_left_behind_is_refused` with `a_log_that_an_older_build_left_behind_is_refused_too`,
 `a_log_that_an_older_builds_checkpoint_has_outrun_is_refused` and `a_log_that_an_older_builds_history_has_outrun_is_not_taken_for_a_whole_backup`.
+
+## What that check misses, and what it costs (operator-61, operator-71, operator-73, open)
+
+**Found by** a test of the operator's tools on real processes.
+
+| Find | Case | Result | Script in `tests/known-bugs` |
+|---|---|---|---|
+| operator-61 | Every voter of a 0.1.0 cluster starts on its leftover log | The writes after the checkpoint are lost | `outrun_log_is_served.py` |
+| operator-73 | The same with 76c9deb, if most folders once tried this build and so have a count | The same | `outrun_log_is_served.py back` |
+| operator-71 | A log of 76c9deb was only late, and the upgrade comes with one other voter down | It loses its vote, and nothing commits until that voter is back. 76c9deb served | `late_log_passes_for_a_leftover.py` |
+
+**Cause.** One folder cannot tell a late log from a leftover. Only the number of such logs can, and each node decides alone.
+
+**Tried.** Every outrun log kept its incarnation, and was marked as doubtful, like a copy. Both 61 and 71 still showed. A doubtful node passes once every voter
+has answered, sound or not, so three leftovers served. And it takes no bare majority's word, so the late one still waited. A fix must have nodes tell each other
+that their logs are outrun, and wait only if most are. That changes the peer protocol and the survey, and was not tried.
+
+The check stays, since operator-71 costs only availability, and without the check a cluster of 76c9deb loses writes as in operator-61.
