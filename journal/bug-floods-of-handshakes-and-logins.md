@@ -34,3 +34,15 @@ password only once.
 started, or something cheaper to guess at would have to be on its disk. A queue of over about four TTLs still costs sessions: 124 of 400, in a run that took 43 s.
 
 **Test:** `only_right_passwords_that_wait_with_others_behind_them_count_as_lag`.
+
+## Logins that give up and try again (core-69, open)
+
+**Found by** a tester of the fix above.
+
+**How it shows.** After a restart, users who give up a login after 1 s and try again lose their leases of 8 s: 76 to 88 of 200 in three runs. Patient ones lost none.
+
+**Cause, from reading.** `Passwords::lag` is the wait of one attempt. A cancelled one is dropped, so no wait reaches the 2 s at which the lease clock slows.
+
+**Not tried.** The lag could be the time for which right passwords have had others queued behind them, without a break.
+
+**Script:** `tests/known-bugs/impatient_logins_lose_sessions.py`.
