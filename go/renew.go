@@ -79,6 +79,14 @@ func (r *run) left(span time.Duration) time.Duration { return r.latest().Left(sp
 
 func (r *run) untilDoubt() time.Duration { return r.left(r.ttl - r.ttl/warningDivisor) }
 
+// untilNextLoss is the time until doubt stops the work, and then until the lease may expire.
+func (r *run) untilNextLoss() time.Duration {
+	if left := r.untilDoubt(); left > 0 {
+		return left
+	}
+	return r.left(r.ttl)
+}
+
 func (r *run) inDoubt() bool { return r.untilDoubt() <= 0 }
 
 func (r *run) validUntil() time.Time { return time.Now().Add(r.left(r.ttl)) }
@@ -103,7 +111,7 @@ func (s *Session) soundRun(ctx context.Context) (*run, error) {
 func (s *Session) keepRenewing() {
 	warning := time.AfterFunc(s.run.Load().untilDoubt(), func() { s.log.Warn("the session is in doubt") })
 	defer warning.Stop()
-	defer s.client.router.CountSession(func() time.Duration { return s.run.Load().untilDoubt() })()
+	defer s.client.router.CountSession(func() time.Duration { return s.run.Load().untilNextLoss() })()
 	retry := conn.Retry{Patient: true}
 	for {
 		link, err := s.client.router.Link(s.ctx)

@@ -10,12 +10,16 @@ import io.etcd.jetcd.options.WatchOption;
 import io.etcd.jetcd.support.Errors;
 import io.etcd.jetcd.watch.WatchResponse;
 import io.grpc.Status;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.grpc.util.AdvancedTlsX509TrustManager;
 import java.io.EOFException;
 import java.io.File;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +51,8 @@ public final class Store implements AutoCloseable {
   static final Duration BRIEF = Duration.ofMillis(2500);
   /** The longest pause between attempts, in milliseconds. */
   static final long PAUSE = 500;
+  /** A connection that is left for its silence stays open for so many more milliseconds. */
+  private static final long LINGER = 1000;
   static final Logger LOG = Logger.getLogger("tidewater");
   private static final Set<String> FINAL = Set.of("INVALID_ARGUMENT", "NOT_FOUND", "OUT_OF_RANGE",
       "PERMISSION_DENIED", "UNAUTHENTICATED", "FAILED_PRECONDITION");
@@ -99,10 +105,33 @@ public final class Store implements AutoCloseable {
     return new Store(settings, nodes.stream().map(URI::toString).toList());
   }
 
-  /** Settings for mutual TLS, from PEM files. The key must be in PKCS #8. */
+  /**
+   * Settings for mutual TLS, from PEM files. The key must be in PKCS #8. A node closes a connection
+   * whose certificate has expired, so the files are read again every second.
+   */
   public static ClientBuilder withTls(String ca, String cert, String key) throws SSLException {
-    return Client.builder().sslContext(
-        tls -> tls.trustManager(new File(ca)).keyManager(new File(cert), new File(key)));
+    var identity = new AdvancedTlsX509KeyManager();
+    AdvancedTlsX509TrustManager trust;
+    try {
+      trust = AdvancedTlsX509TrustManager.newBuilder().build();
+    } catch (GeneralSecurityException error) {
+      throw new SSLException(error);
+    }
+    // A failure leaves what was loaded last.
+    Runnable load = () -> {
+      try {
+        identity.updateIdentityCredentials(new File(cert), new File(key));
+        trust.updateTrustCredentials(new File(ca));
+      } catch (IOException | GeneralSecurityException error) {
+        throw new IllegalArgumentException("cannot load " + List.of(ca, cert, key) + ": " + error);
+      }
+    };
+    load.run();
+    repeat(() -> {
+      Thread.sleep(1000);
+      load.run();
+    });
+    return Client.builder().sslContext(tls -> tls.trustManager(trust).keyManager(identity));
   }
 
   public static ByteSequence bytes(String text) {
@@ -115,12 +144,16 @@ public final class Store implements AutoCloseable {
     return call(timeout, Duration.ofSeconds(30), call);
   }
 
-  /** The link may be slow, so each timeout in a row makes the next longer, up to the longest. */
+  /**
+   * The link may be slow, so each timeout in a row makes the next longer, up to the longest. A late
+   * answer counts while its connection lingers.
+   */
   <T> Answer<T> call(Duration timeout, Duration longest,
       Function<Client, CompletableFuture<T>> call) throws InterruptedException {
     long began = System.nanoTime();
     long shortest = timeout.toMillis();
     long patience = shortest;
+    var first = new CompletableFuture<Answer<T>>();
     while (true) {
       Client tried;
       CompletableFuture<T> reply;
@@ -130,8 +163,10 @@ public final class Store implements AutoCloseable {
         sentAt = System.nanoTime();
         reply = call.apply(tried);
       }
+      var answered = reply.thenAccept(answer -> first.complete(new Answer<>(answer, sentAt)));
       try {
-        return new Answer<>(reply.get(patience, MILLISECONDS), sentAt);
+        CompletableFuture.anyOf(first, answered).get(patience, MILLISECONDS);
+        return first.join();
       } catch (ExecutionException failure) {
         var cause = failure.getCause();
         // A token that has ended is no refusal: the next client logs in again.
@@ -145,7 +180,9 @@ public final class Store implements AutoCloseable {
         leave(tried, silence);
         patience = Math.max(shortest, Math.min(patience * 3 / 2, longest.toMillis()));
       } finally {
-        reply.cancel(true);
+        if (!reply.isDone()) {
+          afterLingering(() -> reply.cancel(true));
+        }
       }
       // A call with a short timeout is in a hurry, for a while.
       boolean hurries = System.nanoTime() - began < 5 * timeout.toNanos();
@@ -256,9 +293,17 @@ public final class Store implements AutoCloseable {
       return false;
     }
     LOG.warning(node() + ": " + cause);
+    if (cause instanceof TimeoutException) {
+      afterLingering(tried::close);
+      current = null;
+    }
     close();
     turn++;
     return true;
+  }
+
+  private static void afterLingering(Runnable step) {
+    CompletableFuture.delayedExecutor(LINGER, MILLISECONDS).execute(step);
   }
 
   private URI node() {

@@ -9,6 +9,13 @@
       <artifactId>jetcd-core</artifactId>
       <version>0.8.6</version>
     </dependency>
+    <!-- Without this, javac warns of annotations in gRPC's classes. -->
+    <dependency>
+      <groupId>com.google.errorprone</groupId>
+      <artifactId>error_prone_annotations</artifactId>
+      <version>2.36.0</version>
+      <scope>provided</scope>
+    </dependency>
     <!-- Only Service.java needs this. -->
     <dependency>
       <groupId>org.xerial</groupId>

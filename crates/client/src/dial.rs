@@ -10,6 +10,9 @@
 //! It also makes one more dial whenever half of the time until doubt has gone, even to an endpoint
 //! that it is dialling already. A balancer may send that one to a node that is not paused, and after
 //! lost packets it is sooner than the kernel's next try.
+//!
+//! The given endpoint that it has just left may be a proxy, with the learned nodes behind a firewall.
+//! So while those are silent, it is dialled beside each further one.
 
 use std::{
     collections::VecDeque,
@@ -48,6 +51,8 @@ const PATIENCE_RESETS_AFTER: Duration = Duration::from_secs(30);
 const CROWDS_LAST: Duration = Duration::from_secs(60);
 /// For this long after a failed dial, a node is no reason to leave another.
 const FAILURES_LAST: Duration = Duration::from_secs(10);
+/// A client that has left a slow node stays on the next for this long, if that is slow too.
+const VAIN_SEARCH_LASTS: Duration = Duration::from_secs(10);
 /// A client with a session stays away from all nodes for no longer than this.
 const LONGEST_WAIT_WITH_SESSION: Duration = Duration::from_secs(1);
 
@@ -83,6 +88,8 @@ struct State {
     patience: (Duration, Instant),
     /// When a node last asked the client to stay away, or none could be reached.
     last_sign_of_crowds: Option<Instant>,
+    /// When the client last left a node on its own advice.
+    left_slow_node: Option<Instant>,
 }
 
 struct Node {
@@ -111,6 +118,7 @@ impl Dialler {
             spare: None,
             patience: (FIRST_PATIENCE, not_before),
             last_sign_of_crowds: None,
+            left_slow_node: None,
         };
         Self {
             options,
@@ -258,8 +266,19 @@ impl Dialler {
         self.state().nodes.iter().any(Node::is_promising)
     }
 
+    /// Notes a move away from a slow node, unless there is no other or there has been a move lately.
+    pub async fn try_leaving(&self, endpoint: &Endpoint) -> bool {
+        let last_move = self.state().left_slow_node;
+        let has_just_moved = last_move.is_some_and(|at| at.elapsed() < VAIN_SEARCH_LASTS);
+        if has_just_moved || !self.knows_other_than(endpoint).await {
+            return false;
+        }
+        self.state().left_slow_node = Some(Instant::now());
+        true
+    }
+
     /// Whether a dial could be expected to reach another node than the one at `endpoint`.
-    pub async fn knows_other_than(&self, endpoint: &Endpoint) -> bool {
+    async fn knows_other_than(&self, endpoint: &Endpoint) -> bool {
         let is_other = |node: &Node| node.endpoint != *endpoint && node.is_promising();
         if self.state().nodes.iter().any(is_other) {
             return true;
@@ -295,14 +314,23 @@ impl Dialler {
         let (mut untried, mut failed) = (self.candidates().await, VecDeque::new());
         let (began, mut repeats) = (Instant::now(), untried.clone().into_iter().cycle());
         let (left, mut half_time) = (self.state().address_in_use, None);
+        let (given, in_use) = (self.given(), self.state().in_use.clone());
+        let former = in_use.filter(|former| given.contains(former) && untried.contains(former));
+        let (mut last_was_learned, mut learned_are_silent) = (false, false);
         let mut attempts = JoinSet::new();
         let mut failure = NO_ANSWER;
         loop {
             match untried.pop_front() {
                 Some(endpoint) => {
-                    let options = self.options.clone();
-                    attempts
-                        .spawn(async move { (connect(&endpoint, &options, left).await, endpoint) });
+                    let is_learned = !given.contains(&endpoint);
+                    let beside = former.clone().filter(|_| is_learned && learned_are_silent);
+                    for endpoint in [endpoint].into_iter().chain(beside) {
+                        let options = self.options.clone();
+                        attempts.spawn(async move {
+                            (connect(&endpoint, &options, left).await, endpoint)
+                        });
+                    }
+                    last_was_learned = is_learned;
                     let half = self.time_left().map(|time| LEAST_STAGGER.max(time / 2));
                     half_time = half.map(|half| Instant::now() + half);
                 }
@@ -314,7 +342,9 @@ impl Dialler {
             }
             let staggered = Instant::now() + DIAL_STAGGER;
             let due = half_time.map_or(staggered, |half_time| staggered.min(half_time));
-            match timeout_at(due, attempts.join_next()).await {
+            let outcome = timeout_at(due, attempts.join_next()).await;
+            learned_are_silent = last_was_learned && outcome.is_err();
+            match outcome {
                 Ok(Some(Ok((Ok((connection, address)), endpoint)))) => {
                     self.state().settle_on(endpoint, address);
                     return Ok(connection);
@@ -322,7 +352,7 @@ impl Dialler {
                 Ok(Some(Ok((Err(status), endpoint)))) => {
                     tracing::debug!(cause = %status.message, "cannot connect");
                     self.state().note_dial(&endpoint, Some(Instant::now()));
-                    failure = status;
+                    (failure, last_was_learned) = (status, false);
                     failed.push_back(endpoint);
                 }
                 Err(_) => {
@@ -433,6 +463,40 @@ mod tests {
         assert_eq!(looks.load(Relaxed), 1);
         tokio::time::advance(SCAN_LASTS / 2).await;
         assert_eq!(dialler.time_left(), Some(left));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_has_left_a_slow_node_stays_on_the_next_for_a_while() {
+        let [slow, silent] =
+            ["10.0.0.1:2379", "10.0.0.2:2379"].map(|text| text.parse::<Endpoint>().unwrap());
+        let dialler = Dialler::new(vec![slow.clone(), silent], Options::default());
+        assert!(dialler.try_leaving(&slow).await);
+        assert!(!dialler.try_leaving(&slow).await);
+        tokio::time::advance(VAIN_SEARCH_LASTS).await;
+        assert!(dialler.try_leaving(&slow).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_given_endpoint_is_dialled_beside_silent_learned_ones() {
+        let silent = [(); 6].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = silent.each_ref().map(|node| node.local_addr().unwrap());
+        let endpoints = addresses.map(|address| address.to_string().parse::<Endpoint>().unwrap());
+        let dialler = Dialler::new(endpoints[..1].to_vec(), Options::default());
+        dialler.learn(1, &endpoints[1..]);
+        dialler
+            .state()
+            .settle_on(endpoints[0].clone(), addresses[0]);
+        assert!(dialler.dial().await.is_err());
+
+        tokio::time::resume();
+        let [proxy, ..] = silent;
+        proxy.set_nonblocking(true).unwrap();
+        let proxy = TcpListener::from_std(proxy).unwrap();
+        // Its own turn, which is the last, accounts for one.
+        for _ in 0..2 {
+            let dial = timeout(Duration::from_secs(60), proxy.accept()).await;
+            dial.unwrap().unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]

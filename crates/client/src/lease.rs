@@ -309,7 +309,7 @@ impl Lease {
                 cause = stream.ended() => {
                     // Coming back to the same node would only cost a wait in its line of new clients.
                     let may_stay = cause.is(&errors::BADLY_LINKED) && take(&mut was_timely);
-                    if may_stay && !dialler.knows_other_than(route.connection().endpoint()).await {
+                    if may_stay && !dialler.try_leaving(route.connection().endpoint()).await {
                         stream = RenewalStream::open(route)?;
                         continue;
                     }

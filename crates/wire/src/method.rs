@@ -140,3 +140,19 @@ methods! {
         LimitList = "LimitList", Unary;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shipped_nginx_file_passes_every_method_as_grpc() {
+        let file = include_str!("../../../deploy/proxies/nginx.conf");
+        let (_, pattern) = file.split_once("location ~ ^/(").unwrap();
+        let (packages, _) = pattern.split_once(r")\.").unwrap();
+        for method in Method::ALL {
+            let has_it = |package| method.path().starts_with(&format!("/{package}."));
+            assert!(packages.split('|').any(has_it), "{}", method.path());
+        }
+    }
+}

@@ -76,6 +76,9 @@ func report(race context.Context, results chan<- dialled, address string, dial f
 // For that sake it also makes one more dial whenever half of the time until doubt has gone, even to
 // an address that it is dialling already. A balancer may send that one to a node that is not paused,
 // and after lost packets it is sooner than the kernel's next try.
+//
+// The given address that it has just left may be a proxy, with the learnt nodes behind a firewall. So
+// while those are silent, it is dialled beside each further one.
 func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -88,12 +91,21 @@ func (r *Router) dialAny(ctx context.Context, isStranded bool) *Link {
 		return welcoming
 	}
 	var inFlight []string
+	start := func(address string) {
+		go report(ctx, results, address, func() (*Link, error) { return r.dial(ctx, address) })
+		inFlight = append(inFlight, address)
+	}
 	var halfTime <-chan time.Time
 	for untried, room := candidates(), maxDialsInFlight; len(inFlight)+len(untried) > 0; {
 		if len(untried) > 0 && len(inFlight) < room {
 			address := untried[0]
-			go report(ctx, results, address, func() (*Link, error) { return r.dial(ctx, address) })
-			untried, inFlight = untried[1:], append(inFlight, untried[0])
+			learntAreSilent := r.nodes.isLearnt(address) && slices.ContainsFunc(inFlight, r.nodes.isLearnt)
+			untried = untried[1:]
+			start(address)
+			if last, ok := r.nodes.lastGiven(); ok && isStranded && learntAreSilent && slices.Contains(untried, last) {
+				room++
+				start(last)
+			}
 			if isStranded {
 				halfTime = time.After(max(r.sessions.timeLeft()/2, leastHeadStart))
 			}

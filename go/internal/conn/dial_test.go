@@ -126,3 +126,84 @@ func TestAClientThatHasComeBackToASlowNodeStaysForAWhile(t *testing.T) {
 		require.False(t, link.CannotDoBetter(advice))
 	})
 }
+
+func TestAClientDoesNotHopBetweenSlowNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRouter(t.Context(), Options{Addresses: []string{"one:2379", "two:2379"}})
+		advice := classify(errBadlyLinked, nil)
+		require.False(t, newLink(r, "one:2379", "10.0.0.1:2379", nil).CannotDoBetter(advice))
+		require.True(t, newLink(r, "two:2379", "10.0.0.2:2379", nil).CannotDoBetter(advice))
+	})
+}
+
+// listen returns the address of a node that greets, or else of one that is silent.
+func listen(t *testing.T, greets bool) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	if greets {
+		server := grpc.NewServer()
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+	}
+	return listener.Addr().String()
+}
+
+func TestANodeThatWasLeftForNotServingIsTriedAfterTheOthers(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	r := NewRouter(ctx, Options{Addresses: []string{listen(t, true)}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	cutOff := newLink(r, "cut-off:2379", "", nil)
+	for r.heed(cutOff, complaint{rpctypes.ErrNoLeader, true}) == nil {
+		require.NoError(t, ctx.Err())
+	}
+	for range 20 {
+		require.Equal(t, "untried:2379", r.nodes.ordered([]string{cutOff.address, "untried:2379"})[0])
+	}
+}
+
+func TestABalancerThatPicksAnotherNodeWithoutALeaderIsTriedAgainAtOnce(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	balancer := listen(t, true)
+	r := NewRouter(ctx, Options{Addresses: []string{balancer}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	var next *Link
+	for next == nil {
+		require.NoError(t, ctx.Err())
+		r.moves = moves{}
+		next = r.heed(newLink(r, balancer, "", nil), complaint{rpctypes.ErrNoLeader, true})
+	}
+	require.False(t, next.redrawn.IsZero())
+
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRouter(t.Context(), Options{})
+		link := newLink(r, balancer, "", nil)
+		link.redrawn = time.Now()
+		require.Equal(t, patienceWithNoLeader, link.stayWithoutLeader())
+		r.CountSession(func() time.Duration { return time.Second })
+		require.Zero(t, link.stayWithoutLeader())
+		time.Sleep(redrawLasts)
+		require.Equal(t, time.Second, link.stayWithoutLeader())
+	})
+}
+
+func TestAGivenAddressDoesNotWaitForEverySilentLearntOne(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	proxy := listen(t, true)
+	r := NewRouter(ctx, Options{Addresses: []string{proxy}, Fixed: true, Log: slog.New(slog.DiscardHandler)})
+	var learnt []string
+	for range 4 * maxDialsInFlight {
+		learnt = append(learnt, listen(t, false))
+	}
+	r.nodes.learn(1, nil, learnt)
+	r.nodes.tryLast(proxy, proxy)
+	var dials atomic.Int32
+	r.lookUp = func(_ context.Context, address string) ([]string, error) {
+		dials.Add(1)
+		return []string{address}, nil
+	}
+	_, err := r.Link(ctx)
+	require.NoError(t, err)
+	require.Less(t, int(dials.Load()), len(learnt))
+}

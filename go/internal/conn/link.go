@@ -25,8 +25,10 @@ type Link struct {
 	host string
 	// hasSiblings means that the name stood for other nodes too.
 	hasSiblings bool
-	streams     *streamLimit
-	isProxied   atomic.Bool
+	// redrawn is when a search for a node that serves brought this link, from the address that it left.
+	redrawn   time.Time
+	streams   *streamLimit
+	isProxied atomic.Bool
 	// renewed is when the latest renewal to have been answered was sent, by any session.
 	renewed clock.Latest
 	socket  net.Conn

@@ -21,6 +21,10 @@ const (
 	firstRest    = time.Second
 	maxDoublings = 4
 	calmAfter    = 30 * time.Second
+	// A balancer may need several tries to pick a node that has a leader. But the whole cluster may
+	// have none, so only this many searches follow each other at once.
+	mostRedraws = 8
+	redrawLasts = time.Second
 	// A search for a node that is merely better is given up after this long.
 	searchTimeout = 3 * time.Second
 	// A silent node's connection is closed after this long, even if there is no other.
@@ -49,7 +53,7 @@ func (l *Link) CannotDoBetter(err error) bool {
 		return false
 	}
 	nodes := l.router.nodes
-	return !l.hasSiblings && !nodes.hasOtherThan(l.address) || !nodes.tryLeaving(l.host)
+	return !l.hasSiblings && !nodes.hasOtherThan(l.address) || !nodes.tryLeaving()
 }
 
 // moves counts the recent searches for another node.
@@ -59,13 +63,17 @@ type moves struct {
 }
 
 func (m *moves) double(span time.Duration) time.Duration {
-	if time.Since(m.last) > calmAfter {
-		m.count = 0
-	}
-	return span << min(m.count, maxDoublings)
+	return span << min(m.recent(), maxDoublings)
 }
 
-func (m *moves) add() { m.count, m.last = m.count+1, time.Now() }
+func (m *moves) recent() int {
+	if time.Since(m.last) > calmAfter {
+		return 0
+	}
+	return m.count
+}
+
+func (m *moves) add() { m.count, m.last = m.recent()+1, time.Now() }
 
 // tend returns once the client has left the link, with its successor if it has one.
 func (r *Router) tend(link *Link) (next *Link) {
@@ -141,6 +149,12 @@ func (r *Router) heed(link *Link, complaint complaint) *Link {
 	next := r.dialAny(ctx, complaint.urgent)
 	if next != nil {
 		link.leave(complaint.cause)
+		if complaint.urgent {
+			r.nodes.demote(link.address)
+			if next.address == link.address && r.moves.recent() <= mostRedraws {
+				next.redrawn = time.Now()
+			}
+		}
 	}
 	return next
 }

@@ -10,7 +10,7 @@ import (
 // replicasPerRound keeps replicas that have gone from hiding the members for long.
 const replicasPerRound = 3
 
-// vainSearchLasts is how long a client that has come back to a slow node stays there.
+// vainSearchLasts is how long a client that has left a slow node stays on the next, if that is slow too.
 const vainSearchLasts = 10 * time.Second
 
 // nodes are the addresses that a client knows. Those that it has learnt are only fallbacks, since
@@ -24,10 +24,9 @@ type nodes struct {
 	cluster uint64
 	// last is the node that the client was on last, and host is what its name stood for.
 	last, host string
-	// slowHost is the last that the client left on its own advice, at leftSlowHost.
-	slowHost     string
+	// leftSlowHost is when the client last left one on its own advice.
 	leftSlowHost time.Time
-	// demoted has the time at which a node was last found slow.
+	// demoted has the time at which a node was last found slow, or was left for not serving.
 	demoted   map[string]time.Time
 	notBefore map[string]time.Time
 }
@@ -66,20 +65,29 @@ func (n *nodes) tryLast(address, host string) {
 	n.last, n.host = address, host
 }
 
+// lastGiven returns the address that the client was on last, if that was given.
+func (n *nodes) lastGiven() (address string, ok bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.last, !n.isLearnt(n.last)
+}
+
+func (n *nodes) isLearnt(address string) bool { return !slices.Contains(n.given, address) }
+
 func (n *nodes) lastHost() string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.host
 }
 
-// tryLeaving notes a move away from a slow host, unless the last was from there too, and lately.
-func (n *nodes) tryLeaving(host string) bool {
+// tryLeaving notes a move away from a slow host, unless there has been one lately.
+func (n *nodes) tryLeaving() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if host == n.slowHost && time.Since(n.leftSlowHost) < vainSearchLasts {
+	if time.Since(n.leftSlowHost) < vainSearchLasts {
 		return false
 	}
-	n.slowHost, n.leftSlowHost = host, time.Now()
+	n.leftSlowHost = time.Now()
 	return true
 }
 

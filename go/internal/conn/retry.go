@@ -115,11 +115,20 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 	// A refusal without a hint comes from a node that is going away.
 	case errors.Is(f.err, errRefused):
 		link.leave(f.err)
-	// The node may be cut off from a healthy majority, so it gets only half of a session's time.
-	case refusing >= min(patienceWithNoLeader, max(link.router.sessions.timeLeft(), leastStayOnANode)):
+	case refusing >= link.stayWithoutLeader():
 		r.refusedOn = nil
 		link.SeekOther(f.err)
 	}
+}
+
+// stayWithoutLeader gives the node only half of a session's time, since it may be cut off from a
+// healthy majority. It gets none of the last moments if a balancer may just have picked it.
+func (l *Link) stayWithoutLeader() time.Duration {
+	left := l.router.sessions.timeLeft()
+	if left < 2*patienceWithNoLeader && time.Since(l.redrawn) < redrawLasts {
+		return 0
+	}
+	return min(patienceWithNoLeader, max(left, leastStayOnANode))
 }
 
 // leaveAfter takes a broken call for a broken node, unless the cause is one that all nodes share.

@@ -50,8 +50,8 @@ func (s *sessions) any() bool {
 	return len(s.untilDoubt) > 0
 }
 
-// timeLeft is how soon the next session falls into doubt. Those that are in doubt already do not
-// count, so a fleet is in no hurry after a long outage.
+// timeLeft is how soon the next session falls into doubt or, from there, may expire. Those that are past
+// that do not count, so a fleet is in no hurry after a long outage.
 func (s *sessions) timeLeft() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -12,6 +12,11 @@ public class Member {
 
   public static void main(String[] args) throws Exception {
     var settings = Client.builder();
+    var tls = SETTINGS.get("TLS");
+    if (tls != null) {
+      settings = Store.withTls(tls + "/ca.pem", tls + "/cert.pem", tls + "/key.pem");
+      System.out.println("loaded");
+    }
     if (SETTINGS.containsKey("PASSWORD")) {
       settings.user(Store.bytes("root")).password(Store.bytes(SETTINGS.get("PASSWORD")));
     }

@@ -4,7 +4,8 @@ package compat
 
 // The members in tests/compat/recipes use the recipes, and answer each line with their state. They
 // take endpoints, and these variables: VIEWS, prefixes to follow; KEY, to register with a TTL of 8 s;
-// ELECTION, to stand in; in Java PASSWORD, to log in as root; and in Python HOSTS, a file of names.
+// ELECTION, to stand in; in Java PASSWORD, to log in as root, and TLS, a folder of PEM files;
+// and in Python HOSTS, a file of names.
 
 import (
 	"context"
@@ -342,6 +343,45 @@ func TestJavaMembers(t *testing.T) {
 	member := program{"java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "--class-path", recipesPath(), "Member"}
 	testCandidates(t, member)
 	testViews(t, member)
+
+	t.Run("certificates renewed in place", func(t *testing.T) {
+		s := &memberSite{rig: newRigFor(t, 1, 4*patience), program: member}
+		files, folder := s.secure(), t.TempDir()
+		install := func(name, from string) {
+			text, err := os.ReadFile(from)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(folder, name), text, 0o600))
+		}
+		stranger, err := cluster.Certify(t.TempDir())
+		require.NoError(t, err)
+		install("ca.pem", stranger.CA)
+		install("cert.pem", stranger.Cert)
+		install("key.pem", stranger.Key)
+		s.joinAt(s.Endpoints()[0], "TLS="+folder, "KEY=instance", "ELECTION=e")
+		require.Equal(t, "loaded", s.member.line())
+		install("ca.pem", files.CA)
+		install("cert.pem", files.Cert)
+		install("key.pem", files.Key)
+		s.untilLeading(true)
+	})
+
+	t.Run("late renewal is heard out", func(t *testing.T) {
+		s := member.site(t)
+		s.join("KEY=instance")
+		var renewals, waiting atomic.Int32
+		var overlapped atomic.Bool
+		s.front.set("keepalive", func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+			if renewals.Add(1)%2 == 1 {
+				waiting.Add(1)
+				defer waiting.Add(-1)
+				<-r.Context().Done()
+				return
+			}
+			overlapped.CompareAndSwap(false, waiting.Load() > 0)
+			passed(w, r, forward)
+		})
+		s.until("one is still awaited as it is repeated", overlapped.Load)
+	})
 
 	withLogin := func(t *testing.T) *memberSite {
 		s := member.site(t, "--auth-token=jwt,ttl=5s")
