@@ -59,45 +59,42 @@ func isDeletion(event *mvccpb.Event) bool { return event.Type == mvccpb.Event_DE
 // owns is false for nil.
 func (s *Session) owns(kv *mvccpb.KeyValue) bool { return kv.GetLease() == int64(s.id) }
 
-// deletion deletes the key if it is the session's, and the conditions hold.
-func (s *Session) deletion(key string, conditions ...clientv3.Cmp) clientv3.Op {
-	conditions = append(conditions, clientv3.Compare(clientv3.LeaseValue(key), "=", s.id))
-	return clientv3.OpTxn(conditions, []clientv3.Op{clientv3.OpDelete(key)}, nil)
+// listing tells the keys that a registrar has put, and any updates of them, from those that the program
+// creates later. It is nil for a key that is never used again.
+type listing struct {
+	// seen is a revision by which the registrar's keys had been created.
+	seen int64
+	// values identify a put of the registrar's that is applied later still.
+	values map[string]string
 }
 
-// removeAsRead deletes those of the keys that are the session's now, and nothing that is put later.
-func (s *Session) removeAsRead(ctx context.Context, keys []string) error {
-	answers, err := s.read(ctx, keys)
-	if err != nil {
-		return err
-	}
-	var deletions []clientv3.Op
-	for i, key := range keys {
-		if kv := keyIn(answers[i].ResponseOp); s.owns(kv) {
-			deletions = append(deletions, s.deletion(key, clientv3.Compare(clientv3.ModRevision(key), "=", kv.ModRevision)))
-		}
-	}
-	_, err = s.transact(ctx, s.client.router.Insist(), len(deletions), func(i int) clientv3.Op { return deletions[i] })
-	return err
+func (l *listing) has(key string, kv *mvccpb.KeyValue) bool {
+	return l == nil || kv.CreateRevision <= l.seen || string(kv.Value) == l.values[key]
 }
 
-// remove deletes those of the keys that are the session's, in the background. One that is in values
-// must also have that value, or a deletion that lands late could undo a later put of the program's.
+// deletion deletes the key if the listing has it. So a copy that lands late spares a new one.
+func (l *listing) deletion(key string) clientv3.Op {
+	deletion := clientv3.OpDelete(key)
+	if l == nil {
+		return deletion
+	}
+	return clientv3.OpTxn(
+		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "<", l.seen+1)},
+		[]clientv3.Op{deletion},
+		[]clientv3.Op{when(clientv3.Compare(clientv3.Value(key), "=", l.values[key]), deletion)},
+	)
+}
+
+// remove deletes those of the keys that are the session's and in the listing, in the background.
 //
 // No condition can stop a put that went unanswered from being applied later. So if they mayReturn,
 // they are deleted whenever they turn up, for as long as the session lives.
-func (s *Session) remove(keys []string, values map[string]string, mayReturn bool) *wake.Outcome {
+func (s *Session) remove(keys []string, listed *listing, mayReturn bool) *wake.Outcome {
 	removed := wake.NewOutcome()
 	deleteOwn := func(i int) clientv3.Op {
-		if value, ok := values[keys[i]]; ok {
-			return s.deletion(keys[i], clientv3.Compare(clientv3.Value(keys[i]), "=", value))
-		}
-		return s.deletion(keys[i])
+		return when(clientv3.Compare(clientv3.LeaseValue(keys[i]), "=", s.id), listed.deletion(keys[i]))
 	}
-	isBack := func(key string, kv *mvccpb.KeyValue) bool {
-		value, ok := values[key]
-		return s.owns(kv) && (!ok || string(kv.Value) == value)
-	}
+	isBack := func(key string, kv *mvccpb.KeyValue) bool { return s.owns(kv) && listed.has(key, kv) }
 	go func() {
 		// The keys go with the session.
 		defer removed.Set(nil)

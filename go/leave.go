@@ -55,13 +55,8 @@ func (i *Instance) deregister(ctx context.Context, session *Session) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	r := i.registrar
-	err := i.client.awaitWrite(ctx, session.remove(r.keys, r.values, r.mayReturn))
-	if err == nil && session.ctx.Err() == nil {
-		// The program may have given some of them other values.
-		err = session.removeAsRead(ctx, r.keys)
-	}
 	// The keys go with the session in any case.
-	if err != nil {
+	if err := i.client.awaitWrite(ctx, session.remove(r.keys, &listing{r.seen, r.values}, r.mayReturn)); err != nil {
 		session.log.Warn("draining while still listed", "cause", err)
 	}
 }

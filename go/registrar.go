@@ -35,6 +35,8 @@ type registrar struct {
 	// These belong to the goroutine, until stop returns.
 	session   *Session
 	mayReturn bool
+	// seen is the revision of the last look at the keys.
+	seen int64
 
 	changed wake.Signal
 	mu      sync.Mutex
@@ -154,6 +156,7 @@ func (r *registrar) putAll() (first *reading, err error) {
 	if r.mayReturn = call.Unanswered; err != nil {
 		return nil, err
 	}
+	r.noteLook(answers)
 	isTheirs := func(put answer) bool {
 		return !put.GetResponseTxn().GetSucceeded() && !session.owns(keyIn(put.ResponseOp))
 	}
@@ -173,6 +176,12 @@ func (r *registrar) putAll() (first *reading, err error) {
 		standing[i].setEntered(claim)
 	}
 	return first, nil
+}
+
+func (r *registrar) noteLook(answers []answer) {
+	if len(answers) > 0 {
+		r.seen = answers[len(answers)-1].from.Revision
+	}
 }
 
 func (r *registrar) put(key string) clientv3.Op {
@@ -231,6 +240,7 @@ func (r *registrar) mend(ctx context.Context, mayTake func(*mvccpb.KeyValue) boo
 		if err != nil {
 			return nil, err
 		}
+		r.noteLook(answers)
 		found := &reading{run: before}
 		if len(answers) > 0 {
 			found.from, found.run = answers[0].from, before.forKeys(answers[0].from.Sent)

@@ -20,10 +20,12 @@
 
 **Fix.** Rust reads the key, waits for the program's puts of it that are in flight, and deletes it at the revision that it read, if it is still a stray. Any put that the client has applied, or may have, reclaims the key. One in a branch that was not taken does not. A guard by value would have left a key listed whose value the program had changed before the drop.
 
-Go's deletions in the background are guarded by the plan's value. `Leave` then reads the keys, and deletes any with another value at the revision that it read.
+`leave` deletes by the create revision instead, so an update cannot save the key, and a late copy spares one that the drain has created. Go knows that revision, and also deletes a key with the plan's value, which a late put has.
 
-**What is left.** Both are in the docs. Rust does not see another client's put under its session. Go cannot tell a drain's put of the plan's own value from a late copy of the join's.
+**A regression on the way (libs-1, libs-2).** A test of the first fix found that it guarded `leave` by the mod revision too, and Go's deletions in the background by the value alone. An instance that updated its own key stayed listed through its drain: up to 10 of 50 with no fault, and in Go all after an outage. Hence the create revision. For the same reason, an update on the condition that the key is there reclaims nothing.
 
-**Cost.** One more read for each `leave`, and for each sweep that finds a key.
+**What is left.** Rust does not see another client's put under its session. Go cannot tell a drain's put of the plan's own value from a late copy of the join's. If an outage holds up the deletion of `leave`, a drain's put that comes before it may go with it.
 
-**Tests.** `a_sweep_spares_a_key_that_the_program_has_put_again`, `a_deletion_that_lands_late_does_not_undo_a_put` and `TestADeletionThatArrivesLateSparesWhatTheDrainPuts`.
+**Cost.** In Rust, one more read for each `leave`, and for each sweep that finds a key.
+
+**Tests.** `a_sweep_spares_a_key_that_the_program_has_put_again`, `a_deletion_that_lands_late_does_not_undo_a_put`, `an_update_does_not_keep_a_leaving_instance_listed`, `TestADeletionThatArrivesLateSparesWhatTheDrainPuts` and `TestLeaveDeletesAKeyThatTheProgramKeepsUpdating`.

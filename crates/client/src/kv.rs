@@ -135,11 +135,11 @@ impl Client {
             return self.read(Method::Txn, &txn.0).await;
         }
         let note = |put| self.router.strays.note(put);
-        let strays: Vec<_> = txn.puts().into_iter().filter_map(note).collect();
+        let strays: Vec<_> = txn.creations(None).into_iter().filter_map(note).collect();
         let reply = self.write(Method::Txn, &txn.0).await;
         for stray in strays {
             let may_be_applied = match &reply {
-                Ok(reply) => txn.puts_applied(reply).iter().any(|put| stray.is(put)),
+                Ok(reply) => txn.creations(Some(reply)).iter().any(|put| stray.is(put)),
                 Err(error) => matches!(error, Error::OutcomeUnknown(_)),
             };
             stray.end(may_be_applied);

@@ -180,7 +180,7 @@ impl Presence {
         let keys = self.registrations.iter().map(Registration::key).cloned();
         let strays = &session.lease().strays;
         keys.clone().for_each(|key| strays.add(key));
-        strays.delete(client, keys.collect()).await
+        strays.delete_now(client, keys.collect()).await
     }
 }
 

@@ -1,8 +1,8 @@
 //! Keys that nobody wants, but that a request which went unanswered may yet create.
 //!
 //! They are deleted whenever they turn up, for as long as their session lives, or until the program
-//! puts one on purpose. A deletion names the revision that it read, so however late it lands, it
-//! never undoes such a put.
+//! puts one on purpose. A sweep's deletion names the revision that it read, so however late it lands,
+//! it never undoes such a put. An update on the condition that the key is there is not one.
 
 use std::{
     collections::HashMap,
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    Client, Condition, KeyRange, LeaseId, Operation, Result, Revision, Txn,
+    Client, Condition, KeyRange, KeyValue, LeaseId, Operation, Result, Revision, Txn,
     batches::Batches,
     txn::{entries_in, range_request},
 };
@@ -145,32 +145,32 @@ impl Strays {
         let reply: pb::LeaseTimeToLiveResponse =
             client.read(Method::LeaseTimeToLive, &request).await?;
         let found = reply.keys.into_iter().filter(|key| self.contains(key));
-        self.delete(client, found.collect()).await
-    }
-
-    /// Deletes those of `keys` that are the session's, and still strays once they have been read.
-    pub async fn delete(&self, client: &Client, keys: Vec<Bytes>) -> Result<()> {
-        let reads = keys.into_iter().map(|key| {
-            Operation(Request::RequestRange(pb::RangeRequest {
-                keys_only: true,
-                ..range_request(KeyRange::Key(key))
-            }))
-        });
-        let replies = Batches::new(client, reads).finish().await?;
         let mut deletions = Vec::new();
-        for entry in replies.into_iter().flat_map(|(_, reply)| entries_in(reply)) {
+        for entry in read(client, found.collect::<Vec<_>>()).await? {
             if self.stays_stray(&entry.key).await {
-                let deletion = Txn::new()
-                    .when(Condition::leased_to(&entry.key, self.lease))
-                    .when(Condition::modified_at(
-                        &entry.key,
-                        Revision(entry.mod_revision),
-                    ))
-                    .then(Operation::delete(KeyRange::Key(entry.key)));
-                deletions.push(Operation::txn(deletion));
+                let as_read = Condition::modified_at(&entry.key, Revision(entry.mod_revision));
+                deletions.push(self.deletion(entry.key, as_read));
             }
         }
         Batches::new(client, deletions).finish().await.map(drop)
+    }
+
+    /// Deletes those of `keys` that are the session's, however they are updated meanwhile. A copy
+    /// that lands late spares any that has been created again.
+    pub async fn delete_now(&self, client: &Client, keys: Vec<Bytes>) -> Result<()> {
+        let deletions = read(client, keys).await?.into_iter().map(|entry| {
+            let same_life = Condition::created_at(&entry.key, Revision(entry.create_revision));
+            self.deletion(entry.key, same_life)
+        });
+        Batches::new(client, deletions).finish().await.map(drop)
+    }
+
+    fn deletion(&self, key: Bytes, condition: Condition) -> Operation {
+        let txn = Txn::new().when(Condition::leased_to(&key, self.lease));
+        Operation::txn(
+            txn.when(condition)
+                .then(Operation::delete(KeyRange::Key(key))),
+        )
     }
 
     /// Waits for the puts that are in flight, since a read may have seen one of them.
@@ -183,4 +183,16 @@ impl Strays {
         };
         timeout(LONGEST_SWEEP, all_ended).await.is_ok() && self.contains(key)
     }
+}
+
+/// Returns those that exist, without their values.
+async fn read(client: &Client, keys: Vec<Bytes>) -> Result<Vec<KeyValue>> {
+    let reads = keys.into_iter().map(|key| {
+        Operation(Request::RequestRange(pb::RangeRequest {
+            keys_only: true,
+            ..range_request(KeyRange::Key(key))
+        }))
+    });
+    let replies = Batches::new(client, reads).finish().await?.into_iter();
+    Ok(replies.flat_map(|(_, reply)| entries_in(reply)).collect())
 }

@@ -65,9 +65,10 @@ impl Txn {
         puts(&self.0)
     }
 
-    /// The puts of the branches that `reply` shows to have been taken.
-    pub(crate) fn puts_applied(&self, reply: &pb::TxnResponse) -> Vec<&pb::PutRequest> {
-        puts_applied(&self.0, reply)
+    /// The puts that could create their keys, in the branches that `reply` shows to have been taken,
+    /// or else in all. An update that depends on its key being there is left out.
+    pub(crate) fn creations(&self, reply: Option<&pb::TxnResponse>) -> Vec<&pb::PutRequest> {
+        creations(&self.0, reply)
     }
 }
 
@@ -83,23 +84,49 @@ fn puts(txn: &pb::TxnRequest) -> Vec<&pb::PutRequest> {
     found
 }
 
-fn puts_applied<'a>(txn: &'a pb::TxnRequest, reply: &pb::TxnResponse) -> Vec<&'a pb::PutRequest> {
-    let taken = if reply.succeeded {
-        &txn.success
-    } else {
-        &txn.failure
-    };
-    let mut found = Vec::new();
-    for (operation, reply) in taken.iter().zip(&reply.responses) {
-        match (&operation.request, &reply.response) {
-            (Some(Request::RequestTxn(nested)), Some(Response::ResponseTxn(reply))) => {
-                found.extend(puts_applied(nested, reply));
-            }
-            (Some(Request::RequestPut(put)), _) => found.push(put),
-            _ => {}
+fn creations<'a>(
+    txn: &'a pb::TxnRequest,
+    reply: Option<&pb::TxnResponse>,
+) -> Vec<&'a pb::PutRequest> {
+    let of_branch = |operations: &'a [pb::RequestOp], succeeded| {
+        let mut found = Vec::new();
+        if reply.is_some_and(|reply| reply.succeeded != succeeded) {
+            return found;
         }
-    }
+        for (place, operation) in operations.iter().enumerate() {
+            let reply = reply.and_then(|reply| reply.responses.get(place)?.response.as_ref());
+            match (&operation.request, reply) {
+                (Some(Request::RequestTxn(nested)), Some(Response::ResponseTxn(reply))) => {
+                    found.extend(creations(nested, Some(reply)));
+                }
+                (Some(Request::RequestTxn(nested)), _) => found.extend(creations(nested, None)),
+                (Some(Request::RequestPut(put)), _) => found.push(put),
+                _ => {}
+            }
+        }
+        found
+    };
+    let mut found = of_branch(&txn.success, true);
+    found.retain(|put| !txn.compare.iter().any(|one| requires(one, &put.key)));
+    found.extend(of_branch(&txn.failure, false));
     found
+}
+
+/// Whether a condition fails unless `key` exists. A missing key has no value, and its numbers are 0.
+fn requires(condition: &pb::Compare, key: &[u8]) -> bool {
+    use TargetUnion::{CreateRevision, Lease, ModRevision, Value, Version};
+    let number = match condition.target_union {
+        _ if condition.key != key || !condition.range_end.is_empty() => return false,
+        Some(Value(_)) => return true,
+        Some(Version(n) | CreateRevision(n) | ModRevision(n) | Lease(n)) => n,
+        None => 0,
+    };
+    match condition.result() {
+        CompareResult::Equal => number != 0,
+        CompareResult::NotEqual => number == 0,
+        CompareResult::Greater => number >= 0,
+        CompareResult::Less => number <= 0,
+    }
 }
 
 pub(crate) fn owned(bytes: impl AsRef<[u8]>) -> Bytes {

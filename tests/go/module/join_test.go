@@ -164,6 +164,36 @@ func TestADeletionThatArrivesLateSparesWhatTheDrainPuts(t *testing.T) {
 	}))
 }
 
+// Each deletion is overtaken by an update, and is refused until the drain has begun.
+func TestLeaveDeletesAKeyThatTheProgramKeepsUpdating(t *testing.T) {
+	s := start(t, 1)
+	var isDraining atomic.Bool
+	update := func(value string) {
+		s.insist(clientv3.OpTxn(
+			[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision("/peers/a"), ">", 0)},
+			[]clientv3.Op{clientv3.OpPut("/peers/a", value, clientv3.WithIgnoreLease())}, nil))
+	}
+	p := s.proxy(func(_ *proxy, c call) error {
+		if strings.Contains(c.txn.String(), "request_delete_range") {
+			if !isDraining.Load() {
+				return c.refuse("50")
+			}
+			update("busier")
+		}
+		return c.forward()
+	})
+	instance := s.join(s.client(through(p)), tidewater.Plan{TTL: longTTL, Keys: map[string]string{"/peers/a": "up"}})
+	update("busy")
+
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	_ = instance.Leave(ctx, func(context.Context) error { // Its time may run out.
+		isDraining.Store(true)
+		s.untilCount("/peers/", 0)
+		return nil
+	})
+}
+
 func TestJoinWaitsForTheStoreAsLongAsItMay(t *testing.T) {
 	s := start(t, 1)
 	s.Nodes()[0].Kill()

@@ -167,12 +167,24 @@ impl Gate {
 
     /// Has the node carry out the calls that were [`Fault::Late`].
     pub async fn land_late_calls(&self) {
-        let late = std::mem::take(&mut *self.shared.late.lock().unwrap());
-        assert!(!late.is_empty());
-        for (node, method, message) in late {
+        assert!(self.land(|_| true).await > 0);
+    }
+
+    /// Returns how many there were, and forgets those of other methods.
+    pub async fn land_late_calls_of(&self, method: Method) -> usize {
+        self.land(|late| late == method).await
+    }
+
+    async fn land(&self, is_wanted: impl Fn(Method) -> bool) -> usize {
+        let mut late = std::mem::take(&mut *self.shared.late.lock().unwrap());
+        late.retain(|&(_, method, _)| is_wanted(method));
+        for (node, method, message) in &late {
             let metadata = Metadata::default();
-            node.unary_raw(method, message, &metadata).await.unwrap();
+            node.unary_raw(*method, message.clone(), &metadata)
+                .await
+                .unwrap();
         }
+        late.len()
     }
 
     pub fn calls_of(&self, method: Method) -> usize {

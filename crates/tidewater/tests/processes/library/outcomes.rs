@@ -3,7 +3,7 @@
 use std::{fs::File, io::pipe, time::Duration};
 
 use tidewater_client::{
-    Condition, Error, Operation, RegistrationState, Txn,
+    Condition, Error, LeaseId, Operation, Plan, RegistrationState, Txn,
     wire::{Method, errors},
 };
 
@@ -65,11 +65,13 @@ async fn a_sweep_spares_a_key_that_the_program_has_put_again() {
     let is_gone = async |key: &[u8]| direct.get(key).await.unwrap().is_none();
     let put = Txn::new().then(Operation::put_leased(&key, "up", session.id()));
 
-    // A put in a branch that is not taken calls nothing off.
+    // Neither a put in a branch that is not taken, nor an update, calls anything off.
     gate.spoil(Method::LeaseTimeToLive, Fault::Late(errors::NO_SPACE));
     drop(registration);
     let if_free = Operation::txn(put.clone().when(Condition::absent(&key)));
     client.txn(Txn::new().then(if_free)).await.unwrap();
+    let update = put.clone().when(Condition::leased_to(&key, session.id()));
+    assert!(client.txn(update).await.unwrap().succeeded);
     gate.mend(Method::LeaseTimeToLive);
     eventually(async || is_gone(&key).await).await;
 
@@ -101,6 +103,26 @@ async fn a_deletion_that_lands_late_does_not_undo_a_put() {
     session.put(&key, "draining").await.unwrap();
     gate.land_late_calls().await;
     assert_eq!(direct.get(&key).await.unwrap().unwrap().value, "draining");
+}
+
+#[tokio::test]
+async fn an_update_does_not_keep_a_leaving_instance_listed() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let plan = Plan::new(LONG_TTL).key("own", "up").only_given_endpoints();
+    let joined = soon(gate.client().join(plan)).await.unwrap();
+    let lease = LeaseId(direct.get("own").await.unwrap().unwrap().lease);
+    // Only the deletion of `leave` itself is left, unless a busy machine keeps it from being sent.
+    gate.spoil(Method::LeaseTimeToLive, Fault::Late(errors::NO_SPACE));
+    gate.spoil(Method::Txn, Fault::LateDeletion(errors::LEADER_CHANGED));
+    let drain = async {
+        let update = Operation::put_leased("own", "busy", lease);
+        direct.txn(Txn::new().then(update)).await.unwrap();
+        if gate.land_late_calls_of(Method::Txn).await > 0 {
+            assert_eq!(direct.get("own").await, Ok(None));
+        }
+    };
+    joined.leave(drain).await.unwrap();
 }
 
 #[tokio::test]
