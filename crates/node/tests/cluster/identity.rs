@@ -325,6 +325,22 @@ fn a_restored_folder_refuses_a_damaged_log_without_a_stamp_only_if_it_shows_use(
     assert_eq!(log.files(), before);
 }
 
+#[test]
+fn a_founder_of_which_only_a_damaged_stamp_is_left_does_not_found_again() {
+    let log = MemDisk::new();
+    let founds = || matches!(enrol_alone(&MemDisk::new(), &log).1, Ok(Step::Ready(_)));
+    assert!(founds());
+    for (path, _) in log.files() {
+        if path != "stamp" {
+            log.disk().remove(&path).unwrap();
+        }
+    }
+    log.damage("stamp", 24, 8);
+    assert!(!founds() && !founds());
+    log.disk().remove("stamp").unwrap();
+    assert!(founds());
+}
+
 /// Whether a copy of the first founder waits, when the second says that `learner` awaits its vote
 /// and the third is away.
 fn copy_waits_beside(learner: usize) -> bool {

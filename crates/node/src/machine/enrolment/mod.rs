@@ -17,7 +17,7 @@ use tidewater_wire::{ClusterId, NodeId};
 use super::{
     CHECKPOINT_FOLDER, Description, Disks, HISTORY_FOLDER, Identity, Stage, Tuning,
     shelf::Shelf,
-    stamp::{Names, Stamp},
+    stamp::{self, Names, Stamp},
 };
 use crate::{Fatal, NodeConfig, StartError};
 
@@ -407,11 +407,13 @@ fn read_stamp(disks: &Disks, tuning: &Tuning) -> Result<(Stamp, Usage, Names), F
         names,
         ..Stamp::default()
     };
-    Ok((
-        stamp,
-        usage(shows_use(log.hard_state()), Usage::Unused),
-        names,
-    ))
+    // A stamp that is there is damaged, and may be all that is left of a cluster.
+    let is_stamped = disks.log.list()?.iter().any(|name| name == stamp::FILE);
+    let otherwise = match is_stamped && names == Names::default() {
+        true => Usage::Unknown,
+        false => Usage::Unused,
+    };
+    Ok((stamp, usage(shows_use(log.hard_state()), otherwise), names))
 }
 
 /// The cluster of the log, or else of its founding record, or else of the checkpoint's footer.
