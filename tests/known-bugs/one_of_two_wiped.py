@@ -18,6 +18,9 @@ if not CONTROL and "tail" in sys.argv:
         (path, held) for path in n2.data.glob("log/*.log") if marker in (held := path.read_bytes())
     ]
     path.write_bytes(held[: held.index(marker)].ljust(len(held), b"\0"))
+    for later in list(n2.data.glob("log/*.log")):
+        if later > path:
+            later.unlink()
     # The leader steps down meanwhile.
     time.sleep(3)
 elif not CONTROL:
