@@ -47,3 +47,10 @@ Tests: `apart::a_lone_voter_refuses_an_old_copy_of_its_log_and_goes_on_with_the_
 **Cost.** The log grows to 2 GiB once after a data disk is replaced under a `--wal-dir`. With that flag, the data disk gets two small synced writes a second while the node is being written to.
 
 **Tests.** `node::apart`, and the seeds in `crates/sim/tests/seeds.rs`. The simulator deals both faults again.
+
+## Without `--wal-dir`, an old copy of `log/` still passes (fix-3, open)
+
+**Found by** a test of `f5fbfa8` on real processes. A lone voter notes its log's reach only as it starts and at each checkpoint, so a copy from after the last passes, and then supersedes the original.
+
+**Tried.** With a last note at a clean stop, the copy was refused. But the original was then refused too, since the copy had been paired with the folder first, and two tests of `backup --from-data-dir` failed.
+That leaves the operator with no log that starts, so it was not kept. Pairing would have to wait for the check.

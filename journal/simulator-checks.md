@@ -31,3 +31,7 @@ the product (K45).
 Nodes now sync their folders, enrol again after a repair, vote before they have read their checkpoint, and start a second time if that
 proves damaged, as the product does. Seed 40004415 failed because no simulated node ran the job that lets it fetch again the history
 that it had dropped for room.
+
+## Seed 48037090 (open)
+
+An empty learner of a restored cluster stops as foreign when the sole voter is given another cluster's folder. By reading, the node is right, and the simulator assumes three voters there. The check is unchanged, so the seed fails.

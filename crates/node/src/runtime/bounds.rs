@@ -3,20 +3,33 @@
 //! Every voter holds every write, so each node judges writes by the least of their quotas. And the
 //! voters decide on compaction, so each node warns quiet watches by their retention.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tidewater_consensus::{Listing, Membership};
 use tidewater_wire::{NodeId, Revision};
 
+/// For how many election timeouts the quota of a voter that is down still holds. That outlasts a
+/// pause or a restart, and yet stopping the voter lifts a quota that is too small.
+pub const REMEMBERED_TIMEOUTS: u32 = 15;
+
 #[derive(Default)]
 pub struct VoterBounds {
-    /// By member. One that is down has none, or nothing could lift a quota that is too small.
+    /// By member.
     quotas: BTreeMap<NodeId, u64>,
+    /// When the quota of each that the leader no longer lists is forgotten.
+    lapses: BTreeMap<NodeId, Duration>,
     half_retention: Option<Revision>,
 }
 
 impl VoterBounds {
-    pub fn learn(&mut self, roster: &[Listing], membership: &Membership, leader: Option<NodeId>) {
+    /// The quota of a voter that is newly missed holds until `lapse`.
+    pub fn learn(
+        &mut self,
+        roster: &[Listing],
+        membership: &Membership,
+        leader: Option<NodeId>,
+        lapse: Duration,
+    ) {
         let is_voter = |member: NodeId| membership.voter_of(member).is_some();
         let (mut halves, mut leaders) = (Vec::new(), 0);
         for listing in roster {
@@ -35,8 +48,10 @@ impl VoterBounds {
             }
         }
         let is_listed = |member: NodeId| roster.iter().any(|it| it.profile.member == member.0);
-        let is_whole = leader.is_some_and(is_listed);
-        (self.quotas).retain(|&member, _| is_voter(member) && (is_listed(member) || !is_whole));
+        self.quotas.retain(|member, _| is_voter(*member));
+        let missed = self.quotas.keys().filter(|member| !is_listed(**member));
+        let lapse_of = |member: &NodeId| (*member, *self.lapses.get(member).unwrap_or(&lapse));
+        self.lapses = missed.map(lapse_of).collect();
         // The leader's flags decide, and of disks a majority.
         halves.sort_unstable();
         let most = halves.get(halves.len().saturating_sub(1) / 2);
@@ -45,12 +60,38 @@ impl VoterBounds {
     }
 
     /// The least of the others'. A node's own may have risen since it was listed.
-    pub fn quota_bytes(&self, but: NodeId) -> u64 {
-        let others = self.quotas.iter().filter(|(member, _)| **member != but);
+    pub fn quota_bytes(&self, but: NodeId, now: Duration) -> u64 {
+        let holds = |member| self.lapses.get(member).is_none_or(|lapse| now < *lapse);
+        let others = (self.quotas.iter()).filter(|(member, _)| **member != but && holds(*member));
         others.map(|(_, quota)| *quota).min().unwrap_or(u64::MAX)
     }
 
     pub fn half_retention(&self) -> Option<Revision> {
         self.half_retention
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeConfig, machine::Identity};
+
+    #[test]
+    fn a_quota_outlasts_a_pause_of_its_voter_but_not_a_long_absence() {
+        let Identity { id, membership, .. } = Identity::founder(&NodeConfig::default(), 1).unwrap();
+        let mut listing = Listing::default();
+        listing.profile.member = id.0;
+        listing.bounds.get_or_insert_default().quota_bytes = 1000;
+        let (mut bounds, at) = (VoterBounds::default(), Duration::from_secs);
+        let mut quota_at = |roster: &[Listing], now| {
+            bounds.learn(roster, &membership, None, at(now + 15));
+            bounds.quota_bytes(NodeId(0), at(now))
+        };
+        let listed = [listing];
+        assert_eq!(quota_at(&listed, 0), 1000);
+        assert_eq!(quota_at(&[], 100), 1000);
+        assert_eq!(quota_at(&[], 114), 1000);
+        assert_eq!(quota_at(&[], 115), u64::MAX);
+        assert_eq!(quota_at(&listed, 116), 1000);
     }
 }

@@ -203,9 +203,11 @@ impl ConsensusThread {
             *shared.roster.lock() = self.roster.clone();
             self.mesh.set_relays(core.relays());
             let (membership, mut bounds) = (shared.store.membership(), shared.voter_bounds.lock());
-            bounds.learn(&self.roster, &membership, self.status.leader);
-            (shared.voters_quota_bytes).store(bounds.quota_bytes(shared.store.member), Relaxed);
+            let lapse = now + shared.config.election_timeout * super::bounds::REMEMBERED_TIMEOUTS;
+            bounds.learn(&self.roster, &membership, self.status.leader, lapse);
         }
+        let quota = (shared.voter_bounds.lock()).quota_bytes(shared.store.member, now);
+        shared.voters_quota_bytes.store(quota, Relaxed);
         let round_trip = core.round_trip().as_micros() as u64;
         shared.round_trip_micros.store(round_trip, Relaxed);
         let apply_lag = core.apply_lag().as_micros() as u64;

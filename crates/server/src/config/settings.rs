@@ -88,7 +88,13 @@ impl Settings {
             settings.notices.extend(in_file.notices);
             given = settings.keep_beside_file(given)?;
             if given.iter().any(Setting::forbids_founding) {
-                (in_file.settings).retain(|setting| setting.flag.name != CLUSTER_STATE);
+                let overridden =
+                    (in_file.settings).extract_if(.., |it| it.flag.name == CLUSTER_STATE);
+                settings
+                    .notices
+                    .extend(overridden.map(|Setting { origin, .. }| {
+                        format!("{origin} is ignored because --{CLUSTER_STATE} is `existing`")
+                    }));
             }
             given.extend(in_file.settings);
         }

@@ -219,6 +219,11 @@ fn a_file_never_lets_a_node_found_what_a_flag_says_exists() {
         let file = format!("name: one\ninitial-cluster-state: {in_file}\n");
         let config = load_file(&file, &format!("--initial-cluster-state {flag}")).unwrap();
         assert_eq!(config.node.cluster_state_existing, joins, "{file}{flag}");
+        assert!(
+            in_file.is_empty() || config.notices.len() == 1,
+            "{:?}",
+            config.notices
+        );
     }
 }
 

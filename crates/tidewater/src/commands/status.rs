@@ -183,7 +183,9 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> Survey {
     let mut seen: HashSet<_> = reachable.clone().map(|(_, status)| id_of(status)).collect();
     let best_informed =
         reachable.max_by_key(|(_, status)| (status.leader != 0, status.raft_applied_index));
+    let cluster = best_informed.map_or(0, |(_, status)| cluster_of(status));
     let Some((source, status)) = best_informed.filter(|_| !args.only_endpoints) else {
+        reject_strangers(&mut answers, cluster);
         return Survey {
             whose: vec![None; answers.len()],
             answers,
@@ -205,7 +207,6 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> Survey {
         gaps.push(format!("cannot list the other members: {error}"));
         Vec::new()
     });
-    let cluster = cluster_of(status);
     let endpoints_of = |member| nodes::endpoints_of(member, &args.connect);
     let sole_owner = |(endpoint, _): &Answer| {
         let mut owners = members
@@ -240,17 +241,21 @@ async fn ask_all(client: &Client, args: &StatusArgs) -> Survey {
         }
         whose.push(Some(member));
     }
-    // Clusters that were founded from the same flags have the same member ids.
-    for (_, answer) in &mut answers {
-        if (answer.as_ref()).is_ok_and(|it| it.leader != 0 && cluster_of(it) != cluster) {
-            *answer = Err(Error::Unavailable(ANOTHER_CLUSTER));
-        }
-    }
+    reject_strangers(&mut answers, cluster);
     Survey {
         whose: whose.into_iter().map(Option::<&_>::cloned).collect(),
         answers,
         members,
         gaps,
+    }
+}
+
+/// Clusters that were founded from the same flags have the same member ids.
+fn reject_strangers(answers: &mut [Answer], cluster: u64) {
+    for (_, answer) in answers {
+        if (answer.as_ref()).is_ok_and(|it| it.leader != 0 && cluster_of(it) != cluster) {
+            *answer = Err(Error::Unavailable(ANOTHER_CLUSTER));
+        }
     }
 }
 

@@ -125,8 +125,10 @@ async fn a_survivor_that_cannot_log_in_is_not_called_unreachable() {
 async fn it_fails_for_the_endpoints_of_two_clusters() {
     let (one, other) = tokio::join!(TestCluster::start(1), TestCluster::start(1));
     let both = format!("--endpoints={},{}", one.client_url(0), other.client_url(0));
-    let output = tidewater(["status", &both]).output().unwrap();
-    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(said.contains("another cluster"), "{said}");
-    assert_eq!(output.status.code(), Some(1));
+    for flag in [None, Some("--only-endpoints")] {
+        let output = tidewater(["status", &both]).args(flag).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains("another cluster"), "{said}");
+        assert_eq!(output.status.code(), Some(1));
+    }
 }
