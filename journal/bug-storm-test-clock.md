@@ -25,3 +25,10 @@ for a stop of the whole node. That is now bounded only by a deadline of 5 s on e
 
 `a_denied_write_never_reaches_the_log` lost its connection once, while all tests were crawling. Pausing the node for 8 s gives the same error, from the
 connection's keepalive. No test of a bare connection is about that, so those send no pings, and each call's own deadline stands.
+
+## Two failures on an overloaded machine
+
+Neither test was changed. Both failed in a run of CI that shared its cores and disk with stress tests.
+
+- `TestLeaderWithABadLinkGivesWay`: the nodes took 22 s to found their cluster, and one follower then stood still for 3 s. The leader gave way during the set-up, and leadership may move for that reason only once in 30 s.
+- `drill::clients_that_use_every_node_come_through_a_late_store_and_slow_commits` saw an election, while others wrote 3.9 GB to the disk in 10 s. Its logs were not kept, so a stalled disk is only the likely cause.

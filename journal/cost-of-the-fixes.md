@@ -34,3 +34,15 @@ overlap. Neither was traced; both wait on one sync after another, and a sync of 
 noise, and the older build's host was the more disturbed, so no gain is shown.
 
 These runs leave out authentication, a sole voter, and the client libraries, where the fixes should cost the most.
+
+## Later builds
+
+Without LTO, and with `blip failover` only. Every run passed every check. [Performance](../docs/performance.md#the-cost-of-format-3) has `94c511e`.
+
+| p99, ms | `76c9deb` | `7e22e0e` |
+|---|---|---|
+| `blip`, ready | 67, 135, 93 | 162 (16% of steal), 69, 85 |
+| `failover`, ready | 389, 379, 401 | 459, 436, 414 |
+| `failover`, event delivery | 315, 291, 346 | 721, 403, 385 |
+
+That failover was worse in every run. With `94c511e` the time to be ready was level again, and events were still later in quiet runs. Neither was traced.
