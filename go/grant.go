@@ -95,15 +95,19 @@ func (g *Grant) lookAgain(ctx context.Context) (*place, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes, silent := make(chan outcome, 1), make(chan struct{}, 1)
+	var sent clock.Moment
 	for silences := 0; ; silences++ {
 		current, err := g.claim.session.soundRun(ctx)
 		if err != nil {
 			return nil, err
 		}
-		go func() {
-			at, err := g.claim.look(ctx)
-			wake.Offer(outcomes, outcome{at, err})
-		}()
+		if silences == 0 || current.link.AdmitRepeat(ctx, sent) {
+			sent = clock.Now()
+			go func() {
+				at, err := g.claim.look(ctx)
+				wake.Offer(outcomes, outcome{at, err})
+			}()
+		}
 		answered := current.link.AfterSilence(g.run.Load().patience(silences), func() { wake.Offer(silent, struct{}{}) })
 		select {
 		case first := <-outcomes:

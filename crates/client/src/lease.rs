@@ -454,6 +454,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_few_reads_are_repeated_until_a_renewal_overtakes_them() {
+        let (_lease, route) = lease_behind_proxy(0).await;
+        let sent = Instant::now();
+        let mut repeats = Vec::from_iter((0..100).map_while(|_| route.admit_repeat(sent)));
+        assert_eq!(repeats.len(), crate::link::MOST_BLIND_REPEATS);
+        repeats.pop();
+        repeats.push(route.admit_repeat(sent).unwrap());
+        route.note_renewal(sent + Duration::from_millis(1));
+        assert!(route.admit_repeat(sent).is_some());
+    }
+
+    #[tokio::test]
     async fn a_renewal_that_is_overtaken_makes_room_for_its_repeat() {
         let (lease, route) = lease_behind_proxy(1).await;
         let renewal = lease.renew_once(&route, RenewalStream::open(&route).unwrap());

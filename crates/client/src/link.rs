@@ -60,7 +60,12 @@ pub(crate) struct Link {
     next_probe: Mutex<Option<Instant>>,
     /// When the latest renewal to have been answered was sent, by any session.
     renewed: Mutex<Option<Instant>>,
+    /// Each repeat of a read that is out holds a clone.
+    repeats: Arc<()>,
 }
+
+/// More repeats than this could fill a thin link, and keep the renewals waiting.
+pub(crate) const MOST_BLIND_REPEATS: usize = 8;
 
 /// Has the node probed unless it is disarmed.
 struct Unanswered<'a>(Option<&'a Arc<Link>>);
@@ -75,6 +80,7 @@ impl Link {
             left: watch::Sender::new(None),
             next_probe: Mutex::new(Some(Instant::now())),
             renewed: Mutex::default(),
+            repeats: Arc::default(),
         })
     }
 
@@ -99,6 +105,13 @@ impl Link {
     /// only because of the node that its stream was sent to.
     pub fn has_overtaken(&self, since: Instant) -> bool {
         self.connection.is_proxied() && *self.renewed.lock().unwrap() > Some(since)
+    }
+
+    /// Whether a read that was `sent` and is late may be repeated. Unless it has been overtaken, it may
+    /// only be waiting behind the client's own traffic. Keep the result while the repeat is out.
+    pub fn admit_repeat(&self, sent: Instant) -> Option<Arc<()>> {
+        let has_room = Arc::strong_count(&self.repeats) <= MOST_BLIND_REPEATS;
+        (has_room || self.has_overtaken(sent)).then(|| self.repeats.clone())
     }
 
     /// Waits while the node is suspected, since a write that is sent to it may never be answered.

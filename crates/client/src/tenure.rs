@@ -153,27 +153,29 @@ impl Follower {
 
     /// No renewal counts until this is answered. So behind a proxy it is repeated as a renewal is.
     async fn read_again(&self, client: &Client, ours: &Ownership) -> Result<Option<Proof>> {
-        let (mut reads, mut silences) = (JoinSet::new(), 0);
+        let (mut reads, mut silences, mut repeats) = (JoinSet::new(), 0, Vec::new());
         loop {
             let (reader, ours) = (client.clone(), ours.clone());
             reads.spawn(async move { prove(&reader, &[&ours]).await });
             tokio::select! {
                 Some(Ok(first)) = reads.join_next() => return first,
-                () = self.until_read_is_late(client, silences) => silences += 1,
+                repeat = self.until_read_is_late(client, silences) => repeats.push(repeat),
             }
+            silences += 1;
         }
     }
 
-    async fn until_read_is_late(&self, client: &Client, silences: u32) {
-        if let Some(route) = self.route_to_hurry_on(client).await {
+    async fn until_read_is_late(&self, client: &Client, silences: u32) -> Arc<()> {
+        let sent = Instant::now();
+        while let Some(route) = self.route_to_hurry_on(client).await {
             sleep(hurried_patience(
                 route.connection(),
                 silences,
                 self.time_left(),
             ))
             .await;
-            if self.time_left().is_some() {
-                return;
+            if let Some(repeat) = self.time_left().and_then(|_| route.admit_repeat(sent)) {
+                return repeat;
             }
         }
         pending().await

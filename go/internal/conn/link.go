@@ -31,6 +31,7 @@ type Link struct {
 	isProxied atomic.Bool
 	// renewed is when the latest renewal to have been answered was sent, by any session.
 	renewed clock.Latest
+	repeats atomic.Int32
 	socket  net.Conn
 	conn    *grpc.ClientConn
 	// ctx ends when the client leaves the node.

@@ -44,6 +44,20 @@ func (l *Link) HasOvertaken(since clock.Moment) bool {
 	return l.isProxied.Load() && l.renewed.Load() > since
 }
 
+// More repeats than this could fill a thin link, and keep the renewals waiting.
+const mostBlindRepeats = 8
+
+// AdmitRepeat reports whether a read that is late may be repeated. Unless it has been overtaken, it may
+// only be waiting behind the client's own traffic. The repeat counts until ctx ends.
+func (l *Link) AdmitRepeat(ctx context.Context, sent clock.Moment) bool {
+	if l.repeats.Load() >= mostBlindRepeats && !l.HasOvertaken(sent) {
+		return false
+	}
+	l.repeats.Add(1)
+	context.AfterFunc(ctx, func() { l.repeats.Add(-1) })
+	return true
+}
+
 // Patience is how long a request behind a proxy may go unanswered, after so many silences in a row.
 func Patience(silences int) time.Duration {
 	return time.Duration(float64(proxiedPatience) * math.Pow(patienceGrowth, float64(min(silences, mostGrowths))))
