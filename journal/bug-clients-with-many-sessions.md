@@ -39,3 +39,20 @@ The line in the nginx file has no test of its own.
 **Cost.** The pace of retries follows a change in that time up to 50 ms late. A session's own state does not depend on it.
 
 **Tests.** `TestFailedCallsShareOneLookAtTheSessions` and `failed_calls_share_one_look_at_the_sessions`.
+
+## The repeated reads filled a thin link (libs-4)
+
+**Found by** a test of `4d8f9f3` on real processes. Behind nginx, on a link of 25 kB/s, one reset cost a Rust client 53 to 60 of its 200 sessions, where it had lost none. All 200 holders of a Go client stopped.
+
+**Cause.** Every holder repeated its read, though the first was only waiting behind the client's own traffic. Renewals then waited behind the repeats.
+
+**Fix.** A link carries at most eight repeats of reads that no renewal has overtaken. In one run each, the Rust client then lost no session, and pace-1 stayed fixed in both.
+
+**Left.** 67 of the Go client's holders still stopped for a while, where none did before `4d8f9f3`. That change stays, since a paused node is commoner than so thin a link.
+
+**Tests.** `only_a_few_reads_are_repeated_until_a_renewal_overtakes_them`, `TestOnlyAFewReadsAreRepeatedUntilARenewalOvertakesThem`.
+
+## Rust's `leave` takes two round trips (libs-3, open)
+
+**Found by** the same test. Since `b2557f2` it reads its keys before it deletes them, within the same 2 s. With round trips of 1.2 s, 47 of 50 drains began while still listed, and none had before.
+The keys still go in the background. Taking the create revision from the registration would save the read; that was not tried.
