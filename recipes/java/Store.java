@@ -12,6 +12,7 @@ import io.etcd.jetcd.watch.WatchResponse;
 import io.grpc.Status;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.AdvancedTlsX509TrustManager;
+import io.netty.handler.ssl.SslContext;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
@@ -20,6 +21,10 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,6 +90,38 @@ public final class Store implements AutoCloseable {
 
   record Notice(String name, WatchResponse response, Throwable error) {}
 
+  /**
+   * Netty's PEM reader, which only subclasses may call. Unlike gRPC's, it skips blocks of other
+   * kinds, and refuses a file that has none of the right kind.
+   */
+  private abstract static class Pem extends SslContext {
+    static void load(AdvancedTlsX509TrustManager trust, String ca)
+        throws IOException, GeneralSecurityException {
+      trust.updateTrustCredentials(toX509Certificates(new File(ca)));
+    }
+
+    static void load(AdvancedTlsX509KeyManager identity, String cert, String key)
+        throws IOException, GeneralSecurityException {
+      var chain = toX509Certificates(new File(cert));
+      var secret = toPrivateKey(new File(key), null);
+      if (!isPair(secret, chain[0].getPublicKey())) {
+        throw new KeyException("the key is not the certificate's");
+      }
+      identity.updateIdentityCredentials(chain, secret);
+    }
+
+    private static boolean isPair(PrivateKey secret, PublicKey known)
+        throws GeneralSecurityException {
+      var kind = known.getAlgorithm();
+      var schemes = Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
+      var signature = Signature.getInstance(schemes.getOrDefault(kind, kind));
+      signature.initSign(secret);
+      var signed = signature.sign();
+      signature.initVerify(known);
+      return signature.verify(signed);
+    }
+  }
+
   private final ClientBuilder settings;
   private final List<URI> nodes = new ArrayList<>();
   private long turn = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -120,8 +157,8 @@ public final class Store implements AutoCloseable {
     // A failure leaves what was loaded last.
     Runnable load = () -> {
       try {
-        identity.updateIdentityCredentials(new File(cert), new File(key));
-        trust.updateTrustCredentials(new File(ca));
+        Pem.load(identity, cert, key);
+        Pem.load(trust, ca);
       } catch (IOException | GeneralSecurityException error) {
         throw new IllegalArgumentException("cannot load " + List.of(ca, cert, key) + ": " + error);
       }

@@ -2,6 +2,7 @@ import io.etcd.jetcd.Client;
 import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Uses the Java recipes. tests/go/compat/member_test.go has its settings and its answers. */
@@ -15,7 +16,15 @@ public class Member {
     var tls = SETTINGS.get("TLS");
     if (tls != null) {
       settings = Store.withTls(tls + "/ca.pem", tls + "/cert.pem", tls + "/key.pem");
+      var warned = new CountDownLatch(1);
+      Store.LOG.setFilter(warning -> {
+        warned.countDown();
+        return true;
+      });
       System.out.println("loaded");
+      if (SETTINGS.containsKey("AFTER_WARNING")) {
+        warned.await();
+      }
     }
     if (SETTINGS.containsKey("PASSWORD")) {
       settings.user(Store.bytes("root")).password(Store.bytes(SETTINGS.get("PASSWORD")));

@@ -4,8 +4,8 @@ package compat
 
 // The members in tests/compat/recipes use the recipes, and answer each line with their state. They
 // take endpoints, and these variables: VIEWS, prefixes to follow; KEY, to register with a TTL of 8 s;
-// ELECTION, to stand in; in Java PASSWORD, to log in as root, and TLS, a folder of PEM files;
-// and in Python HOSTS, a file of names.
+// ELECTION, to stand in; in Java PASSWORD, to log in as root, TLS, a folder of PEM files, and
+// AFTER_WARNING, to connect only once those have failed to load; and in Python HOSTS, a file of names.
 
 import (
 	"context"
@@ -339,31 +339,65 @@ func TestPythonMembers(t *testing.T) {
 	})
 }
 
+func testJavaCertificates(t *testing.T, member program) {
+	// A folder maps each file's name to the files that it is joined from.
+	type folder map[string][]string
+	plain := func(files cluster.Credentials) folder {
+		return folder{"ca.pem": {files.CA}, "cert.pem": {files.Cert}, "key.pem": {files.Key}}
+	}
+	combined := func(ca string, parts ...string) folder {
+		return folder{"ca.pem": {ca}, "cert.pem": parts, "key.pem": parts}
+	}
+	// The member starts with the first folder, gets the changes, and must then lead.
+	run := func(name string, plan func(good, stranger cluster.Credentials) (first, changes folder), settings ...string) {
+		t.Run(name, func(t *testing.T) {
+			s := &memberSite{rig: newRigFor(t, 1, 4*patience), program: member}
+			dir := t.TempDir()
+			install := func(files folder) {
+				for name, parts := range files {
+					var text []byte
+					for _, part := range parts {
+						more, err := os.ReadFile(part)
+						require.NoError(t, err)
+						text = append(text, more...)
+					}
+					path := filepath.Join(dir, name)
+					require.NoError(t, os.WriteFile(path+".new", text, 0o600))
+					require.NoError(t, os.Rename(path+".new", path))
+				}
+			}
+			stranger, err := cluster.Certify(t.TempDir())
+			require.NoError(t, err)
+			first, changes := plan(s.secure(), stranger)
+			install(first)
+			s.joinAt(s.Endpoints()[0], append(settings, "TLS="+dir, "KEY=instance", "ELECTION=e")...)
+			require.Equal(t, "loaded", s.member.line())
+			install(changes)
+			s.untilLeading(true)
+		})
+	}
+	run("certificates renewed in place", func(good, stranger cluster.Credentials) (folder, folder) {
+		return plain(stranger), plain(good)
+	})
+	run("certificates and keys in one file", func(good, stranger cluster.Credentials) (folder, folder) {
+		return combined(stranger.CA, stranger.Cert, stranger.Key), combined(good.CA, good.Key, good.Cert)
+	})
+	for _, name := range []string{"ca.pem", "cert.pem", "key.pem"} {
+		run("certificates outlast an empty "+name, func(good, _ cluster.Credentials) (folder, folder) {
+			return plain(good), folder{name: nil}
+		}, "AFTER_WARNING=1")
+	}
+	run("certificates outlast half a renewal", func(good, stranger cluster.Credentials) (folder, folder) {
+		return plain(good), folder{"cert.pem": {stranger.Cert}}
+	}, "AFTER_WARNING=1")
+}
+
 func TestJavaMembers(t *testing.T) {
 	member := program{"java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "--class-path", recipesPath(), "Member"}
 	testCandidates(t, member)
 	testViews(t, member)
 
-	t.Run("certificates renewed in place", func(t *testing.T) {
-		s := &memberSite{rig: newRigFor(t, 1, 4*patience), program: member}
-		files, folder := s.secure(), t.TempDir()
-		install := func(name, from string) {
-			text, err := os.ReadFile(from)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(folder, name), text, 0o600))
-		}
-		stranger, err := cluster.Certify(t.TempDir())
-		require.NoError(t, err)
-		install("ca.pem", stranger.CA)
-		install("cert.pem", stranger.Cert)
-		install("key.pem", stranger.Key)
-		s.joinAt(s.Endpoints()[0], "TLS="+folder, "KEY=instance", "ELECTION=e")
-		require.Equal(t, "loaded", s.member.line())
-		install("ca.pem", files.CA)
-		install("cert.pem", files.Cert)
-		install("key.pem", files.Key)
-		s.untilLeading(true)
-	})
+	testJavaCertificates(t, member)
 
 	t.Run("late renewal is heard out", func(t *testing.T) {
 		s := member.site(t)
