@@ -56,3 +56,8 @@ The line in the nginx file has no test of its own.
 
 **Found by** the same test. Since `b2557f2` it reads its keys before it deletes them, within the same 2 s. With round trips of 1.2 s, 47 of 50 drains began while still listed, and none had before.
 The keys still go in the background. Taking the create revision from the registration would save the read; that was not tried.
+
+## Rust's sweep loses to constant updates (libs-6, open)
+
+**Found by** the same test. If an outage outlasts `leave`'s 2 s, only the sweep is left, and it names the revision that it read. An instance that updates its own key in every round trip then stays listed
+until its session ends. Before `b2557f2` the sweep deleted whatever it found, which lost confirmed puts (pace-2) and was worse. Going on by the create revision, as Go does, was not tried.

@@ -59,3 +59,11 @@ The lone trim needs a few hundred bytes in the log's segment or on the disk. If 
   already dropped all that it can spare. It catches up by itself once there is room (`tests/known-bugs/crowded_member_stays_behind.py`).
 - A node that has just started sends no snapshot or backup until it has read its values. Either holds every value, so
   neither could end before that read. Beginning sooner would only overlap the two, and a node that needs a snapshot asks the other voters in turn.
+
+## A voter with `--wal-dir` stopped everybody's puts too soon (last-1)
+
+**Found by** a test of `47ad363` on real processes. Another program left a follower 36 MiB, which was too little for its checkpoint. The leader took none of 390 puts, where it had taken all.
+
+**Cause.** The earlier stop is for a log that waits for the checkpoint's room. A log on a disk of its own never does.
+
+**Fix.** Such a voter asks for a stop only at its reserve, as before. **Test:** `a_disk_is_outgrown_as_soon_as_the_next_checkpoint_lacks_room`.

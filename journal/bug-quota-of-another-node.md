@@ -15,7 +15,7 @@ Behind an older leader or relay it goes by its own, as before.
 **A voter that is down (operator-66).** At first the others remembered its quota. A test of the operator's tools restarted one voter with a quota
 below the data, and then stopped it. The others went on refusing every put and session, against P8, and only until their own restart.
 They now forget a voter that the leader has not listed for 15 election timeouts. Forgetting at once let the store outgrow a voter that was only paused (fix-4).
-It still can while one is down for longer, as in `76c9deb`.
+It still can while one is down for longer, as in `76c9deb`. A lapsed quota is removed, or it would return while its voter starts (last-2).
 
 **Tests.** `a_quota_outlasts_a_pause_of_its_voter_but_not_a_long_absence`, `every_node_keeps_to_the_least_of_the_voters_quotas_until_that_voter_is_down`.
 

@@ -35,3 +35,7 @@ that it had dropped for room.
 ## Seed 48037090 (open)
 
 An empty learner of a restored cluster stops as foreign when the sole voter is given another cluster's folder. By reading, the node is right, and the simulator assumes three voters there. The check is unchanged, so the seed fails.
+
+## Seed 48630478 (open)
+
+It fails with "the history of revision 53 was given up". Three of four nodes had lost a checkpoint or a data volume. The fourth's disk was then filled, and it dropped revisions 2 to 53 to make room. That is X6 in the known issues, and the check was not widened to excuse it.

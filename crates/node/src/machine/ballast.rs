@@ -175,8 +175,11 @@ impl Store {
             self.history.disk_bytes(),
             self.log.bytes_after(self.log.base().index),
         );
-        // The log waits for the next checkpoint well before the reserve is reached.
-        let needed = self.notes().room.needed_bytes;
+        // A log on the same disk waits for the next checkpoint well before the reserve is reached.
+        let needed = match self.has_one_disk()? {
+            true => self.notes().room.needed_bytes,
+            false => self.tuning.reserve_bytes,
+        };
         if !is_filled_by(data, self.bytes_on_data_disk()?, needed)? {
             return is_filled_by(log, log_bytes, self.tuning.reserve_bytes);
         }

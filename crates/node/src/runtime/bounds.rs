@@ -60,9 +60,10 @@ impl VoterBounds {
     }
 
     /// The least of the others'. A node's own may have risen since it was listed.
-    pub fn quota_bytes(&self, but: NodeId, now: Duration) -> u64 {
-        let holds = |member| self.lapses.get(member).is_none_or(|lapse| now < *lapse);
-        let others = (self.quotas.iter()).filter(|(member, _)| **member != but && holds(*member));
+    pub fn quota_bytes(&mut self, but: NodeId, now: Duration) -> u64 {
+        let holds = |member: &NodeId| self.lapses.get(member).is_none_or(|lapse| now < *lapse);
+        self.quotas.retain(|member, _| holds(member));
+        let others = self.quotas.iter().filter(|(member, _)| **member != but);
         others.map(|(_, quota)| *quota).min().unwrap_or(u64::MAX)
     }
 
@@ -92,6 +93,9 @@ mod tests {
         assert_eq!(quota_at(&[], 100), 1000);
         assert_eq!(quota_at(&[], 114), 1000);
         assert_eq!(quota_at(&[], 115), u64::MAX);
-        assert_eq!(quota_at(&listed, 116), 1000);
+        let mut loading = listed.clone();
+        loading[0].bounds.get_or_insert_default().quota_bytes = 0;
+        assert_eq!(quota_at(&loading, 116), u64::MAX);
+        assert_eq!(quota_at(&listed, 117), 1000);
     }
 }

@@ -372,12 +372,31 @@ async fn a_disk_is_outgrown_as_soon_as_the_next_checkpoint_lacks_room() {
         log.sync().unwrap();
     }
     drop(log);
+    let (data, log) = (disk.image(), disk.image());
     let (node, reserve) = (Manual::open(disk, tuning.clone()), tuning.reserve_bytes);
     for (free, is_outgrown) in [(4 * reserve, false), (reserve + reserve / 4, true)] {
         node.leave_free(free);
         node.store.measure_space().unwrap();
         assert_eq!(node.store.is_short_of_space(), is_outgrown);
         assert_eq!(node.store.relieve_disk().unwrap(), is_outgrown);
+    }
+
+    // A log on a disk of its own waits for no checkpoint, so the others need not stop.
+    for (path, _) in data.files() {
+        if path.starts_with("log/") {
+            data.remove(&path).unwrap();
+        }
+    }
+    let disks = tidewater_node::machine::Disks {
+        data: data.disk(),
+        log: log.folder("log").unwrap(),
+    };
+    let node = Manual::open_on(data, disks, tuning);
+    for (free, is_outgrown) in [(reserve + reserve / 4, false), (reserve / 2, true)] {
+        node.leave_free(free);
+        node.store.measure_space().unwrap();
+        assert!(node.store.is_short_of_space());
+        assert_eq!(node.store.relieve_disk().unwrap(), is_outgrown, "{free}");
     }
 }
 
