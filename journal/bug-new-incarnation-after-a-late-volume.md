@@ -10,3 +10,5 @@ renewed since.
 
 **Not fixed.** The second renewal loses no entry and costs the node one more admission. To accept a log that the data folder has never seen, on a lower count,
 would weaken the guard against a rollback. The simulator does not excuse it, and no test shows it.
+
+Seed 48682654 of `94ebe80` fails in the same way. It and seed 48630478 were the only failures among the 100,000 from 48600000.

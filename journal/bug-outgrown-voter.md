@@ -43,14 +43,14 @@ one step. So the node stays behind until it has room or its folder is emptied, a
 - A node counts as full, and its log waits, once the next checkpoint lacks room. But it asked the others to stop puts only under 32 MiB. In between it fell behind, and once it was not serving it asked no more.
 - A trim shared its frame with the waiting entries. If those did not fit, the trim that would have made room for them was never written.
 
-**Fix.** The others are asked to stop at the same mark as the node's own clients. A trim whose frame does not fit is written alone, with the last synced term, vote and end of the log.
+**Fix, for the second.** A trim whose frame does not fit is written alone, with the last synced term, vote and end of the log.
+`a_trim_goes_ahead_of_entries_that_have_taken_the_last_byte` forces it.
 
-**Cost.** In a flood, a voter whose disk is mostly its own files, with at most one segment of history, can stop everybody's puts until its checkpoint is written.
+**Tried and undone, for the first (last-1, last-3).** In `47ad363` the others were asked to stop as soon as the voter's checkpoint lacked room. With 20 copies of the first test on each core,
+the voter was then left behind in 1 of 160 runs, where it had been in 15. But a test on real processes found that every put could stay stopped: beside a voter with `--wal-dir` (last-1),
+and in 5 of 8 runs beside a slow voter, even after half of the keys were deleted (last-3). That is worse than one voter that stays behind.
 
-**Tests.** `a_disk_is_outgrown_as_soon_as_the_next_checkpoint_lacks_room` and `a_trim_goes_ahead_of_entries_that_have_taken_the_last_byte` force the two.
-With 20 copies of the first test on each core, the voter was left behind in 15 of 160 runs before, and in 1 of 160 after. Requests also timed out there, in 9 runs and in 1. With 12 copies a core, all of 240 passed.
-
-**Left.** In that one run the voter never filled up. It was starved until it needed a snapshot, and the store outgrew its disk meanwhile, which is operator-41.
+**Left.** A starved voter can still fall behind before it asks, and is then in the state of operator-41.
 The lone trim needs a few hundred bytes in the log's segment or on the disk. If another program has taken those too, the log waits for room.
 
 ## What stays (K33)
@@ -59,11 +59,3 @@ The lone trim needs a few hundred bytes in the log's segment or on the disk. If 
   already dropped all that it can spare. It catches up by itself once there is room (`tests/known-bugs/crowded_member_stays_behind.py`).
 - A node that has just started sends no snapshot or backup until it has read its values. Either holds every value, so
   neither could end before that read. Beginning sooner would only overlap the two, and a node that needs a snapshot asks the other voters in turn.
-
-## A voter with `--wal-dir` stopped everybody's puts too soon (last-1)
-
-**Found by** a test of `47ad363` on real processes. Another program left a follower 36 MiB, which was too little for its checkpoint. The leader took none of 390 puts, where it had taken all.
-
-**Cause.** The earlier stop is for a log that waits for the checkpoint's room. A log on a disk of its own never does.
-
-**Fix.** Such a voter asks for a stop only at its reserve, as before. **Test:** `a_disk_is_outgrown_as_soon_as_the_next_checkpoint_lacks_room`.

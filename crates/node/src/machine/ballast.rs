@@ -34,8 +34,6 @@ pub(crate) struct Room {
     /// As last seen.
     live_bytes: u64,
     history_bytes: u64,
-    /// What [`Store::claim_room`] last returned.
-    needed_bytes: u64,
     /// History up to here was dropped for lack of room, and its last segment had this size.
     dropped: Option<(Revision, u64)>,
     /// The limit on history's size, while this node leads.
@@ -78,9 +76,7 @@ impl Store {
         } else {
             0
         });
-        let needed = reserve.max(index + values + reserve / 2);
-        self.notes().room.needed_bytes = needed;
-        Ok(needed)
+        Ok(reserve.max(index + values + reserve / 2))
     }
 
     /// Whether a full disk must refuse `op`.
@@ -166,8 +162,8 @@ impl Store {
             return Ok(false);
         }
         self.history.drop_compaction_point()?;
-        let is_filled_by = |disk: &dyn Disk, bytes: u64, needed| -> Result<bool, StorageError> {
-            let is_full = disk.available_bytes()? < needed;
+        let is_filled_by = |disk: &dyn Disk, bytes: u64| -> Result<bool, StorageError> {
+            let is_full = disk.available_bytes()? < self.tuning.reserve_bytes;
             Ok(is_full && bytes >= disk.capacity_bytes()? / 2)
         };
         let (data, log) = (&*self.disks.data, &*self.disks.log);
@@ -175,13 +171,8 @@ impl Store {
             self.history.disk_bytes(),
             self.log.bytes_after(self.log.base().index),
         );
-        // A log on the same disk waits for the next checkpoint well before the reserve is reached.
-        let needed = match self.has_one_disk()? {
-            true => self.notes().room.needed_bytes,
-            false => self.tuning.reserve_bytes,
-        };
-        if !is_filled_by(data, self.bytes_on_data_disk()?, needed)? {
-            return is_filled_by(log, log_bytes, self.tuning.reserve_bytes);
+        if !is_filled_by(data, self.bytes_on_data_disk()?)? {
+            return is_filled_by(log, log_bytes);
         }
         let has_spare_history = history_bytes > self.tuning.history.segment_bytes;
         if has_spare_history {

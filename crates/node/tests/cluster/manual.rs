@@ -105,11 +105,6 @@ impl Manual {
 
     pub fn open(disk: MemDisk, tuning: Tuning) -> Self {
         let disks = Disks::new(disk.disk()).unwrap();
-        Self::open_on(disk, disks, tuning)
-    }
-
-    /// `disk` has the data folder.
-    pub fn open_on(disk: MemDisk, disks: Disks, tuning: Tuning) -> Self {
         let identity = Identity::load(&disks.data).unwrap().unwrap();
         let store = (machine::recover(disks, tuning, Enrolled::as_found(identity)).unwrap()).store;
         Self {

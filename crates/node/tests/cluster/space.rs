@@ -7,7 +7,7 @@ use tidewater_node::{
     machine::{Backfiller, Call, Canvasser, Peers, Progress, Tuning, compaction_due},
 };
 use tidewater_state::Op;
-use tidewater_storage::{Disk, Entry, HistoryOptions, Log, LogOptions};
+use tidewater_storage::{Disk, HistoryOptions, LogOptions};
 use tidewater_wire::{KeyRange, NodeId, errors, pb};
 
 use crate::{manual::*, support::*};
@@ -353,51 +353,6 @@ async fn a_small_disk_drops_its_own_history_and_goes_on_merging() {
     let bytes: u64 = node.runs().iter().map(|(_, bytes)| bytes).sum();
     assert!(bytes < 2 * node.store.state().live_bytes(), "{bytes}");
     assert!(!node.store.history.gaps().is_empty());
-}
-
-#[tokio::test]
-async fn a_disk_is_outgrown_as_soon_as_the_next_checkpoint_lacks_room() {
-    let mut node = Manual::filled(3).await;
-    node.forget_history();
-    node.tend();
-    let (disk, tuning) = (node.disk.image(), node.store.tuning.clone());
-    let position = node.store.capture().point.position;
-    let mut log = Log::open(disk.folder("log").unwrap(), tuning.log).unwrap();
-    while log.last().index.0 < position.index.0 + KEYS as u64 {
-        log.append(Entry {
-            index: log.last().index.next(),
-            term: position.term,
-            data: value(0, 0).into(),
-        });
-        log.sync().unwrap();
-    }
-    drop(log);
-    let (data, log) = (disk.image(), disk.image());
-    let (node, reserve) = (Manual::open(disk, tuning.clone()), tuning.reserve_bytes);
-    for (free, is_outgrown) in [(4 * reserve, false), (reserve + reserve / 4, true)] {
-        node.leave_free(free);
-        node.store.measure_space().unwrap();
-        assert_eq!(node.store.is_short_of_space(), is_outgrown);
-        assert_eq!(node.store.relieve_disk().unwrap(), is_outgrown);
-    }
-
-    // A log on a disk of its own waits for no checkpoint, so the others need not stop.
-    for (path, _) in data.files() {
-        if path.starts_with("log/") {
-            data.remove(&path).unwrap();
-        }
-    }
-    let disks = tidewater_node::machine::Disks {
-        data: data.disk(),
-        log: log.folder("log").unwrap(),
-    };
-    let node = Manual::open_on(data, disks, tuning);
-    for (free, is_outgrown) in [(reserve + reserve / 4, false), (reserve / 2, true)] {
-        node.leave_free(free);
-        node.store.measure_space().unwrap();
-        assert!(node.store.is_short_of_space());
-        assert_eq!(node.store.relieve_disk().unwrap(), is_outgrown, "{free}");
-    }
 }
 
 #[tokio::test]
