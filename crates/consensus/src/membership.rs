@@ -15,7 +15,7 @@ use tidewater_wire::planted::Bug;
 use crate::{DecodeError, proto};
 
 /// The newest format of entries and messages.
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
 /// The most members, learners included. Replicas are not members.
 const MAX_MEMBERS: usize = 32;
 

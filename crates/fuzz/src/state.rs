@@ -234,7 +234,7 @@ fn sample_proposal() -> Proposal {
         slack: Duration::from_millis(150),
         quota_bytes: 10_000,
         reserve_bytes: 600,
-        rules: tidewater_state::Rules::Format3,
+        rules: tidewater_state::Rules::Format4,
         ..Proposal::of(caller, ops)
     }
 }

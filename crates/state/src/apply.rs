@@ -114,7 +114,7 @@ impl State {
                 let plan = plan?;
                 let deletions = match terms.rules {
                     Rules::Original => Deletions::default(),
-                    Rules::Format3 => Deletions::of(plan.deleted_ranges()),
+                    Rules::Format3 | Rules::Format4 => Deletions::of(plan.deleted_ranges()),
                 };
                 let puts = plan.puts();
                 let admitted = self.admit_puts(&caller, &puts, &deletions, terms);

@@ -39,6 +39,8 @@ pub enum Rules {
     Original,
     /// A node of an older format cannot read a proposal that names them.
     Format3,
+    /// Those of format 4, which a node of format 3 cannot read.
+    Format4,
 }
 
 impl Rules {
@@ -46,7 +48,8 @@ impl Rules {
     pub fn of_format(format: u8) -> Self {
         match format {
             ..=2 => Self::Original,
-            3.. => Self::Format3,
+            3 => Self::Format3,
+            4.. => Self::Format4,
         }
     }
 }
@@ -211,6 +214,7 @@ const RESERVE_BYTES: u32 = 17;
 const RULES_OF_FORMAT_3: u32 = 18;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
+const RULES_OF_FORMAT_4: u32 = 20;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -249,8 +253,10 @@ impl Proposal {
         if self.reserve_bytes != 0 {
             encoding::uint64::encode(RESERVE_BYTES, &self.reserve_bytes, &mut out);
         }
-        if self.rules == Rules::Format3 {
-            encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out);
+        match self.rules {
+            Rules::Original => {}
+            Rules::Format3 => encoding::uint64::encode(RULES_OF_FORMAT_3, &1, &mut out),
+            Rules::Format4 => encoding::uint64::encode(RULES_OF_FORMAT_4, &1, &mut out),
         }
         let renewals: Vec<i64> = self.renewals.iter().map(|id| id.0).collect();
         encoding::sfixed64::encode_packed(RENEWALS, &renewals, &mut out);
@@ -297,7 +303,11 @@ impl Proposal {
                 RESERVE_BYTES => proposal.reserve_bytes = number(kind, input)?,
                 RULES_OF_FORMAT_3 => {
                     number(kind, input)?;
-                    proposal.rules = Rules::Format3;
+                    proposal.rules = proposal.rules.max(Rules::Format3);
+                }
+                RULES_OF_FORMAT_4 => {
+                    number(kind, input)?;
+                    proposal.rules = proposal.rules.max(Rules::Format4);
                 }
                 CALLER_AUTH_REVISION => auth_revision = number(kind, input)?,
                 CALLER_TOKEN => {

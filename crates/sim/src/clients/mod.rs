@@ -220,7 +220,7 @@ impl World {
         proposal.quota_bytes = (1 << 40) + self.clients.requests;
         let round = self.begin_round(machine);
         proposal.slack = round.slack;
-        proposal.rules = tidewater_state::Rules::Format3;
+        proposal.rules = tidewater_state::Rules::Format4;
         let request = Request {
             proposal,
             intent,

@@ -97,4 +97,21 @@ fn a_proposal_names_no_rules_until_the_cluster_is_in_format_3() {
     assert_eq!(encoded(1), original[..]);
     assert_eq!(encoded(2), original[..]);
     assert_eq!(encoded(3), [&original[..], &[0x90, 1, 1]].concat());
+    assert_eq!(encoded(4), [&original[..], &[0xa0, 1, 1]].concat());
+}
+
+#[test]
+fn joined_proposals_follow_the_newest_of_their_rules() {
+    use tidewater_state::Rules::{Format3, Format4};
+    for order in [[Format3, Format4], [Format4, Format3]] {
+        let parts = order.map(|rules| {
+            let proposal = Proposal {
+                rules,
+                ..Proposal::default()
+            };
+            proposal.encode()
+        });
+        let joined = Proposal::decode(&parts.concat()[..]).unwrap();
+        assert_eq!(joined.rules, Format4);
+    }
 }
