@@ -17,8 +17,12 @@ use tidewater_storage::{History, HistoryOptions, LogOptions, LogReader, StorageE
 use tidewater_wire::{ClusterId, LogIndex, NodeId};
 
 use super::{
-    Disks, Identity, Image, Point, log,
-    shelf::{Contents, Shelf},
+    boot::{identity::Identity, recovery::Disks},
+    checkpoint::{
+        files::{Contents, Shelf},
+        image::{Image, Point},
+    },
+    commit::log,
 };
 
 /// Longer than an ordinary entry takes.
@@ -34,27 +38,27 @@ pub struct Store {
     pub tuning: Tuning,
     /// A peer's checkpoint that is the newest on the shelf, and that consensus has delivered or
     /// passed. Apply may skip to it, and holds this meanwhile so that no other takes its place.
-    pub(super) shortcut: Mutex<Option<Position>>,
+    pub(crate) shortcut: Mutex<Option<Position>>,
     /// Held for the whole of an entry, so that whoever holds it sees the state between two.
-    pub(super) point: Mutex<Point>,
-    pub(super) state: RwLock<State>,
+    pub(crate) point: Mutex<Point>,
+    pub(crate) state: RwLock<State>,
     /// A copy of the state's access rules, replaced before anything that follows a change to them
     /// can be seen.
     pub auth: ArcSwap<Auth>,
     /// As it is on disk. Held while it is being replaced there.
-    pub(super) saved_identity: Mutex<Identity>,
-    pub(super) notes: Mutex<Notes>,
+    pub(crate) saved_identity: Mutex<Identity>,
+    pub(crate) notes: Mutex<Notes>,
     pub history: Arc<History>,
     pub log: LogReader,
-    pub(super) shelf: Shelf,
-    pub(super) disks: Disks,
-    pub(super) short_of_space: AtomicBool,
+    pub(crate) shelf: Shelf,
+    pub(crate) disks: Disks,
+    pub(crate) short_of_space: AtomicBool,
 }
 
 /// Small facts, behind a lock that is never held for long.
 #[derive(Default)]
 pub(crate) struct Notes {
-    pub withdrawals: super::withdrawals::Withdrawals,
+    pub withdrawals: super::commit::withdrawals::Withdrawals,
     pub applied: LogIndex,
     pub work: u64,
     /// The newest heard of, which may be ahead of what has been applied.
@@ -66,10 +70,10 @@ pub(crate) struct Notes {
     pub covered_work: u64,
     /// Whether one is due, and has had its turn.
     pub checkpoint_is_late: bool,
-    pub(super) fleet_size: super::cadence::FleetSize,
+    pub(crate) fleet_size: super::checkpoint::schedule::FleetSize,
     pub checkpoint_bytes: u64,
-    pub(super) room: super::ballast::Room,
-    pub(super) contents: Contents,
+    pub(crate) room: super::space::ballast::Room,
+    pub(crate) contents: Contents,
     /// Until every value has been written anew.
     pub checkpoint_is_damaged: bool,
     /// It was set aside at the start, only because a read failed.
@@ -84,16 +88,16 @@ pub(crate) struct Notes {
     pub snapshot_served: Option<LogIndex>,
     /// Whether a caller is fetching history.
     pub history_is_lent: bool,
-    pub(super) arrival: super::arrival::Arrival,
+    pub(crate) arrival: super::history::arrival::Arrival,
     pub status: Option<tidewater_consensus::Status>,
     /// As of the log's last sync.
-    pub reach: super::apart::Reach,
+    pub reach: super::boot::split_disks::Reach,
     /// See [`Identity::provisional`].
     pub holds_log: bool,
     /// Another cluster has dialled this node as one of its members.
     pub is_claimed: bool,
     /// Of a copied log that has kept its incarnation.
-    pub stamp_once_sound: Option<super::stamp::Stamp>,
+    pub stamp_once_sound: Option<super::boot::log_identity::Stamp>,
 }
 
 /// Sizes that no operator needs to change. Tests shrink them to reach them.
@@ -191,7 +195,7 @@ impl Store {
     }
 
     /// The other voters, starting at a different one on each node.
-    pub(super) fn other_voters(&self) -> Vec<NodeId> {
+    pub(crate) fn other_voters(&self) -> Vec<NodeId> {
         let mut voters: Vec<_> = self
             .notes()
             .membership
@@ -212,7 +216,7 @@ impl Store {
     }
 
     /// Saves the identity with the newest membership and with `change`, if either is news.
-    pub(super) fn save_identity(
+    pub(crate) fn save_identity(
         &self,
         change: impl FnOnce(&mut Identity),
     ) -> Result<(), StorageError> {

@@ -1,4 +1,4 @@
-//! Serving before the values are in, merging runs, and migrating: the tables in `machine/loader.rs`.
+//! Serving before the values are in, merging runs, and migrating: the tables in `checkpoint/loader.rs`.
 //!
 //! Most of these step a node's jobs by hand, so that it is cold for exactly as long as they want.
 

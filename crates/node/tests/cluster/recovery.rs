@@ -1,4 +1,4 @@
-//! One test for each row of the table in `machine/recovery.rs`.
+//! One test for each row of the table in `boot/recovery.rs`.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! Damaged logs and checkpoints: the tables in `machine/mend.rs` and `machine/scrub.rs`.
+//! Damaged logs and checkpoints: the tables in `boot/log_repair.rs` and `checkpoint/scrub.rs`.
 
 use std::time::Duration;
 

@@ -1,0 +1,394 @@
+//! The one writer of the state.
+//!
+//! A change reaches history before its revision is visible in the state, so whoever has read
+//! revision R can watch from R + 1. The write lock is given up between slices of a long entry:
+//! each command is atomic, so a reader sees a state that some prefix of the log produced.
+
+use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Duration};
+
+use parking_lot::RwLockWriteGuard;
+use tidewater_consensus::{Batch, Committed, Content, Membership, Origin, Position, Refusal, Seq};
+use tidewater_state::{Change, Op, Proposal, Record, Reply, State, Sweep};
+use tidewater_storage::{Loading, Pace, StorageError};
+use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
+
+use crate::machine::{
+    checkpoint::{files::Loaded, image::Image},
+    history::backfill::fill_skipped,
+    store::Store,
+};
+use crate::{Fatal, RETURN_FREED_MEMORY};
+
+/// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
+const ENTRY_WORK: u64 = 2_000;
+const COMMAND_WORK: u64 = 1_000;
+const CHANGE_WORK: u64 = 2_000;
+const RENEWAL_WORK: u64 = 300;
+/// A key that a command only looks at.
+const KEY_WORK: u64 = 32;
+/// A cold disk of 125 MiB/s.
+pub(crate) const BYTE_WORK: u64 = 8;
+/// Readers get the lock after this much work.
+const SLICE_WORK: u64 = 300_000;
+/// Hashes kept for peers to compare: over ten seconds' worth at the busiest.
+const HASHES_KEPT: usize = 1 << 15;
+
+/// What a proposal did.
+#[derive(Default)]
+pub struct Applied {
+    /// For each renewal, the lease's TTL, or 0 if it is gone.
+    pub ttls: Vec<i64>,
+    /// One for each command.
+    pub replies: Vec<Result<Reply, Status>>,
+    /// The store's revision after the last of them.
+    pub revision: Revision,
+}
+
+/// The answer to one of this node's own batches.
+pub type Outcome = (Seq, Result<Applied, Status>);
+
+pub struct Applier {
+    store: Arc<Store>,
+    origin: Origin,
+    /// Where the last snapshot ended.
+    installed: Cell<LogIndex>,
+}
+
+impl Applier {
+    pub fn new(store: Arc<Store>, origin: Origin) -> Self {
+        Self {
+            store,
+            origin,
+            installed: Cell::default(),
+        }
+    }
+
+    /// Loads the few values that these entries may compare or keep. They must not be applied until
+    /// it returns true. False means that one is damaged, and a peer is being asked for it, or for a
+    /// snapshot. Such a snapshot is installed here, and the entries that it covers then do nothing.
+    pub fn prefetch<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a Committed>,
+    ) -> Result<bool, Fatal> {
+        let (store, values) = (&*self.store, self.store.history.values());
+        if !values.is_loading() {
+            return Ok(true);
+        }
+        let applied = store.applied();
+        let batches = (entries.into_iter())
+            .filter(|entry| entry.position.index > applied)
+            .flat_map(|entry| &entry.batches);
+        // Applying reports a proposal that cannot be read.
+        let proposals = batches.filter_map(|batch| match &batch.content {
+            Content::Payload(payload) => Proposal::decode(payload.clone()).ok(),
+            _ => None,
+        });
+        let commands: Vec<_> = proposals.flat_map(|proposal| proposal.commands).collect();
+        let cold = (store.state()).cold_for(commands.iter().map(|command| &command.op));
+        values.fill_all(&cold)?;
+        let awaited = cold.into_iter().find(Record::is_cold);
+        let is_ready = awaited.is_none();
+        store.notes().apply_awaits = awaited;
+        if !is_ready {
+            let shortcut = store.shortcut.lock();
+            if let Some(position) = shortcut.filter(|position| position.index > applied) {
+                tracing::warn!(index = %position.index, "skipping to a snapshot, for lack of a value");
+                self.install(position)?;
+            }
+        }
+        Ok(is_ready)
+    }
+
+    /// Applies the next entry, and appends the answers to this node's batches in it. Returns how
+    /// long ending leases took by `clock`.
+    ///
+    /// Let history's [backlog](tidewater_storage::History::is_backlogged) pass first. Puts that
+    /// keep their values can make a short entry add any amount to it, and then `await_history` is
+    /// called between two commands, with the state open to readers.
+    pub fn apply(
+        &self,
+        entry: Committed,
+        outcomes: &mut Vec<Outcome>,
+        clock: impl Fn() -> Duration,
+        await_history: impl Fn(),
+    ) -> Result<Duration, Fatal> {
+        let store = &*self.store;
+        let mut point = store.point.lock();
+        let index = entry.position.index;
+        if index <= self.installed.get() {
+            // Whoever waits for one of its batches is told that the outcome is unknown.
+            return Ok(Duration::ZERO);
+        }
+        assert_eq!(
+            index,
+            point.position.index.next(),
+            "entries are applied in order"
+        );
+        let mut proposals = VecDeque::new();
+        for batch in &entry.batches {
+            if let Content::Payload(payload) = &batch.content {
+                point.work += BYTE_WORK * payload.len() as u64;
+                let proposal = Proposal::decode(payload.clone())
+                    .map_err(|error| Fatal::unreadable(format!("log entry {index}"), error))?;
+                proposals.push_back(proposal);
+            }
+        }
+        let mut writer = Writer {
+            store,
+            state: store.state.write(),
+            changes: Vec::new(),
+            work: ENTRY_WORK,
+            work_at_slice: 0,
+            prepared: 0,
+            await_history: &await_history,
+        };
+        // Loading a state is no work of the log's.
+        writer.state.take_effort();
+        let compacted = writer.state.compact_revision();
+        if let Some(seed) = entry.seed {
+            writer
+                .state
+                .begin_lineage(point.membership.lineage, &seed.secret);
+            store.auth.store(Arc::new(writer.state.auth().clone()));
+            writer.state.date_restore(seed.time);
+            if writer.state.skip_towards(seed.time) {
+                store.history.jump(writer.state.revision());
+                // So that no gap shows. The backfiller tries again, and reports a failure.
+                let _ = fill_skipped(&store.history, writer.state.skipped());
+            }
+        }
+        point.reigns.note_next(entry.position, entry.nonce);
+        writer.state.advance_clock(entry.advance);
+        writer.state.set_date(entry.date);
+        let renewals = proposals.iter().flat_map(|proposal| &proposal.renewals);
+        writer.state.look_ahead_to_renewals(renewals.copied());
+        for Batch {
+            origin,
+            seq,
+            content,
+        } in entry.batches
+        {
+            let ours = origin == self.origin;
+            let result = match content {
+                Content::Payload(_) => {
+                    let proposal = proposals.pop_front().expect("one for each payload");
+                    Ok(writer.propose(proposal, &proposals, ours))
+                }
+                Content::Membership(membership) => {
+                    writer.forget_all_but(&membership);
+                    store.learn(&membership);
+                    if membership.version > point.membership.version {
+                        point.membership = membership;
+                    }
+                    Ok(Applied {
+                        revision: writer.state.revision(),
+                        ..Applied::default()
+                    })
+                }
+                Content::Refused(refusal) => Err(explain(refusal)),
+            };
+            outcomes.extend(ours.then_some((seq, result)));
+        }
+        let started = clock();
+        writer.expire();
+        let expiring = clock() - started;
+        writer.publish();
+        point.position = entry.position;
+        point.work += writer.work;
+        let state = RwLockWriteGuard::downgrade(writer.state);
+        if state.compact_revision() != compacted {
+            store.history.compact(state.oldest_start());
+        }
+
+        let hash = state.hash();
+        let mut notes = store.notes();
+        (notes.applied, notes.work) = (index, point.work);
+        notes.fleet_size.note(state.lease_count(), point.work);
+        if notes.hashes.len() == HASHES_KEPT {
+            notes.hashes.pop_front();
+        }
+        notes.hashes.push_back(hash);
+        Ok(expiring)
+    }
+
+    /// Replaces the state with the checkpoint at `position`, which came from a peer.
+    ///
+    /// Only its keys are loaded, and readers do not wait for that. The old state goes before the
+    /// values come, so memory does not double.
+    pub fn install(&self, position: Position) -> Result<(), Fatal> {
+        let store = &*self.store;
+        if position.index <= self.installed.get() {
+            return Ok(());
+        }
+        let is_newest = store
+            .shelf
+            .point()?
+            .is_some_and(|point| point.position == position);
+        let loaded = store.shelf.load(store.tuning.load_threads)?;
+        let missing = || StorageError::NotFound(format!("the snapshot at {}", position.index));
+        let Loaded { image, loading, .. } = loaded.filter(|_| is_newest).ok_or_else(missing)?;
+        // The jump drops what is unsealed, and entries may have been applied since the fetch ended.
+        match store.history.seal_at(Pace::Steady, store.history.head()) {
+            Ok(()) | Err(StorageError::Full(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        store.replace_state(image, loading);
+        self.installed.set(position.index);
+        Ok(())
+    }
+}
+
+impl Store {
+    /// A snapshot that is being fetched must wait until apply has come this far.
+    pub fn note_replayable(&self, through: LogIndex) {
+        self.notes().replayable = through;
+    }
+
+    /// Consensus has seen the snapshot that was just fetched, so apply may use it if it is held up.
+    pub fn allow_skip_to(&self, snapshot: Position) {
+        *self.shortcut.lock() = Some(snapshot);
+    }
+
+    /// Call from the thread that applies, or before there is one.
+    pub(crate) fn replace_state(&self, image: Image, loading: Option<Loading>) {
+        let mut point = self.point.lock();
+        let mut state = self.state.write();
+        self.history.values().begin(loading);
+        self.auth.store(Arc::new(image.state.auth().clone()));
+        self.history.compact(image.state.oldest_start());
+        self.history.jump(image.state.revision());
+        let old = std::mem::replace(&mut *state, image.state);
+        *point = image.point;
+        self.learn(&point.membership);
+        let mut notes = self.notes();
+        (notes.applied, notes.work) = (point.position.index, point.work);
+        notes.hashes = [state.hash()].into();
+        (notes.apply_awaits, notes.needs_snapshot) = (None, false);
+        drop((notes, state, point));
+        drop(old);
+        RETURN_FREED_MEMORY.get().inspect(|give_back| give_back());
+    }
+}
+
+/// The write lock, and what has been done under it.
+struct Writer<'a> {
+    store: &'a Store,
+    state: RwLockWriteGuard<'a, State>,
+    /// Not yet in history.
+    changes: Vec<Change>,
+    work: u64,
+    work_at_slice: u64,
+    /// How many of the coming commands the state has looked ahead to.
+    prepared: usize,
+    await_history: &'a dyn Fn(),
+}
+
+impl Writer<'_> {
+    fn propose(&mut self, proposal: Proposal, later: &VecDeque<Proposal>, ours: bool) -> Applied {
+        let terms = proposal.terms();
+        let mut applied = Applied::default();
+        for lease in proposal.renewals {
+            let ttl = self.state.renew(lease, terms.slack);
+            applied.ttls.extend(ours.then_some(ttl));
+            self.spend(RENEWAL_WORK, 0);
+        }
+        let mut commands = proposal.commands.into_iter();
+        while let Some(command) = commands.next() {
+            if self.prepared == 0 {
+                let later = later.iter().flat_map(|proposal| &proposal.commands);
+                let coming = [&command].into_iter().chain(commands.as_slice());
+                self.prepared = self.state.look_ahead(coming.chain(later));
+            }
+            self.prepared -= 1;
+            let before = self.changes.len();
+            let changes_rules = matches!(command.op, Op::Auth(_));
+            let mut sweep = None;
+            let reply =
+                (self.state).apply_or_sweep(command, terms, ours, &mut self.changes, &mut sweep);
+            if changes_rules {
+                self.store.auth.store(Arc::new(self.state.auth().clone()));
+            }
+            applied.replies.extend(ours.then_some(reply));
+            let effort = self.state.take_effort();
+            let work = KEY_WORK * effort.keys as u64 + BYTE_WORK * effort.kept_bytes as u64;
+            self.finish_step(COMMAND_WORK + work, before, sweep);
+            if effort.kept_bytes > 0 && self.store.history.is_backlogged() {
+                self.publish();
+                RwLockWriteGuard::unlocked(&mut self.state, self.await_history);
+            }
+        }
+        applied.revision = self.state.revision();
+        applied
+    }
+
+    /// Follows a step that made the changes from `before` on, and then `sweep`.
+    fn finish_step(&mut self, work: u64, before: usize, sweep: Option<Sweep>) {
+        let mut count = self.changes.len() - before;
+        if let Some(sweep) = sweep {
+            count += sweep.removed.len();
+            self.add_sweep(sweep);
+        }
+        self.spend(work, count);
+    }
+
+    /// The tombstones of a vast deletion are left to other threads.
+    fn add_sweep(&mut self, sweep: Sweep) {
+        if !self.store.history.is_vast(sweep.removed.len()) {
+            return self.changes.extend(sweep.changes());
+        }
+        self.publish();
+        self.store.history.append_sweep(Arc::new(sweep));
+    }
+
+    fn expire(&mut self) {
+        let (mut before, mut sweep) = (self.changes.len(), None);
+        while let ended @ 1.. = self.state.expire_some(&mut self.changes, &mut sweep) {
+            self.finish_step(COMMAND_WORK * ended as u64, before, sweep.take());
+            before = self.changes.len();
+        }
+    }
+
+    fn forget_all_but(&mut self, membership: &Membership) {
+        let published = self.state.members().iter().map(|member| NodeId(member.id));
+        let gone: Vec<_> = published.filter(|id| !membership.has_member(*id)).collect();
+        for id in gone {
+            self.state.remove_member(id);
+        }
+    }
+
+    /// Counts a step and the changes that it made, and lets readers in if a slice is over.
+    fn spend(&mut self, work: u64, changes: usize) {
+        self.work += work + CHANGE_WORK * changes as u64;
+        if self.work - self.work_at_slice >= SLICE_WORK {
+            self.work_at_slice = self.work;
+            self.publish();
+            RwLockWriteGuard::bump(&mut self.state);
+        }
+    }
+
+    fn publish(&mut self) {
+        if !self.changes.is_empty() {
+            self.store.history.append(std::mem::take(&mut self.changes));
+        }
+    }
+}
+
+/// The work that one put of a small value is reckoned at.
+pub(crate) const PUT_WORK: u64 = COMMAND_WORK + CHANGE_WORK;
+
+/// A removal must be checked again.
+pub const MEMBERS_CHANGED: Status =
+    Status::constant(Code::Aborted, "tidewater: the members changed meanwhile");
+
+fn explain(refusal: Refusal) -> Status {
+    match refusal {
+        Refusal::IdExists => errors::MEMBER_EXISTS,
+        Refusal::PeerUrlExists => errors::PEER_URL_EXISTS,
+        Refusal::NotFound => errors::MEMBER_NOT_FOUND,
+        Refusal::NotLearner => errors::MEMBER_NOT_LEARNER,
+        Refusal::LearnerBehind => errors::LEARNER_NOT_READY,
+        Refusal::WouldLoseQuorum => errors::MEMBER_NOT_ENOUGH_STARTED,
+        Refusal::Outdated => MEMBERS_CHANGED,
+        Refusal::TooManyMembers => Status::new(errors::TOO_MANY_LEARNERS.code, refusal.to_string()),
+    }
+}

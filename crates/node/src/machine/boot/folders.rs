@@ -1,0 +1,144 @@
+//! A node's data folder and its log's, as a pair.
+//!
+//! Both hold a count of the times that the log has moved, to `--wal-dir` or to another disk. A log
+//! that was left behind has a lower count than the data folder. If a copy of it went on under the
+//! same incarnation it is *superseded*: to serve from it would be a rollback that nobody can see.
+
+use std::sync::Arc;
+
+use bytes::Buf;
+use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
+use tidewater_wire::{LogIndex, NodeId};
+
+use super::{
+    identity::FILE as IDENTITY_FILE,
+    recovery::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER},
+};
+use crate::machine::checkpoint::files::DELTA_FOLDER;
+
+const MOVES_FILE: &str = "log-moves";
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Moves {
+    count: u64,
+    /// Of the log's folder since then.
+    birthmark: Birthmark,
+    /// Logs with a lower count are superseded.
+    least_count: u64,
+    /// The log's. Others that bear it are superseded too, whichever build made the move.
+    incarnation: u64,
+}
+
+impl Moves {
+    /// `None` if the file is damaged.
+    fn load(disk: &Arc<dyn Disk>) -> Result<Option<Self>, StorageError> {
+        let bytes = match read_small_file(disk, MOVES_FILE) {
+            Err(StorageError::Damaged { .. }) => return Ok(None),
+            read => read?.unwrap_or_default(),
+        };
+        let mut fields = &bytes[..];
+        let [count, inode, born, least_count, incarnation] =
+            [(); 5].map(|()| fields.try_get_u64_le().unwrap_or(0));
+        Ok(Some(Self {
+            count,
+            birthmark: Birthmark { inode, born },
+            least_count,
+            incarnation,
+        }))
+    }
+}
+
+impl Disks {
+    /// Call before the node takes part. What a start finds need not be on the device: it may have
+    /// just been copied there, and the node is about to build on it.
+    pub fn make_durable(&self, threads: usize) -> Result<(), StorageError> {
+        let mut folders = vec![self.log.clone()];
+        for name in [CHECKPOINT_FOLDER, DELTA_FOLDER, HISTORY_FOLDER] {
+            folders.push(self.data.folder(name)?);
+        }
+        let mut items = vec![
+            (&self.data, Some(IDENTITY_FILE.to_owned())),
+            (&self.data, None),
+        ];
+        for folder in &folders {
+            let files = folder.list()?.into_iter().map(Some);
+            items.extend(files.chain([None]).map(|name| (folder, name)));
+        }
+        // Whoever needs a file that cannot be opened reports that.
+        let sync = |(folder, name): &(&Arc<dyn Disk>, Option<String>)| match name {
+            Some(name) => folder.open(name).map_or(Ok(()), |file| file.sync()),
+            None => folder.sync_folder(),
+        };
+        std::thread::scope(|scope| {
+            let shares = items.chunks(items.len().div_ceil(threads));
+            let syncing = shares.map(|share| scope.spawn(|| share.iter().try_for_each(sync)));
+            let mut threads = Vec::from_iter(syncing).into_iter();
+            threads.try_for_each(|thread| thread.join().expect("a sync does not panic"))
+        })
+    }
+
+    /// Notes that the node runs with this log from now on, which `supersedes` the others if it is a
+    /// copy that keeps its incarnation.
+    pub(crate) fn pair(&self, incarnation: NodeId, supersedes: bool) -> Result<(), StorageError> {
+        let [in_log, in_data] = [Moves::load(&self.log)?, Moves::load(&self.data)?];
+        let birthmark = self.log.birthmark()?;
+        let has_stayed = in_log.is_some_and(|moves| {
+            moves.birthmark.matches(birthmark) && moves.incarnation == incarnation.0
+        });
+        if in_log == in_data && has_stayed && !supersedes {
+            return Ok(());
+        }
+        let [in_log, in_data] = [in_log, in_data].map(Option::unwrap_or_default);
+        let count = in_log.count.max(in_data.count) + 1;
+        let least_count = if supersedes {
+            count
+        } else {
+            in_data.least_count
+        };
+        let bytes = [
+            count,
+            birthmark.inode,
+            birthmark.born,
+            least_count,
+            incarnation.0,
+        ]
+        .map(u64::to_le_bytes);
+        // The log's first, so that a crash does not make it look left behind.
+        let write = |disk| write_small_file(disk, MOVES_FILE, bytes.as_flattened());
+        match [&self.log, &self.data].into_iter().try_for_each(write) {
+            Err(StorageError::Full(_)) => Ok(()),
+            written => written,
+        }
+    }
+
+    /// Whether the node has run with another log since it last ran with this one.
+    pub(crate) fn is_log_left_behind(&self) -> Result<bool, StorageError> {
+        self.is_log_before(|in_data| in_data.count)
+    }
+
+    pub(crate) fn is_log_superseded(&self, incarnation: NodeId) -> Result<bool, StorageError> {
+        self.is_log_before(|in_data| match in_data.incarnation == incarnation.0 {
+            true => in_data.count,
+            false => in_data.least_count,
+        })
+    }
+
+    /// Whether an older build, which counts no moves, has written a checkpoint beyond the log's end.
+    /// A crash can leave that too, but never on a majority, and so never on a sole voter.
+    pub(crate) fn is_log_outrun(
+        &self,
+        last: LogIndex,
+        checkpointed: LogIndex,
+    ) -> Result<bool, StorageError> {
+        Ok(LogIndex(0) < last && last < checkpointed && self.is_of_an_older_build()?)
+    }
+
+    pub(crate) fn is_of_an_older_build(&self) -> Result<bool, StorageError> {
+        Ok(Moves::load(&self.data)? == Some(Moves::default()))
+    }
+
+    fn is_log_before(&self, count: impl Fn(Moves) -> u64) -> Result<bool, StorageError> {
+        let both = Moves::load(&self.log)?.zip(Moves::load(&self.data)?);
+        Ok(both.is_some_and(|(in_log, in_data)| in_log.count < count(in_data)))
+    }
+}

@@ -1,0 +1,315 @@
+//! Repairs a damaged log before consensus starts, so that Raft never sees a hole.
+//!
+//! The first of these that applies is done:
+//!
+//! | When | The node | Test in `tests/cluster/repair.rs` |
+//! |---|---|---|
+//! | Its checkpoint covers the gaps | Starts its log after them | `a_lone_node_passes_over_what_it_does_not_need` |
+//! | It is the only voter | Stops | `a_lone_node_with_damage_stops_and_says_why`, in `recovery.rs` |
+//! | Peers hold the lost entries, even damaged peers | Fetches them | `gaps_on_every_node_cost_no_incarnation` |
+//! | A peer has applied past them | Starts its log there, and fetches a snapshot | `a_gap_that_peers_have_trimmed_is_closed_by_a_snapshot` |
+//! | Its tail is lost and a peer has a leader, or it is a replica | Becomes a new incarnation | `a_lost_tail_costs_the_incarnation` |
+//! | Reads had failed, and succeed now | Uses its log as it is | `a_log_that_could_not_be_read_is_used_once_it_can_be` |
+//! | None of these | Waits, changes nothing, and answers its peers | `a_lost_tail_costs_the_incarnation` |
+//!
+//! Only a new incarnation gives up a promise. The others keep their term and their vote, and every
+//! entry that they acknowledged, unless it is committed or conflicts with one that is.
+
+use std::{
+    io,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use prost::Message;
+use tidewater_storage::{DamagedLog, Entry, LogGap, Position, StorageError};
+use tidewater_wire::{LogIndex, Term};
+
+use super::{
+    enrolment::{Enrolled, Tenure},
+    identity::Identity,
+    log_identity::Names,
+    recovery::Disks,
+};
+use crate::Fatal;
+use crate::machine::{
+    checkpoint::{files::Shelf, image::Point},
+    protocol::{
+        calls::{
+            Call, OTHER_LINEAGE, Question, Request, Response, UNKNOWN_QUESTION, ask, describe,
+        },
+        description::{Description, Stage},
+    },
+    store::{Store, Tuning},
+};
+
+const BYTES_PER_OFFER: usize = 4 << 20;
+/// A log that could not be read is read again after this many rounds of asking.
+const WAITS_PER_READ: u32 = 8;
+
+/// A node whose [`recover`](crate::machine::recover) has failed with [`Fatal::DamagedLog`]. Until it is
+/// done it must [`answer`](Self::answer) its peers, which may need it to repair themselves.
+pub struct Mender {
+    /// Never held across a call, since the peer may be calling us.
+    log: RwLock<DamagedLog>,
+    damage: String,
+    checkpoint: Position,
+    waits: AtomicU32,
+    description: Description,
+}
+
+pub enum Mending {
+    /// The new log is durable. Recover again.
+    Done,
+    /// A gap has shrunk. Ask again at once.
+    Busy,
+    /// Ask again in a while. It says what for.
+    Waiting(String),
+}
+
+/// A [`LogGap`], and whose it is.
+#[derive(Clone, Message)]
+pub(crate) struct Wanted {
+    #[prost(fixed64, tag = "1")]
+    cluster: u64,
+    #[prost(fixed64, tag = "2")]
+    lineage: u64,
+    #[prost(uint64, tag = "3")]
+    after: u64,
+    #[prost(uint64, tag = "4")]
+    through: u64,
+    #[prost(message, required, tag = "5")]
+    anchor: Item,
+}
+
+#[derive(Message)]
+struct Offer {
+    #[prost(message, repeated, tag = "1")]
+    entries: Vec<Item>,
+    #[prost(message, optional, tag = "2")]
+    applied: Option<Item>,
+}
+
+/// An entry, or only its position.
+#[derive(Clone, Message)]
+struct Item {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(bytes = "bytes", tag = "3")]
+    data: Bytes,
+}
+
+impl Mender {
+    pub fn open(disks: &Disks, tuning: &Tuning, enrolled: &Enrolled) -> Result<Self, Fatal> {
+        let identity = enrolled.identity.clone();
+        let mut log = DamagedLog::open(disks.log.clone(), tuning.log)?;
+        if Names::in_state(log.hard_state()).is_some_and(|names| names.is_foreign_to(&identity)) {
+            return Err(Fatal::ForeignLog("cluster"));
+        }
+        let checkpoint = match Shelf::open(&disks.data)?.load(tuning.load_threads) {
+            Err(Fatal::Storage(StorageError::Damaged { .. })) => None,
+            loaded => loaded?.map(|loaded| loaded.image.point),
+        };
+        let checkpoint = checkpoint.filter(|point| is_ours(&identity, point));
+        let checkpoint = checkpoint.as_ref().map(position).unwrap_or_default();
+        let damage = log.damage().map(ToString::to_string).unwrap_or_default();
+        log.skip_to_checkpoint(checkpoint);
+        if !log.is_whole() && identity.is_alone() {
+            return Err(Fatal::NoPeerToRepair(damage));
+        }
+        tracing::warn!(damage, "repairing the log");
+        Ok(Self {
+            log: RwLock::new(log),
+            damage,
+            checkpoint,
+            waits: 0.into(),
+            description: Description {
+                identity,
+                incarnation: enrolled.stamp.names.incarnation,
+                stage: Stage::Leaderless,
+                copied: enrolled.tenure != Tenure::Kept,
+                ..Description::default()
+            },
+        })
+    }
+
+    /// The peer URLs to ask.
+    pub fn contacts(&self) -> Vec<String> {
+        self.description.identity.urls_of_others()
+    }
+
+    pub fn answer(&self, request: Request) -> Response {
+        let Some(Question::Entries(wanted)) = &request.question else {
+            return self.description.answer(request);
+        };
+        let gap = wanted.gap_for(&self.description.identity);
+        let entries = gap.map(|gap| self.log.read().supply(gap, BYTES_PER_OFFER));
+        entries.map(|entries| Offer::of(entries, None)).into()
+    }
+
+    /// Asks each of the contacts that could be reached. Call it first with none.
+    pub fn step(&self, peers: &mut [Box<dyn Call>]) -> Result<Mending, StorageError> {
+        let (gap, tail_is_lost) = {
+            let log = self.log.read();
+            (log.gap(), log.tail_is_lost())
+        };
+        let needed = match gap {
+            None if !tail_is_lost => None,
+            _ if self.description.identity.replica || (tail_is_lost && self.is_led(peers)) => {
+                if self.log.read().has_healed()? {
+                    return Ok(Mending::Done);
+                }
+                tracing::warn!("setting the damaged log aside, to catch up from the leader");
+                self.log.write().give_up(self.checkpoint);
+                None
+            }
+            Some(gap) if !tail_is_lost => match self.close(gap, peers) {
+                true => return Ok(Mending::Busy),
+                false => Some(format!("a peer that holds entry {}", gap.through)),
+            },
+            _ => Some("the other members to elect a leader".into()),
+        };
+        let Some(needed) = needed else {
+            return self.log.read().rewrite().map(|()| Mending::Done);
+        };
+        let is_time_to_read = self.waits.fetch_add(1, Relaxed) % WAITS_PER_READ == 1;
+        if is_time_to_read && self.log.read().has_healed()? {
+            return Ok(Mending::Done);
+        }
+        Ok(Mending::Waiting(format!(
+            "{}. Waiting for {needed}, with every file kept. If all members are running and this \
+             goes on, stop them, run `tidewater backup --from-data-dir` on each, and restore the \
+             newest",
+            self.damage
+        )))
+    }
+
+    fn is_led(&self, peers: &mut [Box<dyn Call>]) -> bool {
+        let own = Names::of(&self.description.identity, self.description.incarnation);
+        let mut answers = peers.iter_mut().flat_map(|peer| describe(&mut **peer));
+        answers.any(|peer| peer.stage == Stage::Led && !own.is_foreign_to(&peer.identity))
+    }
+
+    /// A peer of format 1 offers no entries, but a snapshot of its says how far it has applied.
+    fn ask_old(&self, peer: &mut dyn Call) -> io::Result<Offer> {
+        let point = Point::decode(&ask(peer, Question::Snapshot(0))?).map_err(io::Error::other)?;
+        Ok(Offer {
+            entries: Vec::new(),
+            applied: is_ours(&self.description.identity, &point).then(|| position(&point).into()),
+        })
+    }
+
+    /// Returns whether the gap has shrunk.
+    fn close(&self, gap: LogGap, peers: &mut [Box<dyn Call>]) -> bool {
+        let identity = &self.description.identity;
+        let wanted = Wanted {
+            cluster: identity.cluster.0,
+            lineage: identity.membership.lineage,
+            after: gap.after.0,
+            through: gap.through.0,
+            anchor: gap.anchor.into(),
+        };
+        let mut applied = Vec::new();
+        for peer in peers {
+            let offer = match ask(&mut **peer, Question::Entries(wanted.clone())) {
+                Err(error) if error.to_string() == UNKNOWN_QUESTION => self.ask_old(&mut **peer),
+                answer => answer.and_then(|it| Offer::decode(it).map_err(io::Error::other)),
+            };
+            let Ok(offer) = offer else { continue };
+            let mut log = self.log.write();
+            if log.fill(offer.entries.into_iter().map(Entry::from).collect()) {
+                log.skip_to_checkpoint(self.checkpoint);
+                return true;
+            }
+            applied.extend(offer.applied.map(|item| Entry::from(item).position()));
+        }
+        // The lowest that will do, since more peers can then give the snapshot.
+        applied.sort_by_key(|position| position.index);
+        let mut log = self.log.write();
+        applied.into_iter().any(|applied| log.skip_to_peer(applied))
+    }
+}
+
+impl Enrolled {
+    /// Whether the node enrolled while it could read neither its stamp nor its log. It must enrol
+    /// again once the log is whole, or it would take an intact log for another incarnation's.
+    pub fn missed_log(&self, disks: &Disks, tuning: &Tuning) -> Result<bool, StorageError> {
+        if self.stamp.names != Names::default() {
+            return Ok(false);
+        }
+        let log = DamagedLog::open(disks.log.clone(), tuning.log)?;
+        Ok(log.damage().is_some() || Names::in_state(log.hard_state()).is_some())
+    }
+}
+
+impl Store {
+    /// A running node's answer to a [`Mender`].
+    pub(crate) fn offer_entries(&self, wanted: &Wanted) -> Result<Bytes, String> {
+        let gap = wanted.gap_for(&self.identity())?;
+        let applied = position(&self.point.lock());
+        let entries = self.log.supply(gap, BYTES_PER_OFFER);
+        Ok(Offer::of(entries, Some(applied)))
+    }
+}
+
+fn is_ours(identity: &Identity, point: &Point) -> bool {
+    point.cluster == identity.cluster && !identity.membership.is_foreign(point.membership.lineage)
+}
+
+pub(crate) fn position(point: &Point) -> Position {
+    Position {
+        index: point.position.index,
+        term: point.position.term,
+    }
+}
+
+impl Wanted {
+    /// Equal terms mean nothing between clusters.
+    fn gap_for(&self, own: &Identity) -> Result<LogGap, String> {
+        if self.cluster != own.cluster.0 || own.membership.is_foreign(self.lineage) {
+            return Err(OTHER_LINEAGE.into());
+        }
+        Ok(LogGap {
+            after: LogIndex(self.after),
+            through: LogIndex(self.through),
+            anchor: Entry::from(self.anchor.clone()).position(),
+        })
+    }
+}
+
+impl Offer {
+    fn of(entries: Vec<Entry>, applied: Option<Position>) -> Bytes {
+        let item = |entry: Entry| Item {
+            data: entry.data.clone(),
+            ..entry.position().into()
+        };
+        let offer = Self {
+            entries: entries.into_iter().map(item).collect(),
+            applied: applied.map(Item::from),
+        };
+        offer.encode_to_vec().into()
+    }
+}
+
+impl From<Position> for Item {
+    fn from(Position { index, term }: Position) -> Self {
+        Self {
+            index: index.0,
+            term: term.0,
+            data: Bytes::new(),
+        }
+    }
+}
+
+impl From<Item> for Entry {
+    fn from(Item { index, term, data }: Item) -> Self {
+        Self {
+            index: LogIndex(index),
+            term: Term(term),
+            data,
+        }
+    }
+}

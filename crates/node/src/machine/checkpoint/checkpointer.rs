@@ -1,0 +1,742 @@
+//! Writes checkpoints: of our own state when one is due, of a peer's when consensus or
+//! apply needs one.
+//!
+//! [`Cadence`] says when one is due. Most write the index and a run of what has changed, and a
+//! [`Merger`] works between them. One that must replace damaged runs, or free a full disk, writes
+//! every value instead.
+//!
+//! On a disk that is filling, one is also due when it would free room: by letting the log be
+//! trimmed, or by finding the runs of keys that have since been deleted. One is due at
+//! once if the [scrubber](super::scrub) has found damage.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tidewater_state::{Chunk, Record, State};
+use tidewater_storage::{Io, Pace, Patience, StorageError};
+use tidewater_wire::{LogIndex, NodeId, Revision};
+
+use super::{
+    files::{Contents, Loaded},
+    image::Point,
+    manifest::{NamedRun, Runs},
+    merger::Merger,
+    schedule::Cadence,
+    scrub::Scrubber,
+    writer::{Draft, Walk, Written},
+};
+use crate::Fatal;
+use crate::machine::{
+    history::compaction::DateKeeper,
+    protocol::calls::{Call, Peers, Question, UNKNOWN_QUESTION, ask},
+    store::{Notes, Store},
+};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A checkpoint that did not fit waits this long, unless there is more room or less data sooner.
+const CRAMPED_DELAY: Duration = Duration::from_secs(15);
+/// How long a checkpoint waits in a flood for history's own thread to seal what it needs. Until it
+/// is pressing it gets little of a busy core, and the cluster's writes would slow to its pace.
+const SEAL_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a snapshot that has arrived waits for its sender to seal the history that it skips.
+const SENDER_PATIENCE: Duration = Duration::from_secs(5);
+/// The log that no checkpoint covers may reach this part of the free space.
+const LOG_ROOM_DIVISOR: u64 = 2;
+/// On a full disk, every value is written anew once this part of the data has been deleted.
+const SHRUNK_DIVISOR: u64 = 4;
+/// Less than this part of the reserve is not worth a checkpoint.
+const NOTABLE_DIVISOR: u64 = 8;
+
+pub struct Checkpointer {
+    store: Arc<Store>,
+    job: Option<Job>,
+    /// A snapshot that consensus wants: from whom, and what it must include.
+    wanted: Option<(NodeId, LogIndex)>,
+    /// How many snapshots apply has needed, so that the peers are asked in turn.
+    turn: usize,
+    cadence: Cadence,
+    /// In a flood, each checkpoint is followed by a rest as long as its index took, unless the next
+    /// is pressing. Its run earns none: the next would only be larger by as much.
+    rest_until: Duration,
+    retry_at: Duration,
+    /// After a merge that did not fit.
+    shrink_at: Duration,
+    merger: Option<Merger>,
+    /// A merged run that the next index is to name.
+    merged: Option<NamedRun>,
+    /// Whether the folder may hold runs that nothing needs. Never while it is in doubt which index
+    /// is the newest.
+    is_untidy: bool,
+    /// The live bytes in the last checkpoint, if that wrote every value.
+    whole_live_bytes: Option<u64>,
+    /// The live bytes in the last checkpoint, if that was our own.
+    last_written: Option<u64>,
+    dates: DateKeeper,
+    /// Set when a checkpoint did not fit. Each try takes the log's last room for a moment.
+    cramped: Option<Cramped>,
+    scrubber: Scrubber,
+    /// With a checkpoint that could not be read.
+    patience: Patience,
+}
+
+/// How things stood when a checkpoint did not fit.
+#[derive(Clone, Copy)]
+struct Cramped {
+    at: Duration,
+    free_bytes: u64,
+    live_bytes: u64,
+}
+
+struct Job {
+    point: Point,
+    source: Source,
+    draft: Draft,
+    stamp: u64,
+    names_merged: bool,
+    started: Duration,
+    /// History must be sealed this far first, since replay cannot make earlier history again.
+    needs_history: Revision,
+    /// Of a member's snapshot, until the sender has sealed that far. No log here will have those
+    /// revisions, so their history must not depend on the sender's checkpoint and memory alone.
+    unsealed_at_sender: Option<Revision>,
+    /// When its last chunk was written.
+    written: Option<Duration>,
+}
+
+enum Source {
+    Own {
+        walk: Box<Walk>,
+        /// Whether it writes every value.
+        is_whole: bool,
+        /// Whether every value was loaded when it began.
+        is_warm: bool,
+    },
+    Peer(Box<dyn Call>),
+}
+
+pub enum Progress {
+    /// Call again in a tenth of a second or so.
+    Idle,
+    /// Call again at once.
+    Busy,
+    /// A checkpoint of our own is durable, and took this long.
+    Written(Duration),
+    /// A peer's is durable. Offer it to consensus, and have it installed or declined before the
+    /// next step.
+    Fetched(Point),
+}
+
+/// Why a job ended early. Only the disk's failures can be fatal.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Peer(#[from] io::Error),
+    #[error(transparent)]
+    Disk(#[from] StorageError),
+}
+
+impl Checkpointer {
+    /// Make it before any entry is applied.
+    pub fn new(store: Arc<Store>) -> Self {
+        let dates = DateKeeper::resume(&store);
+        let work = store.notes().work;
+        Self {
+            store,
+            job: None,
+            wanted: None,
+            turn: 0,
+            cadence: Cadence::new(work),
+            rest_until: Duration::ZERO,
+            retry_at: Duration::ZERO,
+            shrink_at: Duration::ZERO,
+            merger: None,
+            merged: None,
+            is_untidy: true,
+            whole_live_bytes: None,
+            last_written: None,
+            dates,
+            cramped: None,
+            scrubber: Scrubber::default(),
+            patience: Patience::default(),
+        }
+    }
+
+    /// Answers [`Output::FetchSnapshot`](tidewater_consensus::Output::FetchSnapshot).
+    pub fn want_snapshot(&mut self, from: NodeId, at_least: LogIndex) {
+        let fetching = matches!(
+            self.job,
+            Some(Job {
+                source: Source::Peer(_),
+                ..
+            })
+        );
+        if !fetching && at_least > self.store.applied() {
+            self.wanted = Some((from, at_least));
+        }
+    }
+
+    /// Wants a snapshot if apply is held up by a value that no peer has any more.
+    fn unblock_apply(&mut self, now: Duration) {
+        if now < self.retry_at || self.wanted.is_some() || !self.store.notes().needs_snapshot {
+            return;
+        }
+        // Waits out an install, which ends the need.
+        let shortcut = *self.store.shortcut.lock();
+        let is_needed = std::mem::take(&mut self.store.notes().needs_snapshot);
+        let (applied, peers) = (self.store.applied(), self.store.other_voters());
+        if is_needed
+            && shortcut.is_none_or(|position| position.index <= applied)
+            && let Some(peer) = peers.get(self.turn % peers.len().max(1))
+        {
+            self.turn += 1;
+            self.want_snapshot(*peer, applied.next());
+        }
+    }
+
+    /// Tries a checkpoint again that could not be read at the start, for as long as the node has no
+    /// other. Its peers may all be in the same plight.
+    fn take_back(&mut self, now: Duration) -> Result<Option<Point>, StorageError> {
+        let (store, base) = (&self.store, self.store.log.base().index);
+        let is_wanted = store.notes().checkpoint_is_unreadable && store.applied() < base;
+        if !is_wanted
+            || self.job.is_some()
+            || !self.patience.is_due(now)
+            || !store.shelf.take_back()?
+        {
+            return Ok(None);
+        }
+        let fits = |point: &Point| {
+            let is_foreign = store.membership().is_foreign(point.membership.lineage);
+            point.position.index >= base && point.cluster == store.cluster && !is_foreign
+        };
+        match store.shelf.load(store.tuning.load_threads) {
+            Ok(Some(Loaded {
+                image, contents, ..
+            })) if fits(&image.point) => {
+                tracing::info!("the checkpoint that was set aside can be read again");
+                store.notes().adopt(&image.point, contents);
+                self.wanted = None;
+                return Ok(Some(image.point));
+            }
+            Err(Fatal::Storage(damage)) if damage.may_pass() => {
+                self.patience
+                    .endures(now, store.tuning.history.read_patience());
+            }
+            _ => store.notes().checkpoint_is_unreadable = false,
+        }
+        store.shelf.set_aside().map(|()| None)
+    }
+
+    /// Whether runs are being merged, or the result waits for an index to name it.
+    pub fn is_merging(&self) -> bool {
+        self.merger.is_some() || self.merged.is_some()
+    }
+
+    /// Writes a few megabytes, at most.
+    pub fn step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, StorageError> {
+        match self.try_step(peers, now) {
+            Ok(progress) => Ok(progress),
+            Err(Failure::Disk(error)) if !matches!(error, StorageError::Full(_)) => Err(error),
+            Err(error) => {
+                if self.store.applied() < self.store.log.base().index {
+                    tracing::warn!(
+                        %error,
+                        "this node's checkpoint is damaged or missing, and a peer did not replace \
+                         it; asking again, with every file kept. If no member has a whole one, \
+                         use `tidewater restore`"
+                    );
+                } else {
+                    tracing::warn!(%error, "a checkpoint or snapshot was abandoned, and will be retried");
+                }
+                self.merger = None;
+                let spent = self.job.take().map(|job| now - job.started);
+                self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
+                if spent.is_some() && matches!(error, Failure::Disk(_)) {
+                    self.cramped = Some(self.measure(now)?);
+                    self.store.notes().room.is_cramped = true;
+                }
+                Ok(Progress::Idle)
+            }
+        }
+    }
+
+    fn try_step(&mut self, peers: &dyn Peers, now: Duration) -> Result<Progress, Failure> {
+        let _io = Io::Checkpoint.enter();
+        if let Some(point) = self.take_back(now)? {
+            return Ok(Progress::Fetched(point));
+        }
+        self.unblock_apply(now);
+        if let Some((from, at_least)) = self.wanted.take() {
+            self.job = None;
+            self.job = Some(self.begin_fetch(peers, from, at_least, now)?);
+        }
+        let is_due = self.cadence.observe(&self.store, now);
+        let is_pressing = self.store.is_checkpoint_pressing();
+        let pace = match is_pressing {
+            true if self.cadence.flooded => Pace::Hurried,
+            false if !self.store.is_short_of_space() => Pace::Gentle,
+            _ => Pace::Steady,
+        };
+        // At the checkpoint's pace, or it would hold that up.
+        let has_merged =
+            self.merger.as_ref().is_some_and(|it| it.is_pressing) && self.merge(pace, now)?;
+        let Some(job) = &mut self.job else {
+            return Ok(
+                match self.between_checkpoints(is_due, is_pressing, now)? || has_merged {
+                    true => Progress::Busy,
+                    false => Progress::Idle,
+                },
+            );
+        };
+        if job.written.is_none() {
+            if job.write_some(pace)? {
+                return Ok(Progress::Busy);
+            }
+            job.written = Some(now);
+        }
+        if job.written.is_some_and(|at| now < at + SENDER_PATIENCE) && job.awaits_sender()? {
+            return Ok(Progress::Idle);
+        }
+        if let Some(job) = &self.job
+            && (self.awaits_replay(job) || (!is_pressing && self.awaits_history(job, now)))
+        {
+            return Ok(Progress::Idle);
+        }
+        let job = self.job.take().expect("it was just used");
+        Ok(self.finish(job, pace, now)?)
+    }
+
+    /// Begins a checkpoint, or does some lesser work. Returns whether there is more to do at once.
+    fn between_checkpoints(
+        &mut self,
+        is_due: bool,
+        is_pressing: bool,
+        now: Duration,
+    ) -> Result<bool, StorageError> {
+        let is_loading = self.store.history.values().is_loading();
+        if self.is_untidy && !is_loading && self.store.notes().checkpointed > LogIndex(0) {
+            self.remove_unneeded_runs()?;
+        }
+        self.dates.step(&self.store, now)?;
+        if now < self.retry_at || self.is_still_cramped(now)? {
+            return Ok(false);
+        }
+        let is_resting = self.cadence.flooded && now < self.rest_until && !is_pressing;
+        let is_due = is_due || is_pressing;
+        let (applied, checkpointed) = {
+            let notes = self.store.notes();
+            (notes.applied, notes.checkpointed)
+        };
+        let has_news = (is_due && applied > checkpointed) || self.merged.is_some();
+        let is_wanted = (has_news && !is_resting)
+            || self.would_repair()?
+            || self.would_free_room()?
+            || self.would_relieve(now)?;
+        if is_wanted && applied >= checkpointed {
+            self.job = Some(self.begin_own(now)?);
+            return Ok(true);
+        }
+        if self.merger.is_some() {
+            return Ok(!is_resting && self.merge(Pace::Gentle, now)?);
+        }
+        if !is_loading && self.scrubber.step(&self.store, now)? {
+            self.store.notes().checkpoint_is_damaged = true;
+        }
+        self.store.keep_ballast()?;
+        Ok(false)
+    }
+
+    /// Returns whether there was a merge to go on with.
+    fn merge(&mut self, pace: Pace, now: Duration) -> Result<bool, StorageError> {
+        // It must not take the log's last room.
+        let has_room = !self.store.is_short_of_space();
+        let Some(mut merger) = self.merger.take().filter(|it| has_room || it.is_shrinking) else {
+            return Ok(false);
+        };
+        let stepped = match merger.step(pace) {
+            Ok(true) => {
+                self.merger = Some(merger);
+                Ok(())
+            }
+            Ok(false) => merger.finish().map(|merged| self.merged = merged),
+            Err(error) => Err(error),
+        };
+        match stepped {
+            // A checkpoint that is under way may still fit.
+            Err(StorageError::Full(_)) => {
+                self.shrink_at = now + CRAMPED_DELAY;
+                Ok(false)
+            }
+            stepped => stepped.map(|()| true),
+        }
+    }
+
+    /// Keeps those that the index names, that the next one will, and that the loader or history reads.
+    fn remove_unneeded_runs(&mut self) -> Result<(), StorageError> {
+        let (store, loading) = (&self.store, self.store.history.values().loading());
+        let is_borrowed_from = store.history.borrows();
+        self.is_untidy = is_borrowed_from || loading.is_some();
+        if is_borrowed_from {
+            return Ok(());
+        }
+        let mut runs: Vec<_> = store.notes().contents.runs.names().collect();
+        // Removing a run would also take the unfinished file of a merge that has its name.
+        (self.merger).take_if(|it| it.is_shrinking && !runs.contains(&it.name));
+        runs.extend(self.merger.as_ref().map(|merger| merger.name));
+        runs.extend(self.merged.map(|run| run.name()));
+        runs.extend(loading.iter().flat_map(|loading| loading.runs()));
+        store.shelf.checkpoints.remove_runs_but(&runs)
+    }
+
+    /// A snapshot replaces the checkpoint that the log is replayed on, and the history of those
+    /// entries may be nowhere else. But it is also the way past a value that holds replay up.
+    fn awaits_replay(&self, job: &Job) -> bool {
+        let notes = self.store.notes();
+        matches!(job.source, Source::Peer(_))
+            && notes.applied < notes.replayable
+            && notes.apply_awaits.is_none()
+    }
+
+    fn awaits_history(&self, job: &Job, now: Duration) -> bool {
+        self.cadence.flooded
+            && !matches!(job.source, Source::Peer(_))
+            && job.written.is_some_and(|at| now < at + SEAL_PATIENCE)
+            && !self.store.history.is_sealed_through(job.needs_history)
+    }
+
+    fn would_repair(&self) -> Result<bool, StorageError> {
+        let damaged_log = self.store.log.damaged_through();
+        let notes = self.store.notes();
+        let covers_log = notes.checkpointed < damaged_log && damaged_log <= notes.applied;
+        let is_damaged = notes.checkpoint_is_damaged;
+        drop(notes);
+        Ok(covers_log || (is_damaged && self.can_be_whole()?))
+    }
+
+    /// Whether every value is at hand, and would fit on the disk once more.
+    fn can_be_whole(&self) -> Result<bool, StorageError> {
+        let live_bytes = self.store.state().live_bytes();
+        Ok(!self.store.history.values().is_loading() && live_bytes < self.store.utmost_room()?)
+    }
+
+    fn measure(&self, at: Duration) -> Result<Cramped, StorageError> {
+        Ok(Cramped {
+            at,
+            free_bytes: self.store.disks.data.available_bytes()?,
+            live_bytes: self.store.state().live_bytes(),
+        })
+    }
+
+    fn is_still_cramped(&self, now: Duration) -> Result<bool, StorageError> {
+        let Some(then) = self.cramped.filter(|then| now < then.at + CRAMPED_DELAY) else {
+            return Ok(false);
+        };
+        let (present, notable) = (self.measure(now)?, self.store.tuning.reserve_bytes);
+        Ok(present.free_bytes < then.free_bytes.saturating_add(notable)
+            && then.live_bytes < present.live_bytes + notable)
+    }
+
+    fn would_free_room(&self) -> Result<bool, StorageError> {
+        let store = &self.store;
+        let checkpointed = store.notes().checkpointed;
+        let uncovered = store.log.bytes_after(checkpointed);
+        let is_log_crowding = store.applied() > checkpointed
+            && uncovered >= store.tuning.log.segment_bytes
+            && uncovered >= store.disks.log.available_bytes()? / LOG_ROOM_DIVISOR;
+        if !is_log_crowding && !store.is_short_of_space() {
+            return Ok(false);
+        }
+        let (fits, has_runs) = (
+            self.can_be_whole()?,
+            !store.notes().contents.runs.all.is_empty(),
+        );
+        Ok((is_log_crowding && (fits || has_runs)) || (fits && self.has_shrunk()))
+    }
+
+    /// Whether a full disk calls for one: to let the log be trimmed, to count what deletions have
+    /// left of each run, or to have a run written anew.
+    fn would_relieve(&self, now: Duration) -> Result<bool, StorageError> {
+        let store = &self.store;
+        if !store.is_short_of_space() {
+            return Ok(false);
+        }
+        let (runs, checkpointed) = {
+            let notes = store.notes();
+            (notes.contents.runs.clone(), notes.checkpointed)
+        };
+        let has_log = store.log.bytes_after(checkpointed) >= store.tuning.log.segment_bytes;
+        Ok(
+            (store.applied() > checkpointed && (has_log || self.has_less(&runs)))
+                || (self.merger.is_none() && self.run_to_shrink(&runs, now)?.is_some()),
+        )
+    }
+
+    /// Whether much has been deleted since the last checkpoint, which has these runs.
+    fn has_less(&self, runs: &Runs) -> bool {
+        let counted = runs.all.iter().map(|run| run.live_bytes).sum();
+        let notable = self.store.tuning.reserve_bytes / NOTABLE_DIVISOR;
+        self.store.state().live_bytes() + notable < self.last_written.unwrap_or(counted)
+    }
+
+    fn run_to_shrink(&self, runs: &Runs, now: Duration) -> Result<Option<NamedRun>, StorageError> {
+        let store = &self.store;
+        // The index that names it must fit too, and a run takes a little more than its records.
+        let spared =
+            store.notes().contents.index_bytes + store.tuning.reserve_bytes / NOTABLE_DIVISOR;
+        let room = match store.is_short_of_space() {
+            true => store.utmost_room()?.saturating_sub(spared),
+            false => {
+                (store.disks.data.available_bytes()?).saturating_sub(store.tuning.reserve_bytes)
+            }
+        };
+        let is_possible = |_: &NamedRun| {
+            now >= self.shrink_at
+                && !store.history.values().is_loading()
+                && !store.history.borrows()
+        };
+        Ok(runs.most_wasteful(room).copied().filter(is_possible))
+    }
+
+    /// Begins a merge of the runs of `state`, which is the newest checkpoint's, if one is due.
+    fn begin_merge(
+        &mut self,
+        state: &State,
+        runs: &Runs,
+        now: Duration,
+    ) -> Result<(), StorageError> {
+        let (store, is_pressing) = (&self.store.clone(), runs.is_overgrown());
+        let parts = runs
+            .due_for_merge()
+            .filter(|_| is_pressing || !self.cadence.flooded);
+        if let Some(parts) = parts.filter(|_| !store.is_short_of_space()) {
+            self.merger = Merger::begin(store, state, parts, is_pressing)?;
+        }
+        if self.merger.is_none()
+            && (parts.is_some() || store.is_short_of_space())
+            && let Some(run) = self.run_to_shrink(runs, now)?
+        {
+            self.make_room(run.live_bytes)?;
+            self.merger = Some(Merger::shrink(store, state, run.name())?);
+        }
+        Ok(())
+    }
+
+    /// Whether the disk is full, and the live values would take much less than the runs do.
+    fn has_shrunk(&self) -> bool {
+        let live_bytes = self.store.state().live_bytes();
+        let notes = self.store.notes();
+        // Right after a whole checkpoint, only the two ways of counting differ.
+        let before = (notes.checkpoint_bytes).min(self.whole_live_bytes.unwrap_or(u64::MAX));
+        self.store.is_short_of_space() && live_bytes < before - before / SHRUNK_DIVISOR
+    }
+
+    /// Lets go of the ballast if a checkpoint of this size may fit only without it.
+    fn make_room(&mut self, bytes: u64) -> Result<(), StorageError> {
+        let (free, ballast) = (
+            self.store.disks.data.available_bytes()?,
+            self.store.ballast_bytes()?,
+        );
+        if free.abs_diff(bytes) < ballast {
+            self.store.drop_ballast()?;
+        }
+        Ok(())
+    }
+
+    fn begin_fetch(
+        &mut self,
+        peers: &dyn Peers,
+        from: NodeId,
+        at_least: LogIndex,
+        now: Duration,
+    ) -> Result<Job, Failure> {
+        // The newest checkpoint is the one that gets installed, so this one must be no older.
+        let at_least = at_least.max(self.store.notes().checkpointed);
+        let mut call = peers.open(from)?;
+        let point = ask(&mut *call, Question::Snapshot(at_least.0))?;
+        let point = Point::decode(&point).map_err(io::Error::other)?;
+        if self.store.membership().is_foreign(point.membership.lineage) {
+            return Err(io::Error::other("the peer has another cluster's data").into());
+        }
+        tracing::info!(peer = %from, index = %point.position.index, "fetching a snapshot");
+        let head = ask(&mut *call, Question::NextChunk(()))?;
+        let chunk = decode_whole(&head)?;
+        let revision = (chunk.revision()).ok_or(io::Error::other("the snapshot has no head"))?;
+        *self.store.shortcut.lock() = None;
+        (self.merger, self.merged) = (None, None);
+        self.make_room(0)?;
+        let folder = &self.store.shelf.checkpoints;
+        let mut draft = Draft::new(folder, &point, revision, Runs::default())?;
+        draft.push_chunk(&head, &chunk)?;
+        let mut job = Job {
+            stamp: point.work,
+            names_merged: false,
+            point,
+            source: Source::Peer(call),
+            draft,
+            started: now,
+            needs_history: Revision::MAX,
+            unsealed_at_sender: (!self.store.is_replica()).then_some(revision),
+            written: None,
+        };
+        job.awaits_sender()?;
+        Ok(job)
+    }
+
+    fn begin_own(&mut self, started: Duration) -> Result<Job, StorageError> {
+        let store = &self.store.clone();
+        let is_warm = !store.history.values().is_loading();
+        let image = store.capture();
+        let needs_history = image.state.revision();
+        let (mut runs, is_damaged) = {
+            let notes = store.notes();
+            (notes.contents.runs.clone(), notes.checkpoint_is_damaged)
+        };
+        let is_renewed = is_warm && (is_damaged || self.has_shrunk()) && self.can_be_whole()?;
+        let is_whole = is_renewed || runs.through == 0;
+        if is_whole {
+            (runs, self.merger, self.merged) = (Runs::default(), None, None);
+        }
+        // There is only one ballast, so it is kept for when nothing else can free the disk.
+        let is_log_waiting = store.notes().room.is_log_waiting;
+        if is_whole {
+            self.make_room(image.state.live_bytes())?;
+        } else if store.is_short_of_space() && (is_log_waiting || self.has_less(&runs)) {
+            let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
+            let new = image.state.records_from(0).filter(is_new);
+            let bytes: usize = new.map(Record::wire_len).sum();
+            let index_bytes = store.notes().contents.index_bytes;
+            self.make_room(index_bytes + bytes as u64)?;
+        }
+        self.merged
+            .into_iter()
+            .for_each(|run| runs.replace_parts(run));
+        let (draft, walk) = Draft::on(&store.shelf.checkpoints, &image.point, image.state, runs)?;
+        Ok(Job {
+            stamp: self.cadence.stamp(),
+            names_merged: self.merged.is_some(),
+            point: image.point,
+            source: Source::Own {
+                walk: Box::new(walk),
+                is_whole,
+                is_warm,
+            },
+            draft,
+            started,
+            needs_history,
+            unsealed_at_sender: None,
+            written: None,
+        })
+    }
+
+    fn finish(&mut self, job: Job, pace: Pace, now: Duration) -> Result<Progress, StorageError> {
+        let (store, index, took) = (
+            &self.store.clone(),
+            job.point.position.index,
+            now - job.started,
+        );
+        let through = job.needs_history.min(store.history.head());
+        match store.history.seal_at(pace, through) {
+            // History may need the very room that this frees.
+            Err(StorageError::Full(_))
+                if matches!(job.source, Source::Peer(_))
+                    || (job.names_merged && store.is_short_of_space())
+                    || self.would_free_room()?
+                    || self.would_relieve(now)? =>
+            {
+                store.history.seal_when_it_fits(through)?;
+            }
+            sealed => sealed?,
+        }
+        // From here on the new index may be in place, even after an error.
+        self.is_untidy = false;
+        let Written {
+            runs,
+            index_bytes,
+            run_bytes,
+        } = job.draft.finish(&job.point)?;
+        let is_whole = !matches!(
+            job.source,
+            Source::Own {
+                is_whole: false,
+                ..
+            }
+        );
+        // A merge may have ended while this was being written, and waits for the next.
+        self.merged.take_if(|_| job.names_merged);
+        let contents = Contents {
+            runs: runs.clone(),
+            index_bytes,
+            is_format_1: false,
+        };
+        let mut notes = store.notes();
+        notes.adopt(&job.point, contents);
+        notes.room.is_cramped = false;
+        notes.checkpoint_is_damaged &= !is_whole;
+        drop(notes);
+        self.cadence.cover(job.stamp);
+        self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
+        store.shelf.keep_only(index)?;
+        self.remove_unneeded_runs()?;
+
+        let Source::Own { walk, is_warm, .. } = job.source else {
+            (self.whole_live_bytes, self.last_written) = (None, None);
+            return Ok(Progress::Fetched(job.point));
+        };
+        self.whole_live_bytes = is_whole.then(|| walk.state.live_bytes());
+        self.last_written = Some(walk.state.live_bytes());
+        if let Some(merger) = &mut self.merger {
+            merger.is_pressing |= runs.is_overgrown();
+        } else if is_warm && self.merged.is_none() {
+            self.begin_merge(&walk.state, &runs, now)?;
+        }
+        Ok(Progress::Written(took))
+    }
+}
+
+impl Notes {
+    /// Notes the newest checkpoint.
+    fn adopt(&mut self, point: &Point, contents: Contents) {
+        (self.checkpointed, self.checkpoint_bytes) = (point.position.index, contents.bytes());
+        (self.contents, self.covered_work) = (contents, point.work);
+        self.checkpoint_is_unreadable = false;
+    }
+}
+
+impl Job {
+    /// Asks the sender of a snapshot to seal its history, and returns whether it has yet to.
+    fn awaits_sender(&mut self) -> io::Result<bool> {
+        if let (Source::Peer(call), Some(through)) = (&mut self.source, self.unsealed_at_sender) {
+            let is_under_way = match ask(&mut **call, Question::Seal(through.0)) {
+                Err(error) if error.to_string() == UNKNOWN_QUESTION => false,
+                answer => !answer?.is_empty(),
+            };
+            self.unsealed_at_sender.take_if(|_| !is_under_way);
+        }
+        Ok(self.unsealed_at_sender.is_some())
+    }
+
+    /// False if nothing was left to write.
+    fn write_some(&mut self, pace: Pace) -> Result<bool, Failure> {
+        match &mut self.source {
+            Source::Own { walk, .. } => {
+                self.draft.set_pace(pace);
+                Ok(self.draft.step(walk)?.is_some())
+            }
+            Source::Peer(call) => {
+                self.draft.set_pace(Pace::Steady);
+                let chunk = ask(&mut **call, Question::NextChunk(()))?;
+                if !chunk.is_empty() {
+                    self.draft.push_chunk(&chunk, &decode_whole(&chunk)?)?;
+                }
+                Ok(!chunk.is_empty())
+            }
+        }
+    }
+}
+
+fn decode_whole(chunk: &[u8]) -> io::Result<Chunk> {
+    let chunk = Chunk::decode(chunk).map_err(io::Error::other)?;
+    match chunk.has_stubs() {
+        true => Err(io::Error::other("the snapshot lacks its values")),
+        false => Ok(chunk),
+    }
+}

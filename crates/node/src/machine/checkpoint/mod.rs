@@ -1,0 +1,11 @@
+//! Checkpoints of the state: when they are due, and how they are written, merged, loaded and scrubbed.
+
+pub(crate) mod checkpointer;
+pub(crate) mod files;
+pub(crate) mod image;
+pub(crate) mod loader;
+pub(crate) mod manifest;
+pub(crate) mod merger;
+pub(crate) mod schedule;
+pub(crate) mod scrub;
+pub(crate) mod writer;

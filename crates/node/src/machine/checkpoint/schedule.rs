@@ -1,0 +1,328 @@
+//! When a checkpoint is due.
+//!
+//! Every node counts the same replay work for the same log. Each checkpoints whenever that count
+//! crosses its own marks, and the members' marks are evenly interleaved, so two do not load their
+//! disks at once however long they run:
+//!
+//! ```text
+//! work      0         1         2         3   (in periods)
+//! first     |         |         |         |
+//! second       |         |         |
+//! third            |         |         |
+//! ```
+//!
+//! A fleet's expiry is a whole period's work in two seconds, which would cross every member's mark
+//! at once. So the count that is heeded rises by one member's share a second at most, and trails the
+//! true one by up to a period.
+//!
+//! A checkpoint gives way to clients until the next member's turn comes. Then it is *pressing*: it
+//! waits for nothing, and outranks clients for cores and the disk, or on busy cores it would last
+//! through everyone's turn. During a load a member lets every other turn go, and presses in the rest.
+//!
+//! A flood leaves no time for turns, and two periods' work makes a checkpoint pressing. From three,
+//! write credit [paces writes](tidewater_flow::sealing), which holds what a start would replay to five.
+
+use std::time::Duration;
+
+use tidewater_flow::sealing::Unsealed;
+
+use crate::machine::{
+    apply::applier::{BYTE_WORK, PUT_WORK},
+    store::Store,
+};
+
+/// About what a checkpoint takes.
+const TURN: Duration = Duration::from_secs(1);
+/// Writes that make a period's work in this long are a flood.
+const FLOOD_PERIOD: Duration = Duration::from_secs(2);
+/// The rate of writes is taken over this long.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
+/// In a flood, a checkpoint is written gently until the last one is this many periods' work behind.
+const PRESSING_PERIODS: u64 = 2;
+/// Writes are paced from this many periods behind, to stay within the limit.
+const PACED_PERIODS: u64 = 3;
+const LIMIT_PERIODS: u64 = 5;
+/// A period is as many times longer as the index takes this long to read.
+const INDEX_WORK: u64 = 400_000_000;
+/// Or as many times as the fleet has this many leases.
+const PERIOD_LEASES: u64 = 32_768;
+/// A fleet's size is remembered for one or two of these, which outlasts its restart.
+const EPOCH_WORK: u64 = 30_000_000_000;
+
+pub(crate) struct Cadence {
+    /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
+    heeded: u64,
+    raised_at: Duration,
+    heeded_then: u64,
+    /// Whether the first turn since then came during a load.
+    has_passed: bool,
+    /// When the rate of writes was last taken, and the work by then.
+    sampled: (Duration, u64),
+    pub flooded: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    None,
+    Due,
+    Pressing,
+}
+
+/// The most leases of late. Their number collapses in a blip, just when the fleet writes most.
+#[derive(Default)]
+pub(crate) struct FleetSize {
+    epoch: u64,
+    /// In this epoch, and in the one before.
+    peaks: [u64; 2],
+}
+
+impl FleetSize {
+    pub fn note(&mut self, leases: usize, work: u64) {
+        let epoch = work / EPOCH_WORK;
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.peaks = [0, self.peaks[0]];
+        }
+        self.peaks[0] = self.peaks[0].max(leases as u64);
+    }
+
+    fn periods(&self) -> u64 {
+        self.peaks[0].max(self.peaks[1]) / PERIOD_LEASES
+    }
+}
+
+/// One member's marks.
+struct Marks {
+    period: u64,
+    phase: u64,
+    members: u64,
+}
+
+impl Cadence {
+    pub fn new(work: u64) -> Self {
+        Self {
+            heeded: work,
+            raised_at: Duration::ZERO,
+            heeded_then: work,
+            has_passed: false,
+            sampled: (Duration::ZERO, work),
+            flooded: false,
+        }
+    }
+
+    /// Call often. Returns whether a checkpoint is due.
+    pub fn observe(&mut self, store: &Store, now: Duration) -> bool {
+        let work = store.notes().work;
+        let (then, work_then) = self.sampled;
+        if now >= then + RATE_INTERVAL {
+            let periods = work.saturating_sub(work_then) as f64 / period(store) as f64;
+            self.flooded = (now - then).div_duration_f64(FLOOD_PERIOD) < periods;
+            self.sampled = (now, work);
+        }
+        let is_loading = store.history.values().is_loading();
+        let need = self.heed(work, &Marks::of(store), is_loading, now);
+        store.notes().checkpoint_is_late = need == Need::Pressing;
+        need != Need::None || has_padded_log(store)
+    }
+
+    /// Call when a checkpoint begins.
+    pub fn stamp(&self) -> u64 {
+        self.heeded
+    }
+
+    /// Call with that stamp once it is durable.
+    pub fn cover(&mut self, stamp: u64) {
+        (self.heeded_then, self.has_passed) = (stamp, false);
+    }
+
+    fn heed(&mut self, work: u64, marks: &Marks, is_loading: bool, now: Duration) -> Need {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.raised_at, now));
+        let share = (marks.period / marks.members).max(1);
+        let rise = elapsed.div_duration_f64(TURN) * share as f64;
+        let least = work.saturating_sub(marks.period);
+        self.heeded = self.heeded.saturating_add(rise as u64).clamp(least, work);
+        let marks_by = |work: u64| (work + marks.phase) / marks.period;
+        let turns_by = |work: u64| marks_by(work).saturating_sub(marks_by(self.heeded_then));
+        // A restarting fleet needs the cores, and history that is sealed now is written twice. A
+        // turn that was only put off would come to every member at the end of the load.
+        self.has_passed |= is_loading && turns_by(self.heeded) > 0;
+        if turns_by(self.heeded) <= self.has_passed.into() {
+            return Need::None;
+        }
+        let is_late = match self.heeded == least && self.flooded {
+            true => (self.heeded - self.heeded_then) / PRESSING_PERIODS >= marks.period,
+            false => turns_by(self.heeded.saturating_sub(share)) > 0,
+        };
+        if is_late { Need::Pressing } else { Need::Due }
+    }
+}
+
+impl Store {
+    /// Whether finishing a checkpoint now matters more than clients' latency.
+    pub fn is_checkpoint_pressing(&self) -> bool {
+        let periods = self.uncovered_work() / period(self).max(1);
+        periods >= PACED_PERIODS || (periods > 0 && self.notes().checkpoint_is_late)
+    }
+
+    /// What a start would replay, in the weight of write credit.
+    pub fn uncovered_log(&self) -> Unsealed {
+        let (bytes, period) = (self.uncovered_work() / BYTE_WORK, period(self) / BYTE_WORK);
+        let room = (period * LIMIT_PERIODS).saturating_sub(bytes);
+        Unsealed {
+            bytes,
+            is_due: bytes >= period,
+            room: (bytes / PACED_PERIODS >= period).then_some(room),
+        }
+    }
+
+    fn uncovered_work(&self) -> u64 {
+        let notes = self.notes();
+        notes.work.saturating_sub(notes.covered_work)
+    }
+}
+
+impl Marks {
+    fn of(store: &Store) -> Self {
+        let writes = store.tuning.checkpoint_writes;
+        let by_count = writes.map_or(u64::MAX, |writes| writes.saturating_mul(PUT_WORK));
+        let period = period(store).min(by_count).max(1);
+        let members = &store.notes().membership.members;
+        let count = members.len().max(1) as u64;
+        Self {
+            period,
+            phase: match members.keys().position(|id| *id == store.id) {
+                Some(rank) => period / count * rank as u64,
+                None => store.id.0 % period,
+            },
+            members: count,
+        }
+    }
+}
+
+/// Work counts what entries hold, and a start also reads the padding of their frames. That is most
+/// of a log whose writes are small and come one at a time.
+fn has_padded_log(store: &Store) -> bool {
+    let (checkpointed, applied) = {
+        let notes = store.notes();
+        (notes.checkpointed, notes.applied)
+    };
+    let bytes =
+        (store.log.bytes_after(checkpointed)).saturating_sub(store.log.bytes_after(applied));
+    (bytes * BYTE_WORK).saturating_sub(store.uncovered_work()) >= period(store)
+}
+
+/// Each checkpoint writes the whole index, so a large one is written less often. A large fleet's
+/// ordinary writes would otherwise be a flood, and be paced.
+fn period(store: &Store) -> u64 {
+    let notes = store.notes();
+    let index_work = match &notes.contents {
+        contents if contents.is_format_1 => 0,
+        contents => contents.index_bytes * BYTE_WORK,
+    };
+    let times = (index_work / INDEX_WORK).max(notes.fleet_size.periods());
+    (store.tuning.checkpoint_work).saturating_mul(times.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const PERIOD: u64 = 400_000;
+
+    fn marks(rank: u64) -> Marks {
+        Marks {
+            period: PERIOD,
+            phase: PERIOD / 5 * rank,
+            members: 5,
+        }
+    }
+
+    /// When five members on busy cores write checkpoints, in tenths of a second. One takes a second
+    /// if it is pressing, and otherwise four.
+    fn checkpoints(expiry: u64, load_ends: u64) -> Vec<Range<u64>> {
+        // A fleet's ordinary work, and a period's worth in two seconds.
+        let work = |tenths: u64| 4000 * tenths + 20_000 * tenths.saturating_sub(expiry).min(20);
+        let mut all = Vec::new();
+        for rank in 0..5 {
+            let marks = marks(rank);
+            let (mut cadence, mut covered, mut job) = (Cadence::new(0), 0, None);
+            for tenths in 0..600 {
+                let now = Duration::from_millis(100 * tenths);
+                let need = cadence.heed(work(tenths), &marks, tenths < load_ends, now);
+                if job.is_none() && need != Need::None {
+                    // Only a load lets a turn go.
+                    let periods = if load_ends == 0 { 2 } else { PACED_PERIODS };
+                    assert!(work(tenths) - covered <= periods * PERIOD);
+                    job = Some((tenths, cadence.stamp(), 0));
+                }
+                if let Some((began, stamp, done)) = &mut job {
+                    *done += if need == Need::Pressing { 4 } else { 1 };
+                    if *done >= 40 {
+                        cadence.cover(*stamp);
+                        covered = work(*began);
+                        all.push(*began..tenths + 1);
+                        job = None;
+                    }
+                }
+            }
+        }
+        all.sort_unstable_by_key(|span| span.start);
+        all
+    }
+
+    #[test]
+    fn a_mass_expiry_leaves_the_members_a_second_apart() {
+        // A fleet's ordinary work, and from the tenth second on a period's worth in two.
+        let work = |tenths: u64| 2000 * tenths + 20_000 * tenths.saturating_sub(100).min(20);
+        let mut starts = Vec::new();
+        for rank in 0..5 {
+            let (mut cadence, mut covered) = (Cadence::new(0), 0);
+            for tenths in 0..300 {
+                let (work, now) = (work(tenths), Duration::from_millis(100 * tenths));
+                if cadence.heed(work, &marks(rank), false, now) != Need::None {
+                    assert!(work - covered <= 2 * PERIOD);
+                    cadence.cover(cadence.stamp());
+                    covered = work;
+                    starts.push(tenths);
+                }
+            }
+        }
+        starts.sort_unstable();
+        assert!(starts.len() >= 10, "{starts:?}");
+        assert!(starts.is_sorted_by(|a, b| a + 10 <= *b), "{starts:?}");
+    }
+
+    #[test]
+    fn members_keep_their_turns_through_a_mass_expiry_and_the_end_of_a_load() {
+        for expiry in (0..200).step_by(7) {
+            for load_ends in [0, 150, 270, 600] {
+                let all = checkpoints(expiry, load_ends);
+                let case = format!("expiry at {expiry}, load until {load_ends}: {all:?}");
+                assert!(all.len() >= 15, "{case}");
+                assert!(all.is_sorted_by(|a, b| a.start + 10 <= b.start), "{case}");
+                let at_once = |time| all.iter().filter(|span| span.contains(&time)).count();
+                assert!((0..600).all(|time| at_once(time) <= 2), "{case}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_load_halves_the_checkpoints() {
+        assert!(checkpoints(90, 600).len() <= checkpoints(90, 0).len() / 2);
+    }
+
+    #[test]
+    fn a_large_fleet_keeps_its_period_through_a_blip_and_not_for_ever() {
+        let mut fleet = FleetSize::default();
+        fleet.note(52_000, 0);
+        assert_eq!(fleet.periods(), 1);
+        fleet.note(400_000, EPOCH_WORK - 1);
+        for work in [EPOCH_WORK, 2 * EPOCH_WORK - 1] {
+            fleet.note(100_000, work);
+            assert_eq!(fleet.periods(), 12);
+        }
+        fleet.note(0, 2 * EPOCH_WORK);
+        assert_eq!(fleet.periods(), 3);
+    }
+}

@@ -1,0 +1,196 @@
+//! Writing a checkpoint, which is a run and then an index, and writing a merged run.
+
+use tidewater_state::{Chunk, IndexEncoder, Record, State};
+use tidewater_storage::{CheckpointWriter, Checkpoints, Pace, RunName, RunWriter, StorageError};
+use tidewater_wire::Revision;
+
+use super::{
+    image::Point,
+    manifest::{self, NamedRun, Runs},
+};
+
+/// One step writes about this much, or looks at this many keys.
+const STEP_BYTES: usize = 1 << 20;
+const STEP_KEYS: usize = 32 << 10;
+
+/// A checkpoint under way. Nothing of it counts until it is finished.
+pub struct Draft {
+    /// The earlier runs, whose live bytes are counted afresh.
+    runs: Runs,
+    run: NewRun,
+    keys: IndexEncoder,
+    index: CheckpointWriter,
+}
+
+/// A checkpoint that is durable.
+pub struct Written {
+    pub(crate) runs: Runs,
+    pub(crate) index_bytes: u64,
+    /// Of the run that it added.
+    pub(crate) run_bytes: u64,
+}
+
+/// A run under way.
+pub(crate) struct NewRun {
+    named: NamedRun,
+    writer: RunWriter,
+}
+
+/// Goes through a snapshot's records, a step at a time.
+pub struct Walk {
+    pub(crate) state: State,
+    position: usize,
+}
+
+impl Draft {
+    /// For a state at `revision`, whose older values are in `runs`.
+    pub(crate) fn new(
+        folder: &Checkpoints,
+        point: &Point,
+        revision: Revision,
+        mut runs: Runs,
+    ) -> Result<Self, StorageError> {
+        runs.all.iter_mut().for_each(|run| run.live_bytes = 0);
+        let name = RunName {
+            after: Revision(std::mem::replace(&mut runs.through, revision.0)),
+            through: revision,
+        };
+        Ok(Self {
+            runs,
+            run: NewRun::create(folder, name)?,
+            keys: IndexEncoder::default(),
+            index: folder.create(point.position.index)?,
+        })
+    }
+
+    /// Starts on all of `state`, for a folder that has no run yet.
+    pub fn of(
+        folder: &Checkpoints,
+        point: &Point,
+        state: State,
+    ) -> Result<(Self, Walk), StorageError> {
+        Self::on(folder, point, state, Runs::default())
+    }
+
+    pub(crate) fn on(
+        folder: &Checkpoints,
+        point: &Point,
+        state: State,
+        runs: Runs,
+    ) -> Result<(Self, Walk), StorageError> {
+        let mut draft = Self::new(folder, point, state.revision(), runs)?;
+        (state.preface_chunks()).try_for_each(|chunk| draft.index.push(&chunk))?;
+        Ok((draft, Walk::new(state)))
+    }
+
+    pub(crate) fn set_pace(&mut self, pace: Pace) {
+        self.index.set_pace(pace);
+        self.run.set_pace(pace);
+    }
+
+    /// Writes the next records. Returns the bytes of their values, or `None` if there are no more.
+    pub fn step(&mut self, walk: &mut Walk) -> Result<Option<usize>, StorageError> {
+        walk.step(|record| self.push(record))
+    }
+
+    /// Takes the next chunk of a peer's snapshot.
+    pub(crate) fn push_chunk(&mut self, encoded: &[u8], chunk: &Chunk) -> Result<(), StorageError> {
+        let mut records = chunk.records().peekable();
+        match records.peek() {
+            None => self.index.push(encoded),
+            Some(_) => records.try_for_each(|record| self.push(record).map(drop)),
+        }
+    }
+
+    fn push(&mut self, record: &Record) -> Result<usize, StorageError> {
+        if let Some(chunk) = self.keys.push(record) {
+            self.index.push(&chunk)?;
+        }
+        let mut earlier = self.runs.all.iter_mut();
+        if let Some(run) = earlier.find(|run| run.name().holds(record)) {
+            run.live_bytes += stored_bytes(record) as u64;
+        }
+        self.run.push(record)
+    }
+
+    /// The run is durable before the index that names it. A run with nothing live is left out.
+    pub fn finish(mut self, point: &Point) -> Result<Written, StorageError> {
+        if let Some(chunk) = self.keys.finish() {
+            self.index.push(&chunk)?;
+        }
+        let mut runs = self.runs;
+        runs.all.retain(|run| run.live_bytes > 0);
+        let added = self.run.finish()?;
+        runs.all.extend(added);
+        let index_bytes = self.index.finish(&manifest::encode(point, &runs))?;
+        Ok(Written {
+            runs,
+            index_bytes,
+            run_bytes: added.map_or(0, |run| run.file_bytes),
+        })
+    }
+}
+
+impl NewRun {
+    pub fn create(folder: &Checkpoints, name: RunName) -> Result<Self, StorageError> {
+        Ok(Self {
+            named: NamedRun::empty(name),
+            writer: folder.create_run(name)?,
+        })
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.writer.set_pace(pace);
+    }
+
+    /// Writes the record if it belongs here, and returns how many bytes that took.
+    pub fn push(&mut self, record: &Record) -> Result<usize, StorageError> {
+        let bytes = stored_bytes(record);
+        if bytes == 0 || !self.named.name().holds(record) {
+            return Ok(0);
+        }
+        self.writer.push(record)?;
+        self.named.record_bytes += bytes as u64;
+        Ok(bytes)
+    }
+
+    /// `None` if it is empty.
+    pub fn finish(mut self) -> Result<Option<NamedRun>, StorageError> {
+        if self.named.record_bytes == 0 {
+            return Ok(None);
+        }
+        self.named.live_bytes = self.named.record_bytes;
+        self.named.file_bytes = self.writer.finish()?;
+        Ok(Some(self.named))
+    }
+}
+
+impl Walk {
+    pub(crate) fn new(state: State) -> Self {
+        Self { state, position: 0 }
+    }
+
+    /// Gives `write` a step's records. Returns the sum of its answers, or `None` at the end.
+    pub(crate) fn step(
+        &mut self,
+        mut write: impl FnMut(&Record) -> Result<usize, StorageError>,
+    ) -> Result<Option<usize>, StorageError> {
+        let (start, mut bytes) = (self.position, 0);
+        for record in self.state.records_from(start).take(STEP_KEYS) {
+            self.position += 1;
+            bytes += write(record)?;
+            if bytes >= STEP_BYTES {
+                break;
+            }
+        }
+        Ok((self.position > start).then_some(bytes))
+    }
+}
+
+/// The index has all of a record whose value is empty.
+fn stored_bytes(record: &Record) -> usize {
+    match record.value_len() {
+        0 => 0,
+        _ => record.wire_len(),
+    }
+}

@@ -1,0 +1,270 @@
+//! Drives the consensus core, and decides when its callers are answered.
+//!
+//! ```text
+//! write, read --> Driver --Effect::Apply--> Announcer --> answers
+//!                   ^  \                     /  |
+//!                   |   +---> Board <-------+   |
+//!                   +------- progress ----------+
+//! ```
+//!
+//! The [`Driver`] belongs to the consensus thread and the [`Announcer`](crate::machine::Announcer) to the apply
+//! thread. `W` stands for the caller of a write, and `R` of a read: a channel in the runtime, and the
+//! request itself in the simulator.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_consensus::{
+    self as consensus, ApplyTime, Committed, Core, Fate, MemberChange, Membership, Message, Output,
+    Position, Role, Seq, Write,
+};
+use tidewater_flow::sealing::Unsealed;
+use tidewater_wire::{LogIndex, NodeId, Status, errors};
+
+use super::{log::Trimmer, waiters::Waiters};
+use crate::Fatal;
+use crate::machine::{checkpoint::image::Point, store::Store};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// With this many entries unapplied, the core may be holding more back.
+const APPLY_BEHIND_ENTRIES: u64 = 8;
+/// Lets a removed node answer the call that removed it, and hand over if it led.
+const REMOVAL_GRACE: Duration = Duration::from_secs(1);
+
+pub struct Driver<W, R> {
+    /// Messages, syncs and reports go straight to it. Only the driver polls it.
+    pub core: Core,
+    store: Arc<Store>,
+    board: Arc<Board<W, R>>,
+    trimmer: Trimmer,
+    outputs: Vec<Output>,
+    effects: Vec<Effect<W, R>>,
+    /// As last reported to the core.
+    applied: Option<LogIndex>,
+    next_sweep: Duration,
+    removed_at: Option<Duration>,
+}
+
+/// What the driver asks of the threads and sockets, in order.
+pub enum Effect<W, R> {
+    Send(NodeId, Message),
+    Write(Write),
+    Trim(LogIndex),
+    /// Entries from and through these, up to so many bytes.
+    Fetch(LogIndex, LogIndex, usize),
+    Apply(Vec<Committed>),
+    /// From this peer, and at least this new.
+    FetchSnapshot(NodeId, LogIndex),
+    Peers(Membership),
+    Status(consensus::Status),
+    /// The state may now be read for this caller, or it has waited too long.
+    AnswerRead(R, Result<(), Status>),
+    FailWrite(W, Status),
+}
+
+/// What the consensus and apply threads share.
+pub struct Board<W, R> {
+    pub(crate) waiters: Mutex<Waiters<W, R>>,
+    pub(crate) progress: Mutex<ApplyProgress>,
+}
+
+/// How far apply has come. The consensus thread reads it whenever it is awake anyway, which saves
+/// a wake-up in every round.
+pub(crate) struct ApplyProgress {
+    pub applied: LogIndex,
+    pub needs_ticks: bool,
+    /// Consensus is holding something back until more is applied, and wants to be woken.
+    pub awaited: bool,
+    /// Since consensus last took it.
+    pub time: Option<ApplyTime>,
+}
+
+impl<W, R> Board<W, R> {
+    /// Until it is told otherwise, it takes the state to have leases.
+    pub fn new(applied: LogIndex) -> Self {
+        Self {
+            waiters: Mutex::new(Waiters::new(applied)),
+            progress: Mutex::new(ApplyProgress {
+                applied,
+                needs_ticks: true,
+                awaited: false,
+                time: None,
+            }),
+        }
+    }
+
+    pub fn note_loaded(&self, needs_ticks: bool) {
+        self.progress.lock().needs_ticks = needs_ticks;
+    }
+
+    pub fn pending_writes(&self) -> usize {
+        self.waiters.lock().pending_writes()
+    }
+
+    /// For a node that has stopped.
+    pub fn drop_callers(&self) {
+        *self.waiters.lock() = Waiters::new(LogIndex::default());
+    }
+}
+
+impl<W, R> Driver<W, R> {
+    pub fn new(core: Core, store: Arc<Store>, board: Arc<Board<W, R>>) -> Self {
+        Self {
+            core,
+            store,
+            board,
+            trimmer: Trimmer::default(),
+            outputs: Vec::new(),
+            effects: Vec::new(),
+            applied: None,
+            next_sweep: Duration::ZERO,
+            removed_at: None,
+        }
+    }
+
+    /// `late` gets the outcome instead, if the write is applied after `caller` has timed out.
+    pub fn write(&mut self, payload: Bytes, caller: W, late: Option<W>, now: Duration) {
+        let seq = self.core.propose(payload).ok();
+        self.track(seq, caller, late, now);
+    }
+
+    pub fn change_members(&mut self, change: MemberChange, caller: W, now: Duration) {
+        let seq = self.core.propose_change(change).ok();
+        self.track(seq, caller, None, now);
+    }
+
+    fn track(&mut self, seq: Option<Seq>, caller: W, late: Option<W>, now: Duration) {
+        if let Err(caller) = self.board.waiters.lock().track(seq, caller, late, now) {
+            self.effects
+                .push(Effect::FailWrite(caller, errors::REFUSED));
+        }
+    }
+
+    /// One caller may stand for many `reads`.
+    pub fn read(&mut self, reads: usize, caller: R, now: Duration) {
+        let ticket = self.core.read_for(reads);
+        self.board.waiters.lock().add_read(ticket, caller, now);
+    }
+
+    /// A peer's checkpoint is durable. Returns what to install, unless it is no longer wanted.
+    pub fn offer_snapshot(&mut self, point: Point) -> Option<Position> {
+        let position = point.position;
+        let is_wanted = (self.core).handle_snapshot(position, point.membership, point.reigns);
+        self.store.allow_skip_to(position);
+        is_wanted.then_some(position)
+    }
+
+    /// When [`Driver::round`] is next due, if no input comes first.
+    pub fn next_deadline(&self) -> Duration {
+        self.core.next_deadline().min(self.next_sweep)
+    }
+
+    /// Replaces `effects`, which must be empty. Act on them even if the node must then stop.
+    pub fn round(&mut self, now: Duration, effects: &mut Vec<Effect<W, R>>) -> Result<(), Fatal> {
+        self.take_progress(now);
+        let history = &self.store.history;
+        self.core.observe_sealing(|| {
+            let backlog = history.backlog();
+            Unsealed {
+                bytes: backlog.unsealed,
+                is_due: backlog.is_due(),
+                room: backlog.is_behind().then(|| backlog.room()),
+            }
+        });
+        self.core.observe_log(|| self.store.uncovered_log());
+        let mut outputs = std::mem::take(&mut self.outputs);
+        self.core.poll(now, &mut outputs);
+        outputs.drain(..).for_each(|output| self.route(output));
+        self.outputs = outputs;
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+        std::mem::swap(effects, &mut self.effects);
+        self.check_standing(now)
+    }
+
+    fn take_progress(&mut self, now: Duration) {
+        let (applied, needs_ticks, time) = {
+            let mut progress = self.board.progress.lock();
+            let behind = self.core.committed().0.saturating_sub(progress.applied.0);
+            progress.awaited = !self.core.status().serving || behind > APPLY_BEHIND_ENTRIES;
+            (progress.applied, progress.needs_ticks, progress.time.take())
+        };
+        if let Some(time) = time {
+            self.core.report_apply(time, now);
+        }
+        if self.applied.replace(applied) != Some(applied) {
+            self.core.handle_applied(applied, needs_ticks);
+        }
+    }
+
+    fn route(&mut self, output: Output) {
+        let effect = match output {
+            Output::Send { to, message } => Effect::Send(to, message),
+            Output::Write(write) => Effect::Write(write),
+            Output::Apply(entries) => Effect::Apply(entries),
+            Output::Fetch {
+                from,
+                through,
+                max_bytes,
+            } => Effect::Fetch(from, through, max_bytes),
+            Output::FetchSnapshot { from, at_least } => {
+                self.store.note_replayable(self.core.replayable());
+                Effect::FetchSnapshot(from, at_least)
+            }
+            Output::ReadReady { through, index } => {
+                let ready = self.board.waiters.lock().confirm(through, index);
+                return self.answer_reads(ready, Ok(()));
+            }
+            Output::Abandoned { seq, fate } => {
+                let Some(caller) = self.board.waiters.lock().take(seq) else {
+                    return;
+                };
+                match fate {
+                    Fate::NotApplied => Effect::FailWrite(caller, errors::REFUSED),
+                    Fate::Unknown => Effect::FailWrite(caller, errors::TIMED_OUT),
+                }
+            }
+            Output::Peers(membership) => {
+                self.store.learn(&membership);
+                Effect::Peers(membership)
+            }
+            Output::Status(status) => {
+                self.store.note_status(status);
+                Effect::Status(status)
+            }
+        };
+        self.effects.push(effect);
+    }
+
+    fn answer_reads(&mut self, callers: Vec<R>, result: Result<(), Status>) {
+        let answer = |caller| Effect::AnswerRead(caller, result.clone());
+        self.effects.extend(callers.into_iter().map(answer));
+    }
+
+    fn sweep(&mut self, now: Duration) {
+        self.next_sweep = now + SWEEP_INTERVAL;
+        let (writes, reads) = self.board.waiters.lock().expire(now);
+        let time_out = |caller| Effect::FailWrite(caller, errors::TIMED_OUT);
+        self.effects.extend(writes.into_iter().map(time_out));
+        self.answer_reads(reads, Err(errors::TIMED_OUT));
+        let through = self.trimmer.step(&self.store, &mut self.core, now);
+        self.effects.extend(through.map(Effect::Trim));
+    }
+
+    fn check_standing(&mut self, now: Duration) -> Result<(), Fatal> {
+        let role = self.core.status().role;
+        if matches!(role, Role::Removed | Role::Replaced) {
+            self.removed_at.get_or_insert(now);
+        }
+        let may_go = self.removed_at.is_some_and(|at| now > at + REMOVAL_GRACE);
+        match role {
+            Role::Foreign if self.store.is_misplaced_among_strangers() => Err(Fatal::Foreign),
+            Role::Diverged => Err(self.store.mark_diverged()),
+            Role::Replaced if may_go => Err(Fatal::Replaced(self.store.member)),
+            _ if may_go => Err(Fatal::Removed(self.store.member)),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Between consensus and the log on disk: writes, reads, and how much of it to keep.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use tidewater_consensus::{Core, Entry, HardState, Position, Write};
+use tidewater_storage::{self as storage, Log, LogReader, StorageError};
+use tidewater_wire::{LogIndex, Term};
+
+use crate::machine::{
+    boot::{log_identity::POLLED_BYTES, split_disks::Reach},
+    store::Store,
+};
+
+/// How long after the last chunk of a snapshot its receiver may take to load it and come back.
+const SNAPSHOT_HOLD: Duration = Duration::from_secs(60);
+
+/// Adds a write to what the next [`Log::sync`] makes durable.
+pub fn stage(log: &mut Log, write: Write) {
+    if let Some(Position { term, index }) = write.reset {
+        log.reset(storage::Position { term, index });
+    }
+    for Entry { index, term, data } in write.entries {
+        log.append(storage::Entry { index, term, data });
+    }
+    let HardState {
+        term,
+        vote,
+        commit,
+        polled,
+    } = write.state;
+    let names = log
+        .hard_state()
+        .floor
+        .get(POLLED_BYTES..)
+        .unwrap_or_default();
+    let floor = Bytes::from([&polled.0.to_le_bytes(), names].concat());
+    log.set_hard_state(storage::HardState {
+        term,
+        vote,
+        commit,
+        floor,
+        lost_entries: false,
+    });
+}
+
+impl Store {
+    /// [`Log::sync`], with the care that a sole voter needs. Any change of members reaches the
+    /// identity file first, so that a node that loses its log knows who else has what was in it.
+    pub fn sync_log(&self, log: &mut Log) -> Result<(), StorageError> {
+        let version = self.notes().membership.version;
+        if self.saved_identity.lock().membership.version < version {
+            match self.save_identity(|_| ()) {
+                // The log may have room on a disk of its own, and the notary tries again.
+                Err(StorageError::Full(_)) => {}
+                saved => saved?,
+            }
+        }
+        log.set_only_copy(self.notes().membership.voters().eq([self.id]));
+        log.sync()?;
+        self.notes().reach = Reach::of(log);
+        Ok(())
+    }
+}
+
+pub(crate) fn hard_state(log: &Log) -> HardState {
+    let stored = log.hard_state();
+    HardState {
+        term: stored.term,
+        vote: stored.vote,
+        commit: stored.commit,
+        polled: Term((&stored.floor[..]).try_get_u64_le().unwrap_or(0)),
+    }
+}
+
+pub(crate) fn read(
+    log: &LogReader,
+    from: LogIndex,
+    through: LogIndex,
+    max_bytes: usize,
+) -> Result<Vec<Entry>, StorageError> {
+    let entries = log.read(from, through, max_bytes)?.into_iter();
+    Ok(entries
+        .map(|storage::Entry { index, term, data }| Entry { index, term, data })
+        .collect())
+}
+
+/// The last entry of each term in the log.
+pub(crate) fn term_ends(log: &LogReader) -> Vec<Position> {
+    let (mut end, last) = (log.base().index, log.last().index);
+    let mut ends = Vec::new();
+    while let Some(term) = log.term(end.next()) {
+        end = last_where(end.next(), last, |index| log.term(index) == Some(term));
+        ends.push(Position { term, index: end });
+    }
+    ends
+}
+
+/// The last index up to `high` for which `holds`, given that it stops holding only once. `low` if
+/// there is none after it.
+fn last_where(mut low: LogIndex, mut high: LogIndex, holds: impl Fn(LogIndex) -> bool) -> LogIndex {
+    while low < high {
+        let middle = LogIndex(high.0 - (high.0 - low.0) / 2);
+        if holds(middle) {
+            low = middle;
+        } else {
+            high = LogIndex(middle.0 - 1);
+        }
+    }
+    low
+}
+
+/// Decides how much log to keep behind the checkpoint.
+///
+/// The log is normally short, to save room. But while a peer is catching up, the
+/// entries that it will need next stay, until they outweigh a fresh snapshot twice over. A log
+/// that is trimmed faster than a snapshot loads would have that peer fetch snapshots for ever.
+#[derive(Default)]
+pub struct Trimmer {
+    /// The oldest snapshot served lately, and until when the entries after it are held.
+    hold: Option<(LogIndex, Duration)>,
+    trimmed: LogIndex,
+}
+
+impl Trimmer {
+    /// Call a few times a second. If it returns an index, the core has let go of the entries up
+    /// to there, and the caller passes it to [`Log::trim`] after the writes output so far.
+    pub fn step(&mut self, store: &Store, core: &mut Core, now: Duration) -> Option<LogIndex> {
+        let mut notes = store.notes();
+        self.hold.take_if(|(_, until)| *until < now);
+        if let Some(served) = notes.snapshot_served.take() {
+            let oldest = self.hold.map_or(served, |(held, _)| held.min(served));
+            self.hold = Some((oldest, now + SNAPSHOT_HOLD));
+        }
+        let (covered, state_bytes, is_held) = (
+            notes.checkpointed.min(notes.applied),
+            notes.checkpoint_bytes,
+            notes.holds_log,
+        );
+        drop(notes);
+
+        let (log, tuning) = (&store.log, &store.tuning);
+        let (base, last) = (log.base().index, log.last().index);
+        let keeping = |bytes| last_where(base, last, |index| log.bytes_after(index) >= bytes);
+        let mut through = keeping(tuning.log_bytes.max(state_bytes / 8));
+        if let Some(count) = tuning.checkpoint_writes {
+            through = through.max(LogIndex(covered.0.saturating_sub(count)));
+        }
+        let needed_by_peers = core
+            .needed_by_peers()
+            .map(|next| LogIndex(next.0.saturating_sub(1)));
+        let held = self.hold.map(|(index, _)| index);
+        if let Some(needed) = needed_by_peers.into_iter().chain(held).min() {
+            through = through.min(needed.max(keeping(8 * tuning.log_bytes + 2 * state_bytes)));
+        }
+        if is_held {
+            through = base;
+        }
+        through = through.max(log.damaged_through());
+        if store.is_short_of_space() {
+            through = last;
+        }
+
+        let through = through.min(covered).min(last);
+        (through > self.trimmed.max(base)).then(|| {
+            core.trim(through);
+            self.trimmed = through;
+            through
+        })
+    }
+}

@@ -1,0 +1,6 @@
+//! From a proposal to a committed entry: drives consensus, and writes and trims the Raft log.
+
+pub(crate) mod driver;
+pub(crate) mod log;
+pub(crate) mod waiters;
+pub(crate) mod withdrawals;

@@ -1,0 +1,102 @@
+//! Whether a member that has just started is still waiting for its history.
+//!
+//! Whoever replaces disks in turn waits for each node to be ready, so a node is not ready while it
+//! lacks history that another offers. But load balancers ask the same question. So the wait ends for
+//! good once it has ended, and no node waits where most would have to: any majority has one that is ready.
+
+use std::time::Duration;
+
+use tidewater_storage::Gap;
+
+use super::holdings::Holdings;
+use crate::machine::{protocol::calls::Peers, store::Store};
+
+/// How long a member that does not answer is taken to have the history, and to be ready.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
+/// The wait ends once rounds have brought nothing for so long, and there have been so many.
+const FAILURE_PATIENCE: (Duration, u32) = (Duration::from_secs(10), 3);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    /// The node has yet to catch up, so its gaps may not be real.
+    #[default]
+    Unknown,
+    Awaited,
+    Settled,
+}
+
+#[derive(Default)]
+pub(crate) struct Usher {
+    /// Since when only silent members have been a reason to wait.
+    doubted_at: Option<Duration>,
+    /// What has been wanted without change, since when, and for how many rounds.
+    standstill: Option<(Vec<Gap>, Duration, u32)>,
+}
+
+impl Usher {
+    /// A peer is sending its history to another node, so this one's turn will come.
+    pub fn note_queue(&mut self) {
+        self.standstill = None;
+    }
+
+    /// Whether what is offered does not arrive, as when an older build cannot send it.
+    fn is_in_vain(&mut self, wanted: &[Gap], now: Duration) -> bool {
+        self.standstill.take_if(|(before, ..)| before != wanted);
+        let (_, since, rounds) = (self.standstill).get_or_insert_with(|| (wanted.to_vec(), now, 0));
+        *rounds += 1;
+        now >= *since + FAILURE_PATIENCE.0 && *rounds > FAILURE_PATIENCE.1
+    }
+
+    /// Call before each round. Asks every other member, unless the wait is over. The node would fetch the `wanted` history.
+    pub fn survey(&mut self, store: &Store, peers: &dyn Peers, wanted: &[Gap], now: Duration) {
+        if store.notes().arrival == Arrival::Settled {
+            return;
+        }
+        if wanted.is_empty() || store.is_replica() || self.is_in_vain(wanted, now) {
+            return store.settle_arrival();
+        }
+        // Before asking, so that of two nodes that ask at once, one sees the other wait.
+        store.notes().arrival = Arrival::Awaited;
+        let membership = store.membership();
+        let (mut waiting, mut ready, mut silent, mut is_offered) = (1, 0, 0, false);
+        let others = (membership.members.iter()).filter(|(_, it)| it.id != store.member);
+        for (&peer, member) in others {
+            let answer = peers.open(peer);
+            let Ok(theirs) = answer.and_then(|mut call| Holdings::ask(store, &mut *call)) else {
+                silent += 1;
+                continue;
+            };
+            is_offered |= wanted.iter().any(|it| !it.within(&theirs.held).is_empty());
+            match theirs.is_waiting {
+                _ if member.learner => {}
+                true => waiting += 1,
+                false => ready += 1,
+            }
+        }
+        if is_offered && waiting <= ready {
+            self.doubted_at = None;
+        } else if silent == 0
+            || waiting > ready + silent
+            || now >= *self.doubted_at.get_or_insert(now) + SILENCE_PATIENCE
+        {
+            store.settle_arrival();
+        }
+    }
+}
+
+impl Store {
+    /// Whether this member has yet to get the history that it found missing at its start.
+    pub fn awaits_history(&self) -> bool {
+        let is_settled = self.notes().arrival == Arrival::Settled;
+        !is_settled && !self.is_replica() && !self.history.gaps().is_empty()
+    }
+
+    pub(crate) fn settle_arrival(&self) {
+        self.notes().arrival = Arrival::Settled;
+    }
+
+    /// No member fetches history from one, so nothing depends on what it has.
+    pub(crate) fn is_replica(&self) -> bool {
+        !self.notes().membership.has_member(self.member)
+    }
+}

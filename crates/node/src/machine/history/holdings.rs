@@ -1,0 +1,86 @@
+//! What a member answers when it is asked which history it has.
+
+use std::io;
+
+use prost::Message;
+use tidewater_storage::Gap;
+
+use super::arrival::Arrival;
+use crate::machine::{
+    protocol::calls::{Call, Question, Span, UNKNOWN_QUESTION, ask},
+    store::Store,
+};
+
+/// A revision in neither list may yet come to the member, from its log or from a damaged file.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    pub held: Vec<Gap>,
+    pub lacking: Vec<Gap>,
+    /// Those of the lacking that every member drops, once it has applied as far.
+    pub compacted: Vec<Gap>,
+    /// It says that it is not ready, for lack of history.
+    pub is_waiting: bool,
+}
+
+#[derive(Message)]
+struct Encoded {
+    #[prost(message, repeated, tag = "1")]
+    held: Vec<Span>,
+    #[prost(message, repeated, tag = "2")]
+    lacking: Vec<Span>,
+    #[prost(message, repeated, tag = "3")]
+    compacted: Vec<Span>,
+    #[prost(bool, tag = "4")]
+    is_waiting: bool,
+}
+
+impl Holdings {
+    pub fn of(store: &Store) -> Self {
+        let (history, arrival) = (&store.history, store.notes().arrival);
+        Self {
+            held: history.held(),
+            lacking: history.lacking(),
+            compacted: vec![history.compacted()],
+            is_waiting: arrival == Arrival::Awaited,
+        }
+    }
+
+    /// A peer that is too old to know the question is taken to hold everything. So nothing is
+    /// given up on its account, and it is asked for whatever is missing.
+    pub fn ask(store: &Store, call: &mut dyn Call) -> io::Result<Self> {
+        let answer = match ask(call, Question::Holdings(store.membership().lineage)) {
+            Err(error) if error.to_string() == UNKNOWN_QUESTION => {
+                return Ok(Self {
+                    held: vec![store.history.retained()],
+                    ..Self::default()
+                });
+            }
+            answer => Encoded::decode(answer?)?,
+        };
+        let gaps = |spans: Vec<Span>| spans.iter().map(Span::gap).collect();
+        Ok(Self {
+            held: gaps(answer.held),
+            lacking: gaps(answer.lacking),
+            compacted: gaps(answer.compacted),
+            is_waiting: answer.is_waiting,
+        })
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let spans = |gaps: &[Gap]| {
+            let spans = gaps.iter().map(|gap| Span {
+                after: gap.after.0,
+                through: gap.through.0,
+                ..Span::default()
+            });
+            spans.collect()
+        };
+        let encoded = Encoded {
+            held: spans(&self.held),
+            lacking: spans(&self.lacking),
+            compacted: spans(&self.compacted),
+            is_waiting: self.is_waiting,
+        };
+        encoded.encode_to_vec()
+    }
+}

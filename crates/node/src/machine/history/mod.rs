@@ -1,0 +1,7 @@
+//! Watch history across the cluster: fetching missing revisions, and deciding how many to keep.
+
+pub(crate) mod arrival;
+pub(crate) mod backfill;
+pub(crate) mod compaction;
+pub(crate) mod holdings;
+pub(crate) mod piecing;

@@ -1,0 +1,42 @@
+//! Gathers what the members have left of revisions that none of them has whole.
+
+use std::io;
+
+use tidewater_storage::Gap;
+use tidewater_wire::NodeId;
+
+use crate::machine::{
+    protocol::calls::{Peers, Question, Span, UNKNOWN_QUESTION, ask},
+    store::Store,
+};
+
+pub(crate) const NOT_LACKING: &str = "it may have those revisions whole";
+
+/// This node's remains, and those of each of `members` that is not too old to keep any.
+pub(crate) fn gather_remains(
+    store: &Store,
+    peers: &dyn Peers,
+    members: &[NodeId],
+    span: Gap,
+) -> io::Result<Vec<Vec<u8>>> {
+    let own = store.history.remains(span);
+    let mut all = vec![own.ok_or(io::Error::other(NOT_LACKING))?];
+    for &member in members {
+        let (mut call, mut remains) = (peers.open(member)?, Vec::new());
+        loop {
+            let question = Question::Remains(Span {
+                after: span.after.0,
+                through: span.through.0,
+                lineage: store.membership().lineage,
+                taken: Some(remains.len() as u64),
+            });
+            match ask(&mut *call, question) {
+                Err(error) if error.to_string() == UNKNOWN_QUESTION => break,
+                Err(error) => return Err(error),
+                Ok(page) if page.is_empty() => break all.push(remains),
+                Ok(page) => remains.extend(page),
+            }
+        }
+    }
+    Ok(all)
+}

@@ -1,0 +1,140 @@
+//! What a node tells a peer that has yet to find its own place.
+
+use prost::Message;
+use tidewater_wire::NodeId;
+
+use crate::Fatal;
+use crate::machine::{boot::identity::Identity, store::Store};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Description {
+    /// Of a founder: its founding record, or else what its flags and its data give.
+    pub identity: Identity,
+    pub incarnation: NodeId,
+    pub stage: Stage,
+    /// Its log is a copy, which it has not yet shown to be current.
+    pub copied: bool,
+    /// Of a founder: a hash of its `--initial-cluster` and token.
+    pub flags: u64,
+    /// Of a founder: it was restored or imported.
+    pub has_data: bool,
+    /// Of a founder: a hash of the founders' incarnations, as of its last round of asking.
+    pub founders_seen: Option<u64>,
+    /// Of a node that is asking its peers: a random number, by which it knows its own answer.
+    pub run: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum Stage {
+    /// Part of a cluster that has a leader. A node of format 1 says no more than this.
+    Led = 0,
+    Leaderless = 1,
+    /// It has never been part of a cluster, and its flags let it found one.
+    Founding = 2,
+    /// It will found nothing, and is looking for its cluster.
+    Searching = 3,
+}
+
+/// These follow the identity's fields, so that a node of format 1 reads the whole as an identity.
+#[derive(Message)]
+struct Encoded {
+    #[prost(fixed64, optional, tag = "100")]
+    incarnation: Option<u64>,
+    #[prost(enumeration = "Stage", tag = "101")]
+    stage: i32,
+    #[prost(bool, tag = "102")]
+    copied: bool,
+    #[prost(fixed64, tag = "103")]
+    flags: u64,
+    #[prost(bool, tag = "104")]
+    has_data: bool,
+    #[prost(fixed64, optional, tag = "105")]
+    founders_seen: Option<u64>,
+    #[prost(fixed64, tag = "106")]
+    run: u64,
+}
+
+impl Identity {
+    /// What to say if `lost` empty voters leave this cluster without a majority.
+    pub fn lost_disks(&self, lost: usize) -> Option<String> {
+        let voters = self.membership.voters().count();
+        (voters < lost + self.membership.majority()).then(|| {
+            format!(
+                "{lost} of {voters} voters have empty disks, so waiting will not help: mount \
+                 them, or {}",
+                tidewater_wire::errors::LOST_MAJORITY_CURE
+            )
+        })
+    }
+}
+
+impl Description {
+    pub fn is_founded(&self) -> bool {
+        matches!(self.stage, Stage::Led | Stage::Leaderless)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_founded() && !self.has_data
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let encoded = Encoded {
+            incarnation: Some(self.incarnation.0),
+            stage: self.stage.into(),
+            copied: self.copied,
+            flags: self.flags,
+            has_data: self.has_data,
+            founders_seen: self.founders_seen,
+            run: self.run,
+        };
+        [self.identity.encode(), encoded.encode_to_vec()].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Fatal> {
+        let identity = Identity::decode(bytes)?;
+        let encoded =
+            Encoded::decode(bytes).map_err(|error| Fatal::unreadable("a description", error))?;
+        Ok(Self {
+            incarnation: encoded.incarnation.map_or(identity.id, NodeId),
+            stage: Stage::try_from(encoded.stage).unwrap_or(Stage::Searching),
+            copied: encoded.copied,
+            flags: encoded.flags,
+            has_data: encoded.has_data,
+            founders_seen: encoded.founders_seen,
+            run: encoded.run,
+            identity,
+        })
+    }
+}
+
+impl Store {
+    pub fn description(&self) -> Description {
+        let (identity, notes) = (self.identity(), self.notes());
+        Description {
+            identity,
+            incarnation: self.id,
+            stage: match notes.status.and_then(|status| status.leader) {
+                Some(_) => Stage::Led,
+                None => Stage::Leaderless,
+            },
+            copied: notes.stamp_once_sound.is_some(),
+            ..Description::default()
+        }
+    }
+
+    /// Call with each status that consensus outputs.
+    pub fn note_status(&self, status: tidewater_consensus::Status) {
+        self.notes().status = Some(status);
+    }
+
+    /// What every member and connected replica knows. It never falls. It runs ahead of apply, so
+    /// nothing that apply decides may depend on it.
+    pub fn format(&self) -> u8 {
+        self.notes().membership.format
+    }
+
+    pub fn is_past_format_1(&self) -> bool {
+        self.notes().membership.is_past_format_1()
+    }
+}

@@ -1,0 +1,4 @@
+//! The calls that nodes make to each other outside Raft.
+
+pub(crate) mod calls;
+pub(crate) mod description;

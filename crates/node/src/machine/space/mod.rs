@@ -1,0 +1,3 @@
+//! What a node does as its disk fills.
+
+pub(crate) mod ballast;
