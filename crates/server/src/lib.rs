@@ -3,7 +3,10 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`config`], [`tls`], `run` | From flags to a running process, and its shutdown |
-//! | `front` | Threads, connections, admission, and rounds with the node |
+//! | `serving` | Listeners, handshakes, and the threads that drive the handlers |
+//! | `front` | Shards and connections: admission, scheduling, and rounds with the node |
+//! | `watches` | Delivery of changes to the watches of a shard |
+//! | `server`, `resources` | What all shards share |
 //! | `call`, `api` | One call as a handler sees it, and the handlers |
 //! | `auth`, `audit` | Who is calling, and the record of what they did |
 //! | `tenants` | The limits that each node keeps by itself: rates and watches |
@@ -20,11 +23,14 @@ mod gauge;
 mod logging;
 mod metrics;
 mod pool;
+mod resources;
 mod run;
 mod server;
+mod serving;
 mod summary;
 mod tenants;
 mod tls;
+mod watches;
 mod web;
 
 pub use config::ServeArgs;

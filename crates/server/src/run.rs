@@ -22,9 +22,9 @@ use tracing::{info, warn};
 use crate::{
     auth,
     config::{Config, ConfigError, ServeArgs, Url},
-    front::{Front, Listener},
     logging, metrics,
     server::Server,
+    serving::{Front, Listener},
     tls, web,
 };
 
@@ -225,9 +225,10 @@ impl Ports {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let room = (descriptors / 2).min(MAX_EARLY_CLIENTS) as usize / self.clients.len().max(1);
         let clients = self.clients.iter_mut();
-        let clients = clients.map(|listener| web::porch::keep(listener, room, started.clone()));
+        let clients =
+            clients.map(|listener| web::startup_listener::keep(listener, room, started.clone()));
         let monitoring = self.monitoring.iter().map(|(listener, tls)| {
-            web::porch::keep_monitoring(listener, tls.as_ref(), started.clone())
+            web::startup_listener::keep_monitoring(listener, tls.as_ref(), started.clone())
         });
         let starting = async {
             let outcome = starting.await;

@@ -12,14 +12,15 @@ use crate::{
     auth::{Passwords, TokenUses},
     config::{self, Config},
     front::{
-        clients::Questions, connection_limit::ConnectionLimit, history_reads::LongRevisions,
-        load::Load, rebalancing::Sessions, vanished::SeenReplicas, workers::Workers,
-        write_queue::SharedCredit,
+        clients::{Questions, rebalancing::Sessions, vanished_replicas::SeenReplicas},
+        rounds::write_queue::SharedCredit,
     },
     metrics::Metrics,
+    resources::{connection_limit::ConnectionLimit, load::Load, read_workers::Workers},
     summary::{LastSummary, Summary},
     tenants::Tenants,
     tls::{self, Verifier},
+    watches::history_reads::LongRevisions,
 };
 
 /// Each shard matches every change against its own watches, so more shards than this cost more

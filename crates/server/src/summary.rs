@@ -78,8 +78,8 @@ mod tests {
     use crate::{
         ServeArgs,
         config::Config,
-        front::{Front, Listener},
         server::Server,
+        serving::{Front, Listener},
     };
 
     async fn ask(address: SocketAddr, request: &str) -> String {

@@ -11,7 +11,7 @@ use tidewater_wire::{
 use super::queue;
 use crate::{
     call::{Answer, Call, Outbound},
-    front::subscription::Subscription,
+    watches::subscription::Subscription,
 };
 
 /// `LeaderResponse.kv`.

@@ -15,7 +15,7 @@ use tidewater_wire::{
 
 use crate::{
     call::{Answer, Call, Outbound},
-    front::{admission, shard::Service},
+    front::{connection::refusal, shard::Service},
 };
 
 /// A chunk ends with the record that passes this, and should stay under 1 MiB. For anything longer
@@ -88,7 +88,7 @@ pub(super) async fn range_stream(
     let reply = call.read(request.serializable, read).await?;
     let header = call.shard().header(reply.revision);
     let mut body = call.body(reply).await?;
-    let _memory = admission::reply_permit(&call.connection, body.len(), body.held_bytes())?;
+    let _memory = refusal::reply_permit(&call.connection, body.len(), body.held_bytes())?;
     let mut review = call.reviewer();
     while let Some(chunk) = body.split_records(STREAM_CHUNK_BYTES) {
         let chunk = Answer::without_header(chunk).nested_in(RANGE_RESPONSE);

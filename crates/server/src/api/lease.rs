@@ -19,7 +19,7 @@ use tidewater_wire::{LeaseId, Revision, Status, errors, frame, pb};
 use crate::{
     call::{Answer, Call, Inbound, Outbound},
     counted::Counted,
-    front::{rebalancing::MOVED, rounds::Fresh},
+    front::{clients::rebalancing::MOVED, rounds::Fresh},
 };
 
 /// What a renewal in progress takes.

@@ -14,7 +14,7 @@ use crate::{
     API_VERSION, audit,
     auth::{NO_READS_WHILE_CUT_OFF, backup_role::may_back_up, stale_read_age},
     call::{Answer, Call, Outbound},
-    front::workers::Length,
+    resources::read_workers::Length,
 };
 
 /// Well within the 4 MiB that gRPC clients accept by default.

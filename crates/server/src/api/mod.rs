@@ -33,7 +33,7 @@ use crate::{
     auth::stale_read_age,
     call::{Answer, Call, Inbound, Outbound, Received},
     front::{
-        admission,
+        connection::refusal,
         shard::{BRIEF_CATCH_UP, Service},
     },
 };
@@ -97,7 +97,7 @@ async fn serve<O: Borrow<Outbound>>(
         Ok(()) => Status::OK,
         Err(status) if status.is(&errors::REFUSED) => Status {
             is_limited: status.is_limited,
-            ..Box::pin(admission::refuse(&call.connection, status.retry_after)).await
+            ..Box::pin(refusal::refuse(&call.connection, status.retry_after)).await
         },
         Err(status) => status,
     };
@@ -193,7 +193,7 @@ async fn unary(call: &Call, mut inbound: Inbound, outbound: &Outbound) -> Result
         // What a write did is told even without room, unless the client also chose what to read.
         let _memory = match call.has_proposed() && call.method != Method::Txn {
             true => (call.connection.memory).hold(Use::Replies, answer.held_bytes()),
-            false => admission::reply_permit(&call.connection, answer.len(), answer.held_bytes())?,
+            false => refusal::reply_permit(&call.connection, answer.len(), answer.held_bytes())?,
         };
         let mut review = call.reviewer();
         outbound.send_reviewed(answer, |rest| review(&[rest])).await

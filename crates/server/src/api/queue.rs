@@ -27,7 +27,8 @@ use super::{CANCELLED, OVERDUE};
 use crate::{
     audit::AuditedWrite,
     call::{Answer, Call, Outbound},
-    front::{connection::Connection, shard::Service, subscription::Subscription},
+    front::{connection::Connection, shard::Service},
+    watches::subscription::Subscription,
 };
 
 /// As in etcd, a candidate that brings no lease is given one of this many seconds.

@@ -12,7 +12,8 @@ use tokio::time::{Sleep, sleep};
 use super::NOT_CURRENT;
 use crate::{
     call::{Call, InHand, Inbound, Outbound},
-    front::{rebalancing::MOVED, subscription::Subscription},
+    front::clients::rebalancing::MOVED,
+    watches::subscription::Subscription,
 };
 
 /// Requests answered in one write, when a client sends many without waiting.

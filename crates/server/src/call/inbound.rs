@@ -14,9 +14,9 @@ use tidewater_http2::RequestStream;
 use tidewater_wire::{Code, Status, frame::Deframer};
 
 use super::Chunk;
-use crate::front::{
-    connection::Connection,
-    upload::{RequestBody, Transport},
+use crate::front::connection::{
+    Connection,
+    request_body::{RequestBody, Transport},
 };
 
 const CUT_SHORT: Status = Status::constant(Code::InvalidArgument, "the request was cut short");

@@ -34,7 +34,8 @@ pub(crate) use unencoded::{InHand, Piped, Unencoded};
 use crate::{
     audit::{AuditedWrite, Trail},
     auth::{Shown, backup_role, cluster_time},
-    front::{connection::Connection, rounds::Fresh, shard::Shard, workers::Length},
+    front::{connection::Connection, rounds::Fresh, shard::Shard},
+    resources::read_workers::Length,
     server::Server,
 };
 

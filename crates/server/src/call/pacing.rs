@@ -8,7 +8,7 @@ use tidewater_state::{Caller, Op};
 use tidewater_wire::{Method, Status};
 
 use super::Call;
-use crate::front::upload::SHORT_REQUEST;
+use crate::front::connection::request_body::SHORT_REQUEST;
 
 impl Call {
     /// What `op` must wait for before it is proposed, if anything. Check its caller's rights first,

@@ -13,7 +13,7 @@ use tidewater_storage::History;
 use tidewater_wire::{Code, KeyRange, Revision, Status, errors};
 
 use super::Call;
-use crate::front::workers::Length;
+use crate::resources::read_workers::Length;
 
 /// A reply that has left by then is never looked at.
 pub(super) const REVIEW_INTERVAL: Duration = Duration::from_secs(1);

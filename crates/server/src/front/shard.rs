@@ -14,10 +14,10 @@ use tidewater_wire::{Revision, Status, pb};
 use tokio::sync::watch;
 
 use super::{
-    grants::Line, load::ShardLoad, outbox::Reader, rounds::Rounds, scheduling::Scheduling,
-    work_line::WorkLine,
+    rounds::Rounds,
+    scheduling::{Scheduling, event_outbox::Reader, memory_grants::Line, work_line::WorkLine},
 };
-use crate::server::Server;
+use crate::{resources::load::ShardLoad, server::Server};
 
 /// For the whole node, though its shards keep mostly the same records. All the changes that are
 /// watched in a restart of 40,000 instances count as 49 MB.
@@ -30,18 +30,18 @@ pub(crate) struct Shard {
     pub rounds: Rc<Rounds>,
     pub(super) purse: Rc<Purse>,
     pub(super) lines: Rc<Line>,
-    pub(super) hub: RefCell<Hub<Reader>>,
+    pub hub: RefCell<Hub<Reader>>,
     /// Nearly all messages leave as soon as they are written, so one buffer serves every stream.
-    pub(super) spare_output: Cell<Option<Box<Output>>>,
-    pub(super) scheduling: Rc<Scheduling>,
+    pub spare_output: Cell<Option<Box<Output>>>,
+    pub scheduling: Rc<Scheduling>,
     pub long_sends: WorkLine,
-    pub(super) calls_in_progress: Rc<Cell<usize>>,
+    pub calls_in_progress: Rc<Cell<usize>>,
     health: Cell<Health>,
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
     is_starting: Cell<bool>,
     skipped: OnceCell<Option<(Revision, Revision)>>,
-    pub(super) index: usize,
+    pub index: usize,
 }
 
 /// Whether the node answers clients.
@@ -54,7 +54,7 @@ pub(crate) enum Service {
 }
 
 impl Shard {
-    pub(super) fn new(server: Arc<Server>, index: usize) -> Self {
+    pub fn new(server: Arc<Server>, index: usize) -> Self {
         let (node, credit, shared) = (
             server.node.clone(),
             Arc::clone(&server.credit),
@@ -91,7 +91,7 @@ impl Shard {
 
     /// The revisions `(after, through]` that an import passed over. Ask only once the node serves:
     /// they never change from then on, so watches need not wait for the state's lock.
-    pub(super) fn skipped(&self) -> Option<(Revision, Revision)> {
+    pub fn skipped(&self) -> Option<(Revision, Revision)> {
         *self.skipped.get_or_init(|| self.node().state().skipped())
     }
 
@@ -134,7 +134,7 @@ impl Shard {
 
     /// A node that has served and then lost its leader still greets, as etcd does, so that any tool
     /// can ask it what is wrong.
-    pub(super) fn is_recovering(&self) -> bool {
+    pub fn is_recovering(&self) -> bool {
         self.service() == Service::NotCurrent
             && (self.is_starting() || self.node().health().borrow().leader.is_some())
     }
@@ -155,7 +155,7 @@ impl Shard {
 
     /// Copies the node's health to this thread, so that calls can ask without sharing a lock.
     /// Returns when the node stops.
-    pub(super) async fn follow_health(&self) {
+    pub async fn follow_health(&self) {
         let mut health = self.node().health();
         let mut stopping = self.server.stopping.subscribe();
         loop {

@@ -23,7 +23,7 @@ use tidewater_node::Role;
 
 pub(crate) use self::{calls::Calls, kept::Metrics};
 
-use crate::{front::load::ShardLoad, gauge::Gauge, logging, server::Server, summary::Summary};
+use crate::{gauge::Gauge, logging, resources::load::ShardLoad, server::Server, summary::Summary};
 
 /// Expiry lag is measured over this many samples, a second apart.
 const LAG_SAMPLES: usize = 10;

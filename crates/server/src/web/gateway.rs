@@ -17,11 +17,11 @@ use super::{Body, JSON, json, objects::Objects, page, replies::Replies, whole, w
 use crate::{
     api,
     call::{Call, Inbound, MetadataNames, Outbound, Received},
-    front::{
-        connection::Connection,
-        upload::{RequestBody, SHORT_REQUEST},
-        workers::Length,
+    front::connection::{
+        Connection,
+        request_body::{RequestBody, SHORT_REQUEST},
     },
+    resources::read_workers::Length,
     server::Server,
 };
 

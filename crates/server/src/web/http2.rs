@@ -15,9 +15,9 @@ use tokio::task::spawn_local;
 use super::{Body, json, route};
 use crate::{
     call::{Backlog, Chunk},
-    front::{
-        connection::Connection,
-        upload::{RequestBody, Transport},
+    front::connection::{
+        Connection,
+        request_body::{RequestBody, Transport},
     },
 };
 

@@ -6,10 +6,10 @@ pub(crate) mod http2;
 pub(crate) mod json;
 pub(crate) mod monitoring_port;
 pub(crate) mod objects;
-pub(crate) mod porch;
 mod probes;
 mod replies;
 pub(crate) mod spelling;
+pub(crate) mod startup_listener;
 mod text;
 mod translation;
 mod websocket;
@@ -26,10 +26,10 @@ use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 
-use crate::front::{
-    connection::{Connection, Order},
+use crate::front::connection::{
+    Connection, Order,
+    request_body::{RequestBody, Transport},
     socket::Socket,
-    upload::{RequestBody, Transport},
 };
 use text::Text;
 

@@ -9,7 +9,8 @@ use tidewater_wire::pb::AlarmType;
 
 use super::{JSON, TEXT, page};
 use crate::{
-    API_VERSION, auth::NO_READS_WHILE_CUT_OFF, front::workers::Length, metrics, server::Server,
+    API_VERSION, auth::NO_READS_WHILE_CUT_OFF, metrics, resources::read_workers::Length,
+    server::Server,
 };
 
 /// Kubernetes gives a probe one second by default, and would rather have an answer.

@@ -33,10 +33,10 @@ use tungstenite::{
 };
 
 use super::{TEXT, gateway, page};
-use crate::front::{
-    connection::Connection,
+use crate::front::connection::{
+    Connection,
+    request_body::{RequestBody, SHORT_REQUEST, Transport},
     socket::Socket,
-    upload::{RequestBody, SHORT_REQUEST, Transport},
 };
 
 /// All that an idle socket keeps for its next frame.

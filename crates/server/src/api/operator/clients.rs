@@ -11,10 +11,8 @@ use tokio::sync::Semaphore;
 use super::age_seconds;
 use crate::{
     call::{Answer, Call},
-    front::{
-        clients::{Census, Filter, ask_all},
-        workers::Length,
-    },
+    front::clients::{Census, Filter, ask_all},
+    resources::read_workers::Length,
 };
 
 const MAX_PERIOD: Duration = Duration::from_secs(60);

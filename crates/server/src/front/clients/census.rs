@@ -18,8 +18,8 @@ use tidewater_wire::{
 };
 use tokio::{task::yield_now, time::sleep};
 
-use super::{Clients, Filter, SLICE, lease_holders::Holder};
-use crate::front::{connection::Connection, usage::Client};
+use super::{Clients, Filter, SLICE};
+use crate::front::connection::{Connection, lease_holders::Holder, usage::Client};
 
 /// A node's reply has at most so many rows, of about 80 bytes, and so many leases, of 16.
 const MAX_ROWS: usize = 65_536;

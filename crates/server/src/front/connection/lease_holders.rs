@@ -1,0 +1,85 @@
+//! Who was last granted each lease on this shard, or last renewed it here.
+//!
+//! The log does not say whose a lease is, so this is all that anybody knows. It outlives the
+//! connection, since the holder of a stuck lock has often gone, but not the process.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    ops::Bound,
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use tidewater_node::Node;
+use tidewater_wire::LeaseId;
+use tokio::{task::yield_now, time::sleep};
+
+use super::usage::Client;
+
+/// Connections or leases looked at between two passes over the shard's other work.
+pub(crate) const SLICE: usize = 128;
+
+/// About 60 bytes each, and 100 more if its connection has gone. Further leases have no known holder.
+const MAX_LEASES: usize = 131_072;
+const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct LeaseHolders(RefCell<BTreeMap<LeaseId, Holder>>);
+
+#[derive(Clone)]
+pub(crate) struct Holder {
+    pub client: Rc<Client>,
+    pub seen: Instant,
+}
+
+impl LeaseHolders {
+    pub fn note(&self, lease: LeaseId, client: &Rc<Client>) {
+        let mut holders = self.0.borrow_mut();
+        if holders.len() < MAX_LEASES || holders.contains_key(&lease) {
+            let (client, seen) = (Rc::clone(client), Instant::now());
+            holders.insert(lease, Holder { client, seen });
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.borrow().len() >= MAX_LEASES
+    }
+
+    pub fn get(&self, lease: LeaseId) -> Option<Holder> {
+        self.0.borrow().get(&lease).cloned()
+    }
+
+    /// Visits the leases that live, and forgets the others.
+    pub async fn sweep(&self, node: &Node, mut visit: impl FnMut(LeaseId, &Holder)) {
+        let mut from = Bound::Unbounded;
+        loop {
+            let slice: Vec<LeaseId> = (self.0.borrow().range((from, Bound::Unbounded)))
+                .take(SLICE)
+                .map(|(&lease, _)| lease)
+                .collect();
+            let Some(&last) = slice.last() else {
+                return;
+            };
+            from = Bound::Excluded(last);
+            node.read(|state| {
+                let mut holders = self.0.borrow_mut();
+                for lease in slice.iter().filter(|&&id| state.lease_ttl(id).is_none()) {
+                    holders.remove(lease);
+                }
+            })
+            .await;
+            for (&lease, holder) in self.0.borrow().range(slice[0]..=last) {
+                visit(lease, holder);
+            }
+            yield_now().await;
+        }
+    }
+
+    pub async fn forget_ended(self: Rc<Self>, node: Node) {
+        loop {
+            sleep(SWEEP_EVERY).await;
+            self.sweep(&node, |_, _| {}).await;
+        }
+    }
+}

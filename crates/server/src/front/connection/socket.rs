@@ -1,0 +1,272 @@
+//! A client's socket, read fairly.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    rc::Rc,
+    task::{Context, Poll, ready},
+    time::{Duration, Instant},
+};
+
+use bytes::{Buf, Bytes};
+use futures_util::{
+    FutureExt,
+    future::{LocalBoxFuture, MaybeDone, maybe_done},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
+    net::TcpStream,
+    time::{Sleep, sleep},
+};
+use tokio_rustls::server::TlsStream;
+
+use super::Connection;
+use crate::front::scheduling::work_line::Place;
+
+/// Nothing announces a hang-up that comes behind unread bytes.
+const HANG_UP_CHECK: Duration = Duration::from_millis(50);
+
+/// A plain or TLS stream.
+pub(crate) trait Io: AsyncRead + AsyncWrite + Unpin {
+    fn tcp(&self) -> &TcpStream;
+
+    /// The bytes that wait in the kernel.
+    fn unread(&self) -> usize {
+        // If the socket has failed, the next read or write says so.
+        rustix::io::ioctl_fionread(self.tcp()).unwrap_or(0) as usize
+    }
+}
+
+impl Io for TcpStream {
+    fn tcp(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl Io for TlsStream<UnderTls> {
+    fn tcp(&self) -> &TcpStream {
+        &self.get_ref().0.0
+    }
+}
+
+/// rustls always writes a list of records, and nearly always of one.
+pub(crate) struct UnderTls(pub TcpStream);
+
+impl AsyncRead for UnderTls {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buf)
+    }
+}
+
+impl AsyncWrite for UnderTls {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        poll_send(&mut self.0, cx, slices)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}
+
+fn poll_send(
+    io: &mut (impl AsyncWrite + Unpin),
+    cx: &mut Context<'_>,
+    slices: &[IoSlice<'_>],
+) -> Poll<io::Result<usize>> {
+    match slices {
+        // A plain send costs the kernel less.
+        [only] => Pin::new(io).poll_write(cx, only),
+        _ => Pin::new(io).poll_write_vectored(cx, slices),
+    }
+}
+
+/// A client's stream, read only while its connection is within its share of the node.
+pub(crate) struct Socket {
+    io: Box<dyn Io>,
+    /// What was read to tell the protocols apart.
+    start: Bytes,
+    place: Place,
+    /// The client has hung up, and the connection waits for its turn to hear of it.
+    leaving: Option<MaybeDone<LocalBoxFuture<'static, io::Result<()>>>>,
+    /// Only for HTTP/1: when to look again for a hang-up.
+    hang_up_check: Option<Pin<Box<Sleep>>>,
+    connection: Rc<Connection>,
+}
+
+impl Socket {
+    pub fn new(io: Box<dyn Io>, start: Bytes, connection: Rc<Connection>) -> Self {
+        Self {
+            io,
+            start,
+            place: Place::default(),
+            leaving: None,
+            hang_up_check: None,
+            connection,
+        }
+    }
+
+    /// hyper does not read, and so does not see the socket's end, while it holds any byte beyond the
+    /// request that is being answered. But it flushes whenever it is polled, so from now on that
+    /// fails once the client has left a call that would otherwise last.
+    pub fn report_hang_ups(&mut self) {
+        self.hang_up_check = Some(Box::pin(sleep(Duration::ZERO)));
+    }
+
+    fn is_abandoned(&mut self, cx: &mut Context<'_>) -> bool {
+        let (Some(check), tcp) = (&mut self.hang_up_check, self.io.tcp()) else {
+            return false;
+        };
+        if self.connection.awaits_read.get() || tcp.poll_read_ready(cx).is_pending() {
+            return false;
+        }
+        if check.as_mut().poll(cx).is_ready() {
+            check.set(sleep(HANG_UP_CHECK));
+            _ = check.as_mut().poll(cx);
+        }
+        let ready = tcp.ready(Interest::READABLE).now_or_never();
+        matches!(ready, Some(Ok(ready)) if ready.is_read_closed())
+            && self.connection.has_lasting_calls()
+    }
+
+    /// Ready unless the client has hung up and the connection's turn to end is still to come.
+    fn poll_turn_to_end(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        match &mut self.leaving {
+            None | Some(MaybeDone::Gone) => Poll::Ready(()),
+            Some(leaving) => leaving.poll_unpin(cx),
+        }
+    }
+}
+
+impl Connection {
+    /// Lets the socket be read again. Call it whenever the driver is polled. A socket that began its
+    /// own turns would take in a flood's whole backlog before any of it was counted.
+    pub fn begin_turn(&self) {
+        self.read_in_turn.set(0);
+        self.awaits_read.set(false);
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = self.poll_read_in_turn(cx, buf);
+        self.connection.awaits_read.set(read.is_pending());
+        read
+    }
+}
+
+impl Socket {
+    fn poll_read_in_turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if !self.start.is_empty() {
+            let len = self.start.len().min(buf.remaining());
+            buf.put_slice(&self.start[..len]);
+            self.start.advance(len);
+            return Poll::Ready(Ok(()));
+        }
+        ready!(self.poll_turn_to_end(cx));
+        if let Some(leaving) = &mut self.leaving {
+            return Poll::Ready(Pin::new(leaving).take_output().unwrap_or(Ok(())));
+        }
+        let read_in_turn = self.connection.read_in_turn.get();
+        if read_in_turn >= self.connection.intake.turn_bytes() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        ready!(self.connection.intake.poll_open(cx, || self.io.unread()));
+        if read_in_turn == 0 && self.io.tcp().poll_read_ready(cx).is_ready() {
+            let Self {
+                connection, place, ..
+            } = &mut *self;
+            ready!(connection.shard.scheduling.reads.poll_turn(place, cx));
+        }
+        let before = buf.filled().len();
+        let outcome = ready!(Pin::new(&mut self.io).poll_read(cx, buf));
+        let read = buf.filled().len() - before;
+        if read == 0 && buf.remaining() > 0 {
+            let shard = Rc::clone(&self.connection.shard);
+            let streams = Rc::clone(&self.connection.backlogs.streams);
+            let leaving = async move {
+                streams.set_paused(true);
+                let wait = shard.scheduling.flow().teardown.book(Instant::now());
+                shard.server.connection_limit.linger(wait).await;
+                streams.set_paused(false);
+                outcome
+            };
+            self.leaving = Some(maybe_done(leaving.boxed_local()));
+            return self.poll_read_in_turn(cx, buf);
+        }
+        outcome?;
+        self.connection.read_in_turn.set(read_in_turn + read);
+        self.connection.heard();
+        let shard = &self.connection.shard;
+        shard.load().bytes_received.add(read as u64);
+        self.connection.usage.count(|it| it.bytes_in += read as u64);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        // The write would fail, and end the connection out of turn.
+        ready!(self.poll_turn_to_end(cx));
+        let written = ready!(poll_send(&mut self.io, cx, slices))?;
+        self.connection.shard.load().bytes_sent.add(written as u64);
+        (self.connection.usage).count(|it| it.bytes_out += written as u64);
+        Poll::Ready(Ok(written))
+    }
+
+    /// Otherwise hyper copies each reply into a buffer that the connection then keeps.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.is_abandoned(cx) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        Pin::new(&mut self.io).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io).poll_shutdown(cx)
+    }
+}

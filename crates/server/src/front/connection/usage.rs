@@ -1,0 +1,71 @@
+//! Who is on one connection, and what they have done on it. Plain counters, on the shard's thread.
+
+use std::{
+    cell::{Cell, RefCell},
+    net::SocketAddr,
+    rc::Rc,
+    sync::Arc,
+};
+
+use tidewater_state::Caller;
+use tidewater_wire::{LeaseId, operatorpb::Traffic};
+
+use super::lease_holders::LeaseHolders;
+
+/// A proxy's connection may carry any number of users. Later ones are not listed.
+const MAX_USERS: usize = 16;
+
+pub(crate) struct Usage {
+    pub client: Rc<Client>,
+    traffic: RefCell<Traffic>,
+    leases: Rc<LeaseHolders>,
+}
+
+/// What stays known of a connection for as long as a lease of its own lives.
+pub(crate) struct Client {
+    pub address: SocketAddr,
+    /// Those who have called on it, in order of name.
+    pub users: RefCell<Arc<[Arc<str>]>>,
+    pub is_connected: Cell<bool>,
+}
+
+impl Usage {
+    pub fn new(mut address: SocketAddr, leases: &Rc<LeaseHolders>) -> Self {
+        address.set_ip(address.ip().to_canonical());
+        Self {
+            client: Rc::new(Client {
+                address,
+                users: RefCell::default(),
+                is_connected: Cell::new(true),
+            }),
+            traffic: RefCell::default(),
+            leases: Rc::clone(leases),
+        }
+    }
+
+    #[inline]
+    pub fn count(&self, add: impl FnOnce(&mut Traffic)) {
+        add(&mut self.traffic.borrow_mut());
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        *self.traffic.borrow()
+    }
+
+    pub fn note_caller(&self, caller: &Caller) {
+        let (Caller::Token { user, .. } | Caller::Certificate { user }) = caller else {
+            return;
+        };
+        let mut users = self.client.users.borrow_mut();
+        if !users.contains(user) && users.len() < MAX_USERS {
+            let mut all = [&users[..], std::slice::from_ref(user)].concat();
+            all.sort();
+            *users = all.into();
+        }
+    }
+
+    /// The client has been granted `lease`, or has renewed it.
+    pub fn note_lease(&self, lease: LeaseId) {
+        self.leases.note(lease, &self.client);
+    }
+}

@@ -1,0 +1,209 @@
+//! A shard's three kinds of round to the node: writes, renewals and read confirmations.
+//!
+//! Only writes need credit, so no flood of them keeps a renewal on its shard.
+
+pub(crate) mod batcher;
+pub(crate) mod read_index;
+pub(crate) mod write_queue;
+
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use tidewater_flow::{
+    fair_queue::Flow,
+    freshness::{AckDeadline, Currency, Slack},
+};
+use tidewater_host::uptime;
+use tidewater_node::Node;
+use tidewater_state::{Command, Proposal, Reply};
+use tidewater_wire::{LeaseId, Status, errors};
+use tokio::{sync::oneshot, task::spawn_local};
+
+use self::{
+    batcher::{Batcher, Limits},
+    read_index::Confirmations,
+    write_queue::{SharedCredit, WriteQueue},
+};
+
+const RENEWALS: Limits = Limits {
+    // Each round is a sync on every voter, and nobody waits for a periodic renewal.
+    spacing: Duration::from_millis(30),
+    waiting: 131_072,
+};
+
+pub(crate) struct Rounds {
+    node: Node,
+    writes: WriteQueue<(Command, Option<LateReply>), Fresh<Reply>>,
+    renewals: Batcher<LeaseId, Fresh<i64>>,
+    reads: Confirmations,
+    slack: RefCell<Slack>,
+    currency: RefCell<Currency>,
+}
+
+/// Gets the reply to a write that timed out, if this node applies it after all.
+pub(crate) type LateReply = oneshot::Sender<Reply>;
+
+/// An outcome, with the time for which a lease that it granted or renewed may be acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fresh<T> {
+    pub value: T,
+    pub window: AckDeadline,
+}
+
+impl Rounds {
+    /// `note_delay` is told how long each round of renewals took.
+    pub fn start(
+        node: Node,
+        credit: Arc<SharedCredit>,
+        shard: usize,
+        note_delay: impl Fn(Duration) + Clone + 'static,
+    ) -> Rc<Self> {
+        let rounds = Rc::new(Self {
+            node,
+            writes: WriteQueue::new(credit, shard),
+            renewals: Batcher::new(RENEWALS),
+            reads: Confirmations::default(),
+            slack: RefCell::default(),
+            currency: RefCell::default(),
+        });
+        let [for_writes, for_renewals, for_reads] = [(); 3].map(|()| Rc::clone(&rounds));
+        spawn_local(async move {
+            let round = |commands| Rc::clone(&for_writes).write_round(commands);
+            for_writes.writes.run(&for_writes.node, round).await;
+        });
+        spawn_local(async move {
+            let round = |leases| Rc::clone(&for_renewals).renewal_round(leases, note_delay.clone());
+            for_renewals.renewals.run(round).await;
+        });
+        spawn_local(async move {
+            let round = |reads| for_reads.node.confirm_for(reads);
+            for_reads.reads.run(round).await;
+        });
+        rounds
+    }
+
+    /// Commits and applies a command of the given [`weight`](tidewater_flow::credit::weight). A
+    /// caller who must undo a write that lands too late gives `late`.
+    pub async fn write(
+        &self,
+        flow: &Flow,
+        command: Command,
+        weight: u64,
+        late: Option<LateReply>,
+    ) -> Result<Fresh<Reply>, Status> {
+        let reply = self.writes.submit(flow, (command, late), weight).await?;
+        self.currency.borrow_mut().note_applied(reply.window);
+        Ok(reply)
+    }
+
+    /// Renews a lease. The value is its TTL, or zero if it is gone.
+    pub async fn renew(&self, lease: LeaseId) -> Result<Fresh<i64>, Status> {
+        self.renewals.submit(lease).await
+    }
+
+    /// Returns once this node's state holds everything that was committed before the call.
+    pub async fn confirm(&self) -> Result<(), Status> {
+        self.reads.wait().await
+    }
+
+    /// Whether an acknowledgement from `window` may still be written. If not, the lease must be
+    /// renewed again.
+    pub fn is_fresh(&self, window: AckDeadline) -> bool {
+        window.is_fresh(uptime())
+    }
+
+    /// For a renewal that its client is probably waiting for.
+    pub fn hurry_renewals(&self) {
+        self.renewals.hurry();
+    }
+
+    /// What this shard's writes have shown so far.
+    pub fn currency(&self) -> Currency {
+        *self.currency.borrow()
+    }
+
+    /// Commits an entry that changes nothing, so that [`Rounds::currency`] is of this moment.
+    pub async fn read_lease_clock(&self) -> Result<(), Status> {
+        self.hurry_renewals();
+        self.renew(LeaseId(0)).await.map(drop)
+    }
+
+    fn begin_round(&self) -> AckDeadline {
+        let (mut slack, now) = (self.slack.borrow_mut(), uptime());
+        // On a quiet shard the last slow round is forgotten, and each renewal would take two.
+        slack.expect(self.node.round_trip(), now);
+        slack.begin_round(now)
+    }
+
+    /// Times a round of leases: now, since a handler whose answer is stale renews again at once, and
+    /// again when all the handlers that it wakes have run.
+    fn end_round(self: Rc<Self>, round: AckDeadline) {
+        self.slack.borrow_mut().end_round(round, uptime());
+        spawn_local(async move {
+            tokio::task::yield_now().await;
+            self.slack.borrow_mut().end_round(round, uptime());
+        });
+    }
+
+    fn write_round(
+        self: Rc<Self>,
+        writes: Vec<(Command, Option<LateReply>)>,
+    ) -> impl Future<
+        Output = Result<impl Iterator<Item = Result<Fresh<Reply>, Status>> + use<>, Status>,
+    > + use<> {
+        let window = self.begin_round();
+        let (commands, late): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        let grants = (commands.iter()).any(|command| command.op.is_grant());
+        let proposal = Proposal {
+            slack: window.slack,
+            commands,
+            ..Proposal::default()
+        };
+        let (overdue, timed_out) = oneshot::channel();
+        let mut applied = Box::pin(self.node.write_patiently(proposal, overdue));
+        async move {
+            let replies = tokio::select! {
+                applied = &mut applied => applied?.replies.into_iter(),
+                Ok(()) = timed_out => {
+                    spawn_local(async move {
+                        let replies = applied.await.into_iter().flat_map(|applied| applied.replies);
+                        for pair in late.into_iter().zip(replies) {
+                            if let (Some(late), Ok(reply)) = pair {
+                                drop(late.send(reply));
+                            }
+                        }
+                    });
+                    return Err(errors::TIMED_OUT);
+                }
+            };
+            if grants {
+                self.end_round(window);
+            }
+            Ok(replies.map(move |reply| reply.map(|value| Fresh { value, window })))
+        }
+    }
+
+    async fn renewal_round(
+        self: Rc<Self>,
+        leases: Vec<LeaseId>,
+        note_delay: impl Fn(Duration),
+    ) -> Result<impl Iterator<Item = Result<Fresh<i64>, Status>>, Status> {
+        // An overdue client sends the same renewal every 500 ms.
+        let mut distinct = leases.clone();
+        distinct.sort_unstable();
+        distinct.dedup();
+        let window = self.begin_round();
+        let proposal = Proposal {
+            renewals: distinct.clone(),
+            slack: window.slack,
+            ..Proposal::default()
+        };
+        let ttls = self.node.write(proposal).await?.ttls;
+        note_delay(uptime() - window.proposed);
+        self.currency.borrow_mut().note_applied(window);
+        self.end_round(window);
+        Ok(leases.into_iter().map(move |lease| {
+            let value = ttls[distinct.partition_point(|&other| other < lease)];
+            Ok(Fresh { value, window })
+        }))
+    }
+}

@@ -1,0 +1,168 @@
+//! Runs a shard's [`Scheduler`], and wakes the tasks whose turn it is. It decides nothing.
+
+pub(crate) mod connection_admission;
+pub(crate) mod event_outbox;
+pub(crate) mod memory_grants;
+pub(crate) mod work_line;
+
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    pin::pin,
+    rc::Rc,
+    time::Instant,
+};
+
+use smallvec::SmallVec;
+use tidewater_flow::{Gauges, Scheduler, Ticket, Tuning, Turn};
+use tidewater_node::Node;
+use tokio::{
+    runtime::Handle,
+    sync::Notify,
+    task::yield_now,
+    time::{Duration, sleep},
+};
+
+use self::work_line::WorkLine;
+
+type Flow = Scheduler<Rc<Progress>, Batch>;
+
+pub(crate) struct Scheduling {
+    flow: RefCell<Flow>,
+    changed: Notify,
+    pub reads: WorkLine,
+}
+
+/// How far a connection has come, as the scheduler and the connection's tasks share it.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub stage: Cell<Stage>,
+    pub changed: Notify,
+    /// Since the scheduler last looked.
+    pub was_heard: Cell<bool>,
+    pub has_called: Cell<bool>,
+    pub unary_calls: Cell<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Accepted,
+    Handshaking,
+    /// And not admitted, since this time.
+    Greeted(Instant),
+    Admitted,
+    /// It is to come back after this long.
+    SentAway(Duration),
+}
+
+/// Some of one connection's streams, which are owed events and can share a write.
+pub(super) type Batch = Rc<RefCell<SmallVec<[Rc<Due>; 2]>>>;
+
+/// Serves one stream of watches, or wakes its handler.
+#[derive(Default)]
+pub(crate) struct Due {
+    pub notify: Notify,
+    /// The place of the [`Batch`] that it is in.
+    pub held: Cell<Option<Ticket>>,
+    pub outlet: RefCell<Option<Rc<dyn Fill>>>,
+}
+
+/// The way to a stream's client that does not go through its handler.
+pub(crate) trait Fill {
+    /// Runs `fill`, and makes one write of what it sent on this stream's connection.
+    fn in_one_write(&self, fill: &dyn Fn());
+    /// Sends what the stream is owed. False if anything is left for its handler.
+    fn try_fill(&self) -> bool;
+}
+
+impl Progress {
+    pub fn reach(&self, stage: Stage) {
+        self.stage.set(stage);
+        self.changed.notify_waiters();
+    }
+
+    fn is_busy(&self) -> bool {
+        self.has_called.get() && (self.was_heard.take() || self.unary_calls.get() > 0)
+    }
+}
+
+pub(super) fn release(batch: &Batch) {
+    let dues = batch.take();
+    let fill = || {
+        for due in &dues {
+            due.held.set(None);
+            if !(due.outlet.borrow().as_ref()).is_some_and(|outlet| outlet.try_fill()) {
+                due.notify.notify_one();
+            }
+        }
+    };
+    match dues.iter().find_map(|due| due.outlet.borrow().clone()) {
+        Some(outlet) => outlet.in_one_write(&fill),
+        None => fill(),
+    }
+}
+
+impl Scheduling {
+    pub fn new() -> Self {
+        Self {
+            flow: RefCell::new(Flow::new(Tuning::DEFAULT, Instant::now())),
+            changed: Notify::new(),
+            reads: WorkLine::default(),
+        }
+    }
+
+    pub(super) fn flow(&self) -> RefMut<'_, Flow> {
+        self.flow.borrow_mut()
+    }
+
+    /// As [`Scheduling::flow`], for a caller who puts someone in line.
+    pub(super) fn to_join(&self) -> RefMut<'_, Flow> {
+        self.changed.notify_one();
+        self.flow()
+    }
+
+    /// Someone who stands in line may now have a turn.
+    pub(super) fn note_room(&self) {
+        self.changed.notify_one();
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        self.flow().gauges(Instant::now())
+    }
+
+    pub async fn run(&self, node: &Node) {
+        let (mut turns, mut rest) = (Vec::new(), pin!(sleep(Duration::ZERO)));
+        let (runtime, mut was_busy) = (Handle::current().metrics(), Duration::ZERO);
+        loop {
+            self.reads.backlog().await;
+            let now = Instant::now();
+            if now >= self.flow().tick_due() {
+                let (link, apply_lag) = (node.network_queue(), node.apply_lag());
+                self.flow().starts.is_badly_linked = node.health().borrow().badly_linked;
+                let busy = runtime.worker_total_busy_duration(0);
+                let busy = busy - std::mem::replace(&mut was_busy, busy);
+                self.flow()
+                    .tick(now, link, apply_lag, busy, |client| client.is_busy());
+            }
+            let rest_until = self.flow().pass(now, &mut turns);
+            for turn in turns.drain(..) {
+                match turn {
+                    Turn::Deliver(batch) => release(&batch),
+                    Turn::Admit(client) => client.reach(Stage::Admitted),
+                    Turn::Greet(client) => client.reach(Stage::Greeted(now)),
+                    Turn::Handshake(client) => client.reach(Stage::Handshaking),
+                }
+            }
+            let Some(until) = rest_until else {
+                yield_now().await;
+                continue;
+            };
+            rest.as_mut().reset(until.into());
+            tokio::select! {
+                biased;
+                () = self.changed.notified() => {}
+                () = &mut rest => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Accepts client connections and deals them out to the shards.
+
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    sync::mpsc,
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{resources::connection_limit::Permit, server::Server};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+/// Unsent bytes that the kernel holds for one connection, so that thousands of dead ones cost
+/// little. Bytes in flight do not count, so a fast link is not slowed.
+const UNSENT_BYTES: u32 = 64 << 10;
+/// Finds dead HTTP/1 clients, which cannot be pinged. `TCP_USER_TIMEOUT` would also end a live one
+/// that pauses its reading, which is for the memory budget to judge.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(2))
+    .with_retries(3);
+/// The pause after a failed `accept`, which would otherwise fail again at once.
+const ACCEPT_RETRY: Duration = Duration::from_millis(10);
+
+/// A bound client port.
+pub(crate) struct Listener {
+    socket: AsyncFd<Socket>,
+    pub tls: Option<TlsAcceptor>,
+    /// Accepted before the node had started.
+    pub early: VecDeque<(std::net::TcpStream, SocketAddr)>,
+}
+
+/// A connection on its way to a shard.
+pub(super) struct AcceptedSocket {
+    pub stream: std::net::TcpStream,
+    pub address: SocketAddr,
+    pub tls: Option<TlsAcceptor>,
+    pub permit: Permit,
+}
+
+impl Listener {
+    #[allow(
+        deprecated,
+        reason = "AsyncFd is unsound only for a borrowed descriptor, and Socket owns its own"
+    )]
+    pub fn bind(address: SocketAddr, tls: Option<Arc<rustls::ServerConfig>>) -> io::Result<Self> {
+        let socket = Socket::new(
+            Domain::for_address(address),
+            Type::STREAM.nonblocking(),
+            None,
+        )?;
+        socket.set_reuse_address(true)?;
+        // Accepted sockets inherit these, which saves eight system calls on each.
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
+        // A renewal's answer is one packet. If TCP doubled its wait each time that it was lost, five
+        // losses would cost the session. Linux keeps the wait even only once slow start is over, which
+        // under BBR it never is for a quiet connection. Reno is the one algorithm that is always allowed.
+        socket.set_tcp_thin_linear_timeouts(true)?;
+        socket.set_tcp_congestion(b"reno")?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        // Otherwise each of a connection's first packets is acknowledged by a packet of its own, just
+        // before the answer that would have done it. Listening resets this.
+        socket.set_tcp_quickack(false)?;
+        Ok(Self {
+            socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
+            tls: tls.map(TlsAcceptor::from),
+            early: VecDeque::new(),
+        })
+    }
+
+    /// The next connection, beginning with those that came early.
+    pub async fn next(&mut self) -> (std::net::TcpStream, SocketAddr) {
+        if let Some(early) = self.early.pop_front() {
+            return early;
+        }
+        let nonblocking = rustix::net::SocketFlags::NONBLOCK | rustix::net::SocketFlags::CLOEXEC;
+        let accept = |socket: &Socket| {
+            let (stream, address) = rustix::net::acceptfrom_with(socket, nonblocking)?;
+            Ok((
+                stream,
+                SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?,
+            ))
+        };
+        loop {
+            match self.socket.async_io(Interest::READABLE, accept).await {
+                Ok((stream, address)) => return (stream.into(), address),
+                Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+            }
+        }
+    }
+
+    /// Accepts as fast as connections come, however busy the shards are: a full backlog would
+    /// cost each further client a second or more. The shards decide when to start on them.
+    pub(super) async fn accept(
+        mut self,
+        server: Arc<Server>,
+        accept_queues: Arc<[mpsc::Sender<AcceptedSocket>]>,
+    ) {
+        for queue in accept_queues.iter().cycle() {
+            let (stream, address) = self.next().await;
+            // Without a permit the connection is closed, so that its client tries another node.
+            let has_permit = server.connection_limit.take().is_some_and(|permit| {
+                let socket = AcceptedSocket {
+                    stream,
+                    address,
+                    tls: self.tls.clone(),
+                    permit,
+                };
+                queue.try_send(socket).is_ok()
+            });
+            if !has_permit {
+                server.load.turned_away.add(1);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_accepted_socket_repeats_a_lost_packet_without_backing_off() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let address = listener.socket.get_ref().local_addr().unwrap();
+        let _client = std::net::TcpStream::connect(address.as_socket().unwrap()).unwrap();
+        let accepted = Socket::from(listener.next().await.0);
+        assert!(accepted.tcp_thin_linear_timeouts().unwrap());
+        assert!(accepted.tcp_congestion().unwrap().starts_with(b"reno"));
+    }
+}

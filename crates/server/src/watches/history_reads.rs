@@ -1,0 +1,327 @@
+//! What watches read from history on the workers, within the memory budget.
+//!
+//! A page is counted once it has been read, and is short while room is. A revision that is too long
+//! for a page is measured, claimed, and only then read, once for all the watches that want it.
+//! Claims are granted in the order of a [`Line`].
+
+use std::{
+    collections::HashMap,
+    rc::Rc,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tidewater_flow::memory::{Budget, Claim, Claimant, Line, Pace, Standing, Use};
+use tidewater_storage::{History, HistoryError, Long, Page};
+use tidewater_watch::{Fetch, LongRevision, Output, Selection};
+use tidewater_wire::{Code, Revision, Status};
+use tokio::{
+    sync::{SetOnce, oneshot},
+    task::spawn_local,
+    time::sleep,
+};
+
+use crate::{
+    front::{connection::Connection, shard::Shard},
+    resources::read_workers::Length,
+    server::Server,
+};
+
+/// How long a cursor waits for history that this node is still getting from its peers, before its
+/// client is sent to another node.
+const GAP_PATIENCE: Duration = Duration::from_secs(2);
+const GAP_RETRY: Duration = Duration::from_millis(100);
+const ROOM_RETRY: Duration = Duration::from_millis(20);
+/// A page while room is short, and a revision that is then too long for one.
+const SHORT_PAGE_BYTES: usize = 8 << 10;
+const LONG_WHILE_SHORT: Long = Long {
+    memory_bytes: 32 << 10,
+    ..Long::USUAL
+};
+
+const NO_ROOM: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this node has no memory to spare for so large a revision; try again, or another",
+);
+
+pub(super) enum Fetched {
+    Page(Page, Claim),
+    Long(Arc<SharedRevision>),
+}
+
+/// What the first look at history finds.
+enum Found {
+    Page(Page, Claim),
+    /// A revision of so many bytes that is long only because room is short.
+    Crowded(usize),
+    Long,
+}
+
+/// How one stream did with what it has had to hold.
+#[derive(Clone, Default)]
+pub(super) struct Pacer(Arc<Mutex<Standing>>);
+
+impl Pacer {
+    /// Keeps what was fetched for as long as `out` needs it, and times that. A little leaves at
+    /// once however slow its reader.
+    pub fn keep(&self, fetched: impl Send + Sync + 'static, out: &mut Output) {
+        let is_telling = out.encoded().is_none() && out.len() > LONG_WHILE_SHORT.memory_bytes;
+        out.keep(Arc::new(Kept {
+            _fetched: fetched,
+            timing: is_telling.then(|| (self.clone(), out.len(), Instant::now())),
+        }));
+    }
+}
+
+struct Kept<T> {
+    _fetched: T,
+    timing: Option<(Pacer, usize, Instant)>,
+}
+
+impl<T> Drop for Kept<T> {
+    fn drop(&mut self) {
+        if let Some((pacer, bytes, since)) = &self.timing {
+            pacer.0.lock().note_claim(*bytes, since.elapsed());
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) enum Failure {
+    /// With the oldest start that is left.
+    Compacted(Revision),
+    Other(Status),
+}
+
+/// The long revisions that some watch is waiting for, or being sent.
+pub(crate) struct LongRevisions {
+    known: Mutex<HashMap<Key, Weak<SharedRevision>>>,
+    line: Mutex<Line<Waiter>>,
+}
+
+impl LongRevisions {
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        Self {
+            known: Mutex::default(),
+            line: Mutex::new(Line::new(budget)),
+        }
+    }
+}
+
+/// A revision that is cheap to read again is shared only by readers of one pace. Otherwise slow ones
+/// would follow a prompt one into the room that is kept from them.
+type Key = (Selection, Option<Pace>);
+
+struct Waiter {
+    wanted: Weak<SharedRevision>,
+    claim: oneshot::Sender<Option<Claim>>,
+}
+
+impl Claimant for Waiter {
+    fn pace(&self) -> Option<Pace> {
+        Some(*self.wanted.upgrade()?.pace.lock())
+    }
+
+    fn answer(self, claim: Option<Claim>) {
+        drop(self.claim.send(claim));
+    }
+}
+
+pub(super) struct SharedRevision {
+    server: Arc<Server>,
+    key: Key,
+    /// The best of those who want it.
+    pace: Mutex<Pace>,
+    read: SetOnce<Result<(LongRevision, Claim), Failure>>,
+}
+
+impl SharedRevision {
+    pub fn events(&self) -> &LongRevision {
+        match self.read.get() {
+            Some(Ok((events, _))) => events,
+            _ => unreachable!("only one that has been read is fetched"),
+        }
+    }
+
+    /// Whoever wants it from now on reads it anew.
+    fn withdraw(&self) {
+        let mut known = self.server.long_revisions.known.lock();
+        if (known.get(&self.key)).is_some_and(|it| std::ptr::eq(it.as_ptr(), self)) {
+            known.remove(&self.key);
+        }
+    }
+}
+
+/// To free millions of records would hold a shard up.
+impl Drop for SharedRevision {
+    fn drop(&mut self) {
+        self.withdraw();
+        if let Some(Ok(read)) = std::mem::take(&mut self.read).into_inner()
+            && self.server.node.history().is_vast(read.0.event_count())
+        {
+            self.server.workers.discard(read);
+        }
+    }
+}
+
+pub(super) async fn read(
+    connection: Rc<Connection>,
+    fetch: Fetch,
+    pacer: Pacer,
+) -> Result<Fetched, Failure> {
+    let shard = &connection.shard;
+    let length = match fetch.first {
+        true => Length::Unknown,
+        false => Length::Long,
+    };
+    let (selection, budget) = (fetch.first_revision(), Arc::clone(&shard.server.memory));
+    let look = move |history: &History| look(history, &fetch, &budget);
+    let bytes = match on_worker(shard, length, look).await? {
+        Found::Page(mut page, claim) => {
+            shard.hub.borrow_mut().share(&mut page);
+            return Ok(Fetched::Page(page, claim));
+        }
+        Found::Crowded(bytes) => Some(bytes),
+        Found::Long => None,
+    };
+    // A stream that has no room stops polling this, and goes on holding the revision.
+    let _owed = connection.memory.owe(Use::Events, 0);
+    // Only now has the stream's last revision been sent, and timed.
+    let pace = pacer.0.lock().pace();
+    let shared = join(shard, selection, pace, bytes);
+    match shared.read.wait().await {
+        Ok(_) => Ok(Fetched::Long(Arc::clone(&shared))),
+        Err(failure) => Err(failure.clone()),
+    }
+}
+
+fn look(history: &History, fetch: &Fetch, budget: &Arc<Budget>) -> Result<Found, HistoryError> {
+    let (mut query, mut long) = (fetch.query.clone(), Long::USUAL);
+    let is_short = !budget.has_plenty(Use::Events);
+    if is_short {
+        query.max_bytes = query.max_bytes.min(SHORT_PAGE_BYTES);
+        long = LONG_WHILE_SHORT;
+    }
+    let page = history.read_until(&query, long)?;
+    if page.through > query.after || query.after >= query.through {
+        let mut claim = Claim::new(budget, Use::Events);
+        claim.resize(page.memory_bytes());
+        return Ok(Found::Page(page, claim));
+    }
+    if is_short {
+        let usual = history.read_until(&fetch.first_revision().query(), Long::USUAL)?;
+        if usual.through > query.after {
+            return Ok(Found::Crowded(usual.memory_bytes()));
+        }
+    }
+    Ok(Found::Long)
+}
+
+/// It is read by a task of its own, so that no watch depends on another's client. `bytes` is known
+/// for one that is [crowded](Found::Crowded).
+fn join(
+    shard: &Rc<Shard>,
+    selection: Selection,
+    pace: Pace,
+    bytes: Option<usize>,
+) -> Arc<SharedRevision> {
+    let key = (selection.clone(), bytes.map(|_| pace));
+    let mut known = shard.server.long_revisions.known.lock();
+    if let Some(shared) = known.get(&key).and_then(Weak::upgrade) {
+        let mut best = shared.pace.lock();
+        *best = pace.min(*best);
+        return Arc::clone(&shared);
+    }
+    let shared = Arc::new(SharedRevision {
+        server: Arc::clone(&shard.server),
+        key: key.clone(),
+        pace: Mutex::new(pace),
+        read: SetOnce::new(),
+    });
+    let (shard, wanted) = (Rc::clone(shard), Arc::downgrade(&shared));
+    known.insert(key, wanted.clone());
+    spawn_local(async move {
+        let read = read_long(&shard, selection, bytes, wanted.clone()).await;
+        if let Some(shared) = wanted.upgrade() {
+            if read.is_err() {
+                shared.withdraw();
+            }
+            drop(shared.read.set(read));
+        }
+    });
+    shared
+}
+
+async fn read_long(
+    shard: &Shard,
+    selection: Selection,
+    bytes: Option<usize>,
+    wanted: Weak<SharedRevision>,
+) -> Result<(LongRevision, Claim), Failure> {
+    let query = selection.query();
+    let bytes = match bytes {
+        Some(bytes) => bytes,
+        None => on_worker(shard, Length::Long, move |history| history.measure(&query)).await?,
+    };
+    let claim = wait_for_room(&shard.server, bytes, wanted).await;
+    let claim = claim.ok_or(Failure::Other(NO_ROOM))?;
+    let fragment_bytes = shard.fragment_bytes();
+    let read = move |history: &History| {
+        let page = history.read(&selection.query())?;
+        Ok(LongRevision::new(&selection, page, fragment_bytes))
+    };
+    Ok((on_worker(shard, Length::Long, read).await?, claim))
+}
+
+async fn wait_for_room(
+    server: &Arc<Server>,
+    bytes: usize,
+    wanted: Weak<SharedRevision>,
+) -> Option<Claim> {
+    let (claim, answer) = oneshot::channel();
+    {
+        let mut line = server.long_revisions.line.lock();
+        let was_empty = line.is_empty();
+        line.join(Waiter { wanted, claim }, bytes, Instant::now());
+        if was_empty && !line.is_empty() {
+            spawn_local(serve_line(Arc::clone(server)));
+        }
+    }
+    answer.await.ok()?
+}
+
+/// Nothing announces that there is room again.
+async fn serve_line(server: Arc<Server>) {
+    loop {
+        sleep(ROOM_RETRY).await;
+        let mut line = server.long_revisions.line.lock();
+        line.serve(Instant::now());
+        if line.is_empty() {
+            return;
+        }
+    }
+}
+
+async fn on_worker<T: Send + 'static>(
+    shard: &Shard,
+    length: Length,
+    read: impl Fn(&History) -> Result<T, HistoryError> + Send + Sync + 'static,
+) -> Result<T, Failure> {
+    let (read, started) = (Arc::new(read), Instant::now());
+    loop {
+        let (history, read) = (Arc::clone(shard.node().history()), Arc::clone(&read));
+        let job = shard.server.workers.run(length, move || read(&history));
+        match job.await.map_err(Failure::Other)? {
+            Ok(answer) => return Ok(answer),
+            Err(HistoryError::Compacted { oldest }) => return Err(Failure::Compacted(oldest)),
+            Err(HistoryError::Missing) if started.elapsed() < GAP_PATIENCE => {
+                sleep(GAP_RETRY).await;
+            }
+            Err(error) => {
+                let message = format!("tidewater: this node cannot read that history now: {error}");
+                return Err(Failure::Other(Status::new(Code::Unavailable, message)));
+            }
+        }
+    }
+}
