@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use prost::Message as _;
-use tidewater_wire::NodeId;
 use tidewater_wire::planted::Bug;
+use tidewater_wire::{Ancestry, NodeId};
 
 use crate::{DecodeError, proto};
 
@@ -31,6 +31,8 @@ pub struct Membership {
     /// Of a cluster that was founded with learners: no node serves until so many vote. Zero from then
     /// on, and wherever a build before format 3 has passed the membership on.
     pub least_voters: usize,
+    /// Where the cluster came from, if a restore of format 4 or later made it. It never changes.
+    pub ancestry: Option<Ancestry>,
     /// By incarnation.
     pub members: BTreeMap<NodeId, Member>,
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_wire::{LogIndex, NodeId, Term};
+use tidewater_wire::{ClusterId, Generation, LogIndex, NodeId, Term};
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct EntryBody {
@@ -132,6 +132,19 @@ pub struct Membership {
     pub format: u32,
     #[prost(uint32, tag = "5")]
     pub least_voters: u32,
+    #[prost(message, optional, boxed, tag = "6")]
+    pub ancestry: Option<Box<Ancestry>>,
+}
+
+/// See [`tidewater_wire::Ancestry`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Ancestry {
+    #[prost(fixed64, tag = "1")]
+    pub predecessor: u64,
+    #[prost(fixed64, tag = "2")]
+    pub origin: u64,
+    #[prost(uint64, tag = "3")]
+    pub epoch_micros: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -601,6 +614,13 @@ impl From<&crate::Membership> for Membership {
             lineage: membership.lineage,
             format: membership.format.into(),
             least_voters: membership.least_voters as u32,
+            ancestry: membership.ancestry.map(|ancestry| {
+                Box::new(Ancestry {
+                    predecessor: ancestry.predecessor.0,
+                    origin: ancestry.generation.origin.0,
+                    epoch_micros: ancestry.generation.epoch_micros,
+                })
+            }),
             members: members.collect(),
         }
     }
@@ -622,6 +642,15 @@ impl From<Membership> for crate::Membership {
             lineage: membership.lineage,
             format: membership.format.try_into().unwrap_or(u8::MAX).max(1),
             least_voters: membership.least_voters as usize,
+            ancestry: membership
+                .ancestry
+                .map(|ancestry| tidewater_wire::Ancestry {
+                    predecessor: ClusterId(ancestry.predecessor),
+                    generation: Generation {
+                        epoch_micros: ancestry.epoch_micros,
+                        origin: ClusterId(ancestry.origin),
+                    },
+                }),
             members: members.collect(),
         }
     }

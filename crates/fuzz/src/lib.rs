@@ -43,4 +43,5 @@ pub const TARGETS: &[Target] = &[
     text::TOKEN,
     text::CONFIG_FILE,
     text::URL,
+    text::GENERATION,
 ];

@@ -8,6 +8,7 @@ use tidewater_server::{
         Claims, ClusterTime, Expiry, Objects, method_at, parse_config_file, request_from_json,
     },
 };
+use tidewater_wire::Generation;
 
 use crate::Target;
 
@@ -90,5 +91,15 @@ pub const URL: Target = Target {
     run: |input| {
         let text = String::from_utf8_lossy(input);
         text.parse::<Url>().is_ok()
+    },
+};
+
+pub const GENERATION: Target = Target {
+    name: "generation",
+    samples: || vec![b"000664a1b2c3d4e5-8e9e05c52164694d".into()],
+    run: |input| {
+        let parsed = Generation::parse(input);
+        assert!(parsed.is_none_or(|generation| generation.to_string().as_bytes() == input));
+        parsed.is_some()
     },
 };

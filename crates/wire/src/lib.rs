@@ -3,6 +3,7 @@
 mod clients;
 pub mod errors;
 pub mod frame;
+mod generation;
 mod ids;
 mod key_range;
 mod method;
@@ -14,6 +15,7 @@ pub use generated::{
     authpb, etcdserverpb as pb, healthpb, mvccpb, tidewaterpb as operatorpb,
     v3electionpb as electionpb, v3lockpb as lockpb,
 };
+pub use generation::{Ancestry, Generation};
 pub use ids::{ClusterId, LeaseId, LogIndex, NodeId, Revision, Term};
 pub use key_range::KeyRange;
 pub use method::{Method, MethodKind};
