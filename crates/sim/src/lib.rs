@@ -11,6 +11,7 @@
 //! | `machine`, `volumes`, `clock`, `boot`, `process` | one computer, and the node that runs on it |
 //! | `network`, `dialling` | messages and calls between them |
 //! | `nemesis`, `leftovers`, `operator` | faults, and changes of membership |
+//! | `scenario` | fixed layouts and kinds of fault, which make a rare path likely |
 //! | `copies` | the check that no node destroys the only copy of a write |
 //! | `clients`, `watchers` | the load, and the checks on each answer |
 //! | `oracle` | the one true log and history, which every answer must agree with |
@@ -33,8 +34,10 @@ mod operator;
 mod oracle;
 mod process;
 mod report;
+mod scenario;
 mod volumes;
 mod watchers;
 mod world;
 
 pub use report::{Coverage, Report, run_seed, run_seeds};
+pub use scenario::Scenario;

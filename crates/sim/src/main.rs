@@ -1,6 +1,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use tidewater_sim::Scenario;
 use tracing::Level;
 
 #[global_allocator]
@@ -9,6 +10,9 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// Runs simulated Tidewater clusters under faults, and checks every promise.
 #[derive(Parser)]
 struct Args {
+    /// Fix the cluster's layout and the kinds of fault.
+    #[arg(long, value_enum, default_value_t)]
+    scenario: Scenario,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -32,6 +36,7 @@ fn main() -> ExitCode {
             .init();
     }
     let report = tidewater_sim::run_seeds(
+        args.scenario,
         args.seed..args.seed.saturating_add(args.count),
         args.threads.into(),
     );

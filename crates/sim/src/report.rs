@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::scenario::Scenario;
 use crate::world::World;
 
 /// How often each thing happened in one run.
@@ -38,24 +39,26 @@ pub struct Report {
 }
 
 /// Runs one seed on this thread. The error is the broken promise or invariant.
-pub fn run_seed(seed: u64) -> Result<Coverage, String> {
-    catch_unwind(|| World::new(seed).run()).map_err(|panic| match panic.downcast::<String>() {
-        Ok(message) => *message,
-        Err(panic) => panic
-            .downcast_ref::<&str>()
-            .unwrap_or(&"a panic")
-            .to_string(),
+pub fn run_seed(scenario: Scenario, seed: u64) -> Result<Coverage, String> {
+    catch_unwind(|| World::new(scenario, seed).run()).map_err(|panic| {
+        match panic.downcast::<String>() {
+            Ok(message) => *message,
+            Err(panic) => panic
+                .downcast_ref::<&str>()
+                .unwrap_or(&"a panic")
+                .to_string(),
+        }
     })
 }
 
-pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Report {
+pub fn run_seeds(scenario: Scenario, seeds: Range<u64>, threads: usize) -> Report {
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(Report::default()));
     let next_seed = || seeds.lock().next();
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let result = run_seed(seed);
+                    let result = run_seed(scenario, seed);
                     if result.is_err() {
                         // A long run may be cut short before it reports.
                         eprintln!("seed {seed} failed");

@@ -26,6 +26,7 @@ use crate::operator::Operator;
 use crate::oracle::Oracle;
 use crate::process::Input;
 use crate::report::Coverage;
+use crate::scenario::Scenario;
 use crate::watchers::Watcher;
 
 const FAULT_STAGE: Duration = Duration::from_secs(12);
@@ -79,6 +80,7 @@ pub struct World {
     pub now: Duration,
     pub dice: Dice,
     pub settings: Settings,
+    scenario: Scenario,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
@@ -97,7 +99,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(scenario: Scenario, seed: u64) -> Self {
         let mut dice = Dice::new(seed);
         let founders = dice.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5]);
         let some = 1 + dice.below(founders);
@@ -106,8 +108,14 @@ impl World {
             restored: dice.pick(&[0, 0, 0, 0, 0, 0, some, founders]),
             separate_logs: dice.one_in(2),
         };
+        let steering = scenario.steering();
+        let layout = steering.as_ref().map_or(layout, |steering| steering.layout);
         let mut world = Self::at_peace(dice.number(), layout);
-        world.nemesis = Nemesis::new(&mut dice);
+        world.scenario = scenario;
+        world.nemesis = match steering {
+            Some(steering) => Nemesis::steered(steering.faults, steering.reckless),
+            None => Nemesis::new(&mut dice),
+        };
         tracing::info!(?layout, nemesis = ?world.nemesis);
         let first_fault = dice.time(50 * MS..=3 * SECOND);
         world.schedule(first_fault, Event::Nemesis(Move::Random));
@@ -133,6 +141,7 @@ impl World {
                 limits,
                 layout,
             },
+            scenario: Scenario::Random,
             events: BTreeMap::new(),
             scheduled: 0,
             network,
@@ -219,7 +228,9 @@ impl World {
 
         self.demand_tiers();
         self.check_a_slow_minority_is_bounded();
-        if self.oracle.membership.voters().count() > 2 && self.dice.one_in(6) {
+        if self.oracle.membership.voters().count() > 2
+            && (self.dice.one_in(6) || self.scenario == Scenario::AbandonedHistory)
+        {
             self.abandon_a_history();
         }
     }

@@ -1,6 +1,6 @@
 //! Each planted bug must break the promise that it bears on, usually within a thousand seeds.
 
-use tidewater_sim::run_seed;
+use tidewater_sim::{Scenario, run_seed};
 use tidewater_wire::planted::Bug;
 
 const SEEDS: u64 = 3000;
@@ -9,7 +9,9 @@ const SEEDS: u64 = 3000;
 fn assert_caught(bug: Bug, complaint: &'static str) {
     let search = move || {
         bug.plant_in_this_thread();
-        (0..SEEDS).find(|seed| run_seed(*seed).is_err_and(|reason| reason.contains(complaint)))
+        (0..SEEDS).find(|seed| {
+            run_seed(Scenario::Random, *seed).is_err_and(|reason| reason.contains(complaint))
+        })
     };
     let seed = std::thread::spawn(search)
         .join()
@@ -17,7 +19,7 @@ fn assert_caught(bug: Bug, complaint: &'static str) {
         .expect("no seed caught the bug");
     println!("{bug:?} is caught by seed {seed}");
     assert_eq!(
-        run_seed(seed).err(),
+        run_seed(Scenario::Random, seed).err(),
         None,
         "the same seed passes without the bug"
     );

@@ -1,6 +1,6 @@
 //! The fixed seeds that every change must pass.
 
-use tidewater_sim::{run_seed, run_seeds};
+use tidewater_sim::{Scenario, run_seed, run_seeds};
 
 /// Paths that the seeds must reach, or their passing would say little.
 const RARE_PATHS: [&str; 55] = [
@@ -63,8 +63,8 @@ const RARE_PATHS: [&str; 55] = [
 
 #[test]
 fn every_promise_holds_and_the_rare_paths_run() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    let report = run_seeds(0..600, threads);
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let report = run_seeds(Scenario::Random, 0..600, threads);
     assert!(report.failures.is_empty(), "{report}");
     for path in RARE_PATHS {
         assert!(
@@ -77,14 +77,17 @@ fn every_promise_holds_and_the_rare_paths_run() {
 #[test]
 fn a_seed_replays_the_same_run() {
     for seed in 0..10 {
-        assert_eq!(run_seed(seed), run_seed(seed));
+        assert_eq!(
+            run_seed(Scenario::Random, seed),
+            run_seed(Scenario::Random, seed)
+        );
     }
 }
 
 /// It once damaged the end of a sole voter's log, and then the mark.
 #[test]
 fn a_second_damage_hides_no_lost_tail() {
-    let report = run_seeds(4_112_664..4_112_665, 1);
+    let report = run_seeds(Scenario::Random, 4_112_664..4_112_665, 1);
     assert!(report.failures.is_empty(), "{report}");
 }
 
@@ -93,7 +96,7 @@ fn a_second_damage_hides_no_lost_tail() {
 #[test]
 fn seeds_with_old_disks_that_once_failed_pass() {
     for seed in [912_748, 7_002_805, 7_023_763] {
-        let report = run_seeds(seed..seed + 1, 1);
+        let report = run_seeds(Scenario::Random, seed..seed + 1, 1);
         assert!(report.failures.is_empty(), "{report}");
     }
 }

@@ -23,7 +23,7 @@ use crate::machine::{Loss, Machine};
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
-enum Fault {
+pub enum Fault {
     Kill,
     PowerLoss,
     Blackout,
@@ -177,6 +177,16 @@ impl Nemesis {
             faults,
             longest_gap,
             aims: !harmless && dice.one_in(3),
+            ..Self::default()
+        }
+    }
+
+    /// A nemesis that deals only these faults.
+    pub fn steered(faults: &[Fault], reckless: bool) -> Self {
+        Self {
+            reckless,
+            faults: faults.to_vec(),
+            longest_gap: 4 * SECOND,
             ..Self::default()
         }
     }
