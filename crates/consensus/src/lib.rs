@@ -9,7 +9,7 @@
 //!   read    ─▶ ask upstream ─▶ one heartbeat round for all who wait ─▶ ReadReady
 //! ```
 //!
-//! Raft itself is raft-rs. Around it, `batches` gets each write into the log exactly once,
+//! `raft` wraps raft-rs. Around it, `batches` gets each write into the log exactly once,
 //! `lease_clock` stamps the time by which leases expire, and `gate` keeps a node whose disk was
 //! rolled back from voting. A Raft id names one log, an *incarnation* of a member, and `membership`
 //! says which have a vote. Peers may fail, but are trusted not to lie.
@@ -25,6 +25,7 @@ mod log;
 mod membership;
 mod message;
 mod proto;
+mod raft;
 mod reigns;
 mod roster;
 mod tiers;

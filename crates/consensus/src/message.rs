@@ -2,9 +2,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
-use raft::eraftpb::MessageType;
 
 use crate::proto::{self, Body, Content, Envelope};
+use crate::raft::Kind;
 use crate::{Committed, Entry, FORMAT};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -36,7 +36,7 @@ pub enum DecodeError {
 impl Message {
     pub fn lane(&self) -> Lane {
         match &self.body {
-            Body::Raft(raft) if raft.kind == MessageType::MsgAppend as i32 => Lane::Bulk,
+            Body::Raft(raft) if raft.kind == Kind::Append as i32 => Lane::Bulk,
             // A commit that overtook its entry would be ignored.
             Body::Commit(_) | Body::Forward(_) | Body::Feed(_) => Lane::Bulk,
             Body::Roster(_) => Lane::Bulk,

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::eraftpb::{Message, MessageType};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
@@ -66,7 +65,7 @@ impl Core {
 
     /// How far this node's own log takes the state machine, with no help from a peer.
     pub fn replayable(&self) -> LogIndex {
-        match self.raft.store().base().index > self.delivery.delivered {
+        match self.raft.log().base().index > self.delivery.delivered {
             true => self.delivery.delivered,
             false => self.committed(),
         }
@@ -86,18 +85,16 @@ impl Core {
         }
         self.count(Event::SnapshotInstalled);
         // A log that already holds the entry may go on to others that were acknowledged.
-        if !self.raft.store().holds(position) && position.index > self.committed() {
+        if !self.raft.log().holds(position) && position.index > self.committed() {
             self.become_follower(self.term().max(position.term));
-            *self.raft.mut_store() = Log::empty_after(position, self.config.limits);
-            // The checkpoint itself is the durable copy of everything up to here.
-            self.raft.raft_log.persisted = position.index.0;
-            self.raft.raft_log.unstable.offset = position.index.0 + 1;
+            self.raft
+                .reset_log(Log::empty_after(position, self.config.limits));
             self.durability.reset_to(position);
             self.members.forget_logged();
             self.reigns = Reigns::default();
         }
         self.reigns.rebase(reigns, position);
-        self.raft.raft_log.commit_to(position.index.0);
+        self.raft.commit_to(position.index);
         self.delivery.delivered = position.index;
         (self.delivery.delivered_at).push_back((position.index, self.now));
         (
@@ -127,7 +124,7 @@ impl Core {
         if let Some(source) = &mut self.source {
             source.note_snapshot_offer(from, self.now);
         }
-        if !self.raft.store().holds(base) && base.index > self.committed() {
+        if !self.raft.log().holds(base) && base.index > self.committed() {
             return match self.is_excluded_by(&trimmed.reigns.into()) {
                 true => self.dispute(),
                 false => _ = self.request_snapshot(base.index),
@@ -139,13 +136,7 @@ impl Core {
         self.handle_commit(from, base);
         if self.may_take_part() && self.leader() == Some(from) {
             // Committed entries are the same everywhere, so the leader may go on from here.
-            self.raft.msgs.push(Message {
-                msg_type: MessageType::MsgAppendResponse,
-                to: from.0,
-                term: self.raft.term,
-                index: base.index.0,
-                ..Message::default()
-            });
+            self.raft.acknowledge(from, base.index);
             self.settle();
         }
     }
@@ -177,7 +168,7 @@ impl Core {
         {
             let entries = match self
                 .raft
-                .store()
+                .log()
                 .read(self.delivery.delivered.next(), self.committed())
             {
                 Ok(entries) => entries,
@@ -215,7 +206,7 @@ impl Core {
 
     /// This node's own disk lacks its checkpoint, or entries that it has yet to apply.
     fn replace_unreadable_entries(&mut self) {
-        let base = self.raft.store().base();
+        let base = self.raft.log().base();
         if !self.vetting.is_disputed()
             && let Some(peer) = self.request_snapshot(base.index)
         {

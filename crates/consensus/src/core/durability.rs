@@ -9,13 +9,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::eraftpb::MessageType;
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::log::weight;
 use crate::proto::Body;
+use crate::raft::Kind;
 use crate::{Committed, Entry, Event, HardState, Output, Position, Write, WriteId};
 
 /// Messages that wait for a stalled disk. The oldest is dropped, as the network might have done.
@@ -148,9 +148,8 @@ impl Core {
             durability.sync_time = self.now - write.since;
             synced = Some(write.through);
         }
-        if let Some(position) = synced.and_then(|index| self.raft.store().position(index)) {
-            self.raft
-                .on_persist_entries(position.index.0, position.term.0);
+        if let Some(position) = synced.and_then(|index| self.raft.log().position(index)) {
+            self.raft.note_synced(position);
             self.settle();
         }
     }
@@ -162,9 +161,9 @@ impl Core {
 
     /// Answers every [`Output::Fetch`]. No entries means that they are trimmed or unreadable.
     pub fn handle_fetched(&mut self, from: LogIndex, entries: Vec<Entry>) {
-        if !self.raft.mut_store().keep_fetched(from, entries) {
+        if !self.raft.log_mut().keep_fetched(from, entries) {
             // Whoever needs that entry gets a snapshot instead.
-            self.raft.mut_store().trim(from);
+            self.raft.log_mut().trim(from);
         }
     }
 
@@ -172,11 +171,11 @@ impl Core {
     pub fn trim(&mut self, through: LogIndex) {
         // What is not yet synced is left for the next trim, since its sync has yet to be counted.
         let through = through.min(self.synced()).min(self.committed());
-        self.raft.mut_store().trim(through);
+        self.raft.log_mut().trim(through);
     }
 
     pub(super) fn synced(&self) -> LogIndex {
-        LogIndex(self.raft.raft_log.persisted)
+        self.raft.synced()
     }
 
     pub(super) fn disk_is_backed_up(&self) -> bool {
@@ -184,12 +183,10 @@ impl Core {
     }
 
     pub(super) fn store_new_entries(&mut self) {
-        let log = &mut self.raft.raft_log;
-        let entries: Vec<Entry> = log.unstable_entries().iter().map(Entry::from).collect();
-        let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
+        let entries = self.raft.take_new_entries();
+        let Some(first) = entries.first() else {
             return;
         };
-        log.stable_entries(last.index.0, last.term.0);
         if first.index <= self.last_index() {
             self.count(Event::EntriesReplaced);
         }
@@ -206,7 +203,7 @@ impl Core {
             let content = Committed::decode(&entry).expect("entries are checked on arrival");
             self.reigns.note(content.position, content.nonce);
             self.members.note_logged(content);
-            self.raft.mut_store().append(entry);
+            self.raft.log_mut().append(entry);
         }
     }
 
@@ -217,8 +214,8 @@ impl Core {
         }
         self.release_messages();
         let evictable = self.synced().min(self.committed());
-        self.raft.mut_store().evict(evictable);
-        while let Some((from, through)) = self.raft.mut_store().next_fetch() {
+        self.raft.log_mut().evict(evictable);
+        while let Some((from, through)) = self.raft.log_mut().next_fetch() {
             self.count(Event::FetchedFromDisk);
             self.out.push(Output::Fetch {
                 from,
@@ -232,7 +229,7 @@ impl Core {
         let (through, commit) = (self.last_index(), self.committed());
         let state = HardState {
             term: self.term(),
-            vote: Some(NodeId(self.raft.vote)).filter(|id| id.0 != raft::INVALID_ID),
+            vote: self.raft.vote(),
             commit,
             polled: self.durability.polled,
         };
@@ -243,7 +240,7 @@ impl Core {
         durability.put_off_at = None;
         let (reset, from) = (durability.reset.take(), durability.unwritten_from.take());
         let entries = from.map_or(Vec::new(), |from| {
-            self.raft.store().suffix(from).cloned().collect()
+            self.raft.log().suffix(from).cloned().collect()
         });
         durability.written = state;
         durability.last_write.0 += 1;
@@ -331,7 +328,7 @@ impl Core {
 /// The term and index that a message acknowledges, if it does.
 fn acknowledged(body: &Body) -> Option<(u64, u64)> {
     match body {
-        Body::Raft(raft) if raft.kind == MessageType::MsgAppendResponse as i32 && !raft.reject => {
+        Body::Raft(raft) if raft.kind == Kind::AppendReply as i32 && !raft.reject => {
             Some((raft.term, raft.index))
         }
         _ => None,

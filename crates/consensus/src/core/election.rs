@@ -11,13 +11,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use raft::eraftpb::{Message, MessageType};
-use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, StateRole};
 use rand::RngExt;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::{Core, SILENT_HEARTBEATS};
-use crate::{Event, Position};
+use crate::Event;
+use crate::raft::{Kind, Message, State};
 
 /// An election waits for a sync of the pre-votes, then of the candidate's vote, then of the others.
 const SYNCS_PER_ELECTION: u32 = 3;
@@ -74,7 +73,7 @@ impl Core {
     }
 
     pub(super) fn become_follower(&mut self, term: Term) {
-        self.raft.become_follower(term.0, raft::INVALID_ID);
+        self.raft.become_follower(term, None);
         self.follow_role();
     }
 
@@ -106,7 +105,7 @@ impl Core {
         if !self.is_due(self.election.stand_at + self.wait_for_syncs() + self.reluctance()) {
             return;
         }
-        if !self.raft.promotable() {
+        if !self.raft.is_voter() {
             self.back_off();
             self.ask_for_members();
         } else if self.may_stand() {
@@ -130,7 +129,7 @@ impl Core {
 
     /// A node whose disk is stalled would make a poor leader, and raft-rs needs its log synced.
     fn may_stand(&self) -> bool {
-        self.raft.promotable()
+        self.raft.is_voter()
             && self.recovery.is_none()
             && self.durability.is_idle()
             && self.delivery.has_replayed()
@@ -139,7 +138,7 @@ impl Core {
     fn stand(&mut self) {
         self.election.under_way = true;
         self.back_off();
-        self.raft.campaign(CAMPAIGN_PRE_ELECTION);
+        self.raft.campaign();
         self.settle();
     }
 
@@ -155,7 +154,7 @@ impl Core {
 
     /// The leader hands over. Even this goes through a pre-vote, which recovery relies on.
     pub(super) fn take_over(&mut self, term: Term, last: LogIndex) {
-        if term == self.term() && self.raft.state == StateRole::Follower {
+        if term == self.term() && self.raft.state() == State::Follower {
             self.election.taking_over = Some((term, self.now + self.config.election_timeout));
             self.election.awaited = Some((last, self.now + self.config.heartbeat));
             self.poll_take_over();
@@ -167,11 +166,9 @@ impl Core {
         let Some((last, waits_until)) = self.election.awaited else {
             return;
         };
-        if !self.is_taking_over(self.term()) || self.raft.state != StateRole::Follower {
+        if !self.is_taking_over(self.term()) || self.raft.state() != State::Follower {
             self.election.awaited = None;
-        } else if (self.raft.raft_log.last_index() >= last.0 || self.is_due(waits_until))
-            && self.may_stand()
-        {
+        } else if (self.last_index() >= last || self.is_due(waits_until)) && self.may_stand() {
             self.election.awaited = None;
             self.stand();
         }
@@ -185,73 +182,64 @@ impl Core {
 
     /// The mark makes nodes that are in touch with the leader listen all the same.
     pub(super) fn mark_if_taking_over(&self, request: &mut Message) {
-        if self.is_taking_over(Term(request.term - 1)) {
-            request.context = CAMPAIGN_TRANSFER.into();
+        if self.is_taking_over(Term(request.term.0 - 1)) {
+            request.mark_as_transfer();
         }
     }
 
     /// Hearing the old leader would turn its successor back into a follower in mid-election.
     pub(super) fn ignores_leader_of(&self, term: Term) -> bool {
-        self.raft.state == StateRole::PreCandidate && self.is_taking_over(term)
+        self.raft.state() == State::PreCandidate && self.is_taking_over(term)
     }
 
-    pub(super) fn handle_vote_request(&mut self, request: Message) {
-        let log = Position {
-            term: Term(request.log_term),
-            index: LogIndex(request.index),
-        };
-        if self.is_below_floor(log) {
+    pub(super) fn handle_vote_request(&mut self, from: NodeId, request: Message) {
+        if self.is_below_floor(request.log) {
             return self.count(Event::VoteWithheld);
         }
-        if self.yields_to(&request, log) {
+        if self.yields_to(from, &request) {
             self.become_follower(self.term());
         }
-        // raft-rs ignores requests while this count of ticks is below its timeout.
-        self.raft.election_elapsed = if self.is_in_touch_with_leader() {
-            0
-        } else {
-            self.raft.election_timeout()
-        };
-        self.step(request);
+        let has_leader = self.is_in_touch_with_leader();
+        self.raft.step_vote_request(from, request, has_leader);
+        self.settle();
     }
 
     /// Voters whose slow syncs end together stand together, whatever their turns, and would each win
     /// the pre-vote. Only in the first round, since the one that is yielded to may be unable to win.
-    fn yields_to(&self, request: &Message, log: Position) -> bool {
-        let own = (self.raft.store().last(), Reverse(self.config.id.0));
-        self.raft.state == StateRole::PreCandidate
+    fn yields_to(&self, candidate: NodeId, request: &Message) -> bool {
+        let own = (self.raft.log().last(), Reverse(self.config.id));
+        self.raft.state() == State::PreCandidate
             && self.election.rounds == 1
             && !self.is_taking_over(self.term())
-            && request.msg_type == MessageType::MsgRequestPreVote
-            && request.term == self.raft.term + 1
-            && (log, Reverse(request.from)) > own
+            && request.kind == Kind::PreVoteRequest
+            && request.term.0 == self.term().0 + 1
+            && (request.log, Reverse(candidate)) > own
     }
 
-    pub(super) fn note_vote_cast(&mut self, vote: &Message) {
+    pub(super) fn note_vote_cast(&mut self, candidate: NodeId, vote: &Message) {
         if vote.reject {
             return;
         }
         self.election.under_way = true;
-        if vote.msg_type == MessageType::MsgRequestVoteResponse {
+        if vote.kind == Kind::Vote {
             return self.back_off();
         }
-        self.durability.polled = self.durability.polled.max(Term(vote.term));
+        self.durability.polled = self.durability.polled.max(vote.term);
         // Standing now would split the vote.
         let planned = self.election.stand_at;
-        self.take_turn_after(self.now + self.config.heartbeat, NodeId(vote.to));
+        self.take_turn_after(self.now + self.config.heartbeat, candidate);
         self.election.stand_at = self.election.stand_at.max(planned);
     }
 
-    pub(super) fn handle_vote(&mut self, vote: Message) {
-        let grants_pre_vote =
-            vote.msg_type == MessageType::MsgRequestPreVoteResponse && !vote.reject;
+    pub(super) fn handle_vote(&mut self, from: NodeId, vote: Message) {
+        let grants_pre_vote = vote.kind == Kind::PreVote && !vote.reject;
         // raft-rs would count a late one for another term, and stand where no majority was polled.
-        if grants_pre_vote && vote.term != self.raft.term + 1 {
+        if grants_pre_vote && vote.term.0 != self.term().0 + 1 {
             return;
         }
-        let before = self.raft.state;
-        self.step(vote);
-        if before == StateRole::PreCandidate && self.raft.state == StateRole::Candidate {
+        let before = self.raft.state();
+        self.step(from, vote);
+        if before == State::PreCandidate && self.raft.state() == State::Candidate {
             self.back_off();
         }
     }

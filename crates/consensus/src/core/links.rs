@@ -235,7 +235,7 @@ impl Core {
         let timeout = self.config.election_timeout;
         self.links.own_rest_ends = self.now + timeout * REST_TIMEOUTS;
         self.links.rest_ends = self.links.own_rest_ends;
-        self.raft.send_timeout_now(successor.0);
+        self.raft.send_timeout_now(successor);
         self.send_raft_messages();
         self.become_follower(self.term());
         self.take_turn_after(self.now + timeout * ABSTAIN_TIMEOUTS, self.config.id);

@@ -1,4 +1,4 @@
-//! Keeping raft-rs's voters in step with the newest committed membership that this node knows.
+//! Keeping Raft's voters in step with the newest committed membership that this node knows.
 //!
 //! Changes take effect when committed, one at a time. A log that holds two of them therefore
 //! proves that the first is committed, which keeps a candidate from standing two changes behind.
@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use raft::StateRole;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tidewater_wire::{LogIndex, NodeId, Term, errors::LOST_MAJORITY_CURE};
 
 use super::Core;
 use crate::proto::{self, Body};
+use crate::raft::State;
 use crate::{Committed, Content, Event, FORMAT, Membership, Message, Occupant, Output, Refusal};
 
 /// For how many election timeouts a majority's logs are missing before the log says so.
@@ -218,7 +217,7 @@ impl Core {
 
     /// Until an entry of its own commits, a leader may be rivalled by a change that it never saw.
     pub(super) fn may_change_members(&self) -> bool {
-        self.members.logged.is_empty() && self.raft.commit_to_current_term()
+        self.members.logged.is_empty() && self.raft.has_committed_in_term()
     }
 
     pub(super) fn record_verdict(
@@ -238,7 +237,7 @@ impl Core {
         while let Some((index, _)) = self.members.logged.front()
             && (*index <= self.committed() || self.members.logged.len() > 1)
         {
-            if self.leading.is_some() && self.raft.state == StateRole::Leader {
+            if self.leading.is_some() && self.raft.state() == State::Leader {
                 // The last chance to tell a member that it has been removed.
                 self.announce_commit();
             }
@@ -318,13 +317,10 @@ impl Core {
         }
         let removed = self.is_left_out_of(&membership);
         if removed && let Some(successor) = self.best_follower() {
-            self.raft.send_timeout_now(successor.0);
+            self.raft.send_timeout_now(successor);
         }
         // Votes gathered so far were counted against other voters.
-        let standing = matches!(
-            self.raft.state,
-            StateRole::Candidate | StateRole::PreCandidate
-        );
+        let standing = matches!(self.raft.state(), State::Candidate | State::PreCandidate);
         if removed || standing {
             self.become_follower(self.term());
         }
@@ -352,33 +348,8 @@ impl Core {
         if own.is_none_or(|seat| seat.awaits_vote) && membership.is_voter(self.config.id) {
             self.members.voter_since = membership.version;
         }
-        self.members.previous = old.clone();
-        let learners = membership
-            .members
-            .keys()
-            .filter(|id| !membership.is_voter(**id));
-        let gone = old
-            .members
-            .keys()
-            .filter(|id| !membership.members.contains_key(id));
-        // Voters come first, since raft-rs never allows a step that leaves none.
-        let steps = (membership.voters().map(|id| (ConfChangeType::AddNode, id)))
-            .chain(learners.map(|id| (ConfChangeType::AddLearnerNode, *id)))
-            .chain(gone.map(|id| (ConfChangeType::RemoveNode, *id)));
-        for (change_type, id) in steps {
-            let step = ConfChangeSingle {
-                change_type,
-                node_id: id.0,
-                ..Default::default()
-            };
-            let change = ConfChangeV2 {
-                changes: vec![step].into(),
-                ..Default::default()
-            };
-            self.raft
-                .apply_conf_change(&change)
-                .expect("a membership has a voter");
-        }
+        self.raft.set_members(&old, &membership);
+        self.members.previous = old;
         self.out.push(Output::Peers(membership));
     }
 }

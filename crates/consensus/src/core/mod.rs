@@ -1,7 +1,6 @@
 //! The core: its state, its inputs, and the order of the work in one poll.
 //!
-//! raft-rs decides who leads and what is committed. Its timers, its `Ready` cycle and its
-//! forwarding are not used: each file here drives one part of it, and calls
+//! [`Raft`] decides who leads and what is committed. Each file here drives one part of it, and calls
 //! [`settle`](Core::settle) afterwards to collect what it did.
 
 mod delivery;
@@ -23,7 +22,6 @@ mod vetting;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tidewater_wire::planted::Bug;
@@ -46,6 +44,7 @@ use self::vetting::Vetting;
 use crate::lease_clock::Loads;
 use crate::log::Log;
 use crate::proto::Body;
+use crate::raft::{Raft, State};
 use crate::{
     ApplyTime, Committed, Config, Event, FORMAT, Message, Origin, Output, Position, Recovered,
     Reigns, Role, Status,
@@ -68,7 +67,7 @@ pub struct Core {
     /// The earliest time that this poll has asked to be woken at.
     deadline: Duration,
     rng: Xoshiro256PlusPlus,
-    raft: Raft<Log>,
+    raft: Raft,
     members: Members,
     reigns: Reigns,
     vetting: Vetting,
@@ -121,10 +120,8 @@ impl Core {
         }
         let commit = (state.commit).clamp(applied.index.max(log.base().index), last.index);
 
-        let mut raft = new_raft(config.id, log);
-        raft.term = state.term.0;
-        raft.vote = state.vote.unwrap_or_default().0;
-        raft.raft_log.committed = commit.0;
+        state.commit = commit;
+        let raft = Raft::new(config.id, log, state);
 
         let origin = Origin {
             node: config.id,
@@ -166,7 +163,7 @@ impl Core {
         core.set_members(membership);
         for entry in core
             .raft
-            .store()
+            .log()
             .suffix(commit.next())
             .cloned()
             .collect::<Vec<_>>()
@@ -299,11 +296,11 @@ impl Core {
     }
 
     pub fn committed(&self) -> LogIndex {
-        LogIndex(self.raft.raft_log.committed)
+        self.raft.committed()
     }
 
     pub fn last_index(&self) -> LogIndex {
-        self.raft.store().last().index
+        self.raft.log().last().index
     }
 
     /// How often each uncommon thing has happened since the start.
@@ -325,9 +322,9 @@ impl Core {
         self.now >= time
     }
 
-    /// Collects what raft-rs has just done: entries, a change of role, messages and reads.
+    /// Collects what Raft has just done: entries, a change of role, messages and reads.
     fn settle(&mut self) {
-        if self.raft.state == StateRole::Leader && self.raft.store().last().term < self.term() {
+        if self.raft.state() == State::Leader && self.raft.log().last().term < self.term() {
             self.sign_first_entry();
         }
         self.store_new_entries();
@@ -338,11 +335,11 @@ impl Core {
     }
 
     fn term(&self) -> Term {
-        Term(self.raft.term)
+        self.raft.term()
     }
 
     fn leader(&self) -> Option<NodeId> {
-        Some(NodeId(self.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
+        self.raft.leader()
     }
 
     fn send(&mut self, to: NodeId, mut body: Body) {
@@ -363,7 +360,7 @@ impl Core {
 
     fn current_status(&self) -> Status {
         let mut seats = self.members.current.incarnations(self.config.member);
-        let role = match self.raft.state {
+        let role = match self.raft.state() {
             _ if self.vetting.diverged => Role::Diverged,
             _ if self.is_among_strangers() => Role::Foreign,
             _ if self.config.replica => Role::Replica,
@@ -373,10 +370,10 @@ impl Core {
                     false => Role::Removed,
                 }
             }
-            StateRole::Leader => Role::Leader,
-            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-            StateRole::Follower if seats.any(|(_, seat)| seat.is_entitled()) => Role::Follower,
-            StateRole::Follower => Role::Learner,
+            State::Leader => Role::Leader,
+            State::Candidate | State::PreCandidate => Role::Candidate,
+            State::Follower if seats.any(|(_, seat)| seat.is_entitled()) => Role::Follower,
+            State::Follower => Role::Learner,
         };
         let members = &self.members.current;
         let seat = members.members.get(&self.config.id);
@@ -405,17 +402,4 @@ impl Core {
             badly_linked: self.links.are_bad || self.loads.is_excused,
         }
     }
-}
-
-fn new_raft(id: NodeId, log: Log) -> Raft<Log> {
-    let config = raft::Config {
-        pre_vote: true,
-        check_quorum: true,
-        skip_bcast_commit: true,
-        max_size_per_msg: raft::NO_LIMIT,
-        max_inflight_msgs: 1,
-        ..raft::Config::new(id.0)
-    };
-    Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the settings are valid")
 }

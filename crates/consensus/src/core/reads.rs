@@ -2,7 +2,7 @@
 //!
 //! Every read takes the next ticket, whether it is a client's or a request from a node further
 //! from the leader. A node asks its upstream about all its tickets at once. The leader confirms
-//! its own by raft-rs's ReadIndex, with a context that it mints and never uses twice, so a
+//! its own by Raft's ReadIndex, with a context that it mints and never uses twice, so a
 //! repeated request can only cause a new round and never ride on an old one.
 //!
 //! A node also reads a few times a second for itself. It serves clients only while it has lately
@@ -11,7 +11,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::eraftpb::{Entry, Message, MessageType};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{LogIndex, NodeId, Term};
 
@@ -136,12 +135,8 @@ impl Core {
     }
 
     pub(super) fn collect_confirmed_reads(&mut self) {
-        for state in std::mem::take(&mut self.raft.read_states) {
-            let context = state
-                .request_ctx
-                .try_into()
-                .expect("the context is a ticket");
-            self.confirm(Ticket(u64::from_be_bytes(context)), LogIndex(state.index));
+        for (through, index) in self.raft.take_confirmed_reads() {
+            self.confirm(through, index);
         }
     }
 
@@ -197,7 +192,7 @@ impl Core {
             && self.is_due(at)
         {
             self.reads.ask_the_rest_at = None;
-            self.raft.ping();
+            self.raft.send_heartbeats();
             self.settle();
         }
         let (reads, applied) = (&mut self.reads, self.delivery.applied);
@@ -213,7 +208,7 @@ impl Core {
     fn start_read_round(&mut self, timeout: Duration) {
         let target = (self.upstream_peer(), self.term());
         // A new leader does not know the commit index until an entry of its own has committed.
-        let confirms_here = self.leading.is_some() && self.raft.commit_to_current_term();
+        let confirms_here = self.leading.is_some() && self.raft.has_committed_in_term();
         if !confirms_here && (target.0.is_none() || !self.has_verdict()) {
             return;
         }
@@ -253,32 +248,16 @@ impl Core {
 
     /// Asks only those who made the last round's majority, which halves the messages.
     fn ask_followers(&mut self, through: Ticket) {
-        let context = Entry {
-            data: through.0.to_be_bytes().to_vec().into(),
-            ..Entry::default()
-        };
-        let request = Message {
-            msg_type: MessageType::MsgReadIndex,
-            entries: vec![context].into(),
-            ..Message::default()
-        };
-        self.raft.step(request).expect("only proposals can fail");
         let answered = std::mem::take(&mut self.reads.answered);
-        self.reads.ask_the_rest_at =
-            answered
-                .get(..self.members.current.majority() - 1)
-                .map(|quickest| {
-                    self.raft
-                        .msgs
-                        .retain(|heartbeat| quickest.contains(&NodeId(heartbeat.to)));
-                    self.now + ASK_THE_REST_AFTER
-                });
+        let quickest = answered.get(..self.members.current.majority() - 1);
+        self.raft.read_index(through, quickest);
+        self.reads.ask_the_rest_at = quickest.map(|_| self.now + ASK_THE_REST_AFTER);
         self.settle();
     }
 
-    pub(super) fn note_read_answer(&mut self, from: NodeId, context: &[u8]) {
+    pub(super) fn note_read_answer(&mut self, from: NodeId, round: Option<Ticket>) {
         let reads = &mut self.reads;
-        if context == reads.asked.0.to_be_bytes()
+        if round == Some(reads.asked)
             && self.members.current.is_voter(from)
             && !reads.answered.contains(&from)
         {

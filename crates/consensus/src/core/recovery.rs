@@ -64,7 +64,7 @@ impl Core {
         if self.leader().is_none() && !self.members.removed {
             self.survey(&mut recovery);
         }
-        let synced = self.raft.store().position(self.synced());
+        let synced = self.raft.log().position(self.synced());
         if recovery.floor.is_some() && synced >= recovery.floor {
             tracing::info!("the log holds everything that this node can have acknowledged");
         } else {
@@ -73,7 +73,7 @@ impl Core {
     }
 
     fn survey(&mut self, recovery: &mut Recovery) {
-        let last = self.raft.store().last();
+        let last = self.raft.log().last();
         let admitted = self.members.current.members.contains_key(&self.config.id);
         let patience = self.config.election_timeout * STRANDED_TIMEOUTS;
         let is_stranded = (recovery.passed_at).is_some_and(|at| self.now >= at + patience);
@@ -147,10 +147,8 @@ impl Core {
         }
         self.count(Event::Passed(pass.grounds));
         self.become_follower(self.term().max(pass.term));
-        // It may have voted in this term and forgotten. A vote for itself is one for nobody.
-        if self.raft.vote == raft::INVALID_ID {
-            self.raft.vote = self.config.id.0;
-        }
+        // It may have voted in this term and forgotten.
+        self.raft.forfeit_vote();
         // The others get a moment to finish their own surveys.
         let moment = if self.other_voters().is_empty() {
             Duration::ZERO
@@ -176,7 +174,7 @@ impl Core {
         if let Some(follower) = self.follower_if_leading(from) {
             (follower.recovering, follower.not_serving) = (true, true);
         }
-        if survey.fence > self.raft.term && !self.is_in_touch_with_leader() {
+        if survey.fence > self.term().0 && !self.is_in_touch_with_leader() {
             self.count(Event::Fenced);
             self.become_follower(Term(survey.fence));
         }
@@ -185,7 +183,7 @@ impl Core {
             None => Standing::Sound,
         };
         let leading = self.leading.is_some();
-        let (committed, log) = (self.committed(), self.raft.store());
+        let (committed, log) = (self.committed(), self.raft.log());
         let is_stalled =
             !leading && self.durability.stall(self.now) >= self.config.election_timeout;
         let stalled_at = log
@@ -205,9 +203,9 @@ impl Core {
             committed: self.mark(committed),
             reigns: Some((&self.reigns).into()),
             boot: survey.boot,
-            term: self.raft.term,
+            term: self.term().0,
             polled: self.durability.polled.0,
-            last: self.raft.store().last().into(),
+            last: self.raft.log().last().into(),
             standing: standing.into(),
             leading,
             acknowledged: if leading {
@@ -231,7 +229,7 @@ impl Core {
         }
         self.adopt_members(answer.membership.clone().into());
         let went_backwards =
-            answer.term >= self.raft.term && LogIndex(answer.acknowledged) > self.last_index();
+            answer.term >= self.term().0 && LogIndex(answer.acknowledged) > self.last_index();
         let recovery = self.recovery.as_mut().expect("it is recovering");
         let is_news = went_backwards && !recovery.rolled_back;
         recovery.rolled_back |= went_backwards;

@@ -13,12 +13,11 @@ mod source;
 
 use std::time::Duration;
 
-use tidewater_wire::{LogIndex, NodeId};
+use tidewater_wire::{LogIndex, NodeId, Term};
 
 use self::source::ENQUIRY;
 pub use self::source::Source;
 use super::Core;
-use super::transport::numbered;
 use crate::Entry;
 use crate::flow::Window;
 use crate::log::{Unreadable, weight};
@@ -36,6 +35,13 @@ pub struct Feed {
 impl Feed {
     pub fn needs(&self) -> LogIndex {
         self.acknowledged.next()
+    }
+}
+
+impl proto::Feed {
+    /// The leader that the sender knows of. Zero on the wire stands for none.
+    fn leader(&self) -> Option<NodeId> {
+        (self.leader != 0).then_some(NodeId(self.leader))
     }
 }
 
@@ -65,12 +71,12 @@ impl Core {
             self.note_unheard_by(from);
         }
         // A term that elected nobody is forgotten if the one voter that knew it loses its disk.
-        let finds_leader = self.leader().is_none() && feed.leader != raft::INVALID_ID;
-        let (_, committed_term) = self.raft.raft_log.commit_info();
-        if (feed.term >= self.raft.term || finds_leader && feed.term >= committed_term)
-            && (feed.term, feed.leader) != (self.raft.term, self.raft.leader_id)
+        let (term, leader) = (Term(feed.term), feed.leader());
+        let finds_leader = self.leader().is_none() && leader.is_some();
+        if (term >= self.term() || finds_leader && term >= self.committed_position().term)
+            && (term, leader) != (self.term(), self.leader())
         {
-            self.raft.become_follower(feed.term, feed.leader);
+            self.raft.become_follower(term, leader);
         }
         if let Some(mark) = feed.mark {
             let entries = if mark.index == feed.after {
@@ -90,11 +96,8 @@ impl Core {
         if after_gap || self.disk_is_backed_up() {
             return;
         }
-        let mut entries = numbered(feed.after, feed.entries);
-        entries.retain(|entry| entry.index > committed);
         self.raft
-            .raft_log
-            .maybe_append(committed, committed_term, u64::MAX, &entries);
+            .append_committed(LogIndex(feed.after), feed.entries);
         self.settle();
     }
 
@@ -125,7 +128,7 @@ impl Core {
         for (replica, feed) in &mut feeds {
             while feed.sent < self.committed() && feed.in_flight.bytes() < self.config.limits.window
             {
-                match self.raft.store().read(feed.sent.next(), self.committed()) {
+                match self.raft.log().read(feed.sent.next(), self.committed()) {
                     Ok(entries) => self.feed(*replica, feed, entries),
                     Err(Unreadable::Trimmed) if feed.owes_reply => {
                         self.send(*replica, self.trimmed());
@@ -172,8 +175,8 @@ impl Core {
     /// What this node says of itself in every feed.
     fn empty_feed(&self) -> proto::Feed {
         proto::Feed {
-            term: self.raft.term,
-            leader: self.raft.leader_id,
+            term: self.term().0,
+            leader: self.leader().map_or(0, |id| id.0),
             unready: !self.status.serving,
             via: self.via(),
             grant: self.grants.latest,

@@ -158,7 +158,7 @@ impl Core {
         tiers::arrange(&mut listings, self.config.id);
         let roster = proto::Roster {
             listings,
-            term: self.raft.term,
+            term: self.term().0,
             made_ms: now.as_millis() as u64,
             is_crowded: !few_are_slow,
         };

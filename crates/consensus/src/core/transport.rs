@@ -1,122 +1,78 @@
-//! The border between peers' messages and raft-rs: what is let in, and what waits for the disk.
+//! The border between peers' messages and Raft: what is let in, and what waits for the disk.
 
-use raft::ProgressState;
-use raft::eraftpb::{self, MessageType};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use super::Core;
 use crate::proto::{self, Body, Mark};
+use crate::raft::{Kind, Message, Outgoing, Progress};
 use crate::{Event, Position};
 
-/// The kinds of raft-rs message that travel between nodes.
-const PEER_KINDS: [MessageType; 9] = [
-    MessageType::MsgAppend,
-    MessageType::MsgAppendResponse,
-    MessageType::MsgHeartbeat,
-    MessageType::MsgHeartbeatResponse,
-    MessageType::MsgRequestPreVote,
-    MessageType::MsgRequestPreVoteResponse,
-    MessageType::MsgRequestVote,
-    MessageType::MsgRequestVoteResponse,
-    MessageType::MsgTimeoutNow,
-];
-
 impl Core {
-    pub(super) fn handle_raft(&mut self, from: NodeId, message: proto::Raft) {
-        let Some(kind) = PEER_KINDS
-            .into_iter()
-            .find(|kind| *kind as i32 == message.kind)
-        else {
+    pub(super) fn handle_raft(&mut self, from: NodeId, mut wire: proto::Raft) {
+        let Some(mut message) = Message::take_from(&mut wire) else {
             return;
         };
         let has_no_teacher = !self.may_take_part() || self.leader().is_none();
-        if has_no_teacher && message.members > self.members.current.version {
+        if has_no_teacher && wire.members > self.members.current.version {
             // Every peer that this node knows of may have been replaced while it was away.
             self.send(from, Body::Members((&self.members.current).into()));
         }
         // raft-rs takes term zero to mean that the message is local.
-        if message.term == 0 || !self.may_take_part() {
+        if message.term == Term(0) || !self.may_take_part() {
             return;
         }
-        let (members, grant, is_spare) = (message.members, message.grant, message.is_spare);
-        if message.is_unheard && self.leader() == Some(from) {
+        if wire.is_unheard && self.leader() == Some(from) {
             self.note_unheard_by(from);
         }
-        let is_excluded =
-            (message.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
-        let previous = Mark {
-            term: message.log_term,
-            index: message.index,
-            nonce: message.nonce,
-        };
-        let is_contradicted = kind == MessageType::MsgAppend
-            && message.term >= self.raft.term
+        let is_excluded = (wire.reigns).is_some_and(|reigns| self.is_excluded_by(&reigns.into()));
+        let (kind, previous) = (message.kind, Mark::new(message.log, wire.nonce));
+        let is_contradicted = kind == Kind::Append
+            && message.term >= self.term()
             && (is_excluded || self.is_contradicted(previous, &message.entries));
-        let mut message = eraftpb::Message {
-            msg_type: kind,
-            from: from.0,
-            to: self.config.id.0,
-            term: message.term,
-            log_term: message.log_term,
-            index: message.index,
-            entries: numbered(message.index, message.entries).into(),
-            commit: message.commit,
-            reject: message.reject,
-            reject_hint: message.reject_hint,
-            context: message.context,
-            ..Default::default()
-        };
         match kind {
-            MessageType::MsgAppend | MessageType::MsgHeartbeat => {
-                if self.ignores_leader_of(Term(message.term)) {
+            Kind::Append | Kind::Heartbeat => {
+                if self.ignores_leader_of(message.term) {
                     return;
                 }
-                if kind == MessageType::MsgHeartbeat {
+                if kind == Kind::Heartbeat {
                     // It rests on what this node once acknowledged, which it may no longer hold.
-                    message.commit = 0;
+                    message.commit = LogIndex(0);
                 } else if !message.entries.is_empty() && self.disk_is_backed_up() {
                     return self.count(Event::AppendDropped);
                 }
-                if message.term >= self.raft.term {
+                if message.term >= self.term() {
                     self.hear_leader();
-                    self.grants.latest = grant;
-                    self.durability.is_awaited |= kind == MessageType::MsgAppend && !is_spare;
+                    self.grants.latest = wire.grant;
+                    self.durability.is_awaited |= kind == Kind::Append && !wire.is_spare;
                 }
                 if is_contradicted {
-                    self.raft.become_follower(message.term, from.0);
+                    self.raft.become_follower(message.term, Some(from));
                     self.follow_role();
                     return self.dispute();
                 }
-                let last = message
-                    .entries
-                    .last()
-                    .map_or(previous.position(), |last| Position {
-                        term: Term(last.term),
-                        index: LogIndex(last.index),
-                    });
-                let covers_committed = kind == MessageType::MsgAppend
-                    && message.term >= self.raft.term
+                let last = message.last();
+                let covers_committed = kind == Kind::Append
+                    && message.term >= self.term()
                     && last.index >= self.committed();
-                self.step(message);
-                if covers_committed && self.raft.store().holds(last) {
+                self.step(from, message);
+                if covers_committed && self.raft.log().holds(last) {
                     self.agree();
                 }
             }
-            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
-                self.handle_response(message);
+            Kind::AppendReply | Kind::HeartbeatReply => {
+                self.handle_response(from, message);
             }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+            Kind::PreVoteRequest | Kind::VoteRequest => {
                 // An abandoned history may end in a later term than the one that was kept.
-                let is_rival =
-                    is_excluded || self.reigns.has_rival(Term(previous.term), previous.nonce);
-                if !self.teach_members(from, members) && !is_rival {
-                    self.handle_vote_request(message);
+                let is_rival = is_excluded || self.reigns.has_rival(message.log.term, wire.nonce);
+                if !self.teach_members(from, wire.members) && !is_rival {
+                    self.handle_vote_request(from, message);
                 }
             }
-            MessageType::MsgTimeoutNow => {
-                self.take_over(Term(message.term), LogIndex(message.index));
+            Kind::TimeoutNow => {
+                self.take_over(message.term, message.log.index);
             }
-            _ => self.handle_vote(message),
+            _ => self.handle_vote(from, message),
         }
     }
 
@@ -126,74 +82,55 @@ impl Core {
             && self.leading.is_none()
             && !self.vetting.is_disputed()
         {
-            self.raft
-                .raft_log
-                .maybe_commit(position.index.0, position.term.0);
+            self.raft.commit_if_held(position);
             self.settle();
         }
     }
 
-    pub(super) fn step(&mut self, message: eraftpb::Message) {
-        self.raft
-            .step(message)
-            .expect("only proposals can fail, and none is stepped");
+    pub(super) fn step(&mut self, from: NodeId, message: Message) {
+        self.raft.step(from, message);
         self.settle();
     }
 
     pub(super) fn send_raft_messages(&mut self) {
-        for mut message in std::mem::take(&mut self.raft.msgs) {
-            let (to, kind) = (NodeId(message.to), message.msg_type);
+        for (to, outgoing) in self.raft.take_messages() {
+            let Outgoing::Message(mut message) = outgoing else {
+                self.send(to, self.trimmed());
+                continue;
+            };
+            let kind = message.kind;
             match kind {
-                MessageType::MsgSnapshot => {
-                    self.send(to, self.trimmed());
-                    continue;
-                }
-                MessageType::MsgAppend => self.note_append_sent(&message),
-                MessageType::MsgTimeoutNow => message.index = self.raft.raft_log.last_index(),
-                MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                Kind::Append => self.note_append_sent(to, &message),
+                Kind::TimeoutNow => message.log.index = self.last_index(),
+                Kind::PreVoteRequest | Kind::VoteRequest => {
                     self.mark_if_taking_over(&mut message);
                 }
-                MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                    self.note_vote_cast(&message);
+                Kind::PreVote | Kind::Vote => {
+                    self.note_vote_cast(to, &message);
                 }
                 _ => {}
             }
             let promises_nothing = match kind {
                 // A lone voter leads before its term is synced, and could lead it again after a crash.
-                MessageType::MsgAppend => self.durability.has_synced_term(Term(message.term)),
-                MessageType::MsgHeartbeat
-                | MessageType::MsgHeartbeatResponse
-                | MessageType::MsgRequestPreVote
-                | MessageType::MsgTimeoutNow => true,
+                Kind::Append => self.durability.has_synced_term(message.term),
+                Kind::Heartbeat
+                | Kind::HeartbeatReply
+                | Kind::PreVoteRequest
+                | Kind::TimeoutNow => true,
                 _ => false,
             };
             // A probe may name only entries that the follower has trimmed, and so cannot compare.
-            let progress = self.raft.prs().get(message.to);
-            let shows_reigns = kind == MessageType::MsgRequestPreVote
-                || (kind == MessageType::MsgAppend
-                    && progress.is_some_and(|progress| progress.state == ProgressState::Probe));
-            let entries = message.entries.into_iter();
+            let shows_reigns = kind == Kind::PreVoteRequest
+                || (kind == Kind::Append
+                    && self.raft.progress(to).is_some_and(Progress::is_probing));
             let body = Body::Raft(proto::Raft {
-                kind: kind as i32,
-                term: message.term,
-                log_term: message.log_term,
-                index: message.index,
-                entries: entries
-                    .map(|entry| proto::Entry {
-                        term: entry.term,
-                        data: entry.data,
-                    })
-                    .collect(),
-                commit: message.commit,
-                reject: message.reject,
-                reject_hint: message.reject_hint,
-                context: message.context,
                 members: self.members.current.version,
-                nonce: self.reigns.nonce(Term(message.log_term)),
+                nonce: self.reigns.nonce(message.log.term),
                 reigns: shows_reigns.then(|| (&self.reigns).into()),
                 grant: self.grants.latest.filter(|_| self.leading.is_some()),
-                is_unheard: kind == MessageType::MsgHeartbeat && self.is_unheard(to),
-                is_spare: kind == MessageType::MsgAppend && self.lets_rest(to),
+                is_unheard: kind == Kind::Heartbeat && self.is_unheard(to),
+                is_spare: kind == Kind::Append && self.lets_rest(to),
+                ..message.into()
             });
             if promises_nothing {
                 self.send(to, body);
@@ -202,17 +139,4 @@ impl Core {
             }
         }
     }
-}
-
-/// Gives the entries of a message the indexes that follow `after`.
-pub(super) fn numbered(after: u64, entries: Vec<proto::Entry>) -> Vec<eraftpb::Entry> {
-    let entries = entries
-        .into_iter()
-        .zip(after + 1..)
-        .map(|(entry, index)| crate::Entry {
-            index: LogIndex(index),
-            term: Term(entry.term),
-            data: entry.data,
-        });
-    entries.map(Into::into).collect()
 }

@@ -100,7 +100,7 @@ impl Core {
         }
         for mut check in forward.checks {
             if let Some(leading) = &self.leading {
-                if check.term == self.raft.term && !leading.intake.has_taken(&check) {
+                if check.term == self.term().0 && !leading.intake.has_taken(&check) {
                     self.send(from, Body::Missing(check));
                 }
             } else if self.may_relay(check.route.len()) {
@@ -130,7 +130,7 @@ impl Core {
     }
 
     fn take_run(&mut self, run: Run) {
-        let (in_term, max_bytes) = (run.term == self.raft.term, self.config.limits.queue);
+        let (in_term, max_bytes) = (run.term == self.term().0, self.config.limits.queue);
         if !(in_term
             && self
                 .leading

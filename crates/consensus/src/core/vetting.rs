@@ -31,7 +31,7 @@ impl Vetting {
 }
 
 impl Core {
-    /// raft-rs gives a new leader an empty first entry, and has already queued it for the others.
+    /// Puts this term's nonce, and a new lineage's seed, into a new leader's first entry.
     pub(super) fn sign_first_entry(&mut self) {
         let members = &self.members.current;
         let begins_lineage =
@@ -44,24 +44,18 @@ impl Core {
             ..EntryBody::default()
         };
         let data = bytes::Bytes::from(prost::Message::encode_to_vec(&body));
-        let term = self.raft.term;
-        let sign = |entries: &mut [raft::eraftpb::Entry]| {
-            let own = entries.iter_mut().filter(|entry| entry.term == term);
-            own.for_each(|entry| entry.data = data.clone());
-        };
-        sign(&mut self.raft.raft_log.unstable.entries);
-        (self.raft.msgs.iter_mut()).for_each(|queued| sign(&mut queued.entries));
+        self.raft.set_first_entry(&data);
         self.vetting.dispute = None;
     }
 
     /// Names the entry at `index`, which the log holds, for another node to compare.
     pub(super) fn mark(&self, index: LogIndex) -> Option<Mark> {
-        let position = self.raft.store().position(index)?;
+        let position = self.raft.log().position(index)?;
         Some(Mark::new(position, self.reigns.nonce(position.term)))
     }
 
     pub(super) fn trimmed(&self) -> proto::Body {
-        let Position { term, index } = self.raft.store().base();
+        let Position { term, index } = self.raft.log().base();
         proto::Body::Trimmed(proto::Trimmed {
             term: term.0,
             index: index.0,
@@ -90,11 +84,8 @@ impl Core {
     }
 
     fn contradicts(&self, mark: Mark) -> bool {
-        let (theirs, committed, log) = (
-            mark.position(),
-            self.committed_position(),
-            self.raft.store(),
-        );
+        let (theirs, committed, log) =
+            (mark.position(), self.committed_position(), self.raft.log());
         self.reigns.has_rival(theirs.term, mark.nonce)
             || match log.position(theirs.index) {
                 _ if theirs.index > committed.index => theirs.term < committed.term,
@@ -104,7 +95,7 @@ impl Core {
     }
 
     pub(super) fn committed_position(&self) -> Position {
-        let position = self.raft.store().position(self.committed());
+        let position = self.raft.log().position(self.committed());
         position.expect("only committed entries are trimmed")
     }
 

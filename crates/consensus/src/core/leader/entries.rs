@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use prost::Message as _;
-use raft::eraftpb::{self};
 
 use crate::flow::FULL_ROUND_BYTES;
 use crate::lease_clock::Hold;
@@ -69,15 +68,9 @@ impl Core {
             }
             body.advance_ms = self.lead().stamper.stamp(now, hold);
             body.date_s = self.date.as_secs();
-            let entry = eraftpb::Entry {
-                data: body.encode_to_vec().into(),
-                ..Default::default()
-            };
-            let (index, bytes) = (self.last_index().next(), weight(&entry.data));
-            assert!(
-                self.raft.append_entry(&mut [entry]),
-                "raft-rs has no limit of its own"
-            );
+            let data = body.encode_to_vec();
+            let (index, bytes) = (self.last_index().next(), weight(&data));
+            self.raft.propose(data.into());
             self.store_new_entries();
             let leading = self.lead();
             leading.uncommitted.push(index, bytes);

@@ -61,7 +61,7 @@ impl Core {
             if unheard.contains(id) {
                 follower.unheard_until = now + self.config.election_timeout * UNHEARD_TIMEOUTS;
             }
-            let acknowledged = super::matched(&self.raft, *id);
+            let acknowledged = self.raft.matched(*id);
             let still = follower.stands_at.filter(|(at, _)| *at == acknowledged);
             follower.stands_at =
                 still.or((acknowledged < committed).then_some((acknowledged, now)));

@@ -13,7 +13,6 @@ mod succession;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::{ProgressState, Raft, StateRole};
 use tidewater_wire::{LogIndex, NodeId, Term};
 
 use self::roll_call::RollCall;
@@ -23,9 +22,9 @@ use super::headway::WAIT_UNIT;
 use crate::batches::Intake;
 use crate::flow::{Pacer, Window};
 use crate::lease_clock::Stamper;
-use crate::log::Log;
 use crate::membership::Condition;
 use crate::proto::{Grant, Headway};
+use crate::raft::{Progress, State};
 use crate::{Event, TransferError};
 
 /// Equal disks differ by up to 2, since a write may wait out the sync before its own.
@@ -88,10 +87,6 @@ struct Handover {
     next_ask: Duration,
 }
 
-fn matched(raft: &Raft<Log>, id: NodeId) -> LogIndex {
-    LogIndex(raft.prs().get(id.0).map_or(0, |progress| progress.matched))
-}
-
 impl Core {
     /// `to` is a member, and `None` picks the best follower. Success shows in the status. The attempt holds up writes,
     /// and ends after an election timeout.
@@ -116,22 +111,15 @@ impl Core {
 
     /// The earliest entry that a peer in touch has yet to get. Trimming it forces a snapshot.
     pub fn needed_by_peers(&self) -> Option<LogIndex> {
-        let in_touch = self
-            .raft
-            .prs()
-            .iter()
-            .filter(|(id, _)| self.hears_follower(NodeId(**id)));
-        let followers = in_touch.map(|(_, progress)| match progress.state {
-            ProgressState::Replicate => LogIndex(progress.matched + 1),
-            ProgressState::Probe | ProgressState::Snapshot => LogIndex(progress.next_idx),
-        });
+        let in_touch = (self.members.current.members.keys()).filter(|id| self.hears_follower(**id));
+        let followers = in_touch.filter_map(|id| self.raft.progress(*id).map(Progress::needs));
         followers
             .chain(self.feeds.values().map(super::Feed::needs))
             .min()
     }
 
     pub(super) fn follow_role(&mut self) {
-        let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
+        let leads = (self.raft.state() == State::Leader).then(|| self.term());
         if leads == self.leading.as_ref().map(|leading| leading.term) {
             return;
         }
@@ -147,10 +135,7 @@ impl Core {
             tracing::info!(%term, "elected leader");
             self.count(Event::Elected);
             self.hear_leader();
-            let inherited = self
-                .raft
-                .store()
-                .position(LogIndex(self.last_index().0 - 1));
+            let inherited = self.raft.log().position(LogIndex(self.last_index().0 - 1));
             self.last_reign = inherited.map(|inherited| (term, inherited));
             self.leading = Some(Leading {
                 term,
@@ -201,7 +186,7 @@ impl Core {
     }
 
     pub(super) fn acknowledged_by(&self, id: NodeId) -> LogIndex {
-        matched(&self.raft, id)
+        self.raft.matched(id)
     }
 
     pub(super) fn poll_leader(&mut self) {
@@ -229,7 +214,7 @@ impl Core {
                 .followers
                 .values_mut()
                 .for_each(|follower| follower.check_due = true);
-            self.raft.ping();
+            self.raft.send_heartbeats();
             self.send_raft_messages();
         }
     }
@@ -318,7 +303,7 @@ impl Core {
         if self.acknowledged_by(handover.to) == self.last_index() && self.is_due(handover.next_ask)
         {
             handover.next_ask = now + self.config.heartbeat;
-            self.raft.send_timeout_now(handover.to.0);
+            self.raft.send_timeout_now(handover.to);
         }
         self.lead().handover = Some(handover);
     }

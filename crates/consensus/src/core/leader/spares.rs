@@ -9,7 +9,6 @@
 
 use std::time::Duration;
 
-use raft::ProgressState;
 use tidewater_wire::{LogIndex, NodeId};
 
 use crate::flow::ROUND_PATIENCE;
@@ -33,8 +32,8 @@ impl Core {
     /// Whether the append that is leaving for `id` lets it put off its sync. One that is being
     /// probed gets nothing more until it has answered.
     pub(in crate::core) fn lets_rest(&mut self, id: NodeId) -> bool {
-        let progress = self.raft.prs().get(id.0);
-        let is_spare = progress.is_some_and(|it| it.state == ProgressState::Replicate)
+        let progress = self.raft.progress(id);
+        let is_spare = progress.is_some_and(|it| it.is_replicating())
             && (self.leading.as_ref())
                 .is_some_and(|it| it.pacer.is_busy() && it.spares.includes(id));
         if let Some(follower) = self.follower_if_leading(id) {
@@ -77,9 +76,9 @@ impl Core {
         let resting =
             followers.filter_map(|(id, it)| std::mem::take(&mut it.is_resting).then_some(*id));
         for id in Vec::from_iter(resting) {
-            if self.raft.prs().get(id.0).is_some() {
+            if self.raft.progress(id).is_some() {
                 self.count(Event::SparesCalled);
-                self.check_follower(id);
+                self.raft.send_empty_append(id);
             }
         }
         self.send_raft_messages();

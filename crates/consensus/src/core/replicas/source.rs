@@ -368,7 +368,7 @@ impl Core {
         let answer = proto::Feed {
             after: ENQUIRY,
             unready: !is_ready,
-            base: self.raft.store().base().index.0,
+            base: self.raft.log().base().index.0,
             ..self.empty_feed()
         };
         self.send(from, Body::Feed(answer));
@@ -376,7 +376,7 @@ impl Core {
 
     pub(super) fn handle_enquiry_answer(&mut self, from: NodeId, answer: &proto::Feed) {
         // A node of format 1 says only whether it knows a leader.
-        let is_ready = !answer.unready && answer.leader != raft::INVALID_ID;
+        let is_ready = !answer.unready && answer.leader().is_some();
         let is_dead_end = self.is_dead_end(&answer.via) || self.feeds.contains_key(&from);
         let is_better = |source| self.better_sources(source).contains(&from);
         if is_ready
