@@ -1,5 +1,7 @@
 //! The keys under one name, as the line for a lock or an election.
 
+mod lapsed;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;

@@ -89,7 +89,7 @@ impl State {
 }
 
 /// The name that `record` contends for, with the slash after it.
-fn queue_of(record: &Record) -> Option<&[u8]> {
+pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
     let (key, lease) = (record.key(), record.lease().0);
     if lease == 0 {
         return None;

@@ -13,6 +13,7 @@ use tidewater_wire::{
     },
 };
 
+use super::lapsed::require_no_candidate;
 use crate::{
     call::{Answer, Call, Outbound},
     front::{connection::refusal, shard::Service},
@@ -59,9 +60,14 @@ pub(super) async fn range(
     allow_for_staleness(call, outbound, request.serializable)?;
     validate_range(&request)?;
     let reply = call.read(request.serializable, |state, caller| {
-        state.range_through(&call.server().lists, caller, &request)
+        let reply = state.range_through(&call.server().lists, caller, &request)?;
+        Ok((reply, state.lapsed_token(&request)))
     });
-    call.answer(reply.await?).await
+    let (reply, lapsed_token) = reply.await?;
+    if let Some(token) = lapsed_token {
+        Box::pin(require_no_candidate(call, &request.key, token)).await?;
+    }
+    call.answer(reply).await
 }
 
 pub(super) async fn range_stream(

@@ -5,6 +5,7 @@ mod cluster;
 mod election;
 mod health;
 mod kv;
+mod lapsed;
 mod lease;
 mod maintenance;
 mod operator;

@@ -1,0 +1,55 @@
+//! Fails the read by which a candidate of etcd's `Election` would win after its key has gone.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_storage::{HistoryError, Long, Page, Query};
+use tidewater_wire::{KeyRange, Revision, Status, errors};
+
+use crate::{call::Call, resources::read_workers::Length};
+
+/// Fails unless history shows that `token`, which has no live key, made no candidate under `prefix`.
+pub(super) async fn require_no_candidate(
+    call: &Call,
+    prefix: &Bytes,
+    token: Revision,
+) -> Result<(), Status> {
+    match changes_at(call, prefix, token).await? {
+        Ok(page) if page.changes.iter().any(|it| it.creates_candidate(prefix)) => {
+            Err(errors::SESSION_EXPIRED)
+        }
+        Ok(_) => Ok(()),
+        // Candidates often wait for longer than history is kept, so a lost revision must not pass.
+        Err(error) => match call.node().read(|state| state.may_be_queue(prefix)).await {
+            true => Err(error.into()),
+            false => Ok(()),
+        },
+    }
+}
+
+/// The changes under `prefix` at `revision`. The page is empty if they are too many to read
+/// cheaply, which the single put of a candidate never is.
+async fn changes_at(
+    call: &Call,
+    prefix: &Bytes,
+    revision: Revision,
+) -> Result<Result<Page, HistoryError>, Status> {
+    let query = Query {
+        range: KeyRange::prefix(prefix.clone()),
+        after: revision.previous(),
+        through: revision,
+        max_bytes: usize::MAX,
+        want_prev: false,
+    };
+    let history = Arc::clone(call.node().history());
+    let oldest = history.oldest();
+    if revision < oldest {
+        return Ok(Err(HistoryError::Compacted { oldest }));
+    }
+    if let Some(page) = history.read_recent(&query) {
+        return Ok(Ok(page));
+    }
+    let _turn = call.connection.heavy_reads.acquire().await;
+    let read = move || history.read_until(&query, Long::USUAL);
+    call.server().workers.run(Length::Short, read).await
+}

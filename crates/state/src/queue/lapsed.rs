@@ -1,0 +1,66 @@
+//! Recognises the read by which a candidate of etcd's `Election` would win after its key has gone.
+//!
+//! etcd's Go `Campaign` puts a key, and then reads the newest key that was created before its own.
+//! It wins when that read is empty, and never looks at its own key again. The read's
+//! `max_create_revision` is the candidate's token less one, so a node can look for the key instead:
+//!
+//! 1. [`State::lapsed_token`] finds an empty read of that form whose token has no live key.
+//! 2. The node fetches that revision from history, and [`Change::creates_candidate`] says whether it
+//!    made a candidate's key. If so, or if the revision is compacted, the read fails.
+//!
+//! Only a plain Range is checked. Nodes keep different amounts of history, so apply must not ask.
+
+use tidewater_wire::{
+    Revision,
+    pb::{
+        self,
+        range_request::{SortOrder, SortTarget},
+    },
+};
+
+use crate::{Change, State, queues::queue_of, range::key_range};
+
+impl State {
+    /// The token that `read` names, if it is a waiter's read that finds nobody ahead although no
+    /// live key under its prefix has that token.
+    pub fn lapsed_token(&self, read: &pb::RangeRequest) -> Option<Revision> {
+        if !is_waiters_read(read) || read.max_create_revision >= self.revision.0 {
+            return None;
+        }
+        let token = Revision(read.max_create_revision).next();
+        let holder = self.oldest(&read.key);
+        holder
+            .is_none_or(|holder| holder.create_revision() > token)
+            .then_some(token)
+    }
+
+    /// Whether `prefix` has no keys, or its oldest key is named as a contender's is.
+    pub fn may_be_queue(&self, prefix: &[u8]) -> bool {
+        (self.oldest(prefix)).is_none_or(|holder| queue_of(holder).is_some())
+    }
+}
+
+impl Change {
+    /// Whether this change created the key of a candidate in the election under `prefix`.
+    ///
+    /// A key with an empty value is taken for that of etcd's `Mutex`, which checks its own key after
+    /// the read and gives its caller `ErrSessionExpired`. A failed read would hide that error.
+    pub fn creates_candidate(&self, prefix: &[u8]) -> bool {
+        let record = &self.record;
+        record.version() == 1 && record.value_len() > 0 && queue_of(record) == Some(prefix)
+    }
+}
+
+fn is_waiters_read(read: &pb::RangeRequest) -> bool {
+    let other_bounds = [
+        read.revision,
+        read.min_create_revision,
+        read.min_mod_revision,
+        read.max_mod_revision,
+    ];
+    read.max_create_revision > 0
+        && (read.limit, other_bounds, read.count_only) == (1, [0; 4], false)
+        && (read.sort_target(), read.sort_order()) == (SortTarget::Create, SortOrder::Descend)
+        && read.key.ends_with(b"/")
+        && key_range(&read.key, &read.range_end).is_prefix()
+}

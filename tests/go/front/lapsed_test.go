@@ -1,0 +1,73 @@
+package front
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"tidewater/tests/internal/cluster"
+)
+
+func (r *rig) session(client *clientv3.Client, lease int64) *concurrency.Session {
+	session, err := concurrency.NewSession(client, concurrency.WithLease(clientv3.LeaseID(lease)))
+	r.must(err)
+	return session
+}
+
+// readAhead is the read by which a waiter of etcd's recipes with this token looks for its predecessor.
+func (r *rig) readAhead(client *clientv3.Client, prefix string, token int64) error {
+	_, err := client.Get(r.ctx, prefix, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(token-1))...)
+	return err
+}
+
+func TestOnlyARecipesWaiterThatStillHasItsKeyWins(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	outcome := func(lapses bool, wait func(*concurrency.Session) error) error {
+		leader, waiter := r.session(client, r.grant(client)), r.session(client, r.grant(client))
+		defer waiter.Close()
+		r.campaign(r.first, int64(leader.Lease()), "leader")
+		done := make(chan error, 1)
+		go func() { done <- wait(waiter) }()
+		r.awaitLine(client, 2)
+		if lapses {
+			r.must(waiter.Close())
+		}
+		r.must(leader.Close())
+		return <-done
+	}
+	campaign := func(s *concurrency.Session) error { return concurrency.NewElection(s, "line").Campaign(r.ctx, "up") }
+	lock := func(s *concurrency.Session) error { return concurrency.NewMutex(s, "line").Lock(r.ctx) }
+
+	require.NoError(t, outcome(false, campaign))
+	require.ErrorContains(t, outcome(true, campaign), "session is expired")
+	require.ErrorIs(t, outcome(true, lock), concurrency.ErrSessionExpired)
+}
+
+func TestReadThatOnlyLooksLikeAWaitersIsAnswered(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	elsewhere := r.put(client, "elsewhere", "value")
+	job, err := client.Put(r.ctx, "jobs/first", "value", clientv3.WithLease(clientv3.LeaseID(r.grant(client))))
+	r.must(err)
+	_, err = client.Delete(r.ctx, "jobs/first")
+	r.must(err)
+	require.NoError(t, r.readAhead(client, "jobs/", elsewhere))
+	require.NoError(t, r.readAhead(client, "jobs/", job.Header.Revision))
+}
+
+func TestLapsedCandidateDoesNotWinOnceItsTokenIsCompacted(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	lease := r.grant(client)
+	token := r.campaign(r.first, lease, "up").Rev
+	_, err := client.Revoke(r.ctx, clientv3.LeaseID(lease))
+	r.must(err)
+	_, err = client.Compact(r.ctx, r.put(client, "data/plain", "value"))
+	r.must(err)
+	require.ErrorIs(t, r.readAhead(client, "line/", token), rpctypes.ErrCompacted)
+	require.NoError(t, r.readAhead(client, "data/", token))
+}
