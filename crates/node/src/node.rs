@@ -92,7 +92,7 @@ impl Node {
 
     /// The state's access rules, without its lock.
     pub fn auth(&self) -> impl Deref<Target = Arc<Auth>> + use<> {
-        self.shared.store.auth.load()
+        self.shared.store.apply.auth.load()
     }
 
     /// The state's revision, without its lock.
@@ -224,10 +224,8 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         let (shared, store) = (&self.shared, &self.shared.store);
-        let (applied, checkpointed, checkpoint_bytes) = {
-            let notes = store.notes();
-            (notes.applied, notes.checkpointed, notes.checkpoint_bytes)
-        };
+        // In this order, so that a checkpoint of this node's own never seems to be ahead of apply.
+        let (checkpoint, applied) = (store.checkpoint.summary(), store.applied());
         let health = *shared.health.borrow();
         let trimmed = store.log.base().index;
         NodeStatus {
@@ -235,12 +233,12 @@ impl Node {
             term: self.term(),
             committed: LogIndex(shared.committed.load(Relaxed)).max(applied),
             applied,
-            checkpointed,
+            checkpointed: checkpoint.index,
             trimmed,
             proposals_pending: shared.pending_writes() as u64,
             quota_bytes: shared.quota_bytes(),
             log_bytes: store.log.bytes_after(trimmed),
-            checkpoint_bytes,
+            checkpoint_bytes: checkpoint.bytes,
             history_bytes: store.history.disk_bytes(),
             oldest_revision: store.history.oldest(),
             backfilling: !store.history.gaps().is_empty(),
@@ -458,7 +456,10 @@ impl Node {
 
     /// Says whether the front end has yet to make `withdrawal`.
     pub fn note_withdrawal(&self, withdrawal: &Withdrawal, is_pending: bool) {
-        self.shared.store.note_withdrawal(withdrawal, is_pending);
+        self.shared
+            .store
+            .withdrawals
+            .set_pending(withdrawal, is_pending);
     }
 
     /// Leaves the pending withdrawals to a member and to the next start.

@@ -63,7 +63,7 @@ fn change(disk: &MemDisk, config: &NodeConfig, write: impl FnOnce(&mut Log)) -> 
     let before = disk.image();
     write(&mut log);
     store.sync_log(&mut log).unwrap();
-    store.note_status(Status {
+    store.view.set_status(Status {
         recovering: false,
         ..Status::default()
     });

@@ -221,7 +221,7 @@ async fn a_value_that_peers_have_compacted_is_forgotten_unless_an_entry_needs_it
     assert!(!needs.applier.prefetch([&entry]).unwrap());
     assert!(!needs.load(&peer.peer()).unwrap());
     let point = needs.fetch_snapshot(&peer.peer());
-    needs.store.allow_skip_to(point.position);
+    needs.store.apply.allow_skip_to(point.position);
     assert!((0..2).any(|_| needs.applier.prefetch([&entry]).unwrap()));
     let mut outcomes = Vec::new();
     (needs
@@ -242,7 +242,7 @@ async fn a_snapshot_costs_no_history_that_the_node_has_or_can_replay() {
     let start = node.store.state().revision();
     (0..4).for_each(|number| peer.overwrite(number..number + 1));
 
-    node.store.note_replayable(node.store.applied().next());
+    node.store.apply.set_replayable(node.store.applied().next());
     (node.checkpointer).want_snapshot(NodeId(1), peer.store.applied());
     for _ in 0..100 {
         let progress = node.checkpointer.step(&peer.peer(), node.now).unwrap();

@@ -375,7 +375,7 @@ fn a_change_of_members_is_in_the_identity_file_before_the_next_write_is_in_the_l
     let (disk, own) = lone_node();
     let Recovery { store, mut log, .. } = recovery(&disk, &lone_config(), &from(&[])).unwrap();
     let membership = grown(&own, &[1, 2], false).identity.membership;
-    store.learn(&membership);
+    store.view.learn(&membership);
     store.sync_log(&mut log).unwrap();
     disk.power_loss(1);
     let saved = Identity::load(&disk.disk()).unwrap().unwrap();

@@ -12,26 +12,23 @@ use tidewater_state::{Change, Op, Proposal, Record, Reply, State, Sweep};
 use tidewater_storage::{Loading, Pace, StorageError};
 use tidewater_wire::{Code, LogIndex, NodeId, Revision, Status, errors};
 
-use crate::machine::{
-    checkpoint::{files::Loaded, image::Image},
-    history::backfill::fill_skipped,
-    store::Store,
+use crate::{
+    Fatal, RETURN_FREED_MEMORY,
+    machine::{
+        checkpoint::{
+            files::Loaded,
+            image::Image,
+            replay_cost::{
+                BYTE_WORK, CHANGE_WORK, COMMAND_WORK, ENTRY_WORK, KEY_WORK, RENEWAL_WORK,
+            },
+        },
+        history::backfill::fill_skipped,
+        store::Store,
+    },
 };
-use crate::{Fatal, RETURN_FREED_MEMORY};
 
-/// What replay is reckoned to cost, in nanoseconds. It decides when a checkpoint is due.
-const ENTRY_WORK: u64 = 2_000;
-const COMMAND_WORK: u64 = 1_000;
-const CHANGE_WORK: u64 = 2_000;
-const RENEWAL_WORK: u64 = 300;
-/// A key that a command only looks at.
-const KEY_WORK: u64 = 32;
-/// A cold disk of 125 MiB/s.
-pub(crate) const BYTE_WORK: u64 = 8;
 /// Readers get the lock after this much work.
 const SLICE_WORK: u64 = 300_000;
-/// Hashes kept for peers to compare: over ten seconds' worth at the busiest.
-const HASHES_KEPT: usize = 1 << 15;
 
 /// What a proposal did.
 #[derive(Default)]
@@ -88,10 +85,10 @@ impl Applier {
         values.fill_all(&cold)?;
         let awaited = cold.into_iter().find(Record::is_cold);
         let is_ready = awaited.is_none();
-        store.notes().apply_awaits = awaited;
+        store.apply.set_awaited_value(awaited);
         if !is_ready {
-            let shortcut = store.shortcut.lock();
-            if let Some(position) = shortcut.filter(|position| position.index > applied) {
+            let target = store.apply.skip_target.lock();
+            if let Some(position) = target.filter(|position| position.index > applied) {
                 tracing::warn!(index = %position.index, "skipping to a snapshot, for lack of a value");
                 self.install(position)?;
             }
@@ -113,7 +110,7 @@ impl Applier {
         await_history: impl Fn(),
     ) -> Result<Duration, Fatal> {
         let store = &*self.store;
-        let mut point = store.point.lock();
+        let mut point = store.apply.point.lock();
         let index = entry.position.index;
         if index <= self.installed.get() {
             // Whoever waits for one of its batches is told that the outcome is unknown.
@@ -135,7 +132,7 @@ impl Applier {
         }
         let mut writer = Writer {
             store,
-            state: store.state.write(),
+            state: store.apply.state.write(),
             changes: Vec::new(),
             work: ENTRY_WORK,
             work_at_slice: 0,
@@ -149,7 +146,10 @@ impl Applier {
             writer
                 .state
                 .begin_lineage(point.membership.lineage, &seed.secret);
-            store.auth.store(Arc::new(writer.state.auth().clone()));
+            store
+                .apply
+                .auth
+                .store(Arc::new(writer.state.auth().clone()));
             writer.state.date_restore(seed.time);
             if writer.state.skip_towards(seed.time) {
                 store.history.jump(writer.state.revision());
@@ -176,7 +176,7 @@ impl Applier {
                 }
                 Content::Membership(membership) => {
                     writer.forget_all_but(&membership);
-                    store.learn(&membership);
+                    store.view.learn(&membership);
                     if membership.version > point.membership.version {
                         point.membership = membership;
                     }
@@ -200,14 +200,7 @@ impl Applier {
             store.history.compact(state.oldest_start());
         }
 
-        let hash = state.hash();
-        let mut notes = store.notes();
-        (notes.applied, notes.work) = (index, point.work);
-        notes.fleet_size.note(state.lease_count(), point.work);
-        if notes.hashes.len() == HASHES_KEPT {
-            notes.hashes.pop_front();
-        }
-        notes.hashes.push_back(hash);
+        store.apply.record_entry(&point, &state);
         Ok(expiring)
     }
 
@@ -239,32 +232,19 @@ impl Applier {
 }
 
 impl Store {
-    /// A snapshot that is being fetched must wait until apply has come this far.
-    pub fn note_replayable(&self, through: LogIndex) {
-        self.notes().replayable = through;
-    }
-
-    /// Consensus has seen the snapshot that was just fetched, so apply may use it if it is held up.
-    pub fn allow_skip_to(&self, snapshot: Position) {
-        *self.shortcut.lock() = Some(snapshot);
-    }
-
     /// Call from the thread that applies, or before there is one.
     pub(crate) fn replace_state(&self, image: Image, loading: Option<Loading>) {
-        let mut point = self.point.lock();
-        let mut state = self.state.write();
+        let mut point = self.apply.point.lock();
+        let mut state = self.apply.state.write();
         self.history.values().begin(loading);
-        self.auth.store(Arc::new(image.state.auth().clone()));
+        self.apply.auth.store(Arc::new(image.state.auth().clone()));
         self.history.compact(image.state.oldest_start());
         self.history.jump(image.state.revision());
         let old = std::mem::replace(&mut *state, image.state);
         *point = image.point;
-        self.learn(&point.membership);
-        let mut notes = self.notes();
-        (notes.applied, notes.work) = (point.position.index, point.work);
-        notes.hashes = [state.hash()].into();
-        (notes.apply_awaits, notes.needs_snapshot) = (None, false);
-        drop((notes, state, point));
+        self.view.learn(&point.membership);
+        self.apply.record_install(&point, &state);
+        drop((state, point));
         drop(old);
         RETURN_FREED_MEMORY.get().inspect(|give_back| give_back());
     }
@@ -306,7 +286,10 @@ impl Writer<'_> {
             let reply =
                 (self.state).apply_or_sweep(command, terms, ours, &mut self.changes, &mut sweep);
             if changes_rules {
-                self.store.auth.store(Arc::new(self.state.auth().clone()));
+                self.store
+                    .apply
+                    .auth
+                    .store(Arc::new(self.state.auth().clone()));
             }
             applied.replies.extend(ours.then_some(reply));
             let effort = self.state.take_effort();
@@ -372,9 +355,6 @@ impl Writer<'_> {
         }
     }
 }
-
-/// The work that one put of a small value is reckoned at.
-pub(crate) const PUT_WORK: u64 = COMMAND_WORK + CHANGE_WORK;
 
 /// A removal must be checked again.
 pub const MEMBERS_CHANGED: Status =

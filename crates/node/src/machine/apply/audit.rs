@@ -77,11 +77,4 @@ impl Store {
         }
         Fatal::Diverged
     }
-
-    /// The state's hash as of a recent entry.
-    pub fn hash_at(&self, index: LogIndex) -> Option<u64> {
-        let notes = self.notes();
-        let age = usize::try_from(notes.applied.0.checked_sub(index.0)?).ok()?;
-        notes.hashes.iter().nth_back(age).copied()
-    }
 }

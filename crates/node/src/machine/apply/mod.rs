@@ -1,6 +1,7 @@
 //! Applies committed entries to the state, and answers the callers who wait for them.
 
 pub(crate) mod announcer;
+pub(crate) mod applied_state;
 pub(crate) mod applier;
 pub(crate) mod audit;
 pub(crate) mod planted;

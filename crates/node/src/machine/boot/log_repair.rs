@@ -24,24 +24,23 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use prost::Message;
 use tidewater_storage::{DamagedLog, Entry, LogGap, Position, StorageError};
-use tidewater_wire::{LogIndex, Term};
 
-use super::{
-    enrolment::{Enrolled, Tenure},
-    identity::Identity,
-    log_identity::Names,
-    recovery::Disks,
-};
-use crate::Fatal;
-use crate::machine::{
-    checkpoint::{files::Shelf, image::Point},
-    protocol::{
-        calls::{
-            Call, OTHER_LINEAGE, Question, Request, Response, UNKNOWN_QUESTION, ask, describe,
+use super::enrolment::{Enrolled, Tenure};
+use crate::{
+    Fatal,
+    machine::{
+        checkpoint::{files::Shelf, image::Point},
+        disk::{folders::Disks, identity::Identity, log_identity::Names},
+        protocol::{
+            calls::{
+                Call, OTHER_LINEAGE, Question, Request, Response, UNKNOWN_QUESTION, ask, describe,
+            },
+            description::{Description, Stage},
+            log_entries::{Offer, Wanted},
         },
-        description::{Description, Stage},
+        store::Store,
+        tuning::Tuning,
     },
-    store::{Store, Tuning},
 };
 
 const BYTES_PER_OFFER: usize = 4 << 20;
@@ -66,40 +65,6 @@ pub enum Mending {
     Busy,
     /// Ask again in a while. It says what for.
     Waiting(String),
-}
-
-/// A [`LogGap`], and whose it is.
-#[derive(Clone, Message)]
-pub(crate) struct Wanted {
-    #[prost(fixed64, tag = "1")]
-    cluster: u64,
-    #[prost(fixed64, tag = "2")]
-    lineage: u64,
-    #[prost(uint64, tag = "3")]
-    after: u64,
-    #[prost(uint64, tag = "4")]
-    through: u64,
-    #[prost(message, required, tag = "5")]
-    anchor: Item,
-}
-
-#[derive(Message)]
-struct Offer {
-    #[prost(message, repeated, tag = "1")]
-    entries: Vec<Item>,
-    #[prost(message, optional, tag = "2")]
-    applied: Option<Item>,
-}
-
-/// An entry, or only its position.
-#[derive(Clone, Message)]
-struct Item {
-    #[prost(uint64, tag = "1")]
-    index: u64,
-    #[prost(uint64, tag = "2")]
-    term: u64,
-    #[prost(bytes = "bytes", tag = "3")]
-    data: Bytes,
 }
 
 impl Mender {
@@ -145,7 +110,9 @@ impl Mender {
         let Some(Question::Entries(wanted)) = &request.question else {
             return self.description.answer(request);
         };
-        let gap = wanted.gap_for(&self.description.identity);
+        let gap = wanted
+            .gap_for(&self.description.identity)
+            .ok_or(OTHER_LINEAGE.to_owned());
         let entries = gap.map(|gap| self.log.read().supply(gap, BYTES_PER_OFFER));
         entries.map(|entries| Offer::of(entries, None)).into()
     }
@@ -248,8 +215,8 @@ impl Enrolled {
 impl Store {
     /// A running node's answer to a [`Mender`].
     pub(crate) fn offer_entries(&self, wanted: &Wanted) -> Result<Bytes, String> {
-        let gap = wanted.gap_for(&self.identity())?;
-        let applied = position(&self.point.lock());
+        let gap = wanted.gap_for(&self.identity()).ok_or(OTHER_LINEAGE)?;
+        let applied = position(&self.apply.point.lock());
         let entries = self.log.supply(gap, BYTES_PER_OFFER);
         Ok(Offer::of(entries, Some(applied)))
     }
@@ -263,53 +230,5 @@ pub(crate) fn position(point: &Point) -> Position {
     Position {
         index: point.position.index,
         term: point.position.term,
-    }
-}
-
-impl Wanted {
-    /// Equal terms mean nothing between clusters.
-    fn gap_for(&self, own: &Identity) -> Result<LogGap, String> {
-        if self.cluster != own.cluster.0 || own.membership.is_foreign(self.lineage) {
-            return Err(OTHER_LINEAGE.into());
-        }
-        Ok(LogGap {
-            after: LogIndex(self.after),
-            through: LogIndex(self.through),
-            anchor: Entry::from(self.anchor.clone()).position(),
-        })
-    }
-}
-
-impl Offer {
-    fn of(entries: Vec<Entry>, applied: Option<Position>) -> Bytes {
-        let item = |entry: Entry| Item {
-            data: entry.data.clone(),
-            ..entry.position().into()
-        };
-        let offer = Self {
-            entries: entries.into_iter().map(item).collect(),
-            applied: applied.map(Item::from),
-        };
-        offer.encode_to_vec().into()
-    }
-}
-
-impl From<Position> for Item {
-    fn from(Position { index, term }: Position) -> Self {
-        Self {
-            index: index.0,
-            term: term.0,
-            data: Bytes::new(),
-        }
-    }
-}
-
-impl From<Item> for Entry {
-    fn from(Item { index, term, data }: Item) -> Self {
-        Self {
-            index: LogIndex(index),
-            term: Term(term),
-            data,
-        }
     }
 }

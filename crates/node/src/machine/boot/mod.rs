@@ -1,9 +1,7 @@
 //! From the folders on disk to a node that may start: identity, enrolment, log repair and recovery.
 
 pub(crate) mod enrolment;
-pub(crate) mod folders;
-pub(crate) mod identity;
-pub(crate) mod log_identity;
+pub(crate) mod log_facts;
 pub(crate) mod log_repair;
 pub(crate) mod recovery;
 pub(crate) mod salvage;

@@ -18,49 +18,36 @@
 
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tidewater_consensus::{Committed, Position, Recovered};
 use tidewater_state::State;
-use tidewater_storage::{self as storage, Disk, HardState, History, Log, StorageError};
+use tidewater_storage::{self as storage, HardState, History, Log, StorageError};
 use tidewater_wire::{LogIndex, NodeId, planted::Bug};
 
-use super::{
-    enrolment::{Enrolled, Tenure},
-    identity::Identity,
-    log_identity::{Names, Stamp},
-};
-use crate::machine::{
-    checkpoint::{
-        files::{Contents, Loaded, Shelf},
-        image::{Image, Point},
+use super::enrolment::{Enrolled, Tenure};
+use crate::{
+    Fatal, StartError,
+    machine::{
+        apply::applied_state::AppliedState,
+        checkpoint::{
+            files::{Contents, Loaded, Shelf},
+            image::{Image, Point},
+            newest::NewestCheckpoint,
+        },
+        commit::log,
+        disk::{
+            folders::{Disks, HISTORY_FOLDER},
+            identity::Identity,
+            log_identity::{Names, Stamp},
+        },
+        membership::view::ClusterView,
+        store::Store,
+        tuning::Tuning,
     },
-    commit::log,
-    store::{Notes, Store, Tuning},
 };
-use crate::{Fatal, StartError};
-
-pub(crate) const LOG_FOLDER: &str = "log";
-pub(crate) const CHECKPOINT_FOLDER: &str = "checkpoints";
-pub(crate) const HISTORY_FOLDER: &str = "history";
 
 const SUPERSEDED: &str = "the log was left behind when the node went on with a copy of it, so start \
      the node with the --wal-dir that it last had";
-
-#[derive(Clone)]
-pub struct Disks {
-    pub data: Arc<dyn Disk>,
-    pub log: Arc<dyn Disk>,
-}
-
-impl Disks {
-    /// Keeps the log inside the data folder.
-    pub fn new(data: Arc<dyn Disk>) -> Result<Self, StorageError> {
-        Ok(Self {
-            log: data.folder(LOG_FOLDER)?,
-            data,
-        })
-    }
-}
 
 pub struct Recovery {
     pub store: Arc<Store>,
@@ -99,12 +86,11 @@ impl Unloaded {
             contents,
             loading,
         } = loaded.ok_or_else(missing)?;
-        image.point = store.point.lock().clone();
+        let point = store.apply.point.lock().clone();
+        image.point = point.clone();
         store.replace_state(image, loading);
         // Only now may the log be trimmed.
-        let mut notes = store.notes();
-        (notes.checkpointed, notes.checkpoint_bytes) = (notes.applied, contents.bytes());
-        notes.contents = contents;
+        store.checkpoint.adopt(&point, contents);
         Ok(())
     }
 }
@@ -204,40 +190,32 @@ fn open(
     history.values().begin(loading);
 
     let recovered = for_consensus(&log, &identity, &point, is_copy)?;
-    let notes = Notes {
-        applied: applied.index,
-        work: point.work,
-        covered_work: point.work,
-        membership: identity.membership.clone(),
-        hashes: [state.hash()].into(),
-        checkpointed: if is_deferred {
-            LogIndex(0)
-        } else {
-            applied.index
-        },
-        checkpoint_bytes: contents.bytes(),
-        contents,
-        stamp_once_sound,
-        checkpoint_is_unreadable,
-        ..Notes::default()
-    };
+    let checkpoint = NewestCheckpoint::unloaded(point.work);
+    if !is_deferred {
+        checkpoint.adopt(&point, contents);
+    }
+    checkpoint.set_unreadable(checkpoint_is_unreadable);
     let store = Arc::new(Store {
         id,
         member: identity.id,
         cluster: identity.cluster,
         tuning,
-        shortcut: Mutex::default(),
-        point: Mutex::new(point),
-        auth: Arc::new(state.auth().clone()).into(),
-        state: RwLock::new(state),
+        apply: AppliedState::new(Image { point, state }),
+        checkpoint,
+        view: ClusterView::new(identity.membership.clone()),
         saved_identity: Mutex::new(identity),
-        notes: Mutex::new(notes),
         history: Arc::new(history),
         log: log.reader(),
         shelf,
         disks,
-        short_of_space: false.into(),
+        space: Default::default(),
+        log_facts: Default::default(),
+        log_holds: Default::default(),
+        withdrawals: Default::default(),
+        transfers: Default::default(),
+        retention: Default::default(),
     });
+    store.log_facts.set_stamp_once_sound(stamp_once_sound);
     let unloaded = is_deferred.then(|| Unloaded(store.clone()));
     let mut recovery = Recovery {
         store,

@@ -13,22 +13,24 @@ use tidewater_wire::pb;
 
 use super::{
     enrolment::Enrolled,
-    identity::Identity,
-    log_identity::Names,
     log_repair::position,
-    recovery::{Disks, Recovery, recover},
-    split_disks::{GONE_BACK, Reach},
+    recovery::{Recovery, recover},
+    split_disks::GONE_BACK,
 };
-use crate::machine::{
-    apply::applier::Applier,
-    checkpoint::{
-        files::Shelf,
-        image::{Image, Point},
+use crate::{
+    Fatal, StartError,
+    machine::{
+        apply::applier::Applier,
+        checkpoint::{
+            files::Shelf,
+            image::{Image, Point},
+        },
+        commit::log,
+        disk::{folders::Disks, identity::Identity, log_identity::Names, log_reach::Reach},
+        store::Store,
+        tuning::Tuning,
     },
-    commit::log,
-    store::{Store, Tuning},
 };
-use crate::{Fatal, StartError};
 
 const READ_BYTES: usize = 8 << 20;
 const NOT_CAUGHT_UP: &str = "it had yet to catch up after a loss";

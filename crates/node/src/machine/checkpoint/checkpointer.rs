@@ -24,11 +24,13 @@ use super::{
     scrub::Scrubber,
     writer::{Draft, Walk, Written},
 };
-use crate::Fatal;
-use crate::machine::{
-    history::compaction::DateKeeper,
-    protocol::calls::{Call, Peers, Question, UNKNOWN_QUESTION, ask},
-    store::{Notes, Store},
+use crate::{
+    Fatal,
+    machine::{
+        history::compaction::DateKeeper,
+        protocol::calls::{Call, Peers, Question, UNKNOWN_QUESTION, ask},
+        store::Store,
+    },
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -138,7 +140,7 @@ impl Checkpointer {
     /// Make it before any entry is applied.
     pub fn new(store: Arc<Store>) -> Self {
         let dates = DateKeeper::resume(&store);
-        let work = store.notes().work;
+        let work = store.apply.work();
         Self {
             store,
             job: None,
@@ -176,17 +178,12 @@ impl Checkpointer {
 
     /// Wants a snapshot if apply is held up by a value that no peer has any more.
     fn unblock_apply(&mut self, now: Duration) {
-        if now < self.retry_at || self.wanted.is_some() || !self.store.notes().needs_snapshot {
+        if now < self.retry_at || self.wanted.is_some() || !self.store.apply.take_snapshot_request()
+        {
             return;
         }
-        // Waits out an install, which ends the need.
-        let shortcut = *self.store.shortcut.lock();
-        let is_needed = std::mem::take(&mut self.store.notes().needs_snapshot);
         let (applied, peers) = (self.store.applied(), self.store.other_voters());
-        if is_needed
-            && shortcut.is_none_or(|position| position.index <= applied)
-            && let Some(peer) = peers.get(self.turn % peers.len().max(1))
-        {
+        if let Some(peer) = peers.get(self.turn % peers.len().max(1)) {
             self.turn += 1;
             self.want_snapshot(*peer, applied.next());
         }
@@ -196,7 +193,7 @@ impl Checkpointer {
     /// other. Its peers may all be in the same plight.
     fn take_back(&mut self, now: Duration) -> Result<Option<Point>, StorageError> {
         let (store, base) = (&self.store, self.store.log.base().index);
-        let is_wanted = store.notes().checkpoint_is_unreadable && store.applied() < base;
+        let is_wanted = store.checkpoint.is_unreadable() && store.applied() < base;
         if !is_wanted
             || self.job.is_some()
             || !self.patience.is_due(now)
@@ -213,7 +210,7 @@ impl Checkpointer {
                 image, contents, ..
             })) if fits(&image.point) => {
                 tracing::info!("the checkpoint that was set aside can be read again");
-                store.notes().adopt(&image.point, contents);
+                store.checkpoint.adopt(&image.point, contents);
                 self.wanted = None;
                 return Ok(Some(image.point));
             }
@@ -221,7 +218,7 @@ impl Checkpointer {
                 self.patience
                     .endures(now, store.tuning.history.read_patience());
             }
-            _ => store.notes().checkpoint_is_unreadable = false,
+            _ => store.checkpoint.set_unreadable(false),
         }
         store.shelf.set_aside().map(|()| None)
     }
@@ -252,7 +249,7 @@ impl Checkpointer {
                 self.retry_at = now + RETRY_DELAY.max(spent.unwrap_or_default());
                 if spent.is_some() && matches!(error, Failure::Disk(_)) {
                     self.cramped = Some(self.measure(now)?);
-                    self.store.notes().room.is_cramped = true;
+                    self.store.space.set_checkpoint_cramped(true);
                 }
                 Ok(Progress::Idle)
             }
@@ -313,7 +310,7 @@ impl Checkpointer {
         now: Duration,
     ) -> Result<bool, StorageError> {
         let is_loading = self.store.history.values().is_loading();
-        if self.is_untidy && !is_loading && self.store.notes().checkpointed > LogIndex(0) {
+        if self.is_untidy && !is_loading && self.store.checkpoint.index() > LogIndex(0) {
             self.remove_unneeded_runs()?;
         }
         self.dates.step(&self.store, now)?;
@@ -322,10 +319,7 @@ impl Checkpointer {
         }
         let is_resting = self.cadence.flooded && now < self.rest_until && !is_pressing;
         let is_due = is_due || is_pressing;
-        let (applied, checkpointed) = {
-            let notes = self.store.notes();
-            (notes.applied, notes.checkpointed)
-        };
+        let (applied, checkpointed) = (self.store.applied(), self.store.checkpoint.index());
         let has_news = (is_due && applied > checkpointed) || self.merged.is_some();
         let is_wanted = (has_news && !is_resting)
             || self.would_repair()?
@@ -339,7 +333,7 @@ impl Checkpointer {
             return Ok(!is_resting && self.merge(Pace::Gentle, now)?);
         }
         if !is_loading && self.scrubber.step(&self.store, now)? {
-            self.store.notes().checkpoint_is_damaged = true;
+            self.store.checkpoint.set_damaged(true);
         }
         self.store.keep_ballast()?;
         Ok(false)
@@ -378,7 +372,7 @@ impl Checkpointer {
         if is_borrowed_from {
             return Ok(());
         }
-        let mut runs: Vec<_> = store.notes().contents.runs.names().collect();
+        let mut runs: Vec<_> = store.checkpoint.runs().names().collect();
         // Removing a run would also take the unfinished file of a merge that has its name.
         (self.merger).take_if(|it| it.is_shrinking && !runs.contains(&it.name));
         runs.extend(self.merger.as_ref().map(|merger| merger.name));
@@ -390,10 +384,7 @@ impl Checkpointer {
     /// A snapshot replaces the checkpoint that the log is replayed on, and the history of those
     /// entries may be nowhere else. But it is also the way past a value that holds replay up.
     fn awaits_replay(&self, job: &Job) -> bool {
-        let notes = self.store.notes();
-        matches!(job.source, Source::Peer(_))
-            && notes.applied < notes.replayable
-            && notes.apply_awaits.is_none()
+        matches!(job.source, Source::Peer(_)) && self.store.apply.is_replaying()
     }
 
     fn awaits_history(&self, job: &Job, now: Duration) -> bool {
@@ -405,10 +396,9 @@ impl Checkpointer {
 
     fn would_repair(&self) -> Result<bool, StorageError> {
         let damaged_log = self.store.log.damaged_through();
-        let notes = self.store.notes();
-        let covers_log = notes.checkpointed < damaged_log && damaged_log <= notes.applied;
-        let is_damaged = notes.checkpoint_is_damaged;
-        drop(notes);
+        let covers_log =
+            self.store.checkpoint.index() < damaged_log && damaged_log <= self.store.applied();
+        let is_damaged = self.store.checkpoint.is_damaged();
         Ok(covers_log || (is_damaged && self.can_be_whole()?))
     }
 
@@ -437,7 +427,7 @@ impl Checkpointer {
 
     fn would_free_room(&self) -> Result<bool, StorageError> {
         let store = &self.store;
-        let checkpointed = store.notes().checkpointed;
+        let checkpointed = store.checkpoint.index();
         let uncovered = store.log.bytes_after(checkpointed);
         let is_log_crowding = store.applied() > checkpointed
             && uncovered >= store.tuning.log.segment_bytes
@@ -447,7 +437,7 @@ impl Checkpointer {
         }
         let (fits, has_runs) = (
             self.can_be_whole()?,
-            !store.notes().contents.runs.all.is_empty(),
+            !store.checkpoint.runs().all.is_empty(),
         );
         Ok((is_log_crowding && (fits || has_runs)) || (fits && self.has_shrunk()))
     }
@@ -459,10 +449,7 @@ impl Checkpointer {
         if !store.is_short_of_space() {
             return Ok(false);
         }
-        let (runs, checkpointed) = {
-            let notes = store.notes();
-            (notes.contents.runs.clone(), notes.checkpointed)
-        };
+        let (runs, checkpointed) = (store.checkpoint.runs(), store.checkpoint.index());
         let has_log = store.log.bytes_after(checkpointed) >= store.tuning.log.segment_bytes;
         Ok(
             (store.applied() > checkpointed && (has_log || self.has_less(&runs)))
@@ -481,7 +468,7 @@ impl Checkpointer {
         let store = &self.store;
         // The index that names it must fit too, and a run takes a little more than its records.
         let spared =
-            store.notes().contents.index_bytes + store.tuning.reserve_bytes / NOTABLE_DIVISOR;
+            store.checkpoint.summary().index_bytes + store.tuning.reserve_bytes / NOTABLE_DIVISOR;
         let room = match store.is_short_of_space() {
             true => store.utmost_room()?.saturating_sub(spared),
             false => {
@@ -523,9 +510,9 @@ impl Checkpointer {
     /// Whether the disk is full, and the live values would take much less than the runs do.
     fn has_shrunk(&self) -> bool {
         let live_bytes = self.store.state().live_bytes();
-        let notes = self.store.notes();
+        let checkpoint_bytes = self.store.checkpoint.summary().bytes;
         // Right after a whole checkpoint, only the two ways of counting differ.
-        let before = (notes.checkpoint_bytes).min(self.whole_live_bytes.unwrap_or(u64::MAX));
+        let before = checkpoint_bytes.min(self.whole_live_bytes.unwrap_or(u64::MAX));
         self.store.is_short_of_space() && live_bytes < before - before / SHRUNK_DIVISOR
     }
 
@@ -549,7 +536,7 @@ impl Checkpointer {
         now: Duration,
     ) -> Result<Job, Failure> {
         // The newest checkpoint is the one that gets installed, so this one must be no older.
-        let at_least = at_least.max(self.store.notes().checkpointed);
+        let at_least = at_least.max(self.store.checkpoint.index());
         let mut call = peers.open(from)?;
         let point = ask(&mut *call, Question::Snapshot(at_least.0))?;
         let point = Point::decode(&point).map_err(io::Error::other)?;
@@ -560,7 +547,7 @@ impl Checkpointer {
         let head = ask(&mut *call, Question::NextChunk(()))?;
         let chunk = decode_whole(&head)?;
         let revision = (chunk.revision()).ok_or(io::Error::other("the snapshot has no head"))?;
-        *self.store.shortcut.lock() = None;
+        self.store.apply.forbid_skip();
         (self.merger, self.merged) = (None, None);
         self.make_room(0)?;
         let folder = &self.store.shelf.checkpoints;
@@ -586,24 +573,21 @@ impl Checkpointer {
         let is_warm = !store.history.values().is_loading();
         let image = store.capture();
         let needs_history = image.state.revision();
-        let (mut runs, is_damaged) = {
-            let notes = store.notes();
-            (notes.contents.runs.clone(), notes.checkpoint_is_damaged)
-        };
+        let (mut runs, is_damaged) = (store.checkpoint.runs(), store.checkpoint.is_damaged());
         let is_renewed = is_warm && (is_damaged || self.has_shrunk()) && self.can_be_whole()?;
         let is_whole = is_renewed || runs.through == 0;
         if is_whole {
             (runs, self.merger, self.merged) = (Runs::default(), None, None);
         }
         // There is only one ballast, so it is kept for when nothing else can free the disk.
-        let is_log_waiting = store.notes().room.is_log_waiting;
+        let is_log_waiting = store.space.is_log_waiting();
         if is_whole {
             self.make_room(image.state.live_bytes())?;
         } else if store.is_short_of_space() && (is_log_waiting || self.has_less(&runs)) {
             let is_new = |record: &&Record| record.mod_revision().0 > runs.through;
             let new = image.state.records_from(0).filter(is_new);
             let bytes: usize = new.map(Record::wire_len).sum();
-            let index_bytes = store.notes().contents.index_bytes;
+            let index_bytes = store.checkpoint.summary().index_bytes;
             self.make_room(index_bytes + bytes as u64)?;
         }
         self.merged
@@ -667,11 +651,11 @@ impl Checkpointer {
             index_bytes,
             is_format_1: false,
         };
-        let mut notes = store.notes();
-        notes.adopt(&job.point, contents);
-        notes.room.is_cramped = false;
-        notes.checkpoint_is_damaged &= !is_whole;
-        drop(notes);
+        store.checkpoint.adopt(&job.point, contents);
+        store.space.set_checkpoint_cramped(false);
+        if is_whole {
+            store.checkpoint.set_damaged(false);
+        }
         self.cadence.cover(job.stamp);
         self.rest_until = now + took.mul_f64(index_bytes as f64 / (index_bytes + run_bytes) as f64);
         store.shelf.keep_only(index)?;
@@ -689,15 +673,6 @@ impl Checkpointer {
             self.begin_merge(&walk.state, &runs, now)?;
         }
         Ok(Progress::Written(took))
-    }
-}
-
-impl Notes {
-    /// Notes the newest checkpoint.
-    fn adopt(&mut self, point: &Point, contents: Contents) {
-        (self.checkpointed, self.checkpoint_bytes) = (point.position.index, contents.bytes());
-        (self.contents, self.covered_work) = (contents, point.work);
-        self.checkpoint_is_unreadable = false;
     }
 }
 

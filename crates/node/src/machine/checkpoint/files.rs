@@ -23,10 +23,11 @@ use super::{
     image::{Image, Point},
     manifest::{self, Runs},
 };
-use crate::Fatal;
-use crate::machine::boot::recovery::CHECKPOINT_FOLDER;
+use crate::{
+    Fatal,
+    machine::disk::folders::{CHECKPOINT_FOLDER, DELTA_FOLDER},
+};
 
-pub(crate) const DELTA_FOLDER: &str = "deltas";
 const EVERY_INDEX: LogIndex = LogIndex(u64::MAX);
 const SCRUB_BYTES: u64 = 1 << 20;
 

@@ -19,11 +19,16 @@ use tidewater_storage::{Fill, Io, Loading, Pace, Patience, StorageError};
 use tidewater_wire::{KeyRange, LogIndex, Revision};
 
 use super::image::Point;
-use crate::Fatal;
-use crate::machine::{
-    history::backfill::WARNING_INTERVAL,
-    protocol::calls::{Call, OTHER_LINEAGE, Peers, Question, UNKNOWN_QUESTION, ask},
-    store::Store,
+use crate::{
+    Fatal,
+    machine::{
+        history::backfill::WARNING_INTERVAL,
+        protocol::{
+            calls::{Call, OTHER_LINEAGE, Peers, Question, UNKNOWN_QUESTION, ask},
+            values::{OfferedValues, Version, WantedValues},
+        },
+        store::Store,
+    },
 };
 
 /// After a damaged block that no peer could repair.
@@ -50,35 +55,6 @@ pub struct Loader {
     patience: Patience,
     /// Whether the last step only read ahead of need.
     can_wait: bool,
-}
-
-/// Asks for records as they were at a revision.
-#[derive(Clone, Message)]
-pub(crate) struct WantedValues {
-    #[prost(fixed64, tag = "1")]
-    lineage: u64,
-    #[prost(int64, tag = "2")]
-    revision: i64,
-    #[prost(message, repeated, tag = "3")]
-    versions: Vec<Version>,
-}
-
-#[derive(Clone, Message)]
-struct Version {
-    #[prost(bytes = "bytes", tag = "1")]
-    key: Bytes,
-    #[prost(int64, tag = "2")]
-    modified: i64,
-}
-
-#[derive(Message)]
-struct OfferedValues {
-    /// In key order.
-    #[prost(bytes = "vec", repeated, tag = "1")]
-    records: Vec<Vec<u8>>,
-    /// The keys whose version was replaced before the compaction point.
-    #[prost(bytes = "bytes", repeated, tag = "2")]
-    compacted: Vec<Bytes>,
 }
 
 impl Loader {
@@ -141,7 +117,7 @@ impl Loader {
         let Some(damage) = loading.damage() else {
             return;
         };
-        store.notes().checkpoint_is_damaged = true;
+        store.checkpoint.set_damaged(true);
         if !std::mem::replace(&mut self.has_reported, true) {
             self.replay_ends = store.log.last().index;
             tracing::error!(
@@ -166,7 +142,7 @@ impl Loader {
         // Looked at first, since replay may yet delete a key.
         let has_replayed = store.applied() >= self.replay_ends;
         store.finish_with(loading, stubs, |_| is_lost);
-        let awaited = store.notes().apply_awaits.clone();
+        let awaited = store.apply.awaited_value();
         let is_needed = |stub: &Record| has_replayed || awaited.as_ref() == Some(stub);
         match is_lost && stubs.iter().any(is_needed) {
             true => Err(Fatal::NoPeerToRepair(loading.damage().unwrap_or_default())),
@@ -227,9 +203,9 @@ impl Loader {
                 Err(error) => tracing::warn!(%error, "an older peer did not repair values"),
             }
         }
-        let awaited = store.notes().apply_awaits.clone();
+        let awaited = store.apply.awaited_value();
         if awaited.is_some_and(|stub| stubs.contains(&stub) && is_among(&compacted, &stub)) {
-            store.notes().needs_snapshot = true;
+            store.apply.request_snapshot();
         }
         stubs
     }
@@ -321,7 +297,7 @@ impl Store {
 
     fn settle(&self, stubs: &[Record]) {
         for stubs in stubs.chunks(SETTLED_AT_ONCE) {
-            let mut state = self.state.write();
+            let mut state = self.apply.state.write();
             state.settle(stubs);
             parking_lot::RwLockWriteGuard::unlock_fair(state);
         }

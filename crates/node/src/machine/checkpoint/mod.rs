@@ -2,10 +2,13 @@
 
 pub(crate) mod checkpointer;
 pub(crate) mod files;
+pub(crate) mod fleet_size;
 pub(crate) mod image;
 pub(crate) mod loader;
 pub(crate) mod manifest;
 pub(crate) mod merger;
+pub(crate) mod newest;
+pub(crate) mod replay_cost;
 pub(crate) mod schedule;
 pub(crate) mod scrub;
 pub(crate) mod writer;

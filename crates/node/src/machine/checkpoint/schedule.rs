@@ -26,10 +26,8 @@ use std::time::Duration;
 
 use tidewater_flow::sealing::Unsealed;
 
-use crate::machine::{
-    apply::applier::{BYTE_WORK, PUT_WORK},
-    store::Store,
-};
+use super::replay_cost::{BYTE_WORK, PUT_WORK};
+use crate::machine::store::Store;
 
 /// About what a checkpoint takes.
 const TURN: Duration = Duration::from_secs(1);
@@ -44,10 +42,6 @@ const PACED_PERIODS: u64 = 3;
 const LIMIT_PERIODS: u64 = 5;
 /// A period is as many times longer as the index takes this long to read.
 const INDEX_WORK: u64 = 400_000_000;
-/// Or as many times as the fleet has this many leases.
-const PERIOD_LEASES: u64 = 32_768;
-/// A fleet's size is remembered for one or two of these, which outlasts its restart.
-const EPOCH_WORK: u64 = 30_000_000_000;
 
 pub(crate) struct Cadence {
     /// The work that is heeded, when it was last raised, and what it was at the newest checkpoint.
@@ -66,28 +60,6 @@ enum Need {
     None,
     Due,
     Pressing,
-}
-
-/// The most leases of late. Their number collapses in a blip, just when the fleet writes most.
-#[derive(Default)]
-pub(crate) struct FleetSize {
-    epoch: u64,
-    /// In this epoch, and in the one before.
-    peaks: [u64; 2],
-}
-
-impl FleetSize {
-    pub fn note(&mut self, leases: usize, work: u64) {
-        let epoch = work / EPOCH_WORK;
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            self.peaks = [0, self.peaks[0]];
-        }
-        self.peaks[0] = self.peaks[0].max(leases as u64);
-    }
-
-    fn periods(&self) -> u64 {
-        self.peaks[0].max(self.peaks[1]) / PERIOD_LEASES
-    }
 }
 
 /// One member's marks.
@@ -111,7 +83,7 @@ impl Cadence {
 
     /// Call often. Returns whether a checkpoint is due.
     pub fn observe(&mut self, store: &Store, now: Duration) -> bool {
-        let work = store.notes().work;
+        let work = store.apply.work();
         let (then, work_then) = self.sampled;
         if now >= then + RATE_INTERVAL {
             let periods = work.saturating_sub(work_then) as f64 / period(store) as f64;
@@ -120,7 +92,7 @@ impl Cadence {
         }
         let is_loading = store.history.values().is_loading();
         let need = self.heed(work, &Marks::of(store), is_loading, now);
-        store.notes().checkpoint_is_late = need == Need::Pressing;
+        store.checkpoint.set_late(need == Need::Pressing);
         need != Need::None || has_padded_log(store)
     }
 
@@ -160,7 +132,7 @@ impl Store {
     /// Whether finishing a checkpoint now matters more than clients' latency.
     pub fn is_checkpoint_pressing(&self) -> bool {
         let periods = self.uncovered_work() / period(self).max(1);
-        periods >= PACED_PERIODS || (periods > 0 && self.notes().checkpoint_is_late)
+        periods >= PACED_PERIODS || (periods > 0 && self.checkpoint.is_late())
     }
 
     /// What a start would replay, in the weight of write credit.
@@ -175,8 +147,8 @@ impl Store {
     }
 
     fn uncovered_work(&self) -> u64 {
-        let notes = self.notes();
-        notes.work.saturating_sub(notes.covered_work)
+        let work = self.apply.work();
+        work.saturating_sub(self.checkpoint.summary().work)
     }
 }
 
@@ -185,11 +157,13 @@ impl Marks {
         let writes = store.tuning.checkpoint_writes;
         let by_count = writes.map_or(u64::MAX, |writes| writes.saturating_mul(PUT_WORK));
         let period = period(store).min(by_count).max(1);
-        let members = &store.notes().membership.members;
-        let count = members.len().max(1) as u64;
+        let (count, rank) = store.view.with_membership(|membership| {
+            let mut ids = membership.members.keys();
+            (ids.len().max(1) as u64, ids.position(|id| *id == store.id))
+        });
         Self {
             period,
-            phase: match members.keys().position(|id| *id == store.id) {
+            phase: match rank {
                 Some(rank) => period / count * rank as u64,
                 None => store.id.0 % period,
             },
@@ -201,10 +175,7 @@ impl Marks {
 /// Work counts what entries hold, and a start also reads the padding of their frames. That is most
 /// of a log whose writes are small and come one at a time.
 fn has_padded_log(store: &Store) -> bool {
-    let (checkpointed, applied) = {
-        let notes = store.notes();
-        (notes.checkpointed, notes.applied)
-    };
+    let (checkpointed, applied) = (store.checkpoint.index(), store.applied());
     let bytes =
         (store.log.bytes_after(checkpointed)).saturating_sub(store.log.bytes_after(applied));
     (bytes * BYTE_WORK).saturating_sub(store.uncovered_work()) >= period(store)
@@ -213,12 +184,8 @@ fn has_padded_log(store: &Store) -> bool {
 /// Each checkpoint writes the whole index, so a large one is written less often. A large fleet's
 /// ordinary writes would otherwise be a flood, and be paced.
 fn period(store: &Store) -> u64 {
-    let notes = store.notes();
-    let index_work = match &notes.contents {
-        contents if contents.is_format_1 => 0,
-        contents => contents.index_bytes * BYTE_WORK,
-    };
-    let times = (index_work / INDEX_WORK).max(notes.fleet_size.periods());
+    let index_work = store.checkpoint.summary().pure_index_bytes() * BYTE_WORK;
+    let times = (index_work / INDEX_WORK).max(store.apply.fleet_periods());
     (store.tuning.checkpoint_work).saturating_mul(times.max(1))
 }
 
@@ -310,19 +277,5 @@ mod tests {
     #[test]
     fn a_load_halves_the_checkpoints() {
         assert!(checkpoints(90, 600).len() <= checkpoints(90, 0).len() / 2);
-    }
-
-    #[test]
-    fn a_large_fleet_keeps_its_period_through_a_blip_and_not_for_ever() {
-        let mut fleet = FleetSize::default();
-        fleet.note(52_000, 0);
-        assert_eq!(fleet.periods(), 1);
-        fleet.note(400_000, EPOCH_WORK - 1);
-        for work in [EPOCH_WORK, 2 * EPOCH_WORK - 1] {
-            fleet.note(100_000, work);
-            assert_eq!(fleet.periods(), 12);
-        }
-        fleet.note(0, 2 * EPOCH_WORK);
-        assert_eq!(fleet.periods(), 3);
     }
 }

@@ -17,7 +17,7 @@ use tidewater_storage::{Io, StorageError, scrub_small_file};
 use tidewater_wire::{LogIndex, Revision};
 
 use crate::machine::{
-    boot::{
+    disk::{
         identity::FILE as IDENTITY_FILE,
         log_identity::{self, Names, Stamp},
     },
@@ -100,12 +100,12 @@ impl Scrubber {
                     Ok(Some(true)) => Part::Index(number + 1),
                     _ => Part::Run(Revision(0), 0),
                 };
-                let is_expected = store.notes().checkpointed > LogIndex(0);
+                let is_expected = store.checkpoint.index() > LogIndex(0);
                 let found = has_more.map(|found| found.or((!is_expected).then_some(false)));
                 return is_lost(found, NEW_CHECKPOINT);
             }
             Part::Run(through, block) => {
-                let run = (store.notes().contents.runs.names()).find(|run| run.through >= through);
+                let run = (store.checkpoint.runs().names()).find(|run| run.through >= through);
                 if let Some(run) = run {
                     let first = if run.through == through { block } else { 0 };
                     let next = store.shelf.scrub_run(run, first);
@@ -128,7 +128,7 @@ fn check_names(store: &Store) -> Result<(), StorageError> {
         saved.save(&disks.data)?;
     }
     // A copy must not get a stamp of its own before it has caught up.
-    let is_stamped = store.notes().stamp_once_sound.is_none();
+    let is_stamped = !store.log_facts.is_unproven_copy();
     if is_stamped
         && is_lost(
             scrub_small_file(&disks.log, log_identity::FILE),
@@ -144,9 +144,9 @@ fn check_names(store: &Store) -> Result<(), StorageError> {
 /// hold the only copy of a write.
 fn has_caught_up(store: &Store) -> bool {
     let base = store.log.base().index;
-    let notes = store.notes();
-    let is_current = (notes.status).is_some_and(|status| status.serving && !status.recovering);
-    is_current && notes.checkpointed >= base
+    let is_current =
+        (store.view.status()).is_some_and(|status| status.serving && !status.recovering);
+    is_current && store.checkpoint.index() >= base
 }
 
 /// Whether what should have been read is damaged or missing.

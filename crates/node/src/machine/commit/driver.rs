@@ -151,7 +151,7 @@ impl<W, R> Driver<W, R> {
     pub fn offer_snapshot(&mut self, point: Point) -> Option<Position> {
         let position = point.position;
         let is_wanted = (self.core).handle_snapshot(position, point.membership, point.reigns);
-        self.store.allow_skip_to(position);
+        self.store.apply.allow_skip_to(position);
         is_wanted.then_some(position)
     }
 
@@ -210,7 +210,7 @@ impl<W, R> Driver<W, R> {
                 max_bytes,
             } => Effect::Fetch(from, through, max_bytes),
             Output::FetchSnapshot { from, at_least } => {
-                self.store.note_replayable(self.core.replayable());
+                self.store.apply.set_replayable(self.core.replayable());
                 Effect::FetchSnapshot(from, at_least)
             }
             Output::ReadReady { through, index } => {
@@ -227,11 +227,11 @@ impl<W, R> Driver<W, R> {
                 }
             }
             Output::Peers(membership) => {
-                self.store.learn(&membership);
+                self.store.view.learn(&membership);
                 Effect::Peers(membership)
             }
             Output::Status(status) => {
-                self.store.note_status(status);
+                self.store.view.set_status(status);
                 Effect::Status(status)
             }
         };

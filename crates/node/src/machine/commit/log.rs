@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tidewater_consensus::{Core, Entry, HardState, Position, Write};
 use tidewater_storage::{self as storage, Log, LogReader, StorageError};
-use tidewater_wire::{LogIndex, Term};
+use tidewater_wire::LogIndex;
 
 use crate::machine::{
-    boot::{log_identity::POLLED_BYTES, split_disks::Reach},
+    disk::{
+        log_identity::{POLLED_BYTES, polled_term},
+        log_reach::Reach,
+    },
     store::Store,
 };
 
@@ -48,7 +51,7 @@ impl Store {
     /// [`Log::sync`], with the care that a sole voter needs. Any change of members reaches the
     /// identity file first, so that a node that loses its log knows who else has what was in it.
     pub fn sync_log(&self, log: &mut Log) -> Result<(), StorageError> {
-        let version = self.notes().membership.version;
+        let version = self.view.with_membership(|it| it.version);
         if self.saved_identity.lock().membership.version < version {
             match self.save_identity(|_| ()) {
                 // The log may have room on a disk of its own, and the notary tries again.
@@ -56,9 +59,9 @@ impl Store {
                 saved => saved?,
             }
         }
-        log.set_only_copy(self.notes().membership.voters().eq([self.id]));
+        log.set_only_copy(self.view.with_membership(|it| it.voters().eq([self.id])));
         log.sync()?;
-        self.notes().reach = Reach::of(log);
+        self.log_facts.record_sync(Reach::of(log));
         Ok(())
     }
 }
@@ -69,7 +72,7 @@ pub(crate) fn hard_state(log: &Log) -> HardState {
         term: stored.term,
         vote: stored.vote,
         commit: stored.commit,
-        polled: Term((&stored.floor[..]).try_get_u64_le().unwrap_or(0)),
+        polled: polled_term(stored),
     }
 }
 
@@ -126,18 +129,14 @@ impl Trimmer {
     /// Call a few times a second. If it returns an index, the core has let go of the entries up
     /// to there, and the caller passes it to [`Log::trim`] after the writes output so far.
     pub fn step(&mut self, store: &Store, core: &mut Core, now: Duration) -> Option<LogIndex> {
-        let mut notes = store.notes();
+        // The holds are read last, so that none is missed that is older than the checkpoint.
+        let (applied, checkpoint) = (store.applied(), store.checkpoint.summary());
+        let (covered, state_bytes) = (checkpoint.index.min(applied), checkpoint.bytes);
         self.hold.take_if(|(_, until)| *until < now);
-        if let Some(served) = notes.snapshot_served.take() {
+        if let Some(served) = store.log_holds.take_snapshot_served() {
             let oldest = self.hold.map_or(served, |(held, _)| held.min(served));
             self.hold = Some((oldest, now + SNAPSHOT_HOLD));
         }
-        let (covered, state_bytes, is_held) = (
-            notes.checkpointed.min(notes.applied),
-            notes.checkpoint_bytes,
-            notes.holds_log,
-        );
-        drop(notes);
 
         let (log, tuning) = (&store.log, &store.tuning);
         let (base, last) = (log.base().index, log.last().index);
@@ -153,7 +152,7 @@ impl Trimmer {
         if let Some(needed) = needed_by_peers.into_iter().chain(held).min() {
             through = through.min(needed.max(keeping(8 * tuning.log_bytes + 2 * state_bytes)));
         }
-        if is_held {
+        if store.log_holds.is_whole_log_held() {
             through = base;
         }
         through = through.max(log.damaged_through());

@@ -2,5 +2,7 @@
 
 pub(crate) mod driver;
 pub(crate) mod log;
+pub(crate) mod log_holds;
+pub(crate) mod pending_withdrawals;
 pub(crate) mod waiters;
 pub(crate) mod withdrawals;

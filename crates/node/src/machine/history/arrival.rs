@@ -8,22 +8,13 @@ use std::time::Duration;
 
 use tidewater_storage::Gap;
 
-use super::holdings::Holdings;
+use super::{holdings::Holdings, transfers::Arrival};
 use crate::machine::{protocol::calls::Peers, store::Store};
 
 /// How long a member that does not answer is taken to have the history, and to be ready.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(5);
 /// The wait ends once rounds have brought nothing for so long, and there have been so many.
 const FAILURE_PATIENCE: (Duration, u32) = (Duration::from_secs(10), 3);
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Arrival {
-    /// The node has yet to catch up, so its gaps may not be real.
-    #[default]
-    Unknown,
-    Awaited,
-    Settled,
-}
 
 #[derive(Default)]
 pub(crate) struct Usher {
@@ -49,14 +40,15 @@ impl Usher {
 
     /// Call before each round. Asks every other member, unless the wait is over. The node would fetch the `wanted` history.
     pub fn survey(&mut self, store: &Store, peers: &dyn Peers, wanted: &[Gap], now: Duration) {
-        if store.notes().arrival == Arrival::Settled {
+        if store.transfers.arrival() == Arrival::Settled {
             return;
         }
+        // No member fetches history from a replica, so nothing depends on what one has.
         if wanted.is_empty() || store.is_replica() || self.is_in_vain(wanted, now) {
             return store.settle_arrival();
         }
         // Before asking, so that of two nodes that ask at once, one sees the other wait.
-        store.notes().arrival = Arrival::Awaited;
+        store.transfers.set_arrival(Arrival::Awaited);
         let membership = store.membership();
         let (mut waiting, mut ready, mut silent, mut is_offered) = (1, 0, 0, false);
         let others = (membership.members.iter()).filter(|(_, it)| it.id != store.member);
@@ -87,16 +79,11 @@ impl Usher {
 impl Store {
     /// Whether this member has yet to get the history that it found missing at its start.
     pub fn awaits_history(&self) -> bool {
-        let is_settled = self.notes().arrival == Arrival::Settled;
+        let is_settled = self.transfers.arrival() == Arrival::Settled;
         !is_settled && !self.is_replica() && !self.history.gaps().is_empty()
     }
 
     pub(crate) fn settle_arrival(&self) {
-        self.notes().arrival = Arrival::Settled;
-    }
-
-    /// No member fetches history from one, so nothing depends on what it has.
-    pub(crate) fn is_replica(&self) -> bool {
-        !self.notes().membership.has_member(self.member)
+        self.transfers.set_arrival(Arrival::Settled);
     }
 }

@@ -97,16 +97,13 @@ pub struct Canvasser {
 
 impl Canvasser {
     pub fn step(&mut self, store: &Store, peers: &dyn Peers, now: Duration) {
-        let limit = {
-            let notes = store.notes();
-            let leads = notes.status.is_none_or(|it| it.role == Role::Leader);
-            notes.room.history_limit.filter(|_| leads)
-        };
+        let leads = store.view.status().is_none_or(|it| it.role == Role::Leader);
+        let limit = store.retention.limit.lock().filter(|_| leads);
         // Nobody's budget is so small.
         let is_slight = store.history.disk_bytes() < store.tuning.history.segment_bytes / 4
             && store.history_floor().is_none();
         let Some(limit) = limit.filter(|_| !is_slight) else {
-            return store.notes().room.affordable.clear();
+            return store.retention.answers.lock().clear();
         };
         if now < self.next_poll {
             return;
@@ -115,7 +112,7 @@ impl Canvasser {
         for voter in store.other_voters() {
             let answer = (peers.open(voter))
                 .and_then(|mut call| ask(&mut *call, Question::Affordable(limit)));
-            let affordable = &mut store.notes().room.affordable;
+            let affordable = &mut store.retention.answers.lock();
             match answer {
                 Ok(mut from) => affordable.insert(voter, from.try_get_i64_le().ok().map(Revision)),
                 Err(error) if error.to_string() == UNKNOWN_QUESTION => {
@@ -185,10 +182,10 @@ impl Store {
     /// taken to be like this one.
     fn affordable_to_majority(&self, limit: u64) -> Result<Option<Revision>, StorageError> {
         let (own, others) = (self.affordable_from(limit)?, self.other_voters());
-        let room = &mut self.notes().room;
-        room.history_limit = Some(limit);
+        *self.retention.limit.lock() = Some(limit);
+        let answers = self.retention.answers.lock();
         let of = |voter| {
-            room.affordable
+            answers
                 .get(voter)
                 .map_or(Revision(0), |it| it.unwrap_or(own))
         };
@@ -202,7 +199,7 @@ impl Store {
         // The next checkpoint is written beside the last, and segments are merged into new ones.
         let room = (self.history.disk_bytes())
             .saturating_add(self.disks.data.available_bytes()?)
-            .saturating_sub(self.notes().checkpoint_bytes);
+            .saturating_sub(self.checkpoint.summary().bytes);
         let least = MIN_BUDGET_BYTES.min(self.disks.data.capacity_bytes()? / MIN_BUDGET_DIVISOR);
         Ok(limit.min((room / 2).max(least)))
     }
@@ -212,7 +209,7 @@ impl Store {
         let history = &self.history;
         let by_age = retention.age.and_then(|age| history.revision_aged(age / 2));
         let by_count = retention.revisions.and_then(|count| {
-            let state = self.state.try_read_for(STATE_PATIENCE)?;
+            let state = self.apply.state.try_read_for(STATE_PATIENCE)?;
             Some(state.revision_before(count / 2))
         });
         let by_size = retention.disk_bytes.and_then(|limit| {

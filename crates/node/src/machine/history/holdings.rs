@@ -5,7 +5,7 @@ use std::io;
 use prost::Message;
 use tidewater_storage::Gap;
 
-use super::arrival::Arrival;
+use super::transfers::Arrival;
 use crate::machine::{
     protocol::calls::{Call, Question, Span, UNKNOWN_QUESTION, ask},
     store::Store,
@@ -36,7 +36,7 @@ struct Encoded {
 
 impl Holdings {
     pub fn of(store: &Store) -> Self {
-        let (history, arrival) = (&store.history, store.notes().arrival);
+        let (history, arrival) = (&store.history, store.transfers.arrival());
         Self {
             held: history.held(),
             lacking: history.lacking(),

@@ -5,3 +5,5 @@ pub(crate) mod backfill;
 pub(crate) mod compaction;
 pub(crate) mod holdings;
 pub(crate) mod piecing;
+pub(crate) mod retention_poll;
+pub(crate) mod transfers;

@@ -3,8 +3,7 @@
 use prost::Message;
 use tidewater_wire::NodeId;
 
-use crate::Fatal;
-use crate::machine::{boot::identity::Identity, store::Store};
+use crate::{Fatal, machine::disk::identity::Identity};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Description {
@@ -105,36 +104,5 @@ impl Description {
             run: encoded.run,
             identity,
         })
-    }
-}
-
-impl Store {
-    pub fn description(&self) -> Description {
-        let (identity, notes) = (self.identity(), self.notes());
-        Description {
-            identity,
-            incarnation: self.id,
-            stage: match notes.status.and_then(|status| status.leader) {
-                Some(_) => Stage::Led,
-                None => Stage::Leaderless,
-            },
-            copied: notes.stamp_once_sound.is_some(),
-            ..Description::default()
-        }
-    }
-
-    /// Call with each status that consensus outputs.
-    pub fn note_status(&self, status: tidewater_consensus::Status) {
-        self.notes().status = Some(status);
-    }
-
-    /// What every member and connected replica knows. It never falls. It runs ahead of apply, so
-    /// nothing that apply decides may depend on it.
-    pub fn format(&self) -> u8 {
-        self.notes().membership.format
-    }
-
-    pub fn is_past_format_1(&self) -> bool {
-        self.notes().membership.is_past_format_1()
     }
 }

@@ -2,3 +2,5 @@
 
 pub(crate) mod calls;
 pub(crate) mod description;
+pub(crate) mod log_entries;
+pub(crate) mod values;

@@ -4,12 +4,12 @@
 //! taken the last free byte, the ballast's room is all that there is to write it in. The node's own
 //! writes do not take that room: puts are refused, and then the log waits, while it still fits.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tidewater_state::{Op, has_deletion, may_grow};
 use tidewater_storage::{Disk, StorageError, write_small_file};
 
-use tidewater_wire::{NodeId, Revision};
+use tidewater_wire::Revision;
 
 use crate::machine::store::Store;
 
@@ -25,31 +25,31 @@ const ROOMY_SEGMENTS: u64 = 2;
 /// How long a write waits for apply, to learn what it would delete.
 const STATE_PATIENCE: Duration = Duration::from_secs(1);
 
-/// What a node's jobs tell each other of room on disks.
-#[derive(Default)]
-pub(crate) struct Room {
-    /// Whether the last checkpoint did not fit.
-    pub is_cramped: bool,
-    pub is_log_waiting: bool,
-    /// As last seen.
-    live_bytes: u64,
-    history_bytes: u64,
-    /// History up to here was dropped for lack of room, and its last segment had this size.
-    dropped: Option<(Revision, u64)>,
-    /// The limit on history's size, while this node leads.
-    pub history_limit: Option<u64>,
-    /// What each other voter [can afford](Store::affordable_from), or `None` if it is too old to say.
-    pub affordable: BTreeMap<NodeId, Option<Revision>>,
-}
-
 impl Store {
+    /// Call a few times a second.
+    pub fn measure_space(&self) -> Result<(), StorageError> {
+        let for_data = self.disks.data.available_bytes()?;
+        let free = for_data.min(self.disks.log.available_bytes()?);
+        let short = for_data < self.claim_room()? || free < self.tuning.reserve_bytes;
+        match (self.space.is_short.swap(short, Relaxed), short) {
+            (false, true) => tracing::error!(
+                free,
+                "the disk is full: refusing writes until there is room"
+            ),
+            (true, false) => tracing::info!(free, "the disk has room again: accepting writes"),
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// The most that the next checkpoint's run should take.
     pub(crate) fn uncovered_value_bytes(&self) -> u64 {
         let live_bytes = self.try_state().map(|state| state.live_bytes());
-        let mut notes = self.notes();
-        notes.room.live_bytes = live_bytes.unwrap_or(notes.room.live_bytes);
-        let (checkpointed, live_bytes) = (notes.checkpointed, notes.room.live_bytes);
-        drop(notes);
+        let mut usage = self.space.usage.lock();
+        let live_bytes = live_bytes.unwrap_or(usage.live_bytes);
+        usage.live_bytes = live_bytes;
+        drop(usage);
+        let checkpointed = self.checkpoint.index();
         self.log.bytes_after(checkpointed).min(live_bytes)
     }
 
@@ -57,14 +57,9 @@ impl Store {
     /// disk below which puts must be refused.
     pub(crate) fn claim_room(&self) -> Result<u64, StorageError> {
         let (values, reserve) = (self.uncovered_value_bytes(), self.tuning.reserve_bytes);
-        let (index, applied, is_cramped) = {
-            let notes = self.notes();
-            (
-                notes.contents.index_bytes,
-                notes.applied,
-                notes.room.is_cramped,
-            )
-        };
+        // Read first: the checkpointer clears this after it has published a checkpoint.
+        let is_cramped = self.space.usage.lock().is_checkpoint_cramped;
+        let (index, applied) = (self.checkpoint.summary().index_bytes, self.applied());
         let (base, log) = (self.log.base().index, &self.log);
         let freed = log
             .bytes_after(base)
@@ -82,7 +77,7 @@ impl Store {
     /// Whether a full disk must refuse `op`.
     pub fn needs_room(&self, op: &Op) -> bool {
         let frees_room = |txn| {
-            let state = self.state.try_read_for(STATE_PATIENCE);
+            let state = self.apply.state.try_read_for(STATE_PATIENCE);
             state.is_some_and(|state| state.mostly_deletes(txn))
         };
         may_grow(op) && !matches!(op, Op::Txn(txn) if has_deletion(txn) && frees_room(txn))
@@ -90,7 +85,7 @@ impl Store {
 
     /// Call while a write to the log finds no room, and with `false` once it has.
     pub fn relieve_log(&self, is_waiting: bool) -> Result<(), StorageError> {
-        self.notes().room.is_log_waiting = is_waiting;
+        self.space.usage.lock().is_log_waiting = is_waiting;
         match is_waiting && !self.log.is_leaving_free() {
             true => self.history.evict_oldest(),
             false => Ok(()),
@@ -103,7 +98,7 @@ impl Store {
 
     /// The revision up to which history is not to be fetched again, since it would not fit.
     pub(crate) fn history_floor(&self) -> Option<Revision> {
-        self.notes().room.dropped.map(|(through, _)| through)
+        self.space.usage.lock().dropped.map(|(through, _)| through)
     }
 
     /// Drops what history this disk cannot afford until `bytes` are free. Returns whether they are.
@@ -123,7 +118,7 @@ impl Store {
             && !self.identity().is_alone()
             && let Some(dropped) = self.history.evict()?
         {
-            self.notes().room.dropped = Some(dropped);
+            self.space.usage.lock().dropped = Some(dropped);
         }
         Ok(())
     }
@@ -135,14 +130,14 @@ impl Store {
             ROOMY_SEGMENTS * self.tuning.history.segment_bytes,
         );
         let (before, dropped) = {
-            let room = &self.notes().room;
-            (room.history_bytes, room.dropped)
+            let usage = self.space.usage.lock();
+            (usage.history_bytes, usage.dropped)
         };
         if let Some((through, bytes)) = dropped
             && (through < history.oldest()
                 || history.disk_bytes() + 2 * bytes < self.history_budget(u64::MAX)?)
         {
-            self.notes().room.dropped = None;
+            self.space.usage.lock().dropped = None;
         }
         // The files that a start has found count for nothing until they are measured.
         self.drop_history_until(|| {
@@ -150,7 +145,7 @@ impl Store {
                 || history.disk_bytes() <= before
                 || self.disks.data.available_bytes()? >= roomy)
         })?;
-        self.notes().room.history_bytes = history.disk_bytes();
+        self.space.usage.lock().history_bytes = history.disk_bytes();
         Ok(())
     }
 
@@ -187,7 +182,7 @@ impl Store {
             true => self.log.bytes_after(self.log.base().index),
             false => 0,
         };
-        let checkpoint_bytes = self.notes().checkpoint_bytes;
+        let checkpoint_bytes = self.checkpoint.summary().bytes;
         Ok(self.history.disk_bytes() + checkpoint_bytes + log_bytes)
     }
 
@@ -207,11 +202,7 @@ impl Store {
     /// Makes it, or makes it anew once the index has outgrown it.
     pub(crate) fn keep_ballast(&self) -> Result<(), StorageError> {
         let (data, reserve) = (&self.disks.data, self.tuning.reserve_bytes);
-        let (index, is_format_1) = {
-            let contents = &self.notes().contents;
-            (contents.index_bytes, contents.is_format_1)
-        };
-        let index = if is_format_1 { 0 } else { index };
+        let index = self.checkpoint.summary().pure_index_bytes();
         let size = (reserve / SIZE_DIVISOR).max(index + index / 2);
         if self.ballast_bytes()? <= index
             && data.available_bytes()? >= ROOMY_RESERVES * reserve.max(size)

@@ -5,12 +5,14 @@
 //! of a cluster, which have no leader.
 
 use super::founding::id_of_one;
-use crate::machine::{
-    boot::{identity::Identity, log_identity::Names},
-    protocol::description::{Description, Stage},
-    store::Store,
+use crate::{
+    Fatal, NodeConfig,
+    machine::{
+        disk::{identity::Identity, log_identity::Names},
+        protocol::description::{Description, Stage},
+        store::Store,
+    },
 };
-use crate::{Fatal, NodeConfig};
 
 impl Identity {
     pub(super) fn is_foreign_to(&self, other: &Self) -> bool {
@@ -75,14 +77,13 @@ impl Identity {
 impl Store {
     /// Another cluster has dialled this node as a member.
     pub fn note_claim(&self) {
-        self.notes().is_claimed = true;
+        self.view.mark_claimed();
     }
 
     /// Whether strangers at most of its voters' URLs show that this node's folders are misplaced. A
     /// member that they do not claim may only have been away while its own cluster left those URLs.
     pub(in crate::machine) fn is_misplaced_among_strangers(&self) -> bool {
-        let notes = self.notes();
-        notes.is_claimed || !notes.membership.has_member(self.member)
+        self.view.is_claimed() || self.is_replica()
     }
 
     /// `claimant` is a node of another cluster that has dialled this one as a member.

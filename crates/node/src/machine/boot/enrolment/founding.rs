@@ -18,15 +18,17 @@ use tidewater_wire::{ClusterId, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Enrolment, Goal, Heard, Step, Tenure};
-use crate::founding::FIRST_ENTRY;
-use crate::machine::{
-    boot::{
-        identity::Identity,
-        log_identity::{Names, Stamp},
+use crate::{
+    NodeConfig, StartError,
+    founding::FIRST_ENTRY,
+    machine::{
+        disk::{
+            identity::Identity,
+            log_identity::{Names, Stamp},
+        },
+        protocol::description::{Description, Stage},
     },
-    protocol::description::{Description, Stage},
 };
-use crate::{NodeConfig, StartError};
 
 pub(super) fn goal(identity: &Identity, has_data: bool) -> Goal {
     let flags = Identity::cluster_of(&identity.membership, 0).0;

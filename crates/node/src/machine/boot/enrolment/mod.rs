@@ -14,17 +14,19 @@ mod resuming;
 use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
 use tidewater_wire::{ClusterId, NodeId};
 
-use super::{
-    identity::Identity,
-    log_identity::{self, Names, Stamp},
-    recovery::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER},
+use crate::{
+    Fatal, NodeConfig, StartError,
+    machine::{
+        checkpoint::files::Shelf,
+        disk::{
+            folders::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER},
+            identity::Identity,
+            log_identity::{self, Names, Stamp},
+        },
+        protocol::description::{Description, Stage},
+        tuning::Tuning,
+    },
 };
-use crate::machine::{
-    checkpoint::files::Shelf,
-    protocol::description::{Description, Stage},
-    store::Tuning,
-};
-use crate::{Fatal, NodeConfig, StartError};
 
 /// A node that is finding its place. Until it has, it must answer peers with its description.
 pub struct Enrolment {

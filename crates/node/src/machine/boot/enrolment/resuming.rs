@@ -15,11 +15,13 @@ use tidewater_consensus::Membership;
 use tidewater_wire::NodeId;
 
 use super::{Enrolment, Goal, Heard, Step, Tenure};
-use crate::machine::{
-    boot::{identity::Identity, log_identity::Names},
-    protocol::description::{Description, Stage},
+use crate::{
+    Fatal, StartError,
+    machine::{
+        disk::{identity::Identity, log_identity::Names},
+        protocol::description::{Description, Stage},
+    },
 };
-use crate::{Fatal, StartError};
 
 /// What the nodes of this one's cluster have said in a round.
 struct Answers<'a> {

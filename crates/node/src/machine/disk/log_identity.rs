@@ -12,7 +12,7 @@ use tidewater_storage::{
     Birthmark, Disk, HardState, Log, StorageError, read_small_file, write_small_file,
 };
 use tidewater_wire::planted::Bug;
-use tidewater_wire::{ClusterId, NodeId};
+use tidewater_wire::{ClusterId, NodeId, Term};
 
 use super::identity::Identity;
 use crate::Fatal;
@@ -72,10 +72,7 @@ impl Names {
 
     /// Puts them in this and every later frame. A new incarnation has lost nothing.
     pub fn write_to(self, log: &mut Log) -> Result<(), StorageError> {
-        let polled = crate::machine::commit::log::hard_state(log)
-            .polled
-            .0
-            .to_le_bytes();
+        let polled = polled_term(log.hard_state()).0.to_le_bytes();
         log.set_hard_state(HardState {
             floor: Bytes::from([&polled[..], &self.encode()].concat()),
             lost_entries: false,
@@ -174,4 +171,9 @@ impl Stamp {
         };
         write_small_file(disk, FILE, &encoded.encode_to_vec())
     }
+}
+
+/// The pre-vote term, which a frame's opaque bytes begin with.
+pub(crate) fn polled_term(state: &HardState) -> Term {
+    Term((&state.floor[..]).try_get_u64_le().unwrap_or(0))
 }

@@ -10,13 +10,30 @@ use bytes::Buf;
 use tidewater_storage::{Birthmark, Disk, StorageError, read_small_file, write_small_file};
 use tidewater_wire::{LogIndex, NodeId};
 
-use super::{
-    identity::FILE as IDENTITY_FILE,
-    recovery::{CHECKPOINT_FOLDER, Disks, HISTORY_FOLDER},
-};
-use crate::machine::checkpoint::files::DELTA_FOLDER;
+use super::identity::FILE as IDENTITY_FILE;
 
+pub(crate) const LOG_FOLDER: &str = "log";
+pub(crate) const CHECKPOINT_FOLDER: &str = "checkpoints";
+pub(crate) const HISTORY_FOLDER: &str = "history";
+pub(crate) const DELTA_FOLDER: &str = "deltas";
 const MOVES_FILE: &str = "log-moves";
+
+/// The data folder, and the folder of the Raft log.
+#[derive(Clone)]
+pub struct Disks {
+    pub data: Arc<dyn Disk>,
+    pub log: Arc<dyn Disk>,
+}
+
+impl Disks {
+    /// Keeps the log inside the data folder.
+    pub fn new(data: Arc<dyn Disk>) -> Result<Self, StorageError> {
+        Ok(Self {
+            log: data.folder(LOG_FOLDER)?,
+            data,
+        })
+    }
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Moves {

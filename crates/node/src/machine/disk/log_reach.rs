@@ -1,0 +1,88 @@
+//! The data folder's note of how far the log has been synced, which exposes a rolled-back log.
+
+use std::sync::Arc;
+
+use bytes::Buf;
+use tidewater_storage::{
+    Birthmark, Disk, Log, Position, StorageError, read_small_file, write_birthmarked_file,
+};
+use tidewater_wire::{LogIndex, NodeId, Term};
+
+const FILE: &str = "log-reach";
+
+/// What a log never goes back on.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Reach {
+    pub(crate) term: Term,
+    committed: LogIndex,
+    /// The last entry, if it is of `term`. Only a later term's leader can take it away, and it may be
+    /// committed long before a quiet log says so.
+    tip: LogIndex,
+}
+
+impl Reach {
+    /// Keeps a log that was rolled back from passing for sound at a later start, half repaired.
+    pub(crate) const BEYOND_ANY: Self = Self {
+        term: Term(u64::MAX),
+        committed: LogIndex(u64::MAX),
+        tip: LogIndex(u64::MAX),
+    };
+
+    pub(crate) fn of(log: &Log) -> Self {
+        let (state, last) = (log.hard_state(), log.last());
+        Self {
+            term: state.term,
+            committed: state.commit.min(last.index),
+            tip: Some(last.index)
+                .filter(|_| last.term == state.term)
+                .unwrap_or_default(),
+        }
+    }
+
+    /// The default, unless the data folder has a note of this incarnation.
+    pub(crate) fn noted(data: &Arc<dyn Disk>, incarnation: NodeId) -> Result<Self, StorageError> {
+        let [id, term, committed, tip, ..] = read_note(data)?;
+        let noted = (NodeId(id) == incarnation).then_some(Self {
+            term: Term(term),
+            committed: LogIndex(committed),
+            tip: LogIndex(tip),
+        });
+        Ok(noted.unwrap_or_default())
+    }
+
+    /// Replaces the data folder's note.
+    pub(crate) fn save(
+        self,
+        data: &Arc<dyn Disk>,
+        incarnation: NodeId,
+    ) -> Result<(), StorageError> {
+        let (term, committed, tip) = (self.term.0, self.committed.0, self.tip.0);
+        write_birthmarked_file(data, FILE, |Birthmark { inode, born }| {
+            let fields = [incarnation.0, term, committed, tip, inode, born];
+            fields.map(u64::to_le_bytes).concat()
+        })
+    }
+
+    /// Whether the log that this is a note of has gone back, if it now ends there.
+    pub(crate) fn shows_rollback(self, term: Term, last: Position) -> bool {
+        let lacks_tip = self.tip.0 > 0 && (last.term, last.index) < (self.term, self.tip);
+        term < self.term || last.index < self.committed || (term == self.term && lacks_tip)
+    }
+}
+
+/// The incarnation, its [`Reach`], and the birthmark of the file itself. Zeroes for what is missing.
+fn read_note(data: &Arc<dyn Disk>) -> Result<[u64; 6], StorageError> {
+    let bytes = match read_small_file(data, FILE) {
+        Err(StorageError::Damaged { .. }) => Vec::new(),
+        read => read?.unwrap_or_default(),
+    };
+    let mut fields = &bytes[..];
+    Ok([(); 6].map(|()| fields.try_get_u64_le().unwrap_or(0)))
+}
+
+/// A copy of the note may have been made later than a copy of the log.
+pub(crate) fn is_note_original(data: &Arc<dyn Disk>) -> Result<bool, StorageError> {
+    let [.., inode, born] = read_note(data)?;
+    let written = Birthmark { inode, born };
+    Ok(written != Birthmark::default() && data.open(FILE)?.birthmark()?.matches(written))
+}

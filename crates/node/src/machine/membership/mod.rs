@@ -1,0 +1,3 @@
+//! What this node knows of its cluster's members.
+
+pub(crate) mod view;

@@ -1,0 +1,54 @@
+//! The membership and the Raft status, as consensus and apply last published them.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tidewater_consensus::{Membership, Status};
+
+pub struct ClusterView {
+    /// The newest committed membership heard of, which may be ahead of what has been applied.
+    membership: Mutex<Membership>,
+    status: Mutex<Option<Status>>,
+    is_claimed: AtomicBool,
+}
+
+impl ClusterView {
+    pub fn new(membership: Membership) -> Self {
+        Self {
+            membership: Mutex::new(membership),
+            status: Mutex::default(),
+            is_claimed: AtomicBool::default(),
+        }
+    }
+
+    /// Reads the membership without copying it. `read` must be quick, and take no lock.
+    pub fn with_membership<T>(&self, read: impl FnOnce(&Membership) -> T) -> T {
+        read(&self.membership.lock())
+    }
+
+    /// Adopts a committed membership, unless a newer one is known.
+    pub fn learn(&self, membership: &Membership) {
+        let mut known = self.membership.lock();
+        if membership.version > known.version {
+            known.clone_from(membership);
+        }
+    }
+
+    /// The last status that consensus has output. `None` before its first round.
+    pub fn status(&self) -> Option<Status> {
+        *self.status.lock()
+    }
+
+    pub fn set_status(&self, status: Status) {
+        *self.status.lock() = Some(status);
+    }
+
+    /// Whether another cluster has dialled this node as one of its members.
+    pub fn is_claimed(&self) -> bool {
+        self.is_claimed.load(Relaxed)
+    }
+
+    pub fn mark_claimed(&self) {
+        self.is_claimed.store(true, Relaxed);
+    }
+}

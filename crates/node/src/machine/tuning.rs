@@ -1,0 +1,41 @@
+//! The sizes and counts that a node runs with.
+
+use tidewater_storage::{HistoryOptions, LogOptions};
+
+/// Sizes that no operator needs to change. Tests shrink them to reach them.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The replay work between checkpoints, in the nanoseconds that reading the log from an
+    /// ordinary disk and applying it are reckoned to take.
+    pub checkpoint_work: u64,
+    /// Counts each write as this share of `checkpoint_work`, at least.
+    pub checkpoint_writes: Option<u64>,
+    /// The least log kept for a peer that is briefly away.
+    pub log_bytes: u64,
+    /// With less free space than this, writes that add data are refused.
+    pub reserve_bytes: u64,
+    /// Leases and keys whose end may be in the log at once. The default is about 35 ms of a quick core.
+    pub expiry_window: usize,
+    pub load_threads: usize,
+    /// At a start. A sync of a file that needs none still waits for the device, and those waits overlap.
+    pub sync_threads: usize,
+    pub log: LogOptions,
+    pub history: HistoryOptions,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            checkpoint_work: 400_000_000,
+            checkpoint_writes: None,
+            log_bytes: 64 << 20,
+            reserve_bytes: 32 << 20,
+            expiry_window: 32_768,
+            load_threads: std::thread::available_parallelism()
+                .map_or(1, |cores| cores.get().min(8)),
+            sync_threads: 32,
+            log: LogOptions::default(),
+            history: HistoryOptions::default(),
+        }
+    }
+}
