@@ -47,7 +47,12 @@ impl WorkLine {
                 (self.batch_began).update(|began| began.or_else(|| Some(Instant::now())));
                 Poll::Ready(())
             }
-            Some(_) => Poll::Pending,
+            Some(number) => {
+                // A call's waker changes when its connection moves it to another slot.
+                let ahead = (number - self.served.get()) as usize;
+                self.waiting.borrow_mut()[ahead].clone_from(cx.waker());
+                Poll::Pending
+            }
             None if self.unqueued.get() < BATCH => {
                 self.unqueued.update(|count| count + 1);
                 Poll::Ready(())
@@ -139,7 +144,7 @@ async fn next_in_queue() {
 mod tests {
     use std::{rc::Rc, time::Duration};
 
-    use futures_util::{FutureExt, future::try_join_all};
+    use futures_util::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
     use tokio::{
         runtime::Builder,
         task::{LocalSet, spawn_local},
@@ -184,6 +189,23 @@ mod tests {
             .await;
         assert_eq!(order, Vec::from_iter(0..READERS));
         assert!(read_by_then <= 8 * BATCH, "{read_by_then}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_waiter_is_woken_by_the_waker_of_its_latest_poll() {
+        let waiting = async {
+            let (line, mut place) = (running(), Place::default());
+            let former = Context::from_waker(Waker::noop());
+            while line.poll_turn(&mut place, &former).is_ready() {}
+            let turn = poll_fn(|cx| line.poll_turn(&mut place, cx));
+            tokio::select! {
+                biased;
+                () = tokio::time::sleep(Duration::from_secs(1)) => panic!("it was not woken"),
+                // Like a connection, this set polls only what has been woken.
+                _ = FuturesUnordered::from_iter([turn]).into_future() => {}
+            }
+        };
+        LocalSet::new().run_until(waiting).await;
     }
 
     /// How many of thousands of long sends have had their turn when `urgent` work has ended.
