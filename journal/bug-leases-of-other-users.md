@@ -27,6 +27,9 @@ authentication off, looks like the fleet.
 With two users no rule keeps all three, since the first may already have taken the sixteenth. The last gives way, because a session that cannot start stops payments.
 The default quota leaves memory for one reserve only.
 
-**Left.** A key that is moved to another lease leaves its charge behind, so a user who then ends the old lease can reach the second reserve.
+**A moved key.** In format 3, a key that moved to another lease left its charge behind, so a user who then ended the old lease reached
+the second reserve. From format 4 on the charge moves with the key. Dropping the lease altogether did the same, and nobody can be charged
+for such a key, so that put is refused while the quota is full.
 
-**Tests:** `a_lease_without_keys_is_guarded_by_its_user`, `one_users_sessions_leave_room_for_anothers`.
+**Tests:** `a_lease_without_keys_is_guarded_by_its_user`, `one_users_sessions_leave_room_for_anothers`,
+`a_key_that_changes_its_lease_still_counts_against_its_users_reserve`.

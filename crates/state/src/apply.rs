@@ -99,6 +99,7 @@ impl State {
                 self.authorize_put(&caller, &put)?;
                 self.check_put(&put)?;
                 self.admit_puts(&caller, &[&put], &Deletions::default(), terms)?;
+                self.move_charges(&[&put], terms)?;
                 let reply = Writer::new(self, want_reply, changes, sweep).put(&put);
                 self.note_use_of_leases(&caller, &[&put], bytes_before, terms);
                 return Ok(reply);
@@ -121,6 +122,7 @@ impl State {
                 self.effort.keys += deletions.looked_at.get();
                 admitted?;
                 self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
+                self.move_charges(&puts, terms)?;
                 if caller == Caller::Server && plan.succeeded {
                     self.note_withdrawal(&txn);
                 }

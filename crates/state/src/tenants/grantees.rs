@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use prost::Message;
-use tidewater_wire::{LeaseId, Status, pb};
+use tidewater_wire::{LeaseId, Status, errors, pb};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::user_of;
-use crate::{Caller, Rules, State, Terms};
+use crate::{Caller, Rules, State, Terms, keys::cost, validate::require};
 
 #[derive(Clone, Default)]
 pub(crate) struct Grantees {
@@ -58,6 +58,20 @@ impl Grantees {
             *sum = sum.wrapping_add(grantee.reserved);
         }
         self.by_lease.insert(lease, grantee);
+    }
+
+    /// Takes up to `bytes` off the charge of `from`, and adds them to that of `to`, if it has a user.
+    fn move_charge(&mut self, from: LeaseId, to: LeaseId, bytes: u64) {
+        let Some(mut source) = self.of(from).cloned() else {
+            return;
+        };
+        let moved = bytes.min(source.reserved);
+        source.reserved -= moved;
+        self.set(from, source);
+        if let Some(mut target) = self.of(to).cloned() {
+            target.reserved = target.reserved.saturating_add(moved);
+            self.set(to, target);
+        }
     }
 
     /// Returns how many leases it looked at.
@@ -129,6 +143,35 @@ impl State {
             };
             self.leases.grantees.set(lease, grantee);
         }
+    }
+
+    /// Call it before a request makes `puts`. A key that moves to another lease takes its part of
+    /// the reserve along, or ending the old lease would clear the charge and leave the bytes. On a
+    /// full quota it may not move to where nobody is charged.
+    #[inline]
+    pub(crate) fn move_charges(
+        &mut self,
+        puts: &[&pb::PutRequest],
+        terms: Terms,
+    ) -> Result<(), Status> {
+        if terms.rules < Rules::Format4 || self.leases.grantees.reserved.is_empty() {
+            return Ok(());
+        }
+        let is_full = self.taken_of_reserve(0, terms) > 0;
+        let mut moves = Vec::new();
+        for put in puts {
+            let (grantees, to) = (&self.leases.grantees, self.lease_after(put));
+            if let Some(old) = self.get(&put.key).filter(|old| old.lease() != to)
+                && (grantees.of(old.lease())).is_some_and(|from| from.reserved > 0)
+            {
+                require(!is_full || grantees.of(to).is_some(), errors::NO_SPACE)?;
+                moves.push((old.lease(), to, cost(old.key(), old.value_len())));
+            }
+        }
+        for (from, to, bytes) in moves {
+            self.leases.grantees.move_charge(from, to, bytes);
+        }
+        Ok(())
     }
 
     /// Call it after a request has made `puts`, with the live bytes before.

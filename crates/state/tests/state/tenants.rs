@@ -372,3 +372,28 @@ fn one_users_sessions_leave_room_for_anothers() {
     assert_eq!(fill(&mut store, &app), 100);
     assert_eq!(fill(&mut store, &batch), 50);
 }
+
+#[test]
+fn a_key_that_changes_its_lease_still_counts_against_its_users_reserve() {
+    let outcomes = [Rules::Format3, Rules::Format4].map(|rules| {
+        let (mut store, _) = secured();
+        let user = add_user(&mut store, "batch", Some(("s", "t")));
+        let quota = store.state.live_bytes();
+        (store.terms.quota_bytes, store.terms.reserve_bytes) = (quota, 10_000);
+        store.terms.rules = rules;
+        store.apply_as(&user, grant(9, 600)).unwrap();
+        for id in 10..40 {
+            let key = format!("s{id:04}");
+            for op in [grant(id, 2), write(&key, 675, id), write(&key, 675, 9)] {
+                let _ = store.apply_as(&user, op);
+            }
+            store.pass(3_000);
+        }
+        let can_shed_the_lease = store.apply_as(&user, write("s0010", 675, 0)).is_ok();
+        (
+            store.state.live_bytes() - quota > 10_000,
+            can_shed_the_lease,
+        )
+    });
+    assert_eq!(outcomes, [(true, true), (false, false)]);
+}
