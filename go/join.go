@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/wake"
@@ -28,6 +29,8 @@ type Instance struct {
 	standing context.Context
 	resign   context.CancelCauseFunc
 	leaving  sync.Once
+	// removal is the outcome of Leave's deletion of the keys, once that has begun.
+	removal atomic.Pointer[wake.Outcome]
 }
 
 // Join starts an instance, and waits for the store until ctx ends. It takes three round trips:

@@ -23,6 +23,17 @@ func (i *Instance) Leave(ctx context.Context, drain func(context.Context) error)
 	return err
 }
 
+// Deregistered waits until [Instance.Leave] has deleted the instance's keys, which in an outage may
+// be after the drain has begun. A drain that puts one of those keys again must call it first: the
+// deletion cannot tell that put from an earlier update, and would remove it.
+func (i *Instance) Deregistered(ctx context.Context) error {
+	removal := i.removal.Load()
+	if removal == nil {
+		return errors.New("tidewater: Leave has not begun to delete the instance's keys")
+	}
+	return i.client.awaitWrite(ctx, removal)
+}
+
 func (i *Instance) leave(ctx context.Context, drain func(context.Context) error) (err error) {
 	defer i.saving.Wait()
 	defer i.stopViews(ErrClosed)
@@ -56,7 +67,8 @@ func (i *Instance) deregister(ctx context.Context, session *Session) {
 	defer cancel()
 	r := i.registrar
 	// The keys go with the session in any case.
-	if err := i.client.awaitWrite(ctx, session.remove(r.keys, &listing{r.seen, r.values}, r.mayReturn)); err != nil {
+	i.removal.Store(session.remove(r.keys, &listing{r.seen, r.values}, r.mayReturn))
+	if err := i.Deregistered(ctx); err != nil {
 		session.log.Warn("draining while still listed", "cause", err)
 	}
 }

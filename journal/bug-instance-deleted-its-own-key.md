@@ -24,8 +24,19 @@
 
 **A regression on the way (libs-1, libs-2).** A test of the first fix found that it guarded `leave` by the mod revision too, and Go's deletions in the background by the value alone. An instance that updated its own key stayed listed through its drain: up to 10 of 50 with no fault, and in Go all after an outage. Hence the create revision. For the same reason, an update on the condition that the key is there reclaims nothing.
 
-**What is left.** Rust does not see another client's put under its session. Go cannot tell a drain's put of the plan's own value from a late copy of the join's. If an outage holds up the deletion of `leave`, a drain's put that comes before it may go with it.
+**What is left.** Rust does not see another client's put under its session. Go cannot tell a drain's put of the plan's own value from a late copy of the join's.
 
 **Cost.** In Rust, one more read for each `leave`, and for each sweep that finds a key.
 
 **Tests.** `a_sweep_spares_a_key_that_the_program_has_put_again`, `a_deletion_that_lands_late_does_not_undo_a_put`, `an_update_does_not_keep_a_leaving_instance_listed`, `TestADeletionThatArrivesLateSparesWhatTheDrainPuts` and `TestLeaveDeletesAKeyThatTheProgramKeepsUpdating`.
+
+## A drain's put overtook the deletion of `leave`
+
+If an outage held the deletion up, the drain's put updated the old key, and the deletion then took it. The store cannot tell that put
+from the updates that must not save the key, so no guard serves both. The two have to be ordered. Holding the drain back until the
+deletion is confirmed would stop a program from shutting down in an outage.
+
+In Rust a put now first completes any unconfirmed deletion of its key, and so creates the key anew. Go's puts go through the program's
+own etcd client, which the module never sees, so the drain waits for `Instance.Deregistered` itself.
+
+**Tests.** `a_late_deletion_of_leave_spares_what_the_drain_has_put`, `TestADrainThatAwaitsTheDeletionKeepsItsPut`.

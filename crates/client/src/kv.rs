@@ -115,6 +115,10 @@ impl Client {
         lease: LeaseId,
     ) -> Result<Revision> {
         let request = put_request(key, value, lease);
+        self.router
+            .strays
+            .finish_deletions(self, &[&request])
+            .await?;
         let stray = self.router.strays.note(&request);
         let reply: Result<pb::PutResponse> = self.write(Method::Put, &request).await;
         if let Some(stray) = stray {
@@ -134,8 +138,10 @@ impl Client {
         if txn.only_reads() {
             return self.read(Method::Txn, &txn.0).await;
         }
+        let puts = txn.creations(None);
+        self.router.strays.finish_deletions(self, &puts).await?;
         let note = |put| self.router.strays.note(put);
-        let strays: Vec<_> = txn.creations(None).into_iter().filter_map(note).collect();
+        let strays: Vec<_> = puts.into_iter().filter_map(note).collect();
         let reply = self.write(Method::Txn, &txn.0).await;
         for stray in strays {
             let may_be_applied = match &reply {

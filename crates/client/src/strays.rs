@@ -37,6 +37,8 @@ pub(crate) struct Strays {
     lease: LeaseId,
     /// With each key, a channel for each [`PutOfStray`], which holds the receiver.
     keys: watch::Sender<HashMap<Bytes, Vec<watch::Sender<()>>>>,
+    /// By key, the deletions of [`Self::delete_now`] that were sent and may yet be applied.
+    unconfirmed: Mutex<HashMap<Bytes, Operation>>,
 }
 
 /// Those of all of a client's sessions.
@@ -55,13 +57,31 @@ pub(crate) struct PutOfStray {
 impl StraysByLease {
     pub fn open(&self, lease: LeaseId) -> Arc<Strays> {
         let keys = watch::Sender::default();
-        let strays = Arc::new(Strays { lease, keys });
+        let strays = Arc::new(Strays {
+            lease,
+            keys,
+            unconfirmed: Mutex::default(),
+        });
         self.0.lock().unwrap().insert(lease, strays.clone());
         strays
     }
 
     pub fn close(&self, lease: LeaseId) {
         self.0.lock().unwrap().remove(&lease);
+    }
+
+    /// Completes any unconfirmed deletion of the keys of `puts`. Otherwise a put could overtake
+    /// that deletion, and then be deleted by it.
+    pub async fn finish_deletions(&self, client: &Client, puts: &[&pb::PutRequest]) -> Result<()> {
+        for put in puts {
+            let strays = self.0.lock().unwrap().get(&LeaseId(put.lease)).cloned();
+            if let Some(strays) = strays {
+                strays
+                    .confirm(client, std::slice::from_ref(&put.key))
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// For a put that is about to be sent. Returns `None` unless it is of a stray.
@@ -158,11 +178,24 @@ impl Strays {
     /// Deletes those of `keys` that are the session's, however they are updated meanwhile. A copy
     /// that lands late spares any that has been created again.
     pub async fn delete_now(&self, client: &Client, keys: Vec<Bytes>) -> Result<()> {
-        let deletions = read(client, keys).await?.into_iter().map(|entry| {
+        let deletions = read(client, keys.clone()).await?.into_iter().map(|entry| {
             let same_life = Condition::created_at(&entry.key, Revision(entry.create_revision));
-            self.deletion(entry.key, same_life)
+            (entry.key.clone(), self.deletion(entry.key, same_life))
         });
-        Batches::new(client, deletions).finish().await.map(drop)
+        self.unconfirmed.lock().unwrap().extend(deletions);
+        self.confirm(client, &keys).await
+    }
+
+    /// Sends the unconfirmed deletions of `keys`, and forgets them once they are applied.
+    async fn confirm(&self, client: &Client, keys: &[Bytes]) -> Result<()> {
+        let deletion = |key| self.unconfirmed.lock().unwrap().get(key).cloned();
+        let deletions: Vec<_> = keys.iter().filter_map(deletion).collect();
+        if !deletions.is_empty() {
+            Box::pin(Batches::new(client, deletions).finish()).await?;
+            let mut unconfirmed = self.unconfirmed.lock().unwrap();
+            keys.iter().for_each(|key| drop(unconfirmed.remove(key)));
+        }
+        Ok(())
     }
 
     fn deletion(&self, key: Bytes, condition: Condition) -> Operation {

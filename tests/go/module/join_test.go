@@ -164,6 +164,30 @@ func TestADeletionThatArrivesLateSparesWhatTheDrainPuts(t *testing.T) {
 	}))
 }
 
+func TestADrainThatAwaitsTheDeletionKeepsItsPut(t *testing.T) {
+	s := start(t, 1)
+	var isDraining atomic.Bool
+	p := s.proxy(func(_ *proxy, c call) error {
+		if strings.Contains(c.txn.String(), "request_delete_range") && !isDraining.Load() {
+			return c.refuse("50")
+		}
+		return c.forward()
+	})
+	instance := s.join(s.client(through(p)), tidewater.Plan{TTL: longTTL, Keys: map[string]string{"/peers/a": "up"}})
+	leased := clientv3.WithLease(must(instance.Session(s.ctx)).Lease())
+	require.Error(t, instance.Deregistered(s.ctx))
+
+	ctx, cancel := context.WithTimeout(s.ctx, 200*time.Millisecond)
+	defer cancel()
+	_ = instance.Leave(ctx, func(context.Context) error { // Its time may run out.
+		isDraining.Store(true)
+		require.NoError(t, instance.Deregistered(s.ctx))
+		s.insist(clientv3.OpPut("/peers/a", "draining", leased))
+		require.EqualValues(t, 1, s.list("/peers/").Kvs[0].Version, "a new key is safe from the deletion")
+		return nil
+	})
+}
+
 // Each deletion is overtaken by an update, and is refused until the drain has begun.
 func TestLeaveDeletesAKeyThatTheProgramKeepsUpdating(t *testing.T) {
 	s := start(t, 1)

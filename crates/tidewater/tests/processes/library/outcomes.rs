@@ -106,6 +106,26 @@ async fn a_deletion_that_lands_late_does_not_undo_a_put() {
 }
 
 #[tokio::test]
+async fn a_late_deletion_of_leave_spares_what_the_drain_has_put() {
+    let cluster = TestCluster::start(1).await;
+    let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
+    let plan = Plan::new(LONG_TTL).key("own", "up").only_given_endpoints();
+    let client = gate.client();
+    let joined = soon(client.join(plan)).await.unwrap();
+    let lease = LeaseId(direct.get("own").await.unwrap().unwrap().lease);
+    gate.spoil(Method::LeaseTimeToLive, Fault::Late(errors::NO_SPACE));
+    gate.spoil(Method::Txn, Fault::LateDeletion(errors::NO_SPACE));
+    let drain = async {
+        gate.mend(Method::Txn);
+        let put = Operation::put_leased("own", "draining", lease);
+        client.txn(Txn::new().then(put)).await.unwrap();
+        gate.land_late_calls_of(Method::Txn).await;
+        assert_eq!(direct.get("own").await.unwrap().unwrap().value, "draining");
+    };
+    joined.leave(drain).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_update_does_not_keep_a_leaving_instance_listed() {
     let cluster = TestCluster::start(1).await;
     let (gate, direct) = (Gate::open_to(&cluster).await, cluster.client());
