@@ -22,8 +22,8 @@ public class Service {
     }));
     try (var store = new Store(tls, List.of(args[2].split(",")));
         var db = DriverManager.getConnection("jdbc:sqlite:" + args[1] + "?busy_timeout=30000");
-        var views = new Views(store, List.of("services/ledger/"));
-        var session = new Session(store, 8, Map.of("services/ledger/" + args[0], ""))) {
+        var views = new Views(store, List.of("/services/ledger/"));
+        var session = new Session(store, 8, Map.of("/services/ledger/" + args[0], ""))) {
       db.createStatement().executeUpdate("CREATE TABLE IF NOT EXISTS ledger (token INT, peers INT);"
           + "CREATE TABLE IF NOT EXISTS fences (name TEXT PRIMARY KEY, token INT)");
       db.setAutoCommit(false);
@@ -34,7 +34,7 @@ public class Service {
         fence.setLong(1, grant.token);
         entry.setLong(1, grant.token);
         for (; grant.isHeld(); Thread.sleep(200)) {
-          entry.setInt(2, views.get("services/ledger/").size());
+          entry.setInt(2, views.get("/services/ledger/").size());
           if (fence.executeUpdate() == 1) {
             entry.executeUpdate();
           }

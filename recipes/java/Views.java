@@ -5,6 +5,8 @@ import io.etcd.jetcd.op.Op;
 import io.etcd.jetcd.options.GetOption;
 import io.etcd.jetcd.options.WatchOption;
 import io.etcd.jetcd.watch.WatchEvent;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -139,7 +141,7 @@ public final class Views implements AutoCloseable {
             changed.computeIfAbsent(notice.name(), name -> new HashMap<>(views.get(name)));
         var kv = event.getKeyValue();
         if (event.getEventType() == WatchEvent.EventType.DELETE) {
-          entries.remove(kv.getKey().toString(UTF_8));
+          entries.remove(keyOf(kv));
         } else {
           put(entries, kv);
         }
@@ -150,7 +152,18 @@ public final class Views implements AutoCloseable {
     return true;
   }
 
+  /** A byte that is not UTF-8 becomes a lone surrogate, so that different keys stay apart. */
+  private static String keyOf(KeyValue kv) {
+    var bytes = ByteBuffer.wrap(kv.getKey().getBytes());
+    var text = CharBuffer.allocate(bytes.remaining());
+    var decoder = UTF_8.newDecoder();
+    while (decoder.decode(bytes, text, true).isError()) {
+      text.put((char) (0xdc00 + Byte.toUnsignedInt(bytes.get())));
+    }
+    return text.flip().toString();
+  }
+
   private static void put(Map<String, String> entries, KeyValue kv) {
-    entries.put(kv.getKey().toString(UTF_8), kv.getValue().toString(UTF_8));
+    entries.put(keyOf(kv), kv.getValue().toString(UTF_8));
   }
 }

@@ -32,7 +32,7 @@ def work(grant: Grant) -> None:
     while grant.is_held() and not stop.is_set():
         with db:
             if db.execute(FENCE, [grant.token]).rowcount == 1:
-                peers = len(views["services/ledger/"])
+                peers = len(views["/services/ledger/"])
                 db.execute("INSERT INTO ledger VALUES (?, ?)", [grant.token, peers])
         stop.wait(0.2)
     print("not leading", flush=True)
@@ -40,7 +40,7 @@ def work(grant: Grant) -> None:
 
 store = Store(endpoints.split(","), ca, (cert, key))
 with suppress(Stopped):
-    session, views = join(store, stop, 8, {f"services/ledger/{instance}": ""}, ["services/ledger/"])
+    session, views = join(store, stop, 8, {f"/services/ledger/{instance}": ""}, ["/services/ledger/"])
     with session:
         Candidacy(session, "elections/ledger", instance).lead(work, stop)
 print("stopped")

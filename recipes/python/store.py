@@ -43,6 +43,11 @@ def encode(text: str) -> str:
     return b64encode(text.encode()).decode()
 
 
+def decode_key(field: str) -> str:
+    """Keeps keys apart that differ in bytes which are not UTF-8, as os.fsdecode does."""
+    return b64decode(field).decode(errors="surrogateescape")
+
+
 def decode(field: str) -> str:
     return b64decode(field).decode(errors="replace")
 

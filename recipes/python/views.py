@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from threading import Event
 
-from store import BRIEF, Json, Store, decode, encode, now, range_of, repeat
+from store import BRIEF, Json, Store, decode, decode_key, encode, now, range_of, repeat
 
 
 @dataclass(frozen=True)
@@ -14,7 +14,7 @@ class View:
     def after(self, events: list[Json]) -> "View":
         entries = dict(self.entries)
         for event in events:
-            key = decode(event["kv"]["key"])
+            key = decode_key(event["kv"]["key"])
             if event.get("type") == "DELETE":
                 entries.pop(key, None)
             else:
@@ -45,7 +45,7 @@ class Views:
         reply, sent = self._store.call("kv/txn", {"success": reads}, self._stop)
         revision = int(reply["header"]["revision"])
         self._views = [
-            View({decode(kv["key"]): decode(kv.get("value", "")) for kv in kvs}, revision)
+            View({decode_key(kv["key"]): decode(kv.get("value", "")) for kv in kvs}, revision)
             for kvs in (
                 read["response_range"].get("kvs", []) for read in reply.get("responses", [])
             )

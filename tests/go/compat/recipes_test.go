@@ -125,7 +125,7 @@ func testRecipes(t *testing.T, service, locker program) {
 		b.signal(syscall.SIGTERM)
 		for b.line() != "stopped" {
 		}
-		require.Zero(t, s.count("services/ledger/b"))
+		require.Zero(t, s.count("/services/ledger/b"))
 		s.untilWritten(a.token(), 1)
 		require.Equal(t, "(0,)", s.query("SELECT count(*) FROM ledger a JOIN ledger b ON b.rowid = a.rowid + 1 WHERE b.token < a.token"))
 	})
@@ -138,9 +138,14 @@ func testRecipes(t *testing.T, service, locker program) {
 		time.Sleep(20 * time.Second)
 		s.serve()
 		require.Equal(t, token, a.token())
-		_, err := s.admin.Put(s.ctx, "services/ledger/c", "")
+		_, err := s.admin.Put(s.ctx, "/services/ledger/c", "")
 		require.NoError(t, err)
 		s.untilWritten(token, 3)
+		for _, notText := range []string{"\xfe", "\xff"} {
+			_, err := s.admin.Put(s.ctx, "/services/ledger/"+notText, "")
+			require.NoError(t, err)
+		}
+		s.untilWritten(token, 5)
 	})
 	t.Run("silent nodes", func(t *testing.T) {
 		s := newLedgerSite(t)
@@ -154,7 +159,7 @@ func testRecipes(t *testing.T, service, locker program) {
 			var put *clientv3.PutResponse
 			var err error
 			for range 2 {
-				put, err = admin.Put(s.ctx, fmt.Sprint("services/ledger/", number), "")
+				put, err = admin.Put(s.ctx, fmt.Sprint("/services/ledger/", number), "")
 				require.NoError(t, err)
 			}
 			_, err = admin.Compact(s.ctx, put.Header.Revision)
