@@ -229,7 +229,10 @@ pub const ETCD_SNAPSHOT: Target = Target {
         tidewater_migrate::import(
             &snapshot,
             &config,
-            None,
+            tidewater_migrate::ImportOptions {
+                hold_grants: Some(std::time::Duration::ZERO),
+                ..Default::default()
+            },
             std::time::UNIX_EPOCH,
             &|_, _, _| true,
         )

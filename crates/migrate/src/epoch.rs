@@ -1,11 +1,12 @@
 //! The time of a restore or an import, as the revision to go on from.
 //!
-//! No cluster sustains a million revisions a second, so the time in microseconds since 1970 is
-//! past anything that an earlier cluster reached, even one that began from the same file.
+//! A [`RevisionClock`] counts faster than a cluster writes on average. So it is past anything that
+//! an earlier cluster reached, even one that began from the same file.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_node::NodeConfig;
+use tidewater_state::RevisionClock;
 use tidewater_wire::Revision;
 
 use crate::Error;
@@ -13,6 +14,8 @@ use crate::Error;
 /// An epoch older than this was probably left over from an earlier attempt.
 const EPOCH_LIFE: Duration = Duration::from_hours(6);
 pub(crate) const CLOCK_SKEW: Duration = Duration::from_mins(5);
+/// The most that `--min-revision` may ask for, which leaves room for arithmetic on revisions.
+const MAX_FLOOR: i64 = 1 << 62;
 
 /// The time that all members agree on: `given`, in seconds since 1970, or else a lone member's own.
 pub(crate) fn agreed(
@@ -39,8 +42,19 @@ pub(crate) fn agreed(
     }
 }
 
-pub(crate) fn revision_at(epoch: Duration) -> Revision {
-    Revision(epoch.as_micros() as i64)
+/// The clock's revision at `time`, for a history that has reached `reached`.
+pub(crate) fn revision_at(time: Duration, reached: Revision) -> Revision {
+    RevisionClock::after(reached).revision_at(time)
+}
+
+/// The revision that the operator asked to stay above, or 0.
+pub(crate) fn floor(min_revision: Option<Revision>) -> Result<Revision, Error> {
+    match min_revision.unwrap_or(Revision(0)) {
+        floor @ Revision(0..=MAX_FLOOR) => Ok(floor),
+        _ => Err(Error::Unsafe(format!(
+            "--min-revision must be between 0 and {MAX_FLOOR}"
+        ))),
+    }
 }
 
 pub(crate) fn since_1970(time: SystemTime) -> Duration {

@@ -1,4 +1,4 @@
-//! From `etcdctl snapshot save` to a data folder, with every number as it was.
+//! From `etcdctl snapshot save` to a data folder.
 //!
 //! | Bucket | Key | Value |
 //! |---|---|---|
@@ -13,7 +13,8 @@
 //!
 //! etcd may have gone on after the snapshot, if only by ending leases. So the revision then skips
 //! ahead of anything that a client can have seen, and a watch or a read that names a skipped
-//! revision fails as compacted. Those that name an imported one carry on.
+//! revision fails as compacted. Those that name an imported one carry on. Clients may also
+//! have taken or released locks, so [sessions end](crate::sessions) unless the operator rules that out.
 
 use std::{
     path::Path,
@@ -23,7 +24,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tidewater_node::{Founding, NodeConfig};
-use tidewater_state::Builder;
+use tidewater_state::{Builder, Change};
 use tidewater_storage::Gap;
 use tidewater_wire::{LeaseId, Revision, authpb};
 
@@ -34,7 +35,8 @@ use crate::{
     epoch::{self, revision_at},
     error::damaged,
     progress::{Meter, Progress, Stage},
-    replay::replay_keys,
+    replay::{SEGMENT_BYTES, replay_keys, stored_bytes},
+    sessions,
     source::{Kind, Source},
     write_state,
 };
@@ -50,13 +52,27 @@ struct Lease {
     ttl: i64,
 }
 
+/// What the operator decides. It must be the same on every member.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ImportOptions {
+    /// When the import began, in seconds since 1970. A cluster of one may leave it out.
+    pub epoch: Option<u64>,
+    /// New revisions are above this one, whatever the clock says.
+    pub min_revision: Option<Revision>,
+    /// How long to grant nothing. By default the snapshot's longest TTL, and at least a minute.
+    pub hold_grants: Option<Duration>,
+    /// Keep every lease and leased key as it is, and hold no grants. This spares the fleet a
+    /// restart and the hold. It is off because a lock that changed hands after the snapshot would
+    /// have two holders. Turn it on when etcd took no client's write after the snapshot. See
+    /// `journal/bug-import-kept-lost-holders.md`.
+    pub keep_sessions: bool,
+}
+
 /// Makes `config.data_dir` from an etcd snapshot. Every lease starts again with its full TTL.
-///
-/// `epoch` is as for a restore.
 pub fn import(
     path: &Path,
     config: &NodeConfig,
-    epoch: Option<u64>,
+    options: ImportOptions,
     now: SystemTime,
     progress: Progress,
 ) -> Result<Founded, Error> {
@@ -66,15 +82,51 @@ pub fn import(
             "this is a Tidewater backup: use `tidewater restore`",
         ));
     }
-    let by_clock = revision_at(epoch::agreed(epoch, config, now)?);
-    let recipe = [&source.checksum[..], &by_clock.0.to_le_bytes(), METHOD];
-    let founding = Founding::begin(config, derive_number("import", recipe))?;
+    let epoch = epoch::agreed(options.epoch, config, now)?;
+    let floor = epoch::floor(options.min_revision)?;
+    let recipe = format!(
+        "{epoch:?} {floor} {:?} {}",
+        options.hold_grants, options.keep_sessions
+    );
+    let lineage = derive_number("import", [&source.checksum, recipe.as_bytes(), METHOD]);
+    let founding = Founding::begin(config, lineage)?;
     let mut builder = source.checking_meanwhile(|| read(&source, &founding, progress))?;
     let after = builder.revision();
-    let through = by_clock.max(Revision(after.0 + LEAST_SKIP));
+    let least = floor.max(Revision(after.0 + LEAST_SKIP));
+    let through = revision_at(epoch, after).max(least);
     builder.skip_to(through);
+    builder.date_epoch(epoch);
     founding.add_history(Gap { after, through }, &[])?;
-    write_state(founding, builder, Duration::ZERO, progress)
+    let mut hold = Duration::ZERO;
+    if !options.keep_sessions {
+        hold = sessions::hold(options.hold_grants, &builder).map_err(|error| {
+            Error::Unsafe(format!(
+                "{error}, or add --keep-sessions if no client wrote after the snapshot"
+            ))
+        })?;
+        let changes = sessions::end_all(&builder.clone().finish(), &mut builder, lineage);
+        add_to_history(&founding, &changes)?;
+    }
+    write_state(founding, builder, hold, progress)
+}
+
+/// Writes the changes of consecutive revisions as segments of the usual size.
+fn add_to_history(founding: &Founding, mut changes: &[Change]) -> Result<(), Error> {
+    let revision = |change: &Change| change.record.mod_revision();
+    while let Some(first) = changes.first() {
+        let (mut count, mut bytes) = (0, 0);
+        for together in changes.chunk_by(|a, b| revision(a) == revision(b)) {
+            count += together.len();
+            bytes += together.iter().map(stored_bytes).sum::<usize>();
+            if bytes >= SEGMENT_BYTES {
+                break;
+            }
+        }
+        let (after, through) = (revision(first).previous(), revision(&changes[count - 1]));
+        founding.add_history(Gap { after, through }, &changes[..count])?;
+        changes = &changes[count..];
+    }
+    Ok(())
 }
 
 fn read(source: &Source, founding: &Founding, progress: Progress) -> Result<Builder, Error> {

@@ -12,6 +12,7 @@ mod import;
 mod progress;
 mod replay;
 mod restore;
+mod sessions;
 mod source;
 
 use std::time::Duration;
@@ -22,15 +23,15 @@ use tidewater_state::{Builder, State};
 use tidewater_wire::{ClusterId, Revision};
 
 pub use error::Error;
-pub use import::import;
+pub use import::{ImportOptions, import};
 use progress::Meter;
 pub use progress::{Progress, Stage};
 pub use restore::{RestoreOptions, Verified, restore, verify};
-pub use source::check_download;
+pub use source::{StreamCheck, check_download};
 
 /// Part of the cluster's id. Change it whenever one file and the same options give another state,
 /// so that members which different builds made refuse each other.
-const METHOD: &[u8] = b"3";
+const METHOD: &[u8] = b"4";
 
 /// What a new data folder holds.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// About the size of the history segments that a node writes.
-const SEGMENT_BYTES: usize = 32 << 20;
+pub(crate) const SEGMENT_BYTES: usize = 32 << 20;
 const BATCH_BYTES: u64 = 1 << 20;
 /// Batches or segments that may wait for the next stage.
 const QUEUED: usize = 4;
@@ -114,8 +114,7 @@ fn build(
             }
             let change = builder.replay(record);
             if revision >= compacted {
-                let records = change.prev.iter().chain([&change.record]);
-                segment_bytes += records.map(|record| record.wire().len()).sum::<usize>();
+                segment_bytes += stored_bytes(&change);
                 segment.push(change);
             }
         }
@@ -126,6 +125,12 @@ fn build(
     }
     let through = builder.revision();
     write(Gap { after, through }, segment)
+}
+
+/// About how many bytes of a segment `change` takes.
+pub(crate) fn stored_bytes(change: &Change) -> usize {
+    let records = change.prev.iter().chain([&change.record]);
+    records.map(|record| record.wire().len()).sum()
 }
 
 fn step(entry: Entry) -> Result<Step, Error> {

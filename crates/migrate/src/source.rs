@@ -20,6 +20,7 @@ use crate::{
 
 const BLOCK_BYTES: u64 = 512;
 const READ_BYTES: usize = 1 << 20;
+const WRONG_CHECKSUM: &str = "its contents do not match its checksum";
 
 pub(crate) struct Source {
     pub file: File,
@@ -45,8 +46,44 @@ pub fn check_download(path: &Path, progress: Progress) -> Result<Option<BackupHe
     })
 }
 
+/// Checks a snapshot or a backup that passes in pieces, and cannot be read again.
+pub struct StreamCheck {
+    context: Context,
+    /// The last bytes so far, which are the checksum if no more come.
+    tail: Vec<u8>,
+}
+
+impl Default for StreamCheck {
+    fn default() -> Self {
+        Self {
+            context: Context::new(&SHA256),
+            tail: Vec::new(),
+        }
+    }
+}
+
+impl StreamCheck {
+    pub fn update(&mut self, piece: &[u8]) {
+        self.tail.extend_from_slice(piece);
+        let summed = self.tail.len().saturating_sub(SHA256_OUTPUT_LEN);
+        self.context.update(self.tail.drain(..summed).as_slice());
+    }
+
+    pub fn finish(self) -> Result<(), Error> {
+        match self.context.finish().as_ref() == self.tail {
+            true => Ok(()),
+            false => Err(damaged(WRONG_CHECKSUM)),
+        }
+    }
+}
+
 impl Source {
     pub fn open(path: &Path) -> Result<Self, Error> {
+        if path == Path::new("-") {
+            return Err(Error::WrongKind(
+                "it cannot be read from standard input: save it to a file first",
+            ));
+        }
         // Before opening, because opening a named pipe would wait for a writer.
         let metadata = path.metadata()?;
         if !metadata.is_file() {
@@ -109,7 +146,7 @@ impl Source {
             context.update(&buffer[..read]);
         }
         if context.finish().as_ref() != self.checksum {
-            return Err(damaged("its contents do not match its checksum"));
+            return Err(damaged(WRONG_CHECKSUM));
         }
         Ok(())
     }

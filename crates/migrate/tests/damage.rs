@@ -10,13 +10,22 @@ use std::{
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use proptest::prelude::*;
 use tempfile::TempDir;
-use tidewater_migrate::{Error, Founded, RestoreOptions, Stage, import, restore, verify};
+use tidewater_migrate::{
+    Error, Founded, ImportOptions, RestoreOptions, Stage, import, restore, verify,
+};
 use tidewater_node::{Backup, BackupError, NodeConfig, StartError, machine::Image};
 use tidewater_state::{Builder, Record};
 use tidewater_wire::{LeaseId, Revision};
 
 const SNAPSHOT: &[u8] = include_bytes!("data/etcd/3.7.db");
 const NOW: u64 = 1_800_000_000;
+/// The snapshot has a lease of 15 minutes, so an import must be told how long to hold grants.
+const IMPORT: ImportOptions = ImportOptions {
+    epoch: None,
+    min_revision: None,
+    hold_grants: Some(Duration::from_secs(60)),
+    keep_sessions: false,
+};
 
 /// A file, and a data folder that does not exist yet.
 struct Attempt {
@@ -45,7 +54,7 @@ impl Attempt {
         self.tidy_if_failed(import(
             &self.file,
             &self.config,
-            None,
+            IMPORT,
             at(NOW),
             &|_, _, _| true,
         ))
@@ -77,6 +86,10 @@ fn names(folder: &Path) -> Vec<String> {
 
 /// One leased key, backed up a minute before [`NOW`].
 fn backup(ttl: i64) -> Vec<u8> {
+    backup_at(Revision(2), ttl)
+}
+
+fn backup_at(revision: Revision, ttl: i64) -> Vec<u8> {
     let mut builder = Builder::default();
     builder.replay(Record::new(
         b"k",
@@ -86,6 +99,7 @@ fn backup(ttl: i64) -> Vec<u8> {
         1,
         LeaseId(7),
     ));
+    builder.advance_to(revision);
     builder.set_leases([(LeaseId(7), ttl)]);
     let (point, state) = (Default::default(), builder.finish());
     let backup = Backup::new(Image { point, state }, at(NOW - 60));
@@ -169,9 +183,13 @@ fn a_folder_in_use_is_left_alone_and_an_empty_one_will_do() {
     let attempt = Attempt::new(SNAPSHOT);
     let folder = &attempt.config.data_dir;
     let run = || {
-        import(&attempt.file, &attempt.config, None, at(NOW), &|_, _, _| {
-            true
-        })
+        import(
+            &attempt.file,
+            &attempt.config,
+            IMPORT,
+            at(NOW),
+            &|_, _, _| true,
+        )
     };
     fs::create_dir_all(folder.join("lost+found")).unwrap();
     fs::write(folder.join("notes"), "mine").unwrap();
@@ -194,7 +212,7 @@ fn cancelling_at_the_last_stage_leaves_nothing() {
     let outcome = import(
         &attempt.file,
         &attempt.config,
-        None,
+        IMPORT,
         at(NOW),
         &|stage, _, _| {
             reached.set(stage == Stage::Writing);
@@ -221,7 +239,7 @@ fn restoring_one_backup_again_jumps_further_and_makes_another_cluster() {
     assert_eq!(first.oldest_revision, first.contents.revision);
     assert_eq!(
         later.contents.revision.0 - first.contents.revision.0,
-        10_000_000
+        1_000_000
     );
     assert_ne!(first.cluster, later.cluster);
 }
@@ -237,17 +255,51 @@ fn importing_one_snapshot_again_skips_further() {
         let founded = import(
             &attempt.file,
             &attempt.config,
-            epoch,
+            ImportOptions {
+                epoch,
+                keep_sessions: true,
+                ..Default::default()
+            },
             at(now),
             &|_, _, _| true,
         );
         (founded.map(|founded| founded.contents.revision.0)).map_err(|error| error.to_string())
     };
     let alone = |now| run(1, None, now).unwrap();
-    assert_eq!(alone(NOW + 10) - alone(NOW), 10_000_000);
+    assert_eq!(alone(NOW + 10) - alone(NOW), 1_000_000);
     assert!(run(3, None, NOW).unwrap_err().contains("--epoch"));
     assert_eq!(run(3, Some(NOW), NOW + 10), Ok(alone(NOW)));
     assert_eq!(alone(0), 1_000_000_000_074, "a clock that was reset");
+}
+
+#[test]
+fn revisions_keep_to_fourteen_digits_until_2055() {
+    const START_OF_2055: u64 = 2_682_374_400;
+    let restored = Attempt::new(&backup(10)).restore(RestoreOptions::default(), START_OF_2055);
+    for founded in [restored, Attempt::new(SNAPSHOT).import()] {
+        assert!(founded.unwrap().contents.revision.0 < 10_i64.pow(14));
+    }
+}
+
+#[test]
+fn revisions_rise_after_a_cluster_that_was_ahead_of_the_clock() {
+    let restored = |reached, min_revision: Option<i64>| {
+        let options = RestoreOptions {
+            min_revision: min_revision.map(Revision),
+            ..Default::default()
+        };
+        let founded = Attempt::new(&backup_at(Revision(reached), 10)).restore(options, NOW);
+        founded.map(|founded| founded.contents.revision.0)
+    };
+    let now_in_micros = NOW as i64 * 1_000_000;
+    let restored_by_format_3 = now_in_micros - 86_400_000_000;
+    assert!(restored(restored_by_format_3, None).unwrap() > now_in_micros);
+    assert!(restored(2, Some(now_in_micros)).unwrap() > now_in_micros);
+    assert!(restored(2, Some(i64::MAX)).is_err());
+
+    let flooded = restored(2, None).unwrap() + 1;
+    let a_minute_at_a_million_a_second = 60_000_000;
+    assert!(restored(flooded, None).unwrap() > flooded + a_minute_at_a_million_a_second);
 }
 
 #[test]

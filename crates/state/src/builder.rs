@@ -83,6 +83,11 @@ impl Builder {
         self.state.epoch = revision;
     }
 
+    /// Notes when the import or restore began, since 1970, for [`State::skip_towards`].
+    pub fn date_epoch(&mut self, time: Duration) {
+        self.state.epoch_micros = (time.as_micros() as i64).max(1);
+    }
+
     /// Marks everything before `revision` compacted, raising the store's revision to it if it is
     /// lower. This is a restore's jump.
     pub fn compact_to(&mut self, revision: Revision) {

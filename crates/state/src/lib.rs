@@ -34,6 +34,7 @@ mod chosen;
 mod chronicle;
 mod command;
 mod deletions;
+mod epoch;
 mod expiry;
 mod keys;
 mod lease;
@@ -69,6 +70,7 @@ pub use chronicle::{Bounds, Cause, Chronicle};
 pub use command::{
     AuthChange, AuthOp, Caller, Command, Credentials, MalformedProposal, Op, Proposal, Rules, Terms,
 };
+pub use epoch::RevisionClock;
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;
 pub use past::{Past, Undone};

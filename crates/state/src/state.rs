@@ -18,9 +18,6 @@ use crate::{
     tree::Tree,
 };
 
-/// In 2001. A revision from here on is an epoch.
-const EARLIEST_EPOCH: i64 = 1_000_000_000_000_000;
-
 /// What a lease counts against the quota.
 pub(crate) const LEASE_BYTES: u64 = 256;
 
@@ -38,13 +35,19 @@ pub struct State {
     /// The revisions that an import or a restore passed over. Another cluster may have used them for
     /// changes that are lost, so whoever names one must start afresh.
     pub(crate) skipped: Range<Revision>,
+    /// The revisions that an import passed over before it created the leased keys again. It is
+    /// saved but not hashed.
+    pub(crate) skipped_earlier: Range<Revision>,
+    /// The time of the import or restore, in microseconds since 1970. Zero if that was before
+    /// format 4. It is saved but not hashed.
+    pub(crate) epoch_micros: i64,
     /// The revision to which an import or a restore jumped. Zero if it did so before format 3.
     pub(crate) epoch: Revision,
     /// The longest TTL under which a lock may ever have been taken, up to that of a session, for a
     /// restore to wait out. It is saved but not hashed, and no command depends on it.
     pub(crate) longest_lock_ttl: i64,
     pub(crate) chosen: ChosenIds,
-    /// Until the lease clock reaches this, no lease or lock is granted. Only a restore sets it.
+    /// Until the lease clock reaches this, no lease or lock is granted. An import or a restore sets it.
     pub(crate) grants_from_ms: u64,
     /// Sorted by id.
     pub(crate) members: Arc<Vec<pb::Member>>,
@@ -74,6 +77,8 @@ impl Default for State {
             revision: Revision(1),
             compacted: Revision(-1),
             skipped: Range::default(),
+            skipped_earlier: Range::default(),
+            epoch_micros: 0,
             epoch: Revision(0),
             longest_lock_ttl: 0,
             chosen: ChosenIds::default(),
@@ -109,43 +114,6 @@ impl State {
         }
     }
 
-    /// Dates the start of a restored state's history, so that earlier times are known to lie before
-    /// it. Call it for a lineage's first entry, ahead of [`State::skip_towards`].
-    pub fn date_restore(&mut self, time: std::time::Duration) {
-        if self.compacted == self.revision && self.revision.0 >= EARLIEST_EPOCH {
-            self.chronicle
-                .note_time(self.revision.previous(), Some(time));
-        }
-    }
-
-    /// Moves an imported or restored state halfway from its revision to `time` in microseconds, and
-    /// says whether it did. Call it for a lineage's first entry, with the time that this carries.
-    ///
-    /// One file and the same flags make the same state twice, and the later cluster must start
-    /// beyond all that the earlier one reached. Going only halfway keeps it below the next
-    /// restore's epoch, though this clock be fast. See `journal/import-and-restore.md`.
-    pub fn skip_towards(&mut self, time: std::time::Duration) -> bool {
-        /// An epoch was checked against the clock, so a clock much further on is hardly believed.
-        const LONGEST_WAIT: i64 = 12 * 3600 * 1_000_000;
-        let lag = i64::try_from(time.as_micros()).map_or(0, |time| time - self.revision.0);
-        let is_new = self.revision == Revision(1);
-        let is_late = self.revision.0 >= EARLIEST_EPOCH && lag > LONGEST_WAIT;
-        if is_new || lag < 4 || (is_late && self.epoch.0 == 0) {
-            return false;
-        }
-        let step = match is_late {
-            // A later start still goes further, but no clock can take it as far as `LONGEST_WAIT`.
-            true => LONGEST_WAIT - (i128::from(LONGEST_WAIT).pow(2) / 2 / i128::from(lag)) as i64,
-            false => lag / 2,
-        };
-        if self.skipped.is_empty() {
-            self.skipped.start = self.revision.next();
-        }
-        self.revision.0 += step;
-        self.skipped.end = self.revision;
-        true
-    }
-
     /// For a state that leaves its cluster. No token passes until [`State::begin_lineage`].
     pub fn forget_token_secret(&mut self) {
         self.auth.settings.token_secret.clear();
@@ -158,23 +126,6 @@ impl State {
     /// The oldest revision that can be read or watched from; -1 if never compacted.
     pub fn compact_revision(&self) -> Revision {
         self.compacted
-    }
-
-    /// The revisions `(after, through]` that an import passed over, none of which has a change.
-    pub fn skipped(&self) -> Option<(Revision, Revision)> {
-        let Range { start, end } = self.skipped;
-        (start < end).then(|| (start.previous(), end))
-    }
-
-    /// The revision `count` changes ago, not counting those that an import passed over.
-    pub fn revision_before(&self, count: u64) -> Revision {
-        let plain = self.revision.0.saturating_sub_unsigned(count);
-        match self.skipped() {
-            Some((after, through)) if plain < through.0 => {
-                Revision(plain.saturating_sub(through.0 - after.0))
-            }
-            _ => Revision(plain),
-        }
     }
 
     /// What counts against the quota: live keys and leases, with a fixed overhead for each.
@@ -292,18 +243,15 @@ impl State {
     /// The same, but past the revisions that an import skipped, if compaction has left none before
     /// them. One that is just after the import's last may still be watched from.
     pub fn oldest_start(&self) -> Revision {
-        match self.compacted > self.skipped.start {
-            true => self.oldest_readable(),
-            false => self.compacted,
+        match self.skipped_around(self.compacted) {
+            Some(skipped) if self.compacted > skipped.start => skipped.end,
+            _ => self.compacted,
         }
     }
 
     /// What "compacted" names.
     pub(crate) fn oldest_readable(&self) -> Revision {
-        match self.skipped.contains(&self.compacted) {
-            true => self.skipped.end,
-            false => self.compacted,
-        }
+        (self.skipped_around(self.compacted)).map_or(self.compacted, |skipped| skipped.end)
     }
 
     fn check_range(&self, caller: &Caller, request: &pb::RangeRequest) -> Result<(), Status> {
@@ -319,8 +267,8 @@ impl State {
     pub(crate) fn check_readable(&self, revision: i64) -> Result<(), Status> {
         if revision > self.revision.0 {
             Err(errors::FUTURE_REVISION)
-        } else if self.skipped.contains(&Revision(revision)) {
-            Err(errors::compacted(self.skipped.end.max(self.compacted)))
+        } else if let Some(skipped) = self.skipped_around(Revision(revision)) {
+            Err(errors::compacted(skipped.end.max(self.oldest_readable())))
         } else if revision > 0 && revision < self.compacted.0 {
             Err(errors::compacted(self.oldest_readable()))
         } else {

@@ -74,7 +74,7 @@ enum Command {
     /// Make a member's data folder from a backup
     Restore(found::RestoreArgs),
     /// Make a member's data folder from an etcd snapshot
-    Import(found::FoundArgs),
+    Import(found::ImportArgs),
     /// Add, remove and list members, or move the leadership
     Member(Admin<member::Member>),
     /// Manage users

@@ -40,7 +40,7 @@ pub(crate) struct Shard {
     service: watch::Sender<Service>,
     service_since: Cell<Instant>,
     is_starting: Cell<bool>,
-    skipped: OnceCell<Option<(Revision, Revision)>>,
+    skipped: OnceCell<Vec<(Revision, Revision)>>,
     pub index: usize,
 }
 
@@ -89,10 +89,10 @@ impl Shard {
         self.rounds.confirm().await
     }
 
-    /// The revisions `(after, through]` that an import passed over. Ask only once the node serves:
+    /// The spans `(after, through]` that an import or a restore passed over. Ask only once the node serves:
     /// they never change from then on, so watches need not wait for the state's lock.
-    pub fn skipped(&self) -> Option<(Revision, Revision)> {
-        *self.skipped.get_or_init(|| self.node().state().skipped())
+    pub fn skipped(&self) -> &[(Revision, Revision)] {
+        self.skipped.get_or_init(|| self.node().state().skipped())
     }
 
     pub fn node(&self) -> &Node {

@@ -157,9 +157,8 @@ impl Subscription {
         };
         let mut oldest = node.history().oldest();
         if let Some(start) = spec.start
-            && let Some((imported, resumed)) = self.shard().skipped()
-            && imported.next() < start
-            && start < resumed
+            && let Some(&(_, resumed)) = (self.shard().skipped().iter())
+                .find(|(after, through)| after.next() < start && start < *through)
         {
             // The client has seen changes that etcd made after its snapshot.
             oldest = oldest.max(resumed);

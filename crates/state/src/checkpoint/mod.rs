@@ -107,6 +107,12 @@ struct Head {
     limits: Vec<Limit>,
     #[prost(message, required, tag = "20")]
     chronicle: chronicle::Saved,
+    #[prost(int64, tag = "40")]
+    epoch_micros: i64,
+    #[prost(int64, tag = "41")]
+    skipped_earlier_from: i64,
+    #[prost(int64, tag = "42")]
+    skipped_earlier_to: i64,
 }
 
 #[derive(Message)]
@@ -309,6 +315,9 @@ impl State {
             compacted: self.compacted.0,
             skipped_from: self.skipped.start.0,
             skipped_to: self.skipped.end.0,
+            skipped_earlier_from: self.skipped_earlier.start.0,
+            skipped_earlier_to: self.skipped_earlier.end.0,
+            epoch_micros: self.epoch_micros,
             clock_ms: self.leases.clock_ms,
             last_picked_lease: self.leases.last_picked.0,
             grants_from_ms: self.grants_from_ms,
@@ -327,6 +336,8 @@ impl State {
             revision: Revision(head.revision),
             compacted: Revision(head.compacted),
             skipped: Revision(head.skipped_from)..Revision(head.skipped_to),
+            skipped_earlier: Revision(head.skipped_earlier_from)..Revision(head.skipped_earlier_to),
+            epoch_micros: head.epoch_micros,
             epoch: Revision(head.epoch),
             longest_lock_ttl: head.longest_lock_ttl,
             chosen: head.chosen.map(Into::into).unwrap_or_default(),

@@ -130,7 +130,7 @@ fn skipped_revisions_cannot_be_read_or_resumed_from_and_are_not_counted() {
         [10, 11, 99, 100].map(read),
         [None, lost.clone(), lost, None]
     );
-    assert_eq!(state.skipped(), Some((Revision(10), Revision(100))));
+    assert_eq!(state.skipped(), [(Revision(10), Revision(100))]);
     assert_eq!(
         [0, 1, 2].map(|count| state.revision_before(count).0),
         [101, 100, 9]
@@ -261,6 +261,30 @@ fn ahead_of(state: &State, token: i64) -> Result<usize, tidewater_wire::Status> 
     Ok((Store::default().decode::<pb::RangeResponse>(reply))
         .kvs
         .len())
+}
+
+#[test]
+fn changes_between_an_imports_two_jumps_stay_readable() {
+    let mut builder = Builder::default();
+    builder.advance_to(Revision(10));
+    builder.skip_to(Revision(100));
+    builder.date_epoch(EPOCH);
+    builder.advance_to(Revision(102));
+    let mut state = reload(&builder.finish());
+    assert!(state.skip_towards(EPOCH + Duration::from_secs(2)));
+    let state = reload(&state);
+    let spans = [(102, 100_102), (10, 100)].map(|(a, b)| (Revision(a), Revision(b)));
+    assert_eq!(state.skipped(), spans);
+    assert_eq!(
+        [0, 1, 2, 3].map(|count| state.revision_before(count).0),
+        [100_102, 101, 100, 9]
+    );
+    let read = |revision| state.hash_keys(Revision(revision), &Store::default()).err();
+    let lost = |oldest| Some(errors::compacted(Revision(oldest)));
+    assert_eq!(
+        [10, 11, 100, 102, 103, 100_102].map(read),
+        [None, lost(100), None, None, lost(100_102), None]
+    );
 }
 
 #[test]

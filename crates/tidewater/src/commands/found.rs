@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::Context;
 use clap::Arg;
-use tidewater_migrate::{Founded, Progress, RestoreOptions};
+use tidewater_client::Revision;
+use tidewater_migrate::{Founded, ImportOptions, Progress, RestoreOptions};
 use tidewater_node::NodeConfig;
 use tidewater_server::config::{Config, ServeArgs};
 
@@ -28,7 +29,7 @@ const SHOWN: [&str; 7] = [
 ];
 
 #[derive(clap::Args)]
-pub struct FoundArgs {
+struct FoundArgs {
     #[command(flatten)]
     member: Member,
     /// The same file on every member
@@ -37,6 +38,12 @@ pub struct FoundArgs {
     /// from it. A cluster of one does not need it
     #[arg(long, value_name = "SECONDS")]
     epoch: Option<u64>,
+    /// Keep new revisions and tokens above this one, whatever the clock says. The same on every member
+    #[arg(long, value_name = "REVISION")]
+    min_revision: Option<i64>,
+    /// Grant no lease or lock for this long [default: the longest TTL that the file knows of, at least 60s]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    hold_grants: Option<Duration>,
     #[command(flatten)]
     format: Format,
 }
@@ -49,12 +56,18 @@ struct Member {
 }
 
 #[derive(clap::Args)]
+pub struct ImportArgs {
+    #[command(flatten)]
+    found: FoundArgs,
+    /// Keep etcd's sessions, locks and tokens. Safe only if no client wrote after the snapshot
+    #[arg(long, conflicts_with = "hold_grants")]
+    keep_sessions: bool,
+}
+
+#[derive(clap::Args)]
 pub struct RestoreArgs {
     #[command(flatten)]
     found: FoundArgs,
-    /// Grant no lease or lock for this long [default: the longest TTL that the backup knows of, at least 60s]
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
-    hold_grants: Option<Duration>,
     /// Let old clients go on renewing their leases. Unsafe if any of them takes locks
     #[arg(long)]
     keep_lease_ids: bool,
@@ -68,19 +81,26 @@ fn hide_unless_shown(arg: Arg) -> Arg {
     arg.hide(hidden)
 }
 
-pub async fn import(args: FoundArgs) -> anyhow::Result<ExitCode> {
-    let (file, epoch) = (args.file.clone(), args.epoch);
-    let job = move |config: &_, progress: Progress| {
-        tidewater_migrate::import(&file, config, epoch, SystemTime::now(), progress)
+pub async fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
+    let file = args.found.file.clone();
+    let options = ImportOptions {
+        epoch: args.found.epoch,
+        min_revision: args.found.min_revision.map(Revision),
+        hold_grants: args.found.hold_grants,
+        keep_sessions: args.keep_sessions,
     };
-    args.found("import", job).await
+    let job = move |config: &_, progress: Progress| {
+        tidewater_migrate::import(&file, config, options, SystemTime::now(), progress)
+    };
+    args.found.found("import", job).await
 }
 
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<ExitCode> {
     let file = args.found.file.clone();
     let options = RestoreOptions {
         epoch: args.found.epoch,
-        hold_grants: args.hold_grants,
+        min_revision: args.found.min_revision.map(Revision),
+        hold_grants: args.found.hold_grants,
         keep_lease_ids: args.keep_lease_ids,
         ignore_backup_date: args.ignore_backup_date,
     };

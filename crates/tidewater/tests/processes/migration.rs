@@ -72,7 +72,12 @@ async fn answers_as_etcd_did(version: &str, voters: usize) {
     let snapshot = fixture(format!("{version}.db"));
     let report = found(
         &cluster,
-        &["import", snapshot.to_str().unwrap(), &epoch_flag()],
+        &[
+            "import",
+            snapshot.to_str().unwrap(),
+            &epoch_flag(),
+            "--keep-sessions",
+        ],
     );
     assert_eq!(report["leases"], 2);
     cluster.start_all().await;
@@ -161,7 +166,12 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
     let snapshot = fixture("3.7.db".into());
     found(
         &cluster,
-        &["import", snapshot.to_str().unwrap(), &epoch_flag()],
+        &[
+            "import",
+            snapshot.to_str().unwrap(),
+            &epoch_flag(),
+            "--keep-sessions",
+        ],
     );
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
@@ -187,12 +197,64 @@ async fn an_import_reuses_no_revision_that_etcd_reached_after_its_snapshot() {
 }
 
 #[tokio::test]
+async fn an_import_ends_sessions_and_tokens_and_keeps_history() {
+    let mut cluster = TestCluster::stopped(spec(3));
+    let snapshot = fixture("3.7.db".into()).display().to_string();
+    let mut unasked = tidewater(["import", &snapshot]);
+    let refusal = fail(unasked.current_dir(cluster.dir()), 1);
+    assert!(refusal.contains("900 s") && refusal.contains("--keep-sessions"));
+    let report = found(
+        &cluster,
+        &["import", &snapshot, &epoch_flag(), "--hold-grants=10m"],
+    );
+    assert_eq!(report["grants_held_seconds"], 600);
+    cluster.start_all().await;
+    // A wiped member must get the history on both sides of each jump from the others.
+    cluster.wipe(0).unwrap();
+    cluster.restart(0).unwrap();
+    let mut config = cluster.config();
+    config.endpoints.truncate(1);
+    let root = with_login(config, "root", "secret");
+
+    let saved = recorded("3.7", "keys", "kvs");
+    let mut leased: Vec<_> = saved.iter().map(key_value).collect();
+    leased.retain(|old| old.lease != 0);
+    leased.sort_by_key(|old| old.create_revision);
+    assert!(leased.iter().any(|old| old.key.starts_with(b"locks/")));
+    let mut watch = root.watch(prefix(""), from(Revision(75))).await.unwrap();
+    let put = root.put("last", "v").await.unwrap();
+    assert!(put.0 < 10_i64.pow(14));
+    let mut events = Vec::new();
+    while watch.through() < put {
+        events.extend(soon(watch.next()).await.unwrap().events);
+    }
+    assert_eq!(events.len(), leased.len() + 1);
+    for (old, event) in leased.into_iter().zip(events) {
+        let new = root.get(old.key.clone()).await.unwrap().unwrap();
+        assert_eq!(event.kv.as_ref(), Some(&new));
+        assert_eq!(new.value, old.value);
+        assert!(new.create_revision > 1_000_000_000_000);
+        assert!(granted_ttl(&root, new.lease).await > 0);
+        assert_eq!(granted_ttl(&root, old.lease).await, 0);
+    }
+    for lost in [Revision(105), revision_in(&report).next().next()] {
+        let resumed = async { root.watch(prefix(""), from(lost)).await?.next().await };
+        assert!(matches!(soon(resumed).await, Err(Error::Compacted { .. })));
+    }
+}
+
+#[tokio::test]
 async fn an_etcd_that_was_restored_with_a_revision_bump_imports() {
     let mut cluster = TestCluster::stopped(spec(1));
     let snapshot = fixture("bumped.db".into());
     found(
         &cluster,
-        &["import", snapshot.to_str().unwrap(), &epoch_flag()],
+        &[
+            "import",
+            snapshot.to_str().unwrap(),
+            &epoch_flag(),
+            "--keep-sessions",
+        ],
     );
     cluster.start_all().await;
     let root = logged_in(&cluster, "root", "secret");
@@ -213,6 +275,7 @@ async fn a_wiped_member_of_an_imported_cluster_gets_the_data_and_its_history() {
             "import",
             fixture("3.7.db".into()).to_str().unwrap(),
             &epoch_flag(),
+            "--keep-sessions",
         ],
     );
     cluster.start_all().await;
@@ -382,7 +445,7 @@ async fn a_restored_cluster_says_why_it_grants_nothing() {
 #[test]
 fn an_import_shows_its_progress_apart_from_its_result() {
     let dir = tempfile::tempdir().unwrap();
-    let mut import = tidewater(["import", "--json"]);
+    let mut import = tidewater(["import", "--json", "--keep-sessions"]);
     import.arg(fixture("3.7.db".into())).current_dir(&dir);
     let output = import.output().unwrap();
     let progress = String::from_utf8(output.stderr).unwrap();
@@ -475,7 +538,7 @@ async fn clusters_made_from_one_file_share_no_lease_id_or_login_token() {
         assert_ne!(leases[0], leases[1]);
     };
     let (import, restore) = (
-        ["import", &snapshot, &epoch],
+        ["import", &snapshot, &epoch, "--hold-grants=0s"],
         ["restore", backup, &epoch, "--hold-grants=0s"],
     );
     tokio::join!(share_nothing(&import), share_nothing(&restore));
@@ -515,7 +578,10 @@ async fn clusters_made_from_one_file_with_the_same_flags_share_no_revision() {
             cluster.nodes().for_each(|node| cluster.wipe(node).unwrap());
         }
     };
-    let (import, restore) = (["import", &snapshot, &epoch], ["restore", backup, &epoch]);
+    let (import, restore) = (
+        ["import", &snapshot, &epoch, "--hold-grants=1m"],
+        ["restore", backup, &epoch],
+    );
     tokio::join!(twice(&import), twice(&restore));
 }
 

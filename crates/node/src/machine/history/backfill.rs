@@ -282,10 +282,11 @@ fn wanted(store: &Store) -> Vec<Gap> {
 /// The revisions that an import or a restore passed over have no changes, and are too many to ask for.
 pub(crate) fn fill_skipped(
     history: &History,
-    skipped: Option<(Revision, Revision)>,
+    skipped: Vec<(Revision, Revision)>,
 ) -> Result<(), StorageError> {
-    let skipped = skipped.map(|(after, through)| Gap { after, through });
-    let mut empty = common(&history.gaps(), skipped.as_slice()).into_iter();
+    let gap = |(after, through)| Gap { after, through };
+    let skipped: Vec<_> = skipped.into_iter().map(gap).collect();
+    let mut empty = common(&history.gaps(), &skipped).into_iter();
     empty.try_for_each(|gap| history.insert(gap, &[]))
 }
 
