@@ -17,7 +17,7 @@ pub struct Service {
 /// One registered instance.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Instance {
-    /// Its name within the service.
+    /// Its name within the service. A byte that is not UTF-8 is written as in `\xff`.
     pub id: String,
     /// What it announced, usually its address.
     pub value: Bytes,
@@ -42,13 +42,17 @@ impl Service {
 
     /// The instances as of [`Self::revision`], ordered by id.
     pub fn instances(&self) -> Vec<Instance> {
+        let instance = |(id, value): (Bytes, Bytes)| Instance {
+            id: text_of(&id),
+            value,
+        };
+        self.raw_instances().map(instance).collect()
+    }
+
+    /// The ids and values of [`Self::instances`], as they are stored.
+    pub fn raw_instances(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
         let entries = self.view.entries().values();
-        entries
-            .map(|entry| Instance {
-                id: String::from_utf8_lossy(&entry.key[self.prefix_len..]).into_owned(),
-                value: entry.value.clone(),
-            })
-            .collect()
+        entries.map(|entry| (entry.key.slice(self.prefix_len..), entry.value.clone()))
     }
 
     /// The revision that the view has reached.
@@ -75,6 +79,15 @@ impl Service {
     pub fn is_stale(&self) -> bool {
         self.view.is_stale()
     }
+}
+
+fn text_of(id: &[u8]) -> String {
+    let mut text = String::with_capacity(id.len());
+    for chunk in id.utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
 }
 
 pub(crate) fn prefix_of(service: &str) -> Result<String> {

@@ -2,7 +2,8 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
+    os::{fd::AsFd, unix::fs::FileTypeExt},
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -11,7 +12,7 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
 use tidewater_client::wire::{Method, pb};
-use tidewater_migrate::{Contents, Verified};
+use tidewater_migrate::{Contents, StreamCheck, Verified};
 use tidewater_node::{Backup, BackupHeader, NodeConfig};
 use tokio::time::timeout;
 
@@ -26,12 +27,15 @@ use crate::{
 /// Syncing as it goes keeps one huge flush from stalling a node that shares the disk.
 const SYNC_BYTES: u64 = 8 << 20;
 
+/// Takes a backup's next piece.
+type Append<'a> = dyn FnMut(&[u8]) -> io::Result<()> + 'a;
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct BackupArgs {
     #[command(subcommand)]
     action: Option<Action>,
-    /// Where to save it. It appears only once it is complete and checked
+    /// Where to save it, or - for standard output. A file appears only once it is complete and checked
     #[arg(required = true)]
     file: Option<PathBuf>,
     /// Replace FILE if it exists
@@ -67,12 +71,18 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
         return verify(file, format).await;
     }
     let path = args.file.as_deref().expect("clap requires it");
+    let failure = || format!("cannot back up to {}", path.display());
+    if let Some(output) = open_stream(path).with_context(failure)? {
+        let bytes = args.send(output).await.with_context(failure)?;
+        eprintln!("sent {}", progress::size(bytes));
+        return Ok(ExitCode::SUCCESS);
+    }
     let mut interrupts = Interrupts::catch()?;
     let saved = tokio::select! {
         saved = args.save(path) => saved,
         interrupt = interrupts.next() => return Ok(exit::signalled(interrupt.signal() as i32)),
     };
-    let (bytes, header) = saved.with_context(|| format!("cannot back up to {}", path.display()))?;
+    let (bytes, header) = saved.with_context(failure)?;
     let saved = format!("saved {} ({})", path.display(), progress::size(bytes));
     let object = json!({ "file": path.display().to_string(), "bytes": bytes });
     match header {
@@ -86,13 +96,43 @@ pub async fn run(args: BackupArgs) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Opens standard output, a pipe or a character device, if `path` names one.
+fn open_stream(path: &Path) -> io::Result<Option<File>> {
+    if path == Path::new("-") {
+        return Ok(Some(io::stdout().as_fd().try_clone_to_owned()?.into()));
+    }
+    let kind = path.metadata().map(|metadata| metadata.file_type());
+    let is_stream = kind.is_ok_and(|kind| kind.is_fifo() || kind.is_char_device());
+    (is_stream.then(|| File::options().write(true).open(path))).transpose()
+}
+
 impl BackupArgs {
+    /// Writes the backup as it comes, with no copy on disk. Returns its length in bytes.
+    async fn send(&self, mut output: File) -> anyhow::Result<u64> {
+        ensure!(!output.is_terminal(), "it is a terminal");
+        let (mut check, mut bytes) = (StreamCheck::default(), 0);
+        self.read(&mut |piece| {
+            check.update(piece);
+            bytes += piece.len() as u64;
+            output.write_all(piece)
+        })
+        .await?;
+        check.finish()?;
+        Ok(bytes)
+    }
+
     async fn save(&self, path: &Path) -> anyhow::Result<(u64, Option<BackupHeader>)> {
         ensure!(!path.is_dir(), "it is a folder");
+        ensure!(path.is_file() || !path.exists(), "it is not a file");
         ensure!(
             self.overwrite || !path.exists(),
             "it exists; add --overwrite to replace it"
         );
+        // Replacing a link would leave the old backup in the file that it names.
+        let path = &match path.exists() {
+            true => path.canonicalize()?,
+            false => path.to_owned(),
+        };
         let folder = std::path::absolute(path)?.with_file_name("");
         let mut part = Part {
             file: tempfile::Builder::new()
@@ -101,10 +141,7 @@ impl BackupArgs {
             bytes: 0,
             bar: ProgressBar::unbounded("saving"),
         };
-        match &self.from_data_dir {
-            Some(data_dir) => self.salvage(data_dir, &mut part)?,
-            None => self.download(&mut part).await?,
-        }
+        self.read(&mut |piece| part.append(piece)).await?;
         let Part { file, bytes, bar } = part;
         drop(bar);
         file.as_file().sync_all()?;
@@ -122,7 +159,14 @@ impl BackupArgs {
         Ok((bytes, header))
     }
 
-    async fn download(&self, part: &mut Part) -> anyhow::Result<()> {
+    async fn read(&self, append: &mut Append<'_>) -> anyhow::Result<()> {
+        match &self.from_data_dir {
+            Some(data_dir) => self.salvage(data_dir, append),
+            None => self.download(append).await,
+        }
+    }
+
+    async fn download(&self, append: &mut Append<'_>) -> anyhow::Result<()> {
         let client = self.connect.client()?;
         let mut replies = client
             .replies(Method::Snapshot, &pb::SnapshotRequest {})
@@ -130,13 +174,13 @@ impl BackupArgs {
         loop {
             let next = timeout(self.connect.timeout(), replies.next()).await;
             match next.context("the node stopped sending")?? {
-                Some(pb::SnapshotResponse { blob, .. }) => part.append(&blob)?,
+                Some(pb::SnapshotResponse { blob, .. }) => append(&blob)?,
                 None => return Ok(()),
             }
         }
     }
 
-    fn salvage(&self, data_dir: &Path, part: &mut Part) -> anyhow::Result<()> {
+    fn salvage(&self, data_dir: &Path, append: &mut Append<'_>) -> anyhow::Result<()> {
         let config = NodeConfig {
             data_dir: data_dir.to_owned(),
             wal_dir: self.wal_dir.clone(),
@@ -146,7 +190,7 @@ impl BackupArgs {
         if let Some(loss) = loss {
             eprintln!("warning: this backup lacks writes that the node once held: {loss}");
         }
-        Ok(backup.try_for_each(|piece| part.append(&piece))?)
+        Ok(backup.try_for_each(|piece| append(&piece))?)
     }
 }
 

@@ -101,10 +101,9 @@ pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
     };
     let mut printer = args.format.printer();
     let mut staleness = Staleness::default();
-    let mut known = BTreeMap::<String, Bytes>::new();
+    let mut known = BTreeMap::<Bytes, Bytes>::new();
     loop {
-        let instances = service.instances().into_iter();
-        let now: BTreeMap<_, _> = instances.map(|one| (one.id, one.value)).collect();
+        let now: BTreeMap<_, _> = service.raw_instances().collect();
         let down = known.iter().filter(|(id, _)| !now.contains_key(*id));
         let up = now
             .iter()
@@ -113,7 +112,7 @@ pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
             .map(|one| ("down", one))
             .chain(up.map(|one| ("up", one)))
         {
-            let line = format!("{}\t{}", escape(id.as_bytes()), escape(value));
+            let line = format!("{}\t{}", escape(id), escape(value));
             printer.record(
                 || {
                     if args.watch {
@@ -122,7 +121,13 @@ pub async fn discover(args: DiscoverArgs) -> anyhow::Result<ExitCode> {
                         line
                     }
                 },
-                || with_bytes(json!({ "state": state, "id": id }), "value", value),
+                || {
+                    with_bytes(
+                        with_bytes(json!({ "state": state }), "id", id),
+                        "value",
+                        value,
+                    )
+                },
             )?;
         }
         printer.flush()?;

@@ -3,14 +3,13 @@
 use std::{collections::HashMap, fs, io, os::unix::fs::DirEntryExt, time::Duration};
 
 use nix::{
-    errno::Errno,
     sys::{
         prctl::set_child_subreaper,
         signal::{Signal, kill},
-        wait::{WaitPidFlag, WaitStatus, waitpid},
     },
     unistd::{Pid, getpid},
 };
+use rustix::process::{WaitOptions, WaitStatus, wait};
 use tidewater_host::ProcessStat;
 use tokio::time::sleep;
 
@@ -27,14 +26,10 @@ pub fn adopt_orphans(adopts: bool) -> io::Result<()> {
 /// Collects the children that have ended, and says whether any is left.
 pub fn reap(mut ended: impl FnMut(Pid, WaitStatus)) -> bool {
     loop {
-        match waitpid(None, Some(WaitPidFlag::WNOHANG)) {
-            Err(Errno::ECHILD) => return false,
-            Ok(status) => match status.pid() {
-                Some(id) => ended(id, status),
-                None => return true,
-            },
-            // nix has no name for a real-time signal, but the child has been collected.
-            Err(_) => {}
+        match wait(WaitOptions::NOHANG) {
+            Ok(Some((id, status))) => ended(Pid::from_raw(id.as_raw_nonzero().get()), status),
+            Err(rustix::io::Errno::CHILD) => return false,
+            Ok(None) | Err(_) => return true,
         }
     }
 }

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::Context;
 use nix::{
-    sys::{signal::Signal, wait::WaitStatus},
+    sys::signal::Signal,
     unistd::{Pid, getpgrp, setsid},
 };
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -97,14 +97,11 @@ async fn supervise(
     let (mut outcome, mut is_interrupted) = (None, false);
     let (mut look_pause, mut next_look) = (FIRST_LOOK, uptime() + FIRST_LOOK);
     while uptime() < deadline.terminate {
-        let any_is_left = descendants::reap(|id, status| match status {
-            WaitStatus::Exited(_, code) if id == first => {
-                outcome = Some(Outcome::Exited(code as u8))
+        let any_is_left = descendants::reap(|id, status| {
+            if id == first {
+                let exited = status.exit_status().map(|code| Outcome::Exited(code as u8));
+                outcome = exited.or(status.terminating_signal().map(Outcome::Signalled));
             }
-            WaitStatus::Signaled(_, by, _) if id == first => {
-                outcome = Some(Outcome::Signalled(by as i32))
-            }
-            _ => {}
         });
         match outcome {
             _ if !any_is_left => return Ok(outcome.unwrap_or(Outcome::Exited(1))),

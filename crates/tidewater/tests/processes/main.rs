@@ -21,6 +21,7 @@ mod late_requests;
 mod library;
 mod membership;
 mod migration;
+mod pipelines;
 mod queues;
 mod reports;
 mod runbook;
