@@ -1,10 +1,8 @@
 package faults
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,29 +15,25 @@ import (
 	"tidewater/tests/internal/trial"
 )
 
-// releasesEnv names the variable that lists the path of each release's server, oldest first.
-const releasesEnv = "TIDEWATER_RELEASE_BINS"
+// releaseEnv names the variable that holds the path of the last release's server.
+const releaseEnv = "TIDEWATER_RELEASE_BIN"
 
-func releases(t *testing.T) []string {
-	paths := filepath.SplitList(os.Getenv(releasesEnv))
-	if len(paths) == 0 {
-		t.Skipf("set %s to the paths of the releases' servers", releasesEnv)
-	}
-	return paths
-}
+// The newest formats that the last release and this build know.
+const releaseFormat, newestFormat = 3, 4
 
-func TestRollingUpgradeFromEachRelease(t *testing.T) {
-	t.Parallel()
-	for _, release := range releases(t) {
-		t.Run(filepath.Base(release), func(t *testing.T) { rollingUpgrade(t, release) })
+func lastRelease(t *testing.T) string {
+	path := os.Getenv(releaseEnv)
+	if path == "" {
+		t.Skipf("set %s to the path of the last release's server", releaseEnv)
 	}
+	return path
 }
 
 // Every workload runs throughout. Both builds lead the mixed cluster, and each sends the other a
 // snapshot. Afterwards the cluster replaces a lost disk and comes back from a blackout.
-func rollingUpgrade(t *testing.T, release string) {
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	s := start(t, trial.Config{Command: cluster.Command(release), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
+	s := start(t, trial.Config{Command: cluster.Command(lastRelease(t)), Replicas: 1, BallastMiB: 2, Flags: frequentCheckpoints})
 	s.Load.Mix(sized(2*pause, pause/5), sized(20, 300))
 	s.Load.Tree(sized(2*pause, pause/5))
 	s.Load.Compactions()
@@ -94,53 +88,32 @@ func rollingUpgrade(t *testing.T, release string) {
 	s.deal(1, "blackout")
 }
 
-// The voters run this build, and two replicas run each release in turn, so that one always
-// speaks for it. The release at index i has format i+1.
+// One replica of the last release is enough to keep the cluster in that release's format, and until
+// it is upgraded any voter can go back.
 func TestTheFormatFollowsTheOldestBuild(t *testing.T) {
 	t.Parallel()
-	builds := append(releases(t), os.Getenv(cluster.BinaryEnv))
-	s := start(t, trial.Config{Command: cluster.Command(builds[0]), Replicas: 2})
+	release, thisBuild := lastRelease(t), os.Getenv(cluster.BinaryEnv)
+	s := start(t, trial.Config{Command: cluster.Command(release), Replicas: 2})
 	for _, voter := range s.Voters {
-		s.install(voter, builds[len(builds)-1])
+		s.install(voter, thisBuild)
 	}
-	for i, build := range builds {
-		for _, replica := range s.Replicas {
-			s.install(replica, build)
-		}
-		for _, voter := range s.Voters {
-			s.await(trial.Patience, "the format to rise", func() bool { return formatOf(s, voter) > i })
-		}
-		// A leader raises the format after three quiet election timeouts, if it is going to.
-		time.Sleep(5 * time.Second)
-		require.Equal(t, i+1, formatOf(s, s.Voters[0]))
-		s.fill(s.Replicas, 1, 1, 1)
+	s.install(s.Replicas[0], thisBuild)
+	// A leader raises the format after three quiet election timeouts, if it is going to.
+	time.Sleep(5 * time.Second)
+	for _, voter := range s.Voters {
+		require.Equal(t, releaseFormat, formatOf(s, voter))
 	}
-}
+	s.fill(s.Replicas, 1, 1, 1)
 
-// After a lost majority, a replica may be the survivor that holds the most.
-func TestReplicasFolderFromEachReleaseIsBackedUp(t *testing.T) {
-	t.Parallel()
-	for _, release := range releases(t) {
-		c := cluster.StartT(t, cluster.Config{Size: 1, Dir: keptDir(t), Command: cluster.Command(release)})
-		ctx, cancel := trial.Deadline()
-		defer cancel()
-		replica, err := c.NewReplica(c.Nodes())
-		require.NoError(t, err)
-		require.NoError(t, replica.Start())
-		require.NoError(t, replica.WaitReady(ctx))
-		client, err := replica.Client()
-		require.NoError(t, err)
-		_, err = client.Put(ctx, "key", "")
-		require.NoError(t, errors.Join(err, client.Close()))
-		// A replica serves what it has yet to write. Its folder may be read only while it is stopped.
-		backup := filepath.Join(t.TempDir(), "backup")
-		require.True(t, load.Until(ctx, func() bool {
-			require.NoError(t, replica.Stop(ctx))
-			tidewater(t, "backup", backup, "--overwrite", "--from-data-dir="+replica.DataDir)
-			require.NoError(t, errors.Join(replica.Start(), replica.WaitReady(ctx)))
-			return strings.Contains(tidewater(t, "backup", "verify", backup), " 1 key")
-		}))
+	s.install(s.Voters[0], release)
+	s.fill(s.Voters[:1], 1, 1, 1)
+	s.install(s.Voters[0], thisBuild)
+
+	s.install(s.Replicas[1], thisBuild)
+	for _, voter := range s.Voters {
+		s.await(trial.Patience, "the format to rise", func() bool { return formatOf(s, voter) == newestFormat })
 	}
+	s.fill(s.Replicas, 1, 1, 1)
 }
 
 // formatOf reads the version of a node's identity file, which follows its 12 bytes of kind.

@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, Read, Write},
-    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -68,7 +67,6 @@ impl Peers for Caller {
         let url = url.ok_or_else(|| io::ErrorKind::NotConnected.into());
         let dialled = url.and_then(|url| self.open_url(&url, Some(peer)));
         if dialled.is_err()
-            && self.credentials.format.load(Relaxed) >= 3
             && let Some(connection) = self.directory.callbacks.ask(peer)
         {
             return Ok(Box::new(Blocking::new(connection.stream, ANSWER_TIMEOUT)?));

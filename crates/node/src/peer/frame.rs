@@ -17,7 +17,7 @@ pub enum Kind {
     Message = 0,
     Ping = 1,
     Pong = 2,
-    /// See [`callback`](super::callback). From format 3 on.
+    /// See [`callback`](super::callback).
     CallBack = 3,
 }
 

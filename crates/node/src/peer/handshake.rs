@@ -21,13 +21,15 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{frame, same_user, standing::Standing};
+use super::{
+    compatibility::{self, Format1Filter},
+    frame, same_user,
+    standing::Standing,
+};
 use crate::PeerTls;
 
 /// Raised when two versions can no longer understand each other.
 const PROTOCOL_VERSION: u32 = 1;
-const OLDER_RELEASE: &str =
-    "the cluster has moved to a newer format than one end knows: upgrade it";
 const MAX_GREETING_BYTES: usize = 4096;
 /// For each address. Short, because TCP's own retries back off, and a healed link should be found at once.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,7 +44,7 @@ pub enum Lane {
     Bulk = 1,
     /// Requests and their answers: snapshots, history, hashes.
     Calls = 2,
-    /// The same, dialled by the end that answers. From format 3 on.
+    /// The same, dialled by the end that answers.
     Answers = 3,
 }
 
@@ -65,12 +67,12 @@ struct Hello {
     url: String,
     #[prost(message, optional, tag = "7")]
     names: Option<Names>,
-    /// See [`Credentials::members`]. Absent before format 3.
+    /// See [`Credentials::members`].
     #[prost(uint64, optional, tag = "8")]
     members: Option<u64>,
 }
 
-/// What a node of format 1 does not say.
+/// Who the sender is. A node of 0.1.0 leaves this out.
 #[derive(Clone, Copy, prost::Message)]
 struct Names {
     #[prost(fixed64, tag = "1")]
@@ -79,7 +81,7 @@ struct Names {
     lineage: u64,
     #[prost(fixed64, tag = "3")]
     boot: u64,
-    /// The newest that the node knows. Absent in format 2.
+    /// The newest format that the sender knows. Build 76c9deb, of format 2, leaves this out.
     #[prost(uint32, optional, tag = "4")]
     format: Option<u32>,
 }
@@ -179,6 +181,7 @@ pub struct Connection {
     /// Names the peer's run.
     pub boot: u64,
     pub lane: Lane,
+    pub(super) filter: Option<Format1Filter>,
 }
 
 impl Credentials {
@@ -283,18 +286,15 @@ impl Credentials {
             standing: Standing::of(&stream, self),
             stream,
             peer: NodeId(peer),
-            member: NodeId(names.map_or(peer, |names| names.member)),
+            member: NodeId(names.unwrap_or_default().member),
             boot: names.unwrap_or_default().boot,
             lane,
+            filter: Format1Filter::for_peer(newest_format(names), &self.format),
         }
     }
 
     fn check_format(&self, names: Option<Names>) -> Result<(), String> {
-        let known = names.map_or(1, |names| names.format.unwrap_or(2));
-        match known < self.format.load(Relaxed).into() {
-            true => Err(OLDER_RELEASE.into()),
-            false => Ok(()),
-        }
+        compatibility::check_peer(newest_format(names), self.format.load(Relaxed))
     }
 
     async fn hear(&self, socket: TcpStream, secure: bool) -> io::Result<(Stream, Hello)> {
@@ -378,6 +378,88 @@ impl Credentials {
     }
 }
 
+fn newest_format(names: Option<Names>) -> u32 {
+    names.map_or(1, |names| names.format.unwrap_or(2))
+}
+
 fn refused(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// As a build whose newest format is `format` sends them.
+    fn names_of(format: u32) -> Option<Names> {
+        (format > 1).then(|| Names {
+            format: (format > 2).then_some(format),
+            ..Names::default()
+        })
+    }
+
+    /// The refusal, if any, that such a build gets when it dials, and when it is dialled.
+    async fn refusals(peer_format: u32, cluster_format: u8) -> [Option<String>; 2] {
+        let own = Credentials {
+            id: NodeId(1),
+            format: Arc::new(cluster_format.into()),
+            ..Credentials::default()
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, names) = (listener.local_addr().unwrap(), names_of(peer_format));
+
+        let mut peer = Stream::Plain(TcpStream::connect(address).await.unwrap());
+        let hello = Hello {
+            version: PROTOCOL_VERSION,
+            from: 2,
+            names,
+            ..Hello::default()
+        };
+        peer.send(&hello).await.unwrap();
+        let accepted = own.accept(listener.accept().await.unwrap().0, false).await;
+        let told: Welcome = peer.receive().await.unwrap();
+        assert_eq!(accepted.is_err(), told.refusal.is_some());
+
+        let answer = async {
+            let mut peer = Stream::Plain(listener.accept().await.unwrap().0);
+            peer.receive::<Hello>().await.unwrap();
+            let welcome = Welcome {
+                id: 2,
+                names,
+                ..Welcome::default()
+            };
+            peer.send(&welcome).await.unwrap();
+        };
+        let url = format!("http://{address}").parse().unwrap();
+        let (dialled, ()) = tokio::join!(own.dial(&url, None, Lane::Control), answer);
+        [told.refusal, dialled.err().map(|error| error.to_string())]
+    }
+
+    #[tokio::test]
+    async fn builds_older_than_d0e4c37_are_refused_with_the_way_to_upgrade() {
+        let cases = [
+            (1, 1, "to d0e4c37 first"),
+            (2, 1, "to d0e4c37 first"),
+            (2, 2, "to d0e4c37 first"),
+            (2, 3, "upgrade it"),
+            (3, 4, "upgrade it"),
+        ];
+        for (peer_format, cluster_format, advice) in cases {
+            for refusal in refusals(peer_format, cluster_format).await {
+                assert!(
+                    refusal.is_some_and(|text| text.contains(advice)),
+                    "{peer_format} in {cluster_format}"
+                );
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn d0e4c37_passes_the_handshake_in_every_format_that_it_knows() {
+        for cluster_format in 1..=3 {
+            assert_eq!(refusals(3, cluster_format).await, [None, None]);
+        }
+    }
 }

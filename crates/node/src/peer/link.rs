@@ -18,6 +18,7 @@ use tokio::{
 };
 
 use super::{
+    compatibility::Format1Filter,
     frame::{self, Kind},
     handshake::{Lane, Stream},
     mesh::Event,
@@ -98,6 +99,7 @@ impl Link {
     pub async fn run(
         &self,
         mut stream: Stream,
+        filter: Option<Format1Filter>,
         peer: NodeId,
         events: &mpsc::Sender<Event>,
         queueing: &Queueing,
@@ -106,7 +108,7 @@ impl Link {
         let Err(error) = tokio::select! {
             biased;
             result = self.write_all(writer) => result,
-            result = self.read_all(reader, peer, events, queueing) => result,
+            result = self.read_all(reader, filter, peer, events, queueing) => result,
             result = self.keep_alive() => result,
             () = self.unwanted.notified() => Err(io::Error::other("it is no longer needed")),
         };
@@ -140,6 +142,7 @@ impl Link {
     async fn read_all(
         &self,
         mut reader: impl AsyncRead + Unpin,
+        mut filter: Option<Format1Filter>,
         peer: NodeId,
         events: &mpsc::Sender<Event>,
         queueing: &Queueing,
@@ -172,6 +175,8 @@ impl Link {
             }
             match frame::take(&mut input)? {
                 (Kind::Message, _) if self.is_ignored.load(Relaxed) => {}
+                (Kind::Message, body)
+                    if filter.as_mut().is_some_and(|it| it.drops(peer, &body)) => {}
                 (Kind::Message, body) => {
                     let event = Event::Message(peer, body);
                     events.send(event).await.map_err(io::Error::other)?;

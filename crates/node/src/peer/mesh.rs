@@ -410,6 +410,7 @@ impl Tasks {
         let _ = self.events.send(Event::Opened(slot, link.clone())).await;
         let running = link.run(
             connection.stream,
+            connection.filter,
             peer,
             &self.events,
             &self.metrics.queueing,

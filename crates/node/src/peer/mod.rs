@@ -6,6 +6,7 @@
 
 mod call;
 mod callback;
+mod compatibility;
 pub(crate) mod frame;
 mod handshake;
 mod link;
