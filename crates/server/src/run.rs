@@ -91,7 +91,6 @@ async fn run(config: Config) -> anyhow::Result<()> {
         ));
     }
     tokio::spawn(auth::extend_used_tokens(Arc::clone(&server)));
-    tokio::spawn(auth::outlast_dated_tokens(Arc::clone(&server)));
     tokio::spawn(metrics::measure_expiry_lag(Arc::clone(&server)));
 
     let outcome = tokio::select! {

@@ -19,10 +19,6 @@ const TAKES_NO_PASSWORD: Status = Status::constant(
     Code::FailedPrecondition,
     "tidewater: this user was added without a password, and cannot be given one; add another user",
 );
-const NOT_UPGRADED: Status = Status::constant(
-    Code::FailedPrecondition,
-    "tidewater: the secret can be replaced once every member and replica has been upgraded",
-);
 
 pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status> {
     let change = match call.method {
@@ -46,9 +42,6 @@ pub(super) async fn answer(call: &Call, request: Bytes) -> Result<Answer, Status
         Method::AuthEnable => AuthOp::Enable(new_secret()),
         Method::RotateSecret => {
             call.require_root(false).await?;
-            if !call.node().is_past_format_1() {
-                return Err(NOT_UPGRADED);
-            }
             AuthOp::RotateSecret(new_secret())
         }
         Method::AuthDisable => AuthOp::Disable(()),
@@ -96,10 +89,7 @@ async fn authenticate(call: &Call, request: pb::AuthenticateRequest) -> Result<A
         return Err(errors::AUTH_FAILED);
     }
     let life = server.config.auth.token_life();
-    let expires = match server.node.is_past_format_1() {
-        true => Expiry::after(life, cluster_time(server)),
-        false => Expiry::dated(life, std::time::SystemTime::now()),
-    };
+    let expires = Expiry::after(life, cluster_time(server));
     // The revision is the one at which the hash was read, so a password that changed during the
     // check earns a token that is already dead.
     let claims = Claims {

@@ -23,7 +23,7 @@ use tidewater_wire::{Code, KeyRange, Status, errors};
 
 pub(crate) use passwords::Passwords;
 pub(crate) use token::{Claims, ClusterTime, Expiry};
-pub(crate) use uses::{TokenUses, extend_used_tokens, outlast_dated_tokens};
+pub(crate) use uses::{TokenUses, extend_used_tokens};
 
 use crate::{config::AuthConfig, server::Server, tls};
 
@@ -93,11 +93,9 @@ pub(crate) fn stale_read_age(node: &Node) -> Option<Duration> {
 /// Takes the state's lock.
 pub(crate) fn cluster_time(server: &Server) -> ClusterTime {
     let node = &server.node;
-    let takes_dates = !node.is_past_format_1() || server.token_uses.dates_may_be_in_use();
     ClusterTime {
         cluster: node.cluster_id(),
         lease_clock: node.state().lease_clock(),
-        wall_clock: takes_dates.then(SystemTime::now),
     }
 }
 

@@ -5,20 +5,16 @@
 //! the user's password or the secret, deleting the user or turning authentication off ends it early.
 //!
 //! The expiry is a reading of one cluster's lease clock, because wall clocks are wrong after a power
-//! cut. Its 64 bits are a set bit, 31 that stand for the cluster, and 32 of seconds. A node of
-//! format 1 would take that for a far date. So while there may be one, the expiry is a date in
-//! milliseconds, as in its own tokens.
+//! cut. Its 64 bits are a set bit, 31 that stand for the cluster, and 32 of seconds.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use tidewater_wire::ClusterId;
 
 const SIGNATURE_LEN: usize = 32;
+/// Tells an expiry from the date in milliseconds that a token of 0.1.0 has in its place.
 const BY_LEASE_CLOCK: u64 = 1 << 63;
 
 /// What a token vouches for.
@@ -39,8 +35,6 @@ pub struct Expiry(u64);
 pub struct ClusterTime {
     pub cluster: ClusterId,
     pub lease_clock: Duration,
-    /// Given only while tokens that were dated by it, in format 1, may still be good.
-    pub wall_clock: Option<SystemTime>,
 }
 
 impl Expiry {
@@ -54,17 +48,6 @@ impl Expiry {
         Self(cluster_bits(now.cluster) | u64::from(seconds))
     }
 
-    /// For a cluster of format 1. It is in whole seconds too, so that ids are few.
-    pub fn dated(ttl: Duration, now: SystemTime) -> Self {
-        let since_epoch = now.duration_since(SystemTime::UNIX_EPOCH);
-        let end = since_epoch.unwrap_or_default().saturating_add(ttl);
-        Self(
-            end.as_millis()
-                .next_multiple_of(1000)
-                .min((BY_LEASE_CLOCK - 1).into()) as u64,
-        )
-    }
-
     /// Tells a user's tokens apart. Those that were issued in the same second count as one.
     pub fn id(self) -> u64 {
         self.0
@@ -72,13 +55,6 @@ impl Expiry {
 
     /// `None` if it has passed, or belongs to another cluster.
     pub fn left(self, now: ClusterTime) -> Option<Duration> {
-        if self.0 & BY_LEASE_CLOCK == 0 {
-            let since_epoch = now
-                .wall_clock?
-                .duration_since(SystemTime::UNIX_EPOCH)
-                .ok()?;
-            return Duration::from_millis(self.0).checked_sub(since_epoch);
-        }
         let seconds = u32::try_from(self.0 ^ cluster_bits(now.cluster)).ok()?;
         Duration::from_secs(seconds.into()).checked_sub(now.lease_clock)
     }
@@ -132,7 +108,6 @@ mod tests {
         let at = |cluster, seconds| ClusterTime {
             cluster: ClusterId(cluster),
             lease_clock: Duration::from_secs(seconds),
-            wall_clock: Some(SystemTime::now()),
         };
         let expiry = Expiry::after(Duration::from_secs(300), at(7, 100));
         assert_eq!(expiry.left(at(7, 399)), Some(Duration::from_secs(1)));
@@ -142,20 +117,8 @@ mod tests {
     }
 
     #[test]
-    fn a_date_counts_only_until_the_upgrade_is_over() {
-        let mixed = ClusterTime {
-            wall_clock: Some(SystemTime::UNIX_EPOCH + Duration::from_secs(1)),
-            ..ClusterTime::default()
-        };
-        assert_eq!(Expiry(3000).left(mixed), Some(Duration::from_secs(2)));
-        assert_eq!(Expiry(999).left(mixed), None);
+    fn a_token_that_was_dated_by_the_wall_clock_has_expired() {
         assert_eq!(Expiry(3000).left(ClusterTime::default()), None);
-    }
-
-    #[test]
-    fn a_dated_expiry_is_one_that_format_1_reads_as_meant() {
-        let now = SystemTime::UNIX_EPOCH + Duration::from_millis(1500);
-        assert_eq!(Expiry::dated(Duration::from_secs(2), now), Expiry(4000));
     }
 
     #[test]

@@ -3,15 +3,7 @@
 //! A connection reports its token each time that a sixth of the TTL has passed. The node gathers
 //! the reports into one write, which gives those tokens a whole TTL again. A login writes nothing.
 
-use std::{
-    collections::BTreeSet,
-    mem,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_state::{AuthOp, Caller, Op, Proposal};
@@ -31,14 +23,9 @@ const MAX_REPORTS: usize = 16_384;
 pub(crate) struct TokenUses {
     reported: Mutex<BTreeSet<(Arc<str>, u64)>>,
     any: Notify,
-    has_dates: AtomicBool,
 }
 
 impl TokenUses {
-    pub(super) fn dates_may_be_in_use(&self) -> bool {
-        self.has_dates.load(Relaxed)
-    }
-
     pub fn report(&self, claims: Claims) {
         let mut reported = self.reported.lock();
         if reported.len() < MAX_REPORTS {
@@ -46,18 +33,6 @@ impl TokenUses {
         }
         self.any.notify_one();
     }
-}
-
-/// Lets the tokens of format 1 last out their lives after the upgrade. Those in use are extended
-/// meanwhile, and the rest then end whatever clock dated them.
-pub(crate) async fn outlast_dated_tokens(server: Arc<Server>) {
-    let has_dates = &server.token_uses.has_dates;
-    while !server.node.is_past_format_1() {
-        has_dates.store(true, Relaxed);
-        sleep(MAX_PAUSE).await;
-    }
-    sleep(server.config.auth.token_life()).await;
-    has_dates.store(false, Relaxed);
 }
 
 /// Never returns.
@@ -70,7 +45,7 @@ pub(crate) async fn extend_used_tokens(server: Arc<Server>) {
     loop {
         uses.any.notified().await;
         let tokens = mem::take(&mut *uses.reported.lock());
-        if !tokens.is_empty() && node.is_past_format_1() {
+        if !tokens.is_empty() {
             let now = node.read(|state| state.lease_clock()).await;
             let life = server.config.auth.token_life();
             let op = Op::auth(AuthOp::extend_tokens(tokens, now, life));

@@ -2,22 +2,14 @@
 
 use tidewater_state::{AuthOp, LimitList, Op};
 use tidewater_wire::{
-    Code, Method, Status,
+    Method, Status,
     operatorpb::{LimitChangeRequest, LimitListResponse},
 };
 
 use crate::call::{Answer, Call};
 
-const NOT_UPGRADED: Status = Status::constant(
-    Code::FailedPrecondition,
-    "tidewater: limits can be set once every member and replica has been upgraded",
-);
-
 pub(super) async fn change(call: &Call, request: LimitChangeRequest) -> Result<Answer, Status> {
     call.require_root(false).await?;
-    if !call.node().is_past_format_1() {
-        return Err(NOT_UPGRADED);
-    }
     let limits = LimitList {
         limits: request.limits,
     };
