@@ -1,5 +1,7 @@
 //! Files written in each format stay readable. The scripts in `tests/data` say what they hold.
 
+mod recorded_clusters;
+
 use std::{fs, os::unix::fs::FileExt, path::Path};
 
 use tidewater_client::{Error, KeyRange, Revision};
