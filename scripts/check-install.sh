@@ -18,6 +18,6 @@ for way in "${ways[@]}"; do
     git) cargo install --locked --root git --git "file://$checkout" tidewater ;;
     *) echo "unknown way to install: $way" >&2 && exit 2 ;;
   esac
-  "$way/bin/tidewater" drill --instances 200 --warm-up 1 --ramp 2
+  "$way/bin/tidewater" drill --instances 200 --warm-up 1 --ramp 2 --seed 1
   echo "$way: the drill passed"
 done

@@ -23,7 +23,7 @@ func TestRemovalThatWouldLoseTheMajorityIsRefused(t *testing.T) {
 	needed, err := followers[1].Status(s.ctx)
 	s.must(err)
 	s.Kill(followers[0])
-	time.Sleep(3 * time.Second) // Until the leader has noticed.
+	s.must(s.AwaitCommit(leader)) // The dead node's last messages have arrived by then.
 	ctx, cancel := trial.Deadline()
 	defer cancel()
 	_, err = s.On(leader).Etcd.MemberRemove(ctx, needed.Header.MemberId)
@@ -94,9 +94,9 @@ func TestAnotherClustersFolderDoesNoHarm(t *testing.T) {
 	ctx, cancel := context.WithTimeout(s.ctx, trial.Patience)
 	defer cancel()
 	var err error
-	s.Load, err = load.Start(ctx, s.Endpoints())
+	s.Load, err = load.Start(ctx, s.Endpoints(), *seed)
 	s.must(err)
 	s.Load.Registers(pause)
-	time.Sleep(time.Second)
+	s.await(trial.Patience, "writes to the new cluster", func() bool { return s.Load.Head() >= 100 })
 	s.withFolder(node, folder)
 }

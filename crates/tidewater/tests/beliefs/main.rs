@@ -51,12 +51,12 @@ fn main() {
             .block_on(subjects::joined_service(name)),
         _ if args.contains(&"--list") => println!("{NAME}: test"),
         _ if filters.peek().is_none() || filters.any(|f| NAME.contains(f)) != is_skipping => {
-            // Two cores have room for two trials at a time.
-            let sittings: &[&[Kind]] = match env::var_os(GO_SUBJECT) {
-                Some(_) => &[&[Kind::Go]],
-                None => &[&[Kind::Library, Kind::Elect], &[Kind::Joined]],
+            let victims: &[Kind] = match env::var_os(GO_SUBJECT) {
+                Some(_) => &[Kind::Go],
+                None => &[Kind::Library, Kind::Elect, Kind::Joined],
             };
-            for &victims in sittings {
+            // Each trial needs one core.
+            for victims in victims.chunks(thread::available_parallelism().unwrap().get()) {
                 thread::scope(|scope| {
                     for &victim in victims {
                         scope.spawn(move || Runtime::new().unwrap().block_on(run(victim)));

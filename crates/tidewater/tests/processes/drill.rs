@@ -9,7 +9,7 @@ use crate::support::{
 };
 
 const SMALL: &str = "--instances 20 --services 2 --config-keys 30 --warm-up 0.2 --ramp 0.5 \
-                     --ttl 6 --duration 1 --patience 10 --clients 4";
+                     --ttl 6 --duration 1 --patience 10 --clients 4 --seed 1";
 
 fn drill(options: &str) -> Command {
     let mut command = tidewater(["drill"]);

@@ -33,7 +33,7 @@ var (
 	ballast   = flag.Int("ballast", 10, "`MiB` of data that is written first, and seldom changes")
 	compact   = flag.Bool("compact", true, "compact the whole cluster's history every few seconds")
 	commands  = flag.String("commands", "", "also run this tidewater `binary`'s put, watch, lock and backup; not with -tls")
-	seed      = flag.Uint64("seed", 1, "fixes the choice of faults")
+	seed      = flag.Uint64("seed", 1, "fixes the choice of faults and seeds the load")
 	faults    = flag.String("faults", "", fmt.Sprint("comma-separated `names` of the faults to deal (default all): ", nemesis.Catalogue))
 	endpoints = flag.String("endpoints", "", "drive these comma-separated `URLs` and deal no faults")
 	saved     = flag.String("check", "", "only check this saved `record`")
@@ -136,7 +136,7 @@ func disturbOwnCluster(dir string) (*history.Record, error) {
 func driveEndpoints(dir string) (*history.Record, error) {
 	ctx, cancel := trial.Deadline()
 	defer cancel()
-	l, err := load.Start(ctx, strings.Split(*endpoints, ","))
+	l, err := load.Start(ctx, strings.Split(*endpoints, ","), *seed)
 	if err != nil {
 		return nil, err
 	}

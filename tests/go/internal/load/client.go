@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,7 +85,8 @@ func (c *Client) Close() {
 
 // newValue returns a value of about the given size that no other write uses.
 func newValue(size int) string {
-	return fmt.Sprintf("v%d.", valuesMade.Add(1)) + strings.Repeat(string(rune('a'+rand.IntN(26))), size)
+	number := valuesMade.Add(1)
+	return fmt.Sprintf("v%d.", number) + strings.Repeat(string(rune('a'+number%26)), size)
 }
 
 func outcome(err error) history.Outcome {

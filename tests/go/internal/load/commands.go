@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,7 +50,7 @@ func (l *Load) Commands(binary, dir string) {
 
 func (c commands) every(pause time.Duration, step func(context.Context)) {
 	c.Go(func(ctx context.Context) {
-		for dawdle(ctx, pause) {
+		for c.dawdle(ctx, pause) {
 			step(ctx)
 		}
 	})
@@ -117,7 +116,7 @@ func (c commands) watch(ctx context.Context) {
 	}
 	c.Watch(follower, func(ctx context.Context) {
 		for follower.Compacted() == 0 && ctx.Err() == nil {
-			stint, cancel := context.WithTimeout(ctx, rand.N(8*time.Second))
+			stint, cancel := context.WithTimeout(ctx, c.upTo(8*time.Second))
 			c.fail(c.watchOnce(stint, follower, filepath.Join(position, "position")))
 			cancel()
 		}
@@ -171,9 +170,9 @@ func (c commands) locks(ctx context.Context) error {
 	name := c.Key("jobs")
 	for position := range c.Endpoints() {
 		c.every(retryPause, func(ctx context.Context) {
-			life, cancel := context.WithTimeout(ctx, rand.N(40*time.Second))
+			life, cancel := context.WithTimeout(ctx, c.upTo(40*time.Second))
 			defer cancel()
-			cmd := c.command(life, []string{c.slot(position).node}, "lock", name, "--ttl", jobTTL, "--", "sh", "-c", stubbornJob, fmt.Sprint(1+rand.IntN(longestJob)))
+			cmd := c.command(life, []string{c.slot(position).node}, "lock", name, "--ttl", jobTTL, "--", "sh", "-c", stubbornJob, fmt.Sprint(1+c.random.IntN(longestJob)))
 			cmd.Stdout, cmd.Cancel = shared, func() error { return cmd.Process.Kill() }
 			_ = cmd.Run() // A lost lock is no fault; a job that outlives it is.
 		})

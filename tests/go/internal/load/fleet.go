@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -38,7 +37,7 @@ func (l *Load) Fleet(fleet Fleet) {
 			var instances sync.WaitGroup
 			for range fleet.Instances {
 				instances.Go(func() {
-					for dawdle(wave, 5*retryPause) {
+					for l.dawdle(wave, 5*retryPause) {
 						l.runInstance(wave, fleet)
 					}
 				})
@@ -81,7 +80,7 @@ func (l *Load) dialAll() *Client {
 func (l *Load) Residents(count int) {
 	for i := range count {
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, time.Second) {
+			for l.dawdle(ctx, time.Second) {
 				l.reside(ctx, l.slot(i%2*(len(l.Endpoints())-1)).node)
 			}
 		})
@@ -103,7 +102,7 @@ func (l *Load) reside(ctx context.Context, home string) {
 			c.Etcd.SetEndpoints(l.Endpoints()...)
 		}
 	}()
-	l.discover(ctx, c, history.Range{Key: l.Key("blobs/%d", rand.IntN(blobCount))})
+	l.discover(ctx, c, history.Range{Key: l.Key("blobs/%d", l.random.IntN(blobCount))})
 }
 
 func (l *Load) runInstance(ctx context.Context, fleet Fleet) {
@@ -124,19 +123,19 @@ func (l *Load) runInstance(ctx context.Context, fleet Fleet) {
 		return
 	}
 	services := max(1, fleet.Instances/instancesPerService)
-	service := rand.IntN(services)
+	service := l.random.IntN(services)
 	c.Put(ctx, l.Key("services/%d/%x", service, grant.Lease), 200, grant.Lease)
 	c.Put(ctx, l.Key("status/%x", grant.Lease), 200, grant.Lease)
 	for range watchesPerInstance {
-		watches.Go(func() { l.discover(ctx, c, history.Prefixed(l.Key("services/%d/", rand.IntN(services)))) })
+		watches.Go(func() { l.discover(ctx, c, history.Prefixed(l.Key("services/%d/", l.random.IntN(services)))) })
 	}
-	for ctx.Err() == nil && contend(ctx, c, l.Key("elections/%d", service), session) {
+	for ctx.Err() == nil && l.contend(ctx, c, l.Key("elections/%d", service), session) {
 	}
 }
 
 // discover lists a service and watches it from the next revision.
 func (l *Load) discover(ctx context.Context, c *Client, service history.Range) {
-	for dawdle(ctx, retryPause) {
+	for l.dawdle(ctx, retryPause) {
 		if list := c.Get(ctx, service); list.Outcome == history.OK {
 			follower := NewFollower(history.Watch{Name: "discovery", Range: service, Start: list.Revision + 1})
 			follower.Follow(ctx, c)
@@ -147,9 +146,9 @@ func (l *Load) discover(ctx context.Context, c *Client, service history.Range) {
 
 // contend wins a lock by one of the three ways that share its queue, writes under it and lets it
 // go. It reports whether the instance may go on.
-func contend(ctx context.Context, c *Client, name string, session *concurrency.Session) bool {
+func (l *Load) contend(ctx context.Context, c *Client, name string, session *concurrency.Session) bool {
 	var grant history.Op
-	switch lease := int64(session.Lease()); rand.IntN(3) {
+	switch lease := int64(session.Lease()); l.random.IntN(3) {
 	case 0:
 		grant = c.Lock(ctx, name, lease)
 	case 1:
@@ -161,10 +160,10 @@ func contend(ctx context.Context, c *Client, name string, session *concurrency.S
 		return false
 	}
 	grant, held := c.WithToken(ctx, grant)
-	if !held || !c.Fenced(ctx, grant).Wrote() || !dawdle(ctx, meanTenure) {
+	if !held || !c.Fenced(ctx, grant).Wrote() || !l.dawdle(ctx, meanTenure) {
 		return false
 	}
-	if chance(30) { // The holder crashes, and its successor must wait for the TTL.
+	if l.chance(30) { // The holder crashes, and its successor must wait for the TTL.
 		return false
 	}
 	// The write after the release plays a former holder's delayed request.

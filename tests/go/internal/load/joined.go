@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -27,9 +26,9 @@ const (
 func (l *Load) Joined(instances int) {
 	for range instances {
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, 5*retryPause) {
-				life, cancel := context.WithTimeout(ctx, rand.N(2*meanJoinedLife))
-				l.runJoined(life, rand.IntN(max(1, instances/instancesPerService)))
+			for l.dawdle(ctx, 5*retryPause) {
+				life, cancel := context.WithTimeout(ctx, l.upTo(2*meanJoinedLife))
+				l.runJoined(life, l.random.IntN(max(1, instances/instancesPerService)))
 				cancel()
 			}
 		})
@@ -39,7 +38,7 @@ func (l *Load) Joined(instances int) {
 func (l *Load) runJoined(life context.Context, service int) {
 	endpoints := l.Endpoints()
 	// One that cannot move loses its session when its node fails, and must stop leading in time.
-	isPinned := chance(2)
+	isPinned := l.chance(2)
 	if isPinned {
 		endpoints = []string{l.Any().node}
 	}
@@ -55,7 +54,7 @@ func (l *Load) runJoined(life context.Context, service int) {
 	peers, election := l.Key("joined/%d/", service), l.Key("led/%d", service)
 	plan := tidewater.Plan{
 		TTL:       shortTTL,
-		Keys:      map[string]string{fmt.Sprintf("%s%x", peers, rand.Uint64()): ""},
+		Keys:      map[string]string{fmt.Sprintf("%s%x", peers, l.random.Uint64()): ""},
 		Elections: map[string]string{election: ""},
 		Follow: []tidewater.Range{
 			tidewater.Prefix(peers), tidewater.Election(election), tidewater.Range(l.someRange()), tidewater.Range(l.subtree(1, 2)),
@@ -76,10 +75,10 @@ func (l *Load) runJoined(life context.Context, service int) {
 		for work := l.leaderOf(election); instance.Candidacy(election).Lead(lead, work) == nil; {
 		}
 	})
-	for dawdle(life, meanLook) {
-		l.look(instance.View(plan.Follow[rand.IntN(len(plan.Follow))]))
+	for l.dawdle(life, meanLook) {
+		l.look(instance.View(plan.Follow[l.random.IntN(len(plan.Follow))]))
 	}
-	if chance(2) {
+	if l.chance(2) {
 		leaving, cancel := context.WithTimeout(context.Background(), CallTimeout)
 		defer cancel()
 		_ = instance.Leave(leaving, nil) // What it cannot undo expires.
@@ -106,7 +105,7 @@ func (l *Load) leaderOf(election string) func(context.Context, *tidewater.Grant)
 		var writes sync.WaitGroup
 		defer writes.Wait()
 		tenure := history.Op{Queue: election + "/", Holder: grant.Fence().Key, Token: grant.Token()}
-		for !chance(100) {
+		for !l.chance(100) {
 			hold := tenure
 			hold.Kind, hold.Call, hold.Outcome = history.Hold, l.Now(), history.OK
 			if grant.Err() != nil {
@@ -114,11 +113,11 @@ func (l *Load) leaderOf(election string) func(context.Context, *tidewater.Grant)
 			}
 			hold.Return = l.Now()
 			l.Add(hold)
-			if chance(4) {
+			if l.chance(4) {
 				// Beside the asking, which must go on while a write hangs.
 				writes.Go(func() { l.writeUnder(ctx, grant, tenure) })
 			}
-			time.Sleep(rand.N(2 * meanStep))
+			time.Sleep(l.upTo(2 * meanStep))
 		}
 		return nil
 	}

@@ -39,6 +39,7 @@ type Load struct {
 	stopWork, stopAll context.CancelFunc
 	workers, watchers sync.WaitGroup
 	options           []grpc.DialOption
+	random            *rand.Rand
 
 	mu        sync.Mutex
 	clients   map[string]*pair
@@ -52,11 +53,14 @@ type Load struct {
 // pair holds the clients of one node: the tests' repeats calls, the workloads' does not.
 type pair struct{ stock, once *Client }
 
-// Start begins the log, from the cluster's present revision. The options are for the clients that On returns.
-func Start(ctx context.Context, endpoints []string, options ...grpc.DialOption) (*Load, error) {
+// Start begins the log, from the cluster's present revision. The seed is for the workloads' random
+// choices, and the options are for the clients that On returns.
+func Start(ctx context.Context, endpoints []string, seed uint64, options ...grpc.DialOption) (*Load, error) {
 	l := &Load{
+		// The prefix is not seeded, since runs on one cluster must not share keys.
 		Recorder:  history.NewRecorder(fmt.Sprintf("/fault-test/%06x/", rand.IntN(1<<24))),
 		options:   options,
+		random:    rand.New(&lockedSource{source: rand.NewPCG(seed, 1)}),
 		clients:   map[string]*pair{},
 		following: map[*Follower]struct{}{},
 	}
@@ -137,8 +141,13 @@ func (l *Load) slot(position int) *Client {
 	return l.clients[l.endpoints[position%len(l.endpoints)]].once
 }
 
+// AnyOf returns the client of one of the given endpoints.
+func (l *Load) AnyOf(endpoints []string) *Client {
+	return l.On(endpoints[l.random.IntN(len(endpoints))])
+}
+
 // Any returns the client of a random node.
-func (l *Load) Any() *Client { return l.On(l.slot(rand.Int()).node) }
+func (l *Load) Any() *Client { return l.On(l.slot(l.random.Int()).node) }
 
 // Head returns the last revision that the log has.
 func (l *Load) Head() int64 { return l.Log.Next() - 1 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -105,7 +104,7 @@ func (c *Client) usage(ctx context.Context, prefix string) {
 func (l *Load) Dates(pause time.Duration) {
 	for range l.Endpoints() {
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, 3*pause) {
+			for l.dawdle(ctx, 3*pause) {
 				revision := l.pastRevision()
 				for range 3 {
 					l.Any().date(ctx, revision)
@@ -123,9 +122,9 @@ func (l *Load) Tenant(pause time.Duration) {
 		}
 		for position := range l.Endpoints() {
 			l.Go(func(ctx context.Context) {
-				for dawdle(ctx, pause) {
-					c, key := l.slot(position), l.Key("tenant/%d", rand.IntN(registerCount))
-					switch rand.IntN(10) {
+				for l.dawdle(ctx, pause) {
+					c, key := l.slot(position), l.Key("tenant/%d", l.random.IntN(registerCount))
+					switch l.random.IntN(10) {
 					case 0:
 						c.Delete(ctx, history.Range{Key: key})
 					case 1:
@@ -135,7 +134,7 @@ func (l *Load) Tenant(pause time.Duration) {
 					case 2, 3:
 						c.usage(ctx, prefix)
 					default:
-						c.Put(ctx, key, rand.IntN(tenantLimit.Bytes/4), 0)
+						c.Put(ctx, key, l.random.IntN(tenantLimit.Bytes/4), 0)
 					}
 				}
 			})

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -31,14 +30,14 @@ func (l *Load) Tree(pause time.Duration) {
 	for position := range l.Endpoints() {
 		for _, step := range []func(context.Context, *Client){l.changeTree, l.listTree} {
 			l.Go(func(ctx context.Context) {
-				for dawdle(ctx, treeSloth*pause) {
+				for l.dawdle(ctx, treeSloth*pause) {
 					step(ctx, l.slot(position))
 				}
 			})
 		}
 		for stream := range treeWatchesPerNode {
 			l.Go(func(ctx context.Context) {
-				for dawdle(ctx, retryPause) {
+				for l.dawdle(ctx, retryPause) {
 					l.watchTree(ctx, position, stream)
 				}
 			})
@@ -49,8 +48,8 @@ func (l *Load) Tree(pause time.Duration) {
 // path returns a key of the tree, between two depths.
 func (l *Load) path(least, most int) string {
 	path := l.Key("tree/")
-	for range least + rand.IntN(most-least+1) {
-		path += branches[rand.IntN(len(branches))]
+	for range least + l.random.IntN(most-least+1) {
+		path += branches[l.random.IntN(len(branches))]
 	}
 	return path
 }
@@ -58,18 +57,18 @@ func (l *Load) path(least, most int) string {
 // subtree is usually a prefix, and otherwise lies between any two keys.
 func (l *Load) subtree(least, most int) history.Range {
 	from, to := l.path(least, most), l.path(least, most)
-	if from < to && chance(3) {
+	if from < to && l.chance(3) {
 		return history.Range{Key: from, End: to}
 	}
 	return history.Prefixed(from)
 }
 
 func (l *Load) someShape() *history.Shape {
-	if chance(2) {
+	if l.chance(2) {
 		return &history.Shape{}
 	}
-	shape := &history.Shape{KeysOnly: chance(3), CountOnly: chance(6), Descending: chance(4), Limit: rand.Int64N(2) * rand.Int64N(20)}
-	if chance(4) {
+	shape := &history.Shape{KeysOnly: l.chance(3), CountOnly: l.chance(6), Descending: l.chance(4), Limit: l.random.Int64N(2) * l.random.Int64N(20)}
+	if l.chance(4) {
 		shape.MinMod = l.pastRevision()
 	}
 	return shape
@@ -77,22 +76,22 @@ func (l *Load) someShape() *history.Shape {
 
 // changeTree lists a part of the tree on some node, changes it, and lists it there again.
 func (l *Load) changeTree(ctx context.Context, c *Client) {
-	parent, reader := l.path(0, treeDepth-1), l.slot(rand.Int())
-	key := parent + branches[rand.IntN(len(branches))]
+	parent, reader := l.path(0, treeDepth-1), l.slot(l.random.Int())
+	key := parent + branches[l.random.IntN(len(branches))]
 	list := history.Op{Range: history.Prefixed(parent), Shape: l.someShape()}
-	if chance(2) {
+	if l.chance(2) {
 		reader = c
 	}
 	listed := reader.Read(ctx, list).Outcome == history.OK
 	switch {
-	case chance(30):
+	case l.chance(30):
 		c.Delete(ctx, history.Prefixed(key))
-	case chance(6):
+	case l.chance(6):
 		c.Delete(ctx, history.Range{Key: key})
-	case chance(4):
+	case l.chance(4):
 		c.PutBetweenLists(ctx, key, list)
 	default:
-		c.Put(ctx, key, rand.IntN(1<<rand.IntN(12)), 0)
+		c.Put(ctx, key, l.random.IntN(1<<l.random.IntN(12)), 0)
 	}
 	if listed {
 		reader.Read(ctx, list)
@@ -100,9 +99,9 @@ func (l *Load) changeTree(ctx context.Context, c *Client) {
 }
 
 func (l *Load) listTree(ctx context.Context, c *Client) {
-	list := history.Op{Range: l.subtree(0, 2), Shape: l.someShape(), Serializable: chance(3)}
-	if chance(5) {
-		list.At = max(l.Log.Watch().Start, l.Head()-rand.Int64N(100))
+	list := history.Op{Range: l.subtree(0, 2), Shape: l.someShape(), Serializable: l.chance(3)}
+	if l.chance(5) {
+		list.At = max(l.Log.Watch().Start, l.Head()-l.random.Int64N(100))
 	}
 	c.Read(ctx, list)
 }
@@ -110,12 +109,12 @@ func (l *Load) listTree(ctx context.Context, c *Client) {
 // watchTree watches for a while, and then until the watch has all that the log had by then. So one
 // that matches nothing stays to the end of the run, and is reported.
 func (l *Load) watchTree(ctx context.Context, position, stream int) {
-	watch := history.Watch{Name: TreeWatch, Range: l.subtree(0, treeDepth), Start: l.Log.Next(), PrevKV: chance(3)}
-	if chance(5) {
+	watch := history.Watch{Name: TreeWatch, Range: l.subtree(0, treeDepth), Start: l.Log.Next(), PrevKV: l.chance(3)}
+	if l.chance(5) {
 		watch.Range = history.Range{Key: l.path(1, treeDepth)}
 	}
-	if chance(4) {
-		watch.NoPuts = chance(2)
+	if l.chance(4) {
+		watch.NoPuts = l.chance(2)
 		watch.NoDeletes = !watch.NoPuts
 	}
 	follower, served := NewFollower(watch), make(chan struct{})
@@ -131,7 +130,7 @@ func (l *Load) watchTree(ctx context.Context, position, stream int) {
 		}()
 		l.stay(OnStream(life, stream), follower, position)
 	})
-	if dawdle(ctx, meanWatchLife) && follower.Reach(ctx, l.Log.Last(&watch)) {
+	if l.dawdle(ctx, meanWatchLife) && follower.Reach(ctx, l.Log.Last(&watch)) {
 		close(served)
 	}
 }

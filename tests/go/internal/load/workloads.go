@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -26,29 +25,24 @@ const (
 	shortTTL = 2 * time.Second
 )
 
-// dawdle sleeps for a random time with the given mean, and reports whether ctx is still live.
-func dawdle(ctx context.Context, mean time.Duration) bool { return Sleep(ctx, rand.N(2*mean)) }
-
-func chance(oneIn int) bool { return rand.IntN(oneIn) == 0 }
-
-func (l *Load) register() string { return l.Key("registers/%d", rand.IntN(registerCount)) }
+func (l *Load) register() string { return l.Key("registers/%d", l.random.IntN(registerCount)) }
 
 // pastRevision is usually recent, and sometimes from any time in the run.
 func (l *Load) pastRevision() int64 {
 	reach := int64(lookBack)
-	if chance(10) {
+	if l.chance(10) {
 		reach = l.Head()
 	}
-	return max(l.Log.Watch().Start, l.Head()-rand.Int64N(reach))
+	return max(l.Log.Watch().Start, l.Head()-l.random.Int64N(reach))
 }
 
 // someRange returns a key or a prefix, quiet or busy.
 func (l *Load) someRange() history.Range {
 	ranges := []history.Range{
-		{Key: l.register()}, {Key: l.Key("blobs/%d", rand.IntN(blobCount))},
+		{Key: l.register()}, {Key: l.Key("blobs/%d", l.random.IntN(blobCount))},
 		history.Prefixed(l.Key("registers/")), history.Prefixed(l.Key("blobs/1")), history.Prefixed(l.Key("leases/")),
 	}
-	return ranges[rand.IntN(len(ranges))]
+	return ranges[l.random.IntN(len(ranges))]
 }
 
 // Mix starts every workload but compaction. Each worker rests for about pause between calls.
@@ -64,7 +58,7 @@ func (l *Load) Mix(pause time.Duration, instances int) {
 func (l *Load) Statuses() {
 	for position := range l.Endpoints() {
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, 5*retryPause) {
+			for l.dawdle(ctx, 5*retryPause) {
 				l.slot(position).Status(ctx)
 			}
 		})
@@ -91,9 +85,9 @@ func (l *Load) OldValues(mebibytes int) {
 	}
 	for position := range l.Endpoints() {
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, 200*time.Millisecond) {
-				c, key := l.slot(position), history.Range{Key: l.Key("ballast/%d", rand.IntN(keys))}
-				switch rand.IntN(40) {
+			for l.dawdle(ctx, 200*time.Millisecond) {
+				c, key := l.slot(position), history.Range{Key: l.Key("ballast/%d", l.random.IntN(keys))}
+				switch l.random.IntN(40) {
 				case 0:
 					c.Delete(ctx, key)
 				case 1, 2, 3:
@@ -103,7 +97,7 @@ func (l *Load) OldValues(mebibytes int) {
 				case 5, 6, 7, 8:
 					c.Read(ctx, history.Op{Range: key, At: l.pastRevision()})
 				default:
-					c.Read(ctx, history.Op{Range: key, Serializable: chance(2)})
+					c.Read(ctx, history.Op{Range: key, Serializable: l.chance(2)})
 				}
 			}
 		})
@@ -116,7 +110,7 @@ func (l *Load) Registers(pause time.Duration) {
 	for position := range l.Endpoints() {
 		for _, step := range []func(context.Context, *Client){l.write, l.swap, l.read, l.readStale} {
 			l.Go(func(ctx context.Context) {
-				for dawdle(ctx, pause) {
+				for l.dawdle(ctx, pause) {
 					step(ctx, l.slot(position))
 				}
 			})
@@ -126,9 +120,9 @@ func (l *Load) Registers(pause time.Duration) {
 
 func (l *Load) write(ctx context.Context, c *Client) {
 	switch {
-	case chance(3):
-		c.Put(ctx, l.Key("blobs/%d", rand.IntN(blobCount)), rand.IntN(maxBlobBytes), 0)
-	case chance(5):
+	case l.chance(3):
+		c.Put(ctx, l.Key("blobs/%d", l.random.IntN(blobCount)), l.random.IntN(maxBlobBytes), 0)
+	case l.chance(5):
 		c.Delete(ctx, history.Range{Key: l.register()})
 	default:
 		c.Put(ctx, l.register(), 0, 0)
@@ -144,7 +138,7 @@ func (l *Load) swap(ctx context.Context, c *Client) {
 }
 
 func (l *Load) read(ctx context.Context, c *Client) {
-	if chance(3) {
+	if l.chance(3) {
 		c.Read(ctx, history.Op{Range: l.someRange(), At: l.pastRevision()})
 	} else {
 		c.Get(ctx, l.someRange())
@@ -152,7 +146,7 @@ func (l *Load) read(ctx context.Context, c *Client) {
 }
 
 func (l *Load) readStale(ctx context.Context, c *Client) {
-	if chance(3) {
+	if l.chance(3) {
 		c.WatchNow(ctx, l.register())
 	} else {
 		c.Read(ctx, history.Op{Range: l.someRange(), Serializable: true})
@@ -166,7 +160,7 @@ func (l *Load) Leases() {
 		// The slower pace renews near the deadline, to race with expiry.
 		for _, pace := range []time.Duration{shortTTL / 20, shortTTL / 4, shortTTL / 2} {
 			l.Go(func(ctx context.Context) {
-				for dawdle(ctx, retryPause) {
+				for l.dawdle(ctx, retryPause) {
 					l.holdLease(ctx, l.slot(position), pace)
 				}
 			})
@@ -182,14 +176,14 @@ func (l *Load) holdLease(ctx context.Context, c *Client, pace time.Duration) {
 	for _, suffix := range []string{"a", "b"} {
 		c.Put(ctx, l.Key("leases/%x/%s", grant.Lease, suffix), 0, grant.Lease)
 	}
-	life, cancel := context.WithTimeout(ctx, rand.N(8*shortTTL))
+	life, cancel := context.WithTimeout(ctx, l.upTo(8*shortTTL))
 	defer cancel()
-	for dawdle(life, pace) && c.Renew(life, grant.Lease) != history.NoLease {
-		if chance(10) {
+	for l.dawdle(life, pace) && c.Renew(life, grant.Lease) != history.NoLease {
+		if l.chance(10) {
 			c.Inspect(life, grant.Lease)
 		}
 	}
-	if chance(4) {
+	if l.chance(4) {
 		c.Revoke(ctx, grant.Lease)
 	}
 }
@@ -207,12 +201,12 @@ func (l *Load) Watches() {
 			}
 		})
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, retryPause) {
+			for l.dawdle(ctx, retryPause) {
 				l.wander(ctx)
 			}
 		})
 		l.Go(func(ctx context.Context) {
-			for dawdle(ctx, 10*retryPause) {
+			for l.dawdle(ctx, 10*retryPause) {
 				// A lost request only means one notice fewer to check.
 				_ = l.slot(position).Etcd.RequestProgress(steadyStream(ctx))
 			}
@@ -244,14 +238,14 @@ func (l *Load) stay(ctx context.Context, follower *Follower, position int) {
 }
 
 func (l *Load) wander(ctx context.Context) {
-	watch := history.Watch{Name: "wandering", Range: l.someRange(), Start: l.pastRevision(), PrevKV: chance(2)}
-	if chance(2) { // Just behind or just ahead of the node, where catching up meets live delivery.
-		watch.Start = max(l.Log.Watch().Start, l.Head()+10-rand.Int64N(50))
+	watch := history.Watch{Name: "wandering", Range: l.someRange(), Start: l.pastRevision(), PrevKV: l.chance(2)}
+	if l.chance(2) { // Just behind or just ahead of the node, where catching up meets live delivery.
+		watch.Start = max(l.Log.Watch().Start, l.Head()+10-l.random.Int64N(50))
 	}
 	follower := NewFollower(watch)
 	for hop := 0; hop < 3 && follower.Compacted() == 0; hop++ {
-		stint, cancel := context.WithTimeout(ctx, rand.N(time.Second))
-		switch rand.IntN(3) {
+		stint, cancel := context.WithTimeout(ctx, l.upTo(time.Second))
+		switch l.random.IntN(3) {
 		case 0:
 			follower.Stream(stint, l.Any())
 		case 1:
@@ -271,7 +265,7 @@ func (l *Load) pester(ctx context.Context, follower *Follower) {
 		return
 	}
 	go func() {
-		for stream.RequestProgress() == nil && dawdle(ctx, retryPause) {
+		for stream.RequestProgress() == nil && l.dawdle(ctx, retryPause) {
 		}
 	}()
 	_ = stream.Drain() // The next hop resumes, whatever ended this one.
@@ -280,7 +274,7 @@ func (l *Load) pester(ctx context.Context, follower *Follower) {
 // Compactions compacts every few seconds, but never past the log.
 func (l *Load) Compactions() {
 	l.Go(func(ctx context.Context) {
-		for dawdle(ctx, 3*time.Second) {
+		for l.dawdle(ctx, 3*time.Second) {
 			l.Any().Compact(ctx, min(l.Head(), l.pastRevision()))
 		}
 	})

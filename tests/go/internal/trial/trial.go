@@ -52,7 +52,7 @@ type Config struct {
 	PlainDisks bool
 	// DialOptions are for the clients that On returns.
 	DialOptions []grpc.DialOption
-	// Seed fixes the choice of faults. Timing still differs between runs.
+	// Seed fixes the choice of faults and seeds the load. Timing still differs between runs.
 	Seed uint64
 	// Logf reports each fault as it happens.
 	Logf func(format string, args ...any)
@@ -119,7 +119,7 @@ func (t *Trial) startReplicasAndLoad() error {
 	ctx, cancel := Deadline()
 	defer cancel()
 	var err error
-	if t.Load, err = load.Start(ctx, cluster.Endpoints(t.Members()), t.config.DialOptions...); err != nil {
+	if t.Load, err = load.Start(ctx, cluster.Endpoints(t.Members()), t.config.Seed, t.config.DialOptions...); err != nil {
 		return err
 	}
 	if err = t.Load.Ballast(ctx, t.config.BallastMiB); err != nil {
@@ -195,7 +195,7 @@ func (t *Trial) AwaitCommit(nodes ...*cluster.Node) error {
 	ctx, cancel := Deadline()
 	defer cancel()
 	_, err := load.Insist(ctx, func() history.Op {
-		return t.On(nodes[rand.IntN(len(nodes))]).Put(ctx, t.Load.Key("probe"), 0, 0)
+		return t.Load.AnyOf(cluster.Endpoints(nodes)).Put(ctx, t.Load.Key("probe"), 0, 0)
 	})
 	if err != nil {
 		return fmt.Errorf("P8: a majority is up and connected, but %v cannot commit: %w", nodes, err)
