@@ -23,9 +23,10 @@ import (
 // and twice as long each time that the packet is lost again. The stalls stay under an election timeout.
 func (s scene) lose(ctx context.Context, from, to *cluster.Node) {
 	defer s.SetLink(from, to, cluster.Link{})
+	random := rand.New(rand.NewPCG(*seed, uint64(to.Index)))
 	for load.Sleep(ctx, 30*time.Millisecond) {
 		stall := 200 * time.Millisecond
-		if rand.Float64() < 0.35 {
+		if random.Float64() < 0.35 {
 			stall *= 3
 		}
 		s.SetLink(from, to, cluster.Link{Cut: true})
@@ -36,7 +37,6 @@ func (s scene) lose(ctx context.Context, from, to *cluster.Node) {
 
 // P8: a leader whose messages all arrive, but late, must not keep a healthy majority waiting.
 func TestLeaderWithABadLinkGivesWay(t *testing.T) {
-	t.Parallel()
 	for _, fault := range []string{"delay", "loss"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -142,7 +142,6 @@ func TestNodeWithABadLinkKeepsNoCallWaiting(t *testing.T) {
 
 // Where no voter is better placed, an election would only add a pause.
 func TestLeaderStaysWhenEveryLinkIsSlow(t *testing.T) {
-	t.Parallel()
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
 	s.populate()
 	term := s.Term()

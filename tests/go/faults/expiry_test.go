@@ -51,7 +51,6 @@ func (s scene) awaitExpiry(via *cluster.Node, lease int64, from history.Time) {
 // Nodes whose clients may be unable to renew hold expiry back, but only by 3 s and a quarter of
 // the TTL, however many of them take turns.
 func TestTroubledNodesDelayExpiryOnlySoLong(t *testing.T) {
-	t.Parallel()
 	s := start(t, trial.Config{Direct: true, Replicas: 2})
 	s.populate()
 	leader, followers := s.roles()
@@ -71,7 +70,6 @@ func TestTroubledNodesDelayExpiryOnlySoLong(t *testing.T) {
 
 // One node's slow link delays its neighbours' pings too, but they must not pass for most nodes.
 func TestOneSlowLinkDelaysExpiryOnlySoLong(t *testing.T) {
-	t.Parallel()
 	for _, role := range []string{"leader", "source"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
@@ -108,7 +106,6 @@ func (s scene) starve(nodes ...*cluster.Node) (stop func()) {
 // While most nodes are starved, expiry waits and their sessions live. Once they have recovered or
 // died, or a removal has made them fewer than most, nothing of that may linger.
 func TestExpiryResumesWhenMostNodesAreNoLongerInTrouble(t *testing.T) {
-	t.Parallel()
 	for _, ending := range []string{"recover", "die", "leave"} {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -278,12 +279,21 @@ func TestFullLinkAdmitsInOrderAndLosesNothing(t *testing.T) {
 // A health check between two calls is not one that was sent while waiting.
 func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
 	const line, clients = 120, 8
+	const endedPuts = `grpc_server_handled_total{grpc_code=%q,grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"}`
 	s := start(t, trial.Config{Voters: 3, PlainDisks: true})
 	_, followers := s.roles()
 	node := followers[0]
 	s.narrow(node)
 	fillLink(t, s.Cluster, node)
 	endLine := s.keepLine(node, line)
+	ctx, cancel := trial.Deadline()
+	defer cancel()
+	haveAllCancellationsArrived := func() bool {
+		// A call ends by its client's reset or by its deadline. A series is absent while it is zero.
+		reset, _ := node.Metric(fmt.Sprintf(endedPuts, "Canceled"))
+		overdue, _ := node.Metric(fmt.Sprintf(endedPuts, "DeadlineExceeded"))
+		return reset+overdue >= clients
+	}
 	s.must(each(clients, clients, func(i int) error {
 		c, err := s.newcomer(node)
 		if err != nil {
@@ -295,7 +305,9 @@ func TestFullLinkKeepsAClientWhoseCallWasCancelled(t *testing.T) {
 		if put := c.Put(hurried, s.Load.Key("cancelled/%d", i), 0, 0); put.Outcome != history.Unknown {
 			return fmt.Errorf("a call did not wait in line: %v", put)
 		}
-		time.Sleep(time.Second) // For the node to hear of the cancellation.
+		if !load.Until(ctx, haveAllCancellationsArrived) {
+			return errors.New("the node did not count every cancelled call")
+		}
 		if err := s.checkHealth(c); err != nil {
 			return err
 		}

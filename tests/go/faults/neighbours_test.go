@@ -132,7 +132,6 @@ func floodWithHandshakes(t *testing.T, endpoints []string) {
 
 // P8: disks that are all slow are no reason to change the leader, or to lose a session.
 func TestSlowDisksCostNoElectionAndNoSession(t *testing.T) {
-	t.Parallel()
 	s := start(t, trial.Config{Direct: true, Replicas: 1, Flags: frequentCheckpoints})
 	s.Load.Registers(pause)
 	for i := range sized(24, 1000) {

@@ -90,7 +90,6 @@ func TestOverloadBringsOnlyDelayAndRefusals(t *testing.T) {
 
 // Sessions that may use any node outlive the loss of a minority, and a planned restart of all.
 func TestSessionsSurviveFailoversAndRollingRestarts(t *testing.T) {
-	t.Parallel()
 	s := start(t, trial.Config{Direct: true, Flags: frequentCheckpoints})
 	s.Load.Registers(pause)
 	for range sized(50, 1000) {

@@ -65,7 +65,7 @@ func TestUnlockPassesMoreWaitersThanAConnectionHasStreams(t *testing.T) {
 
 func TestRenewalPassesThousandsOfSlowReadsOnItsConnection(t *testing.T) {
 	const reads = 10_000
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	client := r.client(r.first)
 	atOnce(size(1000, 2000), func(batch int) {
 		var puts []clientv3.Op
@@ -95,7 +95,7 @@ func TestRenewalPassesThousandsOfSlowReadsOnItsConnection(t *testing.T) {
 }
 
 func TestInterleavedUploadsAreNotRefusedHalfWay(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	kv, puts := pb.NewKVClient(r.connect(r.first)), size(150, 1000)
 	request := &pb.PutRequest{Key: []byte("key"), Value: []byte(mebibyte)}
 	grown := r.growth(atOnce(puts, func(int) {

@@ -34,8 +34,15 @@ type rig struct {
 	first *cluster.Node
 }
 
+// newRig starts a cluster for a test that runs beside others.
 func newRig(t *testing.T, config cluster.Config) *rig {
 	t.Parallel()
+	return newSerialRig(t, config)
+}
+
+// newSerialRig starts a cluster for a test that needs the cores to itself, because it sets a limit
+// on time or memory, or judges a race.
+func newSerialRig(t *testing.T, config cluster.Config) *rig {
 	nodes := cluster.StartT(t, config)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)

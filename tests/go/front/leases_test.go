@@ -74,7 +74,7 @@ func TestGrantThatWaitedForItsClientHasItsTTL(t *testing.T) {
 // A reader that stalls makes its own acknowledgements stale, and must cost nobody else anything.
 func TestSlowReaderDoesNotLengthenItsNeighboursLeases(t *testing.T) {
 	const renewals, ttl = 12_000, 2
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	node := r.first
 	r.must(node.Confine()) // So that both clients share a shard.
 	r.must(node.Restart())

@@ -62,7 +62,7 @@ func (r *rig) growth(work func()) (mebibytes int64) {
 
 func TestLargeEventIsNotCopiedForEachWatcher(t *testing.T) {
 	connections, streamsEach := size(200, 2000), 3
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	var streams []pb.Watch_WatchClient
 	for range connections {
 		conn := r.connect(r.first, smallWindow)
@@ -82,7 +82,7 @@ func TestLargeEventIsNotCopiedForEachWatcher(t *testing.T) {
 
 func TestLargeEventIsNotTranslatedForEachJSONWatcherAtOnce(t *testing.T) {
 	watchers := size(400, 6000)
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	web := r.web(1)
 	var streams []*bufio.Reader
 	for range watchers {
@@ -103,7 +103,7 @@ func TestLargeEventIsNotTranslatedForEachJSONWatcherAtOnce(t *testing.T) {
 
 func TestSlowJSONListsHoldLittleAndBlockNobody(t *testing.T) {
 	const values = 20
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	client := r.client(r.first)
 	for number := range values {
 		r.put(client, fmt.Sprint("key/", number), mebibyte)
@@ -126,7 +126,7 @@ func TestSlowJSONListsHoldLittleAndBlockNobody(t *testing.T) {
 }
 
 func TestUploadsOnManyConnectionsWaitOutsideTheNode(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	// A comparison carries the bytes, so that the node keeps none of them.
 	compare := &pb.Compare{Key: []byte("key"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(mebibyte)}}
 	message, err := proto.Marshal(&pb.TxnRequest{Compare: []*pb.Compare{compare}})
@@ -166,7 +166,7 @@ func (b barrier) Read([]byte) (int, error) {
 }
 
 func TestPutsOnManyConnectionsAllSucceed(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	clients := make([]*clientv3.Client, size(100, 3000))
 	for number := range clients {
 		clients[number] = r.client(r.first)
@@ -205,7 +205,7 @@ func (r *rig) assertShortValues(stream *bufio.Reader) {
 }
 
 func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	web, client := r.web(1), r.client(r.first)
 	// Each is owed a revision of its own, so they can share nothing.
 	prefixes := make([]string, 200)
@@ -230,7 +230,7 @@ func TestWatchersThatReadNothingMakeWayForOneThatDoes(t *testing.T) {
 }
 
 func TestStalledJSONWatchersOfManyRevisionsHoldUpNoReader(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	web, client := r.web(1), r.client(r.first)
 	// No two watchers are owed the same text: they start at different keys, or different revisions.
 	var puts []clientv3.Op
@@ -256,7 +256,7 @@ func TestStalledJSONWatchersOfManyRevisionsHoldUpNoReader(t *testing.T) {
 }
 
 func TestStalledJSONWatchersOfOneRevisionHoldUpNoReader(t *testing.T) {
-	r := newRig(t, cluster.Config{Size: 1})
+	r := newSerialRig(t, cluster.Config{Size: 1})
 	web, client := r.web(1), r.client(r.first)
 	streams := make([]*bufio.Reader, 600)
 	for number := range streams {
