@@ -7,6 +7,7 @@ use tidewater_node::NodeConfig;
 use tidewater_wire::NodeId;
 
 use crate::machine::url;
+use crate::scenario::Scenario;
 use crate::world::World;
 
 pub const MAX_EDGE: usize = 12;
@@ -15,7 +16,11 @@ impl World {
     /// Only beside few voters, where a second tier takes few replicas.
     pub fn build_edge(&mut self) {
         let voters = self.settings.layout.founders;
-        if voters > 3 || !self.dice.one_in(6) {
+        let has_tiers = match self.scenario {
+            Scenario::Random => voters <= 3 && self.dice.one_in(6),
+            steered => steered == Scenario::ReplicaTiers,
+        };
+        if !has_tiers {
             return;
         }
         let first_tier = 4 * (voters - 1).max(1);

@@ -45,7 +45,7 @@ impl World {
             ..self.settings.layout
         };
         let _span = tracing::info_span!("earlier").entered();
-        let mut earlier = World::at_peace(self.dice.number(), layout);
+        let mut earlier = World::at_peace(self.scenario, self.dice.number(), layout);
         earlier.demand("P8: a new cluster did not commit", |world| {
             world.oracle.revision().0 > 10
         });

@@ -20,19 +20,29 @@ pub enum Scenario {
     Twins,
     /// Most members start on bare mount points.
     LateVolumes,
+    /// Any number of members are wiped or killed.
+    Wipes,
     /// A member starts on the folders of another cluster.
     ForeignVolumes,
+    /// The restore that founded the cluster is repeated on a member.
+    RepeatedRestores,
     /// Most members lose their checkpoints.
     LostCheckpoints,
-    /// Checkpoints and their values are damaged.
-    DamagedCheckpoints,
+    /// The values of checkpoints are damaged.
+    DamagedValues,
     /// Every log is damaged, each in a different entry.
     DamagedLogs,
     /// The power fails in the middle of disk work.
     PowerFailures,
+    /// Members restart while the leader is away.
+    LeaderlessRestarts,
     /// Disks stall, fill up and fail to sync.
     FailingDisks,
-    /// The cluster abandons writes that one node still holds.
+    /// Links lose their large packets.
+    NarrowLinks,
+    /// Many replicas arrange themselves in tiers, while nodes are killed.
+    ReplicaTiers,
+    /// No faults strike, and then the cluster abandons writes that one node still holds.
     AbandonedHistory,
 }
 
@@ -42,33 +52,44 @@ pub(crate) struct Steering {
     pub faults: &'static [Fault],
     /// Whether any number of members may lose data.
     pub reckless: bool,
+    /// How many series of faults run side by side. Each strikes about once a second.
+    pub series: usize,
 }
 
 impl Scenario {
     /// `None` for [`Scenario::Random`].
     pub(crate) fn steering(self) -> Option<Steering> {
-        let (founders, faults): (_, &[Fault]) = match self {
+        let (founders, series, faults): (_, _, &[Fault]) = match self {
             Self::Random => return None,
-            Self::DeposedLeaders => (3, &[Depose, Isolate]),
-            Self::Rollbacks => (3, &[RollBackAWitness]),
-            Self::Twins => (3, &[Twin]),
-            Self::LateVolumes => (3, &[AllVolumesLate, Isolate]),
-            Self::ForeignVolumes => (3, &[ForeignVolume]),
-            Self::LostCheckpoints => (3, &[AllCheckpointsLost]),
-            Self::DamagedCheckpoints => (5, &[LoseCheckpoints, LoseValues]),
-            Self::DamagedLogs => (5, &[AllLogsRot]),
-            Self::PowerFailures => (3, &[Ambush, Ambush, Blackout]),
-            Self::FailingDisks => (3, &[StallDisk, FullDisk, FailSync]),
-            Self::AbandonedHistory => (3, &[]),
+            Self::DeposedLeaders => (3, 1, &[Depose, Isolate]),
+            Self::Rollbacks => (3, 1, &[RollBackAWitness]),
+            Self::Twins => (3, 1, &[Twin]),
+            Self::LateVolumes => (3, 1, &[AllVolumesLate]),
+            Self::Wipes => (3, 3, &[Wipe, Kill]),
+            Self::ForeignVolumes => (3, 3, &[ForeignVolume]),
+            Self::RepeatedRestores => (3, 1, &[RestoreAgain]),
+            Self::LostCheckpoints => (2, 3, &[AllCheckpointsLost, Isolate]),
+            Self::DamagedValues => (5, 2, &[LoseValues]),
+            Self::DamagedLogs => (3, 2, &[AllLogsRot]),
+            Self::PowerFailures => (3, 2, &[Ambush, Ambush, Blackout]),
+            Self::LeaderlessRestarts => (5, 2, &[Depose, PowerLoss]),
+            Self::FailingDisks => (3, 2, &[StallDisk, FullDisk, FailSync]),
+            Self::NarrowLinks => (3, 1, &[Narrow]),
+            Self::ReplicaTiers => (3, 1, &[Kill]),
+            Self::AbandonedHistory => (3, 0, &[]),
         };
         Some(Steering {
             layout: Layout {
                 founders,
-                restored: 0,
-                separate_logs: self == Self::ForeignVolumes,
+                restored: founders * usize::from(self == Self::RepeatedRestores),
+                separate_logs: matches!(self, Self::ForeignVolumes | Self::LateVolumes),
             },
             faults,
-            reckless: matches!(self, Self::LateVolumes | Self::LostCheckpoints),
+            reckless: matches!(
+                self,
+                Self::LateVolumes | Self::Wipes | Self::LostCheckpoints | Self::DamagedLogs
+            ),
+            series,
         })
     }
 }

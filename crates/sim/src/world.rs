@@ -30,6 +30,8 @@ use crate::scenario::Scenario;
 use crate::watchers::Watcher;
 
 const FAULT_STAGE: Duration = Duration::from_secs(12);
+/// How long a scenario holds its faults back, so that the cluster has data to lose.
+const WARM_UP: Duration = Duration::from_secs(2);
 /// How long a reckless run goes on once its faults have ended.
 const AFTERMATH: Duration = Duration::from_secs(8);
 /// Covers the longest message delay, a recovery that runs out of patience, and some elections.
@@ -80,7 +82,7 @@ pub struct World {
     pub now: Duration,
     pub dice: Dice,
     pub settings: Settings,
-    scenario: Scenario,
+    pub scenario: Scenario,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
@@ -110,20 +112,22 @@ impl World {
         };
         let steering = scenario.steering();
         let layout = steering.as_ref().map_or(layout, |steering| steering.layout);
-        let mut world = Self::at_peace(dice.number(), layout);
-        world.scenario = scenario;
-        world.nemesis = match steering {
+        let mut world = Self::at_peace(scenario, dice.number(), layout);
+        world.nemesis = match &steering {
             Some(steering) => Nemesis::steered(steering.faults, steering.reckless),
             None => Nemesis::new(&mut dice),
         };
         tracing::info!(?layout, nemesis = ?world.nemesis);
         let first_fault = dice.time(50 * MS..=3 * SECOND);
-        world.schedule(first_fault, Event::Nemesis(Move::Random));
+        let (warm_up, series) = steering.map_or((Duration::ZERO, 1), |it| (WARM_UP, it.series));
+        for _ in 0..series {
+            world.schedule(warm_up + first_fault, Event::Nemesis(Move::Random));
+        }
         world
     }
 
     /// A cluster under load, with no faults.
-    pub fn at_peace(seed: u64, layout: Layout) -> Self {
+    pub fn at_peace(scenario: Scenario, seed: u64, layout: Layout) -> Self {
         let mut dice = Dice::new(seed);
         let message = dice.size(100..=20_000) as usize;
         let limits = Limits {
@@ -141,7 +145,7 @@ impl World {
                 limits,
                 layout,
             },
-            scenario: Scenario::Random,
+            scenario,
             events: BTreeMap::new(),
             scheduled: 0,
             network,

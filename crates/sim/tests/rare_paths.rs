@@ -1,0 +1,120 @@
+//! Paths that few random seeds reach. Each must run, with every promise held, in a scenario that
+//! makes it likely.
+
+use tidewater_sim::{Scenario, run_seed};
+
+/// Each scenario runs this many seeds, even if fewer reach its paths.
+const LEAST_SEEDS: u64 = 10;
+/// At least one seed in twenty reaches each path, so the odds that this many miss are below 1 in 10^11.
+const MOST_SEEDS: u64 = 500;
+
+#[track_caller]
+fn assert_reaches(scenario: Scenario, paths: &[&str]) {
+    let mut missing = paths.to_vec();
+    for seed in 0..MOST_SEEDS {
+        match run_seed(scenario, seed) {
+            Ok(coverage) => missing.retain(|path| !coverage.counts.contains_key(*path)),
+            Err(reason) => panic!("seed {seed} of {scenario:?} failed: {reason}"),
+        }
+        if missing.is_empty() && seed + 1 >= LEAST_SEEDS {
+            return;
+        }
+    }
+    panic!("no seed of {scenario:?} reached {missing:?}");
+}
+
+#[test]
+fn rollbacks() {
+    assert_reaches(
+        Scenario::Rollbacks,
+        &["consensus: RollbackProved", "consensus: VoteWithheld"],
+    );
+}
+
+#[test]
+fn twins() {
+    assert_reaches(
+        Scenario::Twins,
+        &[
+            "consensus: Dismissed",
+            "node: stopped once replaced",
+            "run: twins were split at a change of voters",
+        ],
+    );
+}
+
+#[test]
+fn late_volumes() {
+    assert_reaches(
+        Scenario::LateVolumes,
+        &["run: a fault took the last copy of a write"],
+    );
+}
+
+#[test]
+fn foreign_volumes() {
+    assert_reaches(
+        Scenario::ForeignVolumes,
+        &["node: refused another cluster's folder"],
+    );
+}
+
+#[test]
+fn repeated_restores() {
+    assert_reaches(Scenario::RepeatedRestores, &["fault: RestoreAgain"]);
+}
+
+#[test]
+fn damaged_values() {
+    assert_reaches(
+        Scenario::DamagedValues,
+        &[
+            "node: apply waited for a damaged value",
+            "node: damaged values repaired by a peer",
+        ],
+    );
+}
+
+#[test]
+fn damaged_logs() {
+    assert_reaches(Scenario::DamagedLogs, &["run: gaps in three logs at once"]);
+}
+
+#[test]
+fn power_failures() {
+    assert_reaches(
+        Scenario::PowerFailures,
+        &["node: power failed inside History"],
+    );
+}
+
+#[test]
+fn leaderless_restarts() {
+    assert_reaches(Scenario::LeaderlessRestarts, &["consensus: Passed(Fence)"]);
+}
+
+#[test]
+fn failing_disks() {
+    assert_reaches(
+        Scenario::FailingDisks,
+        &["consensus: DiskStalled", "node: disk full in Log"],
+    );
+}
+
+#[test]
+fn narrow_links() {
+    assert_reaches(Scenario::NarrowLinks, &["consensus: LinkBlocked"]);
+}
+
+#[test]
+fn replica_tiers() {
+    assert_reaches(
+        Scenario::ReplicaTiers,
+        &["run: replicas settled in two tiers"],
+    );
+}
+
+#[test]
+fn abandoned_history() {
+    assert_reaches(Scenario::AbandonedHistory, &["run: load without faults"]);
+}
