@@ -123,23 +123,29 @@ public final class Store implements AutoCloseable {
   }
 
   private final ClientBuilder settings;
+  private final NewestGeneration generation;
   private final List<URI> nodes = new ArrayList<>();
   private long turn = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
   private Client current;
 
   /** The settings hold TLS and the login, and no endpoints. */
   public Store(ClientBuilder settings, List<String> endpoints) {
+    this(settings, endpoints, new NewestGeneration());
+  }
+
+  private Store(ClientBuilder settings, List<String> endpoints, NewestGeneration generation) {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("no endpoints");
     }
     this.settings = settings;
+    this.generation = generation;
     endpoints.forEach(endpoint -> nodes.add(URI.create(endpoint)));
     Collections.shuffle(nodes);
   }
 
   /** The same nodes and settings, on a connection of its own. */
   Store twin() {
-    return new Store(settings, nodes.stream().map(URI::toString).toList());
+    return new Store(settings, nodes.stream().map(URI::toString).toList(), generation);
   }
 
   /**
@@ -314,6 +320,11 @@ public final class Store implements AutoCloseable {
     }
     if (current == null) {
       var builder = settings.copy().endpoints(address()).authority(node().getAuthority());
+      // The copy shares its list of interceptors with the settings.
+      if (settings.interceptors() != null) {
+        builder.interceptors(settings.interceptors());
+      }
+      builder.interceptor(generation);
       // However long an answer may take, a machine that is down gets 3 s.
       builder.connectTimeout(Duration.ofSeconds(3)).maxInboundMessageSize(Integer.MAX_VALUE);
       current = builder.waitForReady(false).retryMaxAttempts(0).build();

@@ -7,7 +7,7 @@ import socket
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
-from threading import Event, Thread
+from threading import Event, Lock, Thread
 from typing import Any
 from urllib.parse import urlparse
 
@@ -33,6 +33,8 @@ QUIET = 6.0
 BRIEF = 2.5
 # Codes of refusals. The second is for a limit, or for lack of space.
 LEASE_GONE, EXHAUSTED = 5, 8
+# The header in which a restored cluster names its generation, as text that sorts by age.
+GENERATION = "tidewater-generation"
 
 
 class Stopped(Exception):
@@ -138,7 +140,14 @@ class Store:
         # Otherwise REQUESTS_CA_BUNDLE would replace `ca`.
         self._http.trust_env = False
         self._http.verify, self._http.cert = ca or True, cert
-        self._http.hooks["response"].append(raise_for_proxy)
+        self._http.hooks["response"].extend([raise_for_proxy, self._note_generation])
+        self._http.headers[GENERATION], self._generation_lock = "", Lock()
+
+    def _note_generation(self, reply: requests.Response, **_: object) -> None:
+        """Calls carry the newest generation seen, so a cluster that it superseded refuses them."""
+        with self._generation_lock:
+            newest = str(self._http.headers[GENERATION])
+            self._http.headers[GENERATION] = max(newest, reply.headers.get(GENERATION, ""))
 
     def _client(self, turn: int, timeout: float) -> Etcd3Client:
         node = self._nodes[turn % len(self._nodes)]

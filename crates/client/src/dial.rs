@@ -33,7 +33,7 @@ use tokio::{
 use crate::{
     client::NO_ANSWER,
     link::probe,
-    transport::{Connection, Endpoint, Metadata, Options},
+    transport::{Connection, Endpoint, Metadata, NewestGeneration, Options},
 };
 
 /// A silent endpoint gets this head start before the next one is dialled beside it.
@@ -64,6 +64,7 @@ type Countdown = dyn Fn() -> Option<Duration> + Send + Sync;
 
 pub(crate) struct Dialler {
     pub options: Options,
+    generation: Arc<NewestGeneration>,
     state: Mutex<State>,
     /// One for each session that is being renewed.
     sessions: Mutex<Vec<Weak<Countdown>>>,
@@ -122,6 +123,7 @@ impl Dialler {
         };
         Self {
             options,
+            generation: Arc::default(),
             state: Mutex::new(state),
             sessions: Mutex::default(),
             last_scan: Mutex::default(),
@@ -325,9 +327,12 @@ impl Dialler {
                     let is_learned = !given.contains(&endpoint);
                     let beside = former.clone().filter(|_| is_learned && learned_are_silent);
                     for endpoint in [endpoint].into_iter().chain(beside) {
-                        let options = self.options.clone();
+                        let (options, generation) = (self.options.clone(), self.generation.clone());
                         attempts.spawn(async move {
-                            (connect(&endpoint, &options, left).await, endpoint)
+                            (
+                                connect(&endpoint, &options, generation, left).await,
+                                endpoint,
+                            )
                         });
                     }
                     last_was_learned = is_learned;
@@ -412,14 +417,16 @@ impl State {
 async fn connect(
     endpoint: &Endpoint,
     options: &Options,
+    generation: Arc<NewestGeneration>,
     left: Option<SocketAddr>,
 ) -> Result<(Connection, SocketAddr), Status> {
-    let settings = (endpoint.clone(), options.clone());
+    let settings = (endpoint.clone(), options.clone(), generation);
     let greet = move |socket: TcpStream| {
-        let (endpoint, options) = settings.clone();
+        let (endpoint, options, generation) = settings.clone();
         let greeting = async move {
             let address = socket.peer_addr()?;
             let connection = Connection::over(socket, &endpoint, &options).await?;
+            connection.share_generation(generation);
             let answer = probe(&connection, false).await;
             answer.map_err(|status| io::Error::other(status.message))?;
             Ok((connection, address))

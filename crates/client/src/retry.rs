@@ -38,6 +38,7 @@ impl Failure {
         let is_any = |known: &[Status]| known.iter().any(|known| status.is(known));
         if is_any(&[
             errors::REFUSED,
+            errors::SUPERSEDED,
             errors::NO_LEADER,
             errors::TOO_MANY_REQUESTS,
             errors::NOT_SUPPORTED_FOR_LEARNER,
@@ -125,6 +126,7 @@ impl Backoff {
                     Some(hint) => {
                         refusing_for + hint >= OVERLOAD_PATIENCE && router.dialler.has_alternative()
                     }
+                    None if status.is(&errors::SUPERSEDED) => true,
                     // A refusal without a hint comes from a node that is going away.
                     None if status.is(&errors::REFUSED) => true,
                     None => {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use http::{HeaderMap, HeaderValue, StatusCode, header::CONTENT_TYPE};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header::CONTENT_TYPE};
 
 use crate::{
     End, ErrorCode, Limits, Request, Reset,
@@ -33,6 +33,11 @@ impl<B: Buf> Connection<B> {
     /// Its first write is the server's settings.
     pub fn new(limits: Limits) -> Self {
         Self(Rc::new(RefCell::new(Session::new(limits))))
+    }
+
+    /// Gives the head of every gRPC response one more short field. Call it before any input.
+    pub fn add_to_grpc_heads(&self, field: (HeaderName, HeaderValue)) {
+        self.0.borrow_mut().add_to_grpc_heads(field);
     }
 
     /// Takes in bytes, cut anywhere. After an error, write once more, for the GOAWAY, and hang up.

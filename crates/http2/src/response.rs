@@ -3,7 +3,7 @@
 //! Nearly every call sends the same two. Their fields enter the client's table once, and are one
 //! byte each from then on. All other fields go as plain literals, which need no table.
 
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 
 use crate::frame;
 
@@ -29,6 +29,8 @@ pub enum End {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Usual {
     ContentType,
+    /// See [`Encoder::extra`].
+    Extra,
     GrpcOk,
 }
 
@@ -36,7 +38,9 @@ enum Usual {
 #[derive(Default)]
 pub(crate) struct Encoder {
     /// The client's table, newest first.
-    table: [Option<Usual>; 2],
+    table: [Option<Usual>; 3],
+    /// A field that the head of every gRPC response has beside the content type.
+    pub extra: Option<Box<(HeaderName, HeaderValue)>>,
     /// The client has asked for a small table, and gets none.
     is_plain: bool,
     owes_resize: bool,
@@ -46,7 +50,7 @@ pub(crate) struct Encoder {
 impl Encoder {
     pub fn set_table_size(&mut self, size: u32) {
         if size < DEFAULT_TABLE_SIZE && !self.is_plain {
-            (self.is_plain, self.owes_resize, self.table) = (true, true, [None; 2]);
+            (self.is_plain, self.owes_resize, self.table) = (true, true, [None; 3]);
         }
     }
 
@@ -54,6 +58,9 @@ impl Encoder {
         self.put(out, stream, false, |it| {
             it.block.push(STATUS_200);
             it.usual(Usual::ContentType);
+            if it.extra.is_some() {
+                it.usual(Usual::Extra);
+            }
         });
     }
 
@@ -92,15 +99,20 @@ impl Encoder {
         if let Some(age) = self.table.iter().position(|it| *it == Some(field)) {
             return self.block.push(NEWEST + age as u8);
         }
-        let (name, value) = match field {
-            Usual::ContentType => ("content-type", "application/grpc"),
-            Usual::GrpcOk => ("grpc-status", "0"),
+        let extra;
+        let (name, value): (_, &[u8]) = match field {
+            Usual::ContentType => ("content-type", b"application/grpc"),
+            Usual::GrpcOk => ("grpc-status", b"0"),
+            Usual::Extra => {
+                extra = self.extra.clone().expect("it is sent only if it is set");
+                (extra.0.as_str(), extra.1.as_bytes())
+            }
         };
         if self.is_plain {
-            return self.field(LITERAL, name, value.as_bytes());
+            return self.field(LITERAL, name, value);
         }
-        self.table = [Some(field), self.table[0]];
-        self.field(ENTERED, name, value.as_bytes());
+        self.table = [Some(field), self.table[0], self.table[1]];
+        self.field(ENTERED, name, value);
     }
 
     fn fields(&mut self, fields: &HeaderMap) {

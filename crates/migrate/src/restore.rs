@@ -79,6 +79,7 @@ pub fn restore(
     let lineage = derive_number("restore", [&source.checksum, recipe.as_bytes(), METHOD]);
     let founding = Founding::begin(config, lineage)?;
     let BackupContents { header, state } = load(&source, progress)?;
+    let founding = founding.succeeding(&header, epoch);
 
     let dated = (!options.ignore_backup_date).then_some(header);
     let jump = jump_for(epoch, state.revision(), dated)?.max(floor);

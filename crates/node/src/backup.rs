@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! magic | version u32 | cluster u64 | seconds since 1970 u64 | term u64 | log index u64
+//! first cluster of its line u64 | epoch of its restore in microseconds u64
 //! (length u32 | a chunk of the state)... | 0 u32
 //! zeros up to a multiple of 512 bytes | SHA-256 of everything before
 //! ```
 //!
 //! Numbers are little-endian. The ending is that of an etcd snapshot, which `etcdctl snapshot
 //! save` insists on. History is left out because a restore has to compact all of it anyway.
-//! Version 1 has no term and no log index.
+//! Version 1 has no term and no log index. Only version 3 has the second line, and it is written
+//! only for a restored cluster, so that a build of format 3 reads the backups of any that it can run.
 
 use std::{
     io::{self, BufReader, Read},
@@ -20,7 +22,7 @@ use bytes::Bytes;
 use tidewater_consensus::Position;
 use tidewater_state::{CheckpointError, Chunk, State};
 use tidewater_storage::RealDisk;
-use tidewater_wire::{ClusterId, LogIndex, Term};
+use tidewater_wire::{ClusterId, Generation, LogIndex, Term};
 
 use crate::{
     NodeConfig, StartError,
@@ -30,7 +32,8 @@ use crate::{
 
 /// How every backup starts.
 pub const BACKUP_MAGIC: &[u8; 16] = b"Tidewater backup";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+const VERSION_WITHOUT_GENERATION: u32 = 2;
 const BLOCK_BYTES: u64 = 512;
 
 /// A backup's bytes, encoded as they are asked for, about 1 MiB at a time.
@@ -46,6 +49,7 @@ pub struct Backup {
 #[derive(Clone, Copy, Debug)]
 pub struct BackupHeader {
     pub cluster: ClusterId,
+    pub generation: Generation,
     pub taken_at: SystemTime,
     /// The last log entry that it holds, unless it is of version 1. Of two backups of one cluster,
     /// the greater is the better. Revisions cannot tell, since a deposed leader's may count writes
@@ -112,11 +116,21 @@ impl Backup {
             .as_secs();
         let Position { term, index } = point.position;
         let numbers = [point.cluster.0, seconds, term.0, index.0].map(u64::to_le_bytes);
+        let (version, generation) = match point.membership.ancestry.map(|it| it.generation) {
+            Some(it) => (
+                VERSION,
+                [it.origin.0, it.epoch_micros]
+                    .map(u64::to_le_bytes)
+                    .concat(),
+            ),
+            None => (VERSION_WITHOUT_GENERATION, Vec::new()),
+        };
         Self {
             header: [
                 &BACKUP_MAGIC[..],
-                &VERSION.to_le_bytes(),
+                &version.to_le_bytes(),
                 numbers.as_flattened(),
+                &generation,
             ]
             .concat(),
             chunks: Box::new(state.clone().into_chunks()),
@@ -232,8 +246,16 @@ impl<R: Read> Reader<R> {
                 index: LogIndex(number()?),
             }),
         };
+        let generation = match version {
+            ..=VERSION_WITHOUT_GENERATION => Generation::of(cluster, None),
+            _ => Generation {
+                origin: ClusterId(number()?),
+                epoch_micros: number()?,
+            },
+        };
         Ok(BackupHeader {
             cluster,
+            generation,
             taken_at: UNIX_EPOCH.checked_add(since_1970).unwrap_or(UNIX_EPOCH),
             position,
         })

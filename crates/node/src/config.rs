@@ -11,7 +11,7 @@ use std::{
 use rustls::{ClientConfig, ServerConfig, pki_types::CertificateDer};
 use tidewater_consensus::Profile;
 use tidewater_storage::RealDisk;
-use tidewater_wire::NodeId;
+use tidewater_wire::{ClusterId, NodeId};
 
 use crate::{
     StartError,
@@ -35,6 +35,8 @@ pub struct NodeConfig {
     pub cluster_state_existing: bool,
     /// The operator's word that a member which is not at its peer URLs is no clone.
     pub has_moved: bool,
+    /// The operator's word that this cluster, which was restored from the node's, does not replace it.
+    pub ignore_successor: Option<ClusterId>,
     /// Tells apart clusters that are founded on the same addresses.
     pub cluster_token: String,
     pub heartbeat: Duration,
@@ -67,6 +69,7 @@ impl Default for NodeConfig {
             initial_cluster: Vec::new(),
             cluster_state_existing: false,
             has_moved: false,
+            ignore_successor: None,
             cluster_token: "etcd-cluster".into(),
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),

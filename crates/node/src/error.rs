@@ -73,6 +73,20 @@ pub enum Fatal {
          theirs, move it away, and any --wal-dir too"
     )]
     Foreign,
+    #[error(
+        "this node's cluster has been superseded by cluster {0}, which was restored from it and was \
+         found at a member's address. Its data is kept, and may hold writes that the new cluster \
+         lacks: save them with `tidewater backup --from-data-dir`. To join the new cluster, run \
+         `tidewater member add` there, and start this node with empty folders. If that restore was \
+         a mistake, stop its nodes, and start this one with --ignore-successor {0}"
+    )]
+    Superseded(ClusterId),
+    #[error(
+        "this folder was restored or imported on a member of cluster {0}, which was still running, \
+         so it would serve other data beside that one. To rejoin that cluster, start with empty \
+         folders. To replace it, stop all of its nodes, empty the folders, and restore or import again"
+    )]
+    RestoredBeside(ClusterId),
 }
 
 impl Fatal {

@@ -13,15 +13,16 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use tidewater_consensus::Position;
 use tidewater_state::{Change, State};
 use tidewater_storage::{Checkpoints, Disk, FolderLock, Gap, History, RealDisk, StorageError};
-use tidewater_wire::{ClusterId, LogIndex, Revision, Term};
+use tidewater_wire::{Ancestry, ClusterId, LogIndex, Revision, Term};
 
 use crate::{
-    NodeConfig, StartError,
+    BackupHeader, NodeConfig, StartError,
     machine::{CHECKPOINT_FOLDER, Draft, HISTORY_FOLDER, IDENTITY_FILE, Identity, Point, Tuning},
 };
 
@@ -73,6 +74,16 @@ impl Founding {
             checkpoints: Checkpoints::open(side.folder(CHECKPOINT_FOLDER)?)?,
             data,
         })
+    }
+
+    /// Records that the new cluster succeeds the one that `backup` is from. `epoch` is the time of
+    /// the restore since 1970, and must be the same on every member.
+    pub fn succeeding(mut self, backup: &BackupHeader, epoch: Duration) -> Self {
+        self.identity.membership.ancestry = Some(Ancestry {
+            predecessor: backup.cluster,
+            generation: backup.generation.successor(epoch.as_micros() as u64),
+        });
+        self
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -12,7 +12,9 @@ use tidewater_consensus::{Core, MemberChange};
 use tidewater_flow::credit::Grant;
 use tidewater_state::{Auth, Proposal, Record, State, Withdrawal};
 use tidewater_storage::History;
-use tidewater_wire::{ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb};
+use tidewater_wire::{
+    Ancestry, ClusterId, LogIndex, NodeId, Revision, Status, Term, Url, errors, pb,
+};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -147,6 +149,11 @@ impl Node {
     /// Whether every member and connected replica knows format 2 or a later one. Once true it stays so.
     pub fn is_past_format_1(&self) -> bool {
         self.shared.store.is_past_format_1()
+    }
+
+    /// Where the cluster came from, if it was restored.
+    pub fn ancestry(&self) -> Option<Ancestry> {
+        self.shared.store.identity().membership.ancestry
     }
 
     pub fn cluster_id(&self) -> ClusterId {

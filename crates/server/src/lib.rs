@@ -20,6 +20,7 @@ pub mod config;
 mod counted;
 mod front;
 mod gauge;
+mod generation;
 mod logging;
 mod metrics;
 mod pool;

@@ -5,6 +5,7 @@ use std::{io, num::NonZero, sync::Arc};
 use tidewater_flow::memory::{Budget, Stock, Tuning};
 use tidewater_node::Node;
 use tidewater_state::ListCache;
+use tidewater_wire::Generation;
 use tokio::sync::watch;
 
 use crate::{
@@ -15,6 +16,7 @@ use crate::{
         clients::{Questions, rebalancing::Sessions, vanished_replicas::SeenReplicas},
         rounds::write_queue::SharedCredit,
     },
+    generation::OwnGeneration,
     metrics::Metrics,
     resources::{connection_limit::ConnectionLimit, load::Load, read_workers::Workers},
     summary::{LastSummary, Summary},
@@ -33,6 +35,7 @@ const LIST_CACHE_BYTES: usize = 96 << 20;
 pub(crate) struct Server {
     pub node: Node,
     pub config: Config,
+    pub generation: OwnGeneration,
     pub audit: Arc<Audit>,
     pub passwords: Passwords,
     pub token_uses: TokenUses,
@@ -67,6 +70,7 @@ impl Server {
             audit: Audit::start(&config.audit, &config.node.name, &mut metrics.registry)?,
             metrics,
             verifier: tls::client_verifier(&config).map_err(io::Error::other)?,
+            generation: OwnGeneration::new(Generation::of(node.cluster_id(), node.ancestry())),
             node,
             config,
             passwords: Passwords::start()?,

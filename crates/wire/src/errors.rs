@@ -81,6 +81,13 @@ pub const SESSION_EXPIRED: Status = Status::constant(Code::Unknown, "mutex: sess
 /// etcd's Go client repeats a write, so it must never be used once a write may have been proposed.
 pub const REFUSED: Status = Status::constant(Code::Unavailable, "there is no connection available");
 
+/// The request had no effect, because its client has used a later [`Generation`](crate::Generation).
+/// The Rust client and the Go module know the text.
+pub const SUPERSEDED: Status = Status::constant(
+    Code::Unavailable,
+    "tidewater: this cluster is superseded by a restored one that the client has used",
+);
+
 /// The only answer with this code that follows a write.
 pub const APPLIED_BUT_TOO_LONG: Status = Status::constant(
     Code::OutOfRange,

@@ -18,6 +18,7 @@ pub enum Bug {
     SwappedVoter,
     HastyFounding,
     IgnoredLineage,
+    IgnoredSuccessor,
     ErasedLog,
     UncheckedHistory,
 }
@@ -49,6 +50,7 @@ mod switch {
                 "swapped-voter" => Bug::SwappedVoter,
                 "hasty-founding" => Bug::HastyFounding,
                 "ignored-lineage" => Bug::IgnoredLineage,
+                "ignored-successor" => Bug::IgnoredSuccessor,
                 "erased-log" => Bug::ErasedLog,
                 "unchecked-history" => Bug::UncheckedHistory,
                 other => panic!("TIDEWATER_PLANTED_BUG names no bug: {other}"),

@@ -28,11 +28,14 @@ const (
 // errRefused is the text after which etcd's clients know that a write was not applied.
 var errRefused = status.Error(codes.Unavailable, "there is no connection available")
 
+// errSuperseded refuses a call that names a later generation than the node's cluster has.
+var errSuperseded = status.Error(codes.Unavailable, "tidewater: this cluster is superseded by a restored one that the client has used")
+
 // errDraining is gRPC's own, for a stream that a GOAWAY has named as never begun.
 var errDraining = status.Error(codes.Unavailable, "the connection is draining")
 
 var (
-	refusals      = []error{errRefused, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNotSupportedForLearner}
+	refusals      = []error{errRefused, errSuperseded, rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNotSupportedForLearner}
 	expiredLogins = []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty}
 )
 

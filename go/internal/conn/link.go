@@ -99,7 +99,7 @@ func (l *Link) send(ctx context.Context, repeats *Retry, method string, request,
 	defer l.Expect()()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream, err := l.conn.NewStream(ctx, &grpc.StreamDesc{}, method, options...)
+	stream, err := l.conn.NewStream(l.router.generation.addTo(ctx), &grpc.StreamDesc{}, method, options...)
 	if err != nil {
 		f := classify(err, nil)
 		f.unsent = true

@@ -112,8 +112,8 @@ func (r *Retry) turnedAway(link *Link, f *failure) {
 		if refusing+f.hint >= patienceWithLoad && nodes.hasOtherThan(link.address) {
 			wake.Offer(link.complaints, complaint{cause: f.err})
 		}
-	// A refusal without a hint comes from a node that is going away.
-	case errors.Is(f.err, errRefused):
+	// A refusal without a hint comes from a node that is going away, or whose cluster is superseded.
+	case errors.Is(f.err, errRefused), errors.Is(f.err, errSuperseded):
 		link.leave(f.err)
 	case refusing >= link.stayWithoutLeader():
 		r.refusedOn = nil

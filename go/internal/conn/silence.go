@@ -27,6 +27,7 @@ const (
 var errSilentStream = errors.New("a request went unanswered")
 
 func (l *Link) noteHeader(header metadata.MD) {
+	l.router.generation.learnFrom(header)
 	if len(header.Get("server"))+len(header.Get("via")) > 0 {
 		l.isProxied.Store(true)
 	}

@@ -86,7 +86,7 @@ func (l *Link) open(ctx context.Context, desc *grpc.StreamDesc, method string, o
 	if err != nil {
 		return nil, nil, err
 	}
-	stream, err := l.conn.NewStream(ctx, desc, method, options...)
+	stream, err := l.conn.NewStream(l.router.generation.addTo(ctx), desc, method, options...)
 	if err != nil {
 		return nil, nil, classify(err, nil)
 	}

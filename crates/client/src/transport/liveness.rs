@@ -3,7 +3,7 @@
 use std::{
     future::pending,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -17,6 +17,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::io::InspectReader;
+
+use super::NewestGeneration;
 
 /// A host that loses power sends no reset, so a waiting client has to ask.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +45,8 @@ pub(super) struct Liveness {
     /// Those of them that have no end in sight.
     lasting_calls: AtomicUsize,
     is_proxied: AtomicBool,
+    /// Shared by the connections of one `Client`. A connection that is used by itself has none.
+    pub generation: OnceLock<Arc<NewestGeneration>>,
     heard: AtomicBool,
     bytes_read: AtomicUsize,
     greeting: Notify,
@@ -174,8 +178,11 @@ impl OpenCall {
         self.liveness.heard.store(true, Relaxed);
     }
 
-    /// No node signs its replies with these, and most proxies do.
     pub fn note_head(&self, head: &HeaderMap) {
+        if let Some(newest) = self.liveness.generation.get() {
+            newest.learn_from(head);
+        }
+        // No node signs its replies with these headers, and most proxies do.
         if head.contains_key(header::SERVER) || head.contains_key(header::VIA) {
             self.liveness.is_proxied.store(true, Relaxed);
         }

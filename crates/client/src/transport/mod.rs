@@ -18,6 +18,7 @@
 //! ```
 
 mod endpoint;
+mod generation;
 mod liveness;
 mod stream;
 mod tls;
@@ -35,6 +36,7 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 pub use endpoint::{Endpoint, InvalidEndpoint};
+pub(crate) use generation::NewestGeneration;
 pub use liveness::Keepalive;
 use liveness::{Liveness, OpenCall};
 pub use stream::{Receiver, Sender};
@@ -141,6 +143,11 @@ impl Connection {
             endpoint: endpoint.clone(),
             liveness,
         })
+    }
+
+    /// From now on, its replies raise `newest`, and its calls carry that.
+    pub(crate) fn share_generation(&self, newest: Arc<NewestGeneration>) {
+        self.liveness.generation.get_or_init(|| newest);
     }
 
     /// Where this connection leads.
@@ -272,6 +279,9 @@ impl Connection {
         headers.insert(header::TE, HeaderValue::from_static("trailers"));
         if let Some(token) = &metadata.token {
             headers.insert(TOKEN, token.clone());
+        }
+        if let Some(newest) = self.liveness.generation.get() {
+            newest.add_to(headers);
         }
         if metadata.require_leader {
             headers.insert(HAS_LEADER, HeaderValue::from_static("true"));

@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Instant};
 
 use bytes::{Buf, BufMut};
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 
 use super::{Session, Stream};
 use crate::{
@@ -13,6 +13,10 @@ use crate::{
 };
 
 impl<B: Buf> Session<B> {
+    pub fn add_to_grpc_heads(&mut self, field: (HeaderName, HeaderValue)) {
+        self.encoder.extra = Some(Box::new(field));
+    }
+
     pub fn has_head(&self, id: u32) -> bool {
         self.streams.get(&id).is_some_and(|stream| stream.has_head)
     }

@@ -113,7 +113,7 @@ impl ConsensusThread {
                 self.driver.core.handle_unreachable(peer);
                 self.driver.core.set_sources(self.mesh.sources());
             }
-            Arrival::Occupied(peer, by) => self.driver.core.handle_occupant(peer, by),
+            Arrival::Occupied(peer, by) => self.driver.handle_occupant(peer, by, self.shared.now()),
             Arrival::Source => self.driver.core.set_sources(self.mesh.sources()),
         }
     }
@@ -124,7 +124,7 @@ impl ConsensusThread {
             return self.full_disks.handle_notice(now, peer, notice);
         }
         match Message::decode(bytes) {
-            Ok(message) => self.driver.core.handle_message(peer, message, now),
+            Ok(message) => self.driver.handle_message(peer, message, now),
             Err(error) => tracing::debug!(%peer, %error, "dropped a message"),
         }
     }

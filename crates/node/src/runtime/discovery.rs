@@ -1,4 +1,4 @@
-//! What a node does on the network before it knows who it is.
+//! What a node does on the network to learn who it is, and whether its cluster has been superseded.
 
 use std::{
     io,
@@ -9,8 +9,9 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_wire::Url;
 
+use super::Shared;
 use crate::{
-    NodeConfig, StartError,
+    Fatal, NodeConfig, StartError,
     machine::{self, Description, Enrolled, Enrolment, Heard, Step},
     peer::{CONNECT_TIMEOUT, Caller, Credentials, Listener, Lobby, SLOWEST_REDIAL},
 };
@@ -23,6 +24,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(25);
 const LONE_FOUNDER_LISTENS: Duration = Duration::from_secs(5);
 /// How often a node that is waiting says what for, once it has listened.
 const REMINDER: Duration = Duration::from_secs(10);
+/// How often a running node looks whether its dials have found a node of another cluster.
+const STRANGERS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Asks the peers, and answers them, until this node knows who it is.
 pub fn discover(
@@ -99,6 +102,23 @@ pub fn discover(
         }
         std::thread::sleep((waited / 32).clamp(FIRST_RETRY, SLOWEST_REDIAL));
     }
+}
+
+/// Runs for as long as the node does, and fails if it must stop for a successor.
+pub fn watch_for_successor(shared: &Shared) -> Result<(), Fatal> {
+    let caller = Caller::new(Credentials {
+        cluster: Default::default(),
+        lineage: 0,
+        ..shared.peers.credentials.clone()
+    });
+    let describe = |urls: &[String]| {
+        let urls: Vec<Url> = urls.iter().filter_map(|url| url.parse().ok()).collect();
+        describe_all(&caller, &urls).into_iter().flatten().collect()
+    };
+    while shared.pause(STRANGERS_INTERVAL) {
+        shared.store.look_for_successor(shared.now(), describe)?;
+    }
+    Ok(())
 }
 
 /// How long members get to dial this node. On a network, an attempt made before it was up has to

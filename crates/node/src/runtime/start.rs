@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, watch};
 use super::{
     Shared, apply, background,
     consensus::{ConsensusThread, Queues},
-    discovery::{discover, listen, parse_urls},
+    discovery::{discover, listen, parse_urls, watch_for_successor},
     fetching, log, mend,
 };
 use crate::{
@@ -277,6 +277,7 @@ fn spawn_background(shared: &Arc<Shared>, keeper: LogKeeper, caller: &Caller) ->
     })?;
     spawn(shared, "canvass", Priority::Background, background::canvass)?;
     spawn(shared, "notary", Priority::Upkeep, background::keep_notes)?;
+    spawn(shared, "successor", Priority::Upkeep, watch_for_successor)?;
     spawn(shared, "audit", Priority::Background, move |shared| {
         background::audit(shared, &hashes)
     })?;

@@ -67,6 +67,7 @@ impl Call {
         headers: &HeaderMap,
         names: &MetadataNames,
     ) -> Result<Self, Status> {
+        connection.shard.server.generation.check_request(headers)?;
         let deadline = metadata::timeout(headers)?.map(|timeout| Instant::now() + timeout);
         let token = headers
             .get(&names.token)

@@ -61,6 +61,7 @@ const USED: &[(Group, &[Row])] = &[
         ("initial-cluster-state", "STATE", "new, or existing for a node added by `member add` [default: new]"),
         ("initial-cluster-token", "TEXT", "Tells this cluster from others [default: etcd-cluster]"),
         ("member-moved", SWITCH, "Start at new peer URLs before `member update`, though most other voters are down"),
+        ("ignore-successor", "CLUSTER_ID", "Start although this cluster, which was restored from the node's, has superseded it"),
         ("replica-of", "PEER_URLS", "Run as a non-voting replica fed by these nodes"),
         ("heartbeat-interval", "MS", "Time between the leader's heartbeats [default: 100]"),
         ("election-timeout", "MS", "Silence after which a leader is replaced [default: 1000]"),
@@ -222,7 +223,11 @@ impl Flag {
     pub fn is_extension(self) -> bool {
         matches!(
             self.name,
-            "allow-unauthenticated" | "member-moved" | "replica-of" | "history-budget-bytes"
+            "allow-unauthenticated"
+                | "member-moved"
+                | "ignore-successor"
+                | "replica-of"
+                | "history-budget-bytes"
         ) || self.name.starts_with("audit-")
     }
 }

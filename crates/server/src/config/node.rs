@@ -3,6 +3,7 @@
 use std::{path::PathBuf, str::FromStr, time::Duration};
 
 use tidewater_node::{NodeConfig, Retention};
+use tidewater_wire::ClusterId;
 
 use super::{
     ConfigError, Url, advertised_urls, listen_urls, memory, parse_duration, settings::Settings,
@@ -113,6 +114,10 @@ pub fn read(
             )?
             .unwrap_or(false),
         has_moved: settings.is_on("member-moved")?,
+        ignore_successor: settings.get("ignore-successor", |text| {
+            let id = u64::from_str_radix(text, 16).map(ClusterId);
+            id.map_err(|_| "expected a cluster's id in hexadecimal, as the log gives it".to_owned())
+        })?,
         cluster_token: settings
             .text("initial-cluster-token")
             .map_or(defaults.cluster_token.clone(), str::to_owned),

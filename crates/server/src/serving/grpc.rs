@@ -51,6 +51,9 @@ pub(super) async fn serve(connection: &Rc<Connection>, socket: Socket) {
         stream_window: SHORT_REQUEST as u32,
         connection_window: CONNECTION_WINDOW,
     });
+    if let Some(header) = connection.shard.server.generation.header() {
+        http2.add_to_grpc_heads(header);
+    }
     let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
     let link = Link::new(connection, http2, socket, waker);
     let (mut calls, mut patience) = (Running::default(), None);

@@ -111,6 +111,7 @@ pub(super) async fn respond(
         }
     };
     add_hints(&success, response.headers_mut());
+    (response.headers_mut()).extend(connection.shard.server.generation.header());
     response
 }
 

@@ -8,6 +8,7 @@ mod persistence;
 mod relay;
 mod silence;
 mod states;
+mod successor;
 mod surprises;
 
 use std::time::Duration;

@@ -16,8 +16,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_consensus::{
-    self as consensus, ApplyTime, Committed, Core, Fate, MemberChange, Membership, Message, Output,
-    Position, Role, Seq, Write,
+    self as consensus, ApplyTime, Committed, Core, Fate, MemberChange, Membership, Message,
+    Occupant, Output, Position, Role, Seq, Write,
 };
 use tidewater_flow::sealing::Unsealed;
 use tidewater_wire::{LogIndex, NodeId, Status, errors};
@@ -33,7 +33,7 @@ const APPLY_BEHIND_ENTRIES: u64 = 8;
 const REMOVAL_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Driver<W, R> {
-    /// Messages, syncs and reports go straight to it. Only the driver polls it.
+    /// Syncs and reports go straight to it. Only the driver polls it.
     pub core: Core,
     store: Arc<Store>,
     board: Arc<Board<W, R>>,
@@ -44,6 +44,8 @@ pub struct Driver<W, R> {
     applied: Option<LogIndex>,
     next_sweep: Duration,
     removed_at: Option<Duration>,
+    /// Whether the core's last status named a leader.
+    has_leader: bool,
 }
 
 /// What the driver asks of the threads and sockets, in order.
@@ -120,7 +122,24 @@ impl<W, R> Driver<W, R> {
             applied: None,
             next_sweep: Duration::ZERO,
             removed_at: None,
+            has_leader: false,
         }
+    }
+
+    /// Drops the message, as the network might, while this cluster may have been superseded.
+    pub fn handle_message(&mut self, from: NodeId, message: Message, now: Duration) {
+        if self.has_leader || !self.store.view.strangers().hold_elections(now) {
+            self.core.handle_message(from, message, now);
+        }
+    }
+
+    /// The URL of `dialled` leads to another node. Call it at each attempt, a few times a second.
+    pub fn handle_occupant(&mut self, dialled: NodeId, occupant: Occupant, now: Duration) {
+        let view = &self.store.view;
+        if view.with_membership(|it| it.is_foreign(occupant.lineage)) && !self.store.is_replica() {
+            view.strangers().note(dialled, occupant.lineage, now);
+        }
+        self.core.handle_occupant(dialled, occupant);
     }
 
     /// `late` gets the outcome instead, if the write is applied after `caller` has timed out.
@@ -175,7 +194,7 @@ impl<W, R> Driver<W, R> {
         self.core.observe_log(|| self.store.uncovered_log());
         let mut outputs = std::mem::take(&mut self.outputs);
         self.core.poll(now, &mut outputs);
-        outputs.drain(..).for_each(|output| self.route(output));
+        outputs.drain(..).for_each(|output| self.route(output, now));
         self.outputs = outputs;
         if now >= self.next_sweep {
             self.sweep(now);
@@ -199,7 +218,7 @@ impl<W, R> Driver<W, R> {
         }
     }
 
-    fn route(&mut self, output: Output) {
+    fn route(&mut self, output: Output, now: Duration) {
         let effect = match output {
             Output::Send { to, message } => Effect::Send(to, message),
             Output::Write(write) => Effect::Write(write),
@@ -231,6 +250,10 @@ impl<W, R> Driver<W, R> {
                 Effect::Peers(membership)
             }
             Output::Status(status) => {
+                if self.has_leader && status.leader.is_none() {
+                    self.store.view.strangers().note_lost_leader(now);
+                }
+                self.has_leader = status.leader.is_some();
                 self.store.view.set_status(status);
                 Effect::Status(status)
             }

@@ -36,6 +36,11 @@ pub struct Identity {
     /// The data folder was found empty beside a used log, so it may be a bare mount point. The log
     /// is not trimmed against its checkpoints, which the real volume would hide.
     pub provisional: bool,
+    /// The cluster that this folder must not serve beside: its successor or, if the folder was
+    /// restored and has founded nothing, the live cluster that has this node as a member.
+    pub yields_to: Option<ClusterId>,
+    /// Clusters that were restored from this one, and beside which it has gone on. Newest first.
+    pub ignored_successors: Vec<ClusterId>,
 }
 
 #[derive(Message)]
@@ -58,6 +63,10 @@ struct Encoded {
     incomplete: bool,
     #[prost(bool, tag = "10")]
     provisional: bool,
+    #[prost(fixed64, optional, tag = "11")]
+    yields_to: Option<u64>,
+    #[prost(fixed64, repeated, tag = "12")]
+    ignored_successors: Vec<u64>,
 }
 
 impl Identity {
@@ -120,10 +129,7 @@ impl Identity {
             name: config.name.clone(),
             token,
             membership,
-            replica: false,
-            diverged: false,
-            incomplete: false,
-            provisional: false,
+            ..Self::default()
         })
     }
 
@@ -155,6 +161,7 @@ impl Identity {
             diverged: false,
             incomplete: false,
             provisional: false,
+            yields_to: None,
             ..self
         })
     }
@@ -249,6 +256,8 @@ impl Identity {
             diverged: self.diverged,
             incomplete: self.incomplete,
             provisional: self.provisional,
+            yields_to: self.yields_to.map(|cluster| cluster.0),
+            ignored_successors: self.ignored_successors.iter().map(|it| it.0).collect(),
             name: self.name.clone(),
         };
         encoded.encode_to_vec()
@@ -266,6 +275,8 @@ impl Identity {
             diverged: encoded.diverged,
             incomplete: encoded.incomplete,
             provisional: encoded.provisional,
+            yields_to: encoded.yields_to.map(ClusterId),
+            ignored_successors: (encoded.ignored_successors.into_iter().map(ClusterId)).collect(),
             name: encoded.name,
         })
     }

@@ -2,14 +2,17 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_consensus::{Membership, Status};
+
+use super::strangers::Strangers;
 
 pub struct ClusterView {
     /// The newest committed membership heard of, which may be ahead of what has been applied.
     membership: Mutex<Membership>,
     status: Mutex<Option<Status>>,
     is_claimed: AtomicBool,
+    strangers: Mutex<Strangers>,
 }
 
 impl ClusterView {
@@ -18,6 +21,7 @@ impl ClusterView {
             membership: Mutex::new(membership),
             status: Mutex::default(),
             is_claimed: AtomicBool::default(),
+            strangers: Mutex::default(),
         }
     }
 
@@ -46,6 +50,10 @@ impl ClusterView {
     /// Whether another cluster has dialled this node as one of its members.
     pub fn is_claimed(&self) -> bool {
         self.is_claimed.load(Relaxed)
+    }
+
+    pub(crate) fn strangers(&self) -> MutexGuard<'_, Strangers> {
+        self.strangers.lock()
     }
 
     pub fn mark_claimed(&self) {

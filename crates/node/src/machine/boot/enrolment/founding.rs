@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Enrolment, Goal, Heard, Step, Tenure};
 use crate::{
-    NodeConfig, StartError,
+    Fatal, NodeConfig, StartError,
     founding::FIRST_ENTRY,
     machine::{
         disk::{
@@ -35,8 +35,12 @@ pub(super) fn goal(identity: &Identity, has_data: bool) -> Goal {
     Goal::Found { flags, has_data }
 }
 
-/// A restore that was not told of the other members would leave each with a cluster of its own.
+/// Refuses a restored or imported folder that must found nothing.
 pub(super) fn check_restored(restored: &Identity, config: &NodeConfig) -> Result<(), StartError> {
+    if let Some(live) = restored.yields_to {
+        return Err(Fatal::RestoredBeside(live).into());
+    }
+    // A restore that was not told of the other members would leave each with a cluster of its own.
     if restored.is_alone() && !config.contact_urls().is_empty() {
         return Err(StartError::Config(format!(
             "{} was restored or imported as a cluster of one, but --initial-cluster names other \
@@ -85,6 +89,9 @@ impl Enrolment {
         let mut everyone = heard.contacts.iter().chain(&heard.diallers);
         if everyone.any(|peer| peer.is_founded() && has_own_record(peer)) {
             return self.begin(flags, has_data, entropy);
+        }
+        if has_data && self.stamp.record.is_none() {
+            self.yield_to_live_cluster(heard)?;
         }
 
         let (mut founders, mut awaited) = (Vec::new(), Vec::new());

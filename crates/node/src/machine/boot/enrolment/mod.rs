@@ -6,10 +6,12 @@
 //! | Anything else that a cluster has used | Asks its peers, and never founds |
 //! | Nothing, or a restore or an import | Joins its cluster if that has a leader, or takes part in [`founding`] |
 //! | Parts of two clusters or two members, or the mark of a divergence | Stops, changing nothing |
+//! | A cluster that has a [`successor`], or a restore beside a live cluster | Stops, and keeps its data |
 
 mod claims;
 mod founding;
 mod resuming;
+mod successor;
 
 use tidewater_storage::{DamagedLog, HardState, Log, LogOptions, StorageError};
 use tidewater_wire::{ClusterId, NodeId};

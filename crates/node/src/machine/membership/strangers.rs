@@ -1,0 +1,86 @@
+//! Nodes of other clusters that this node has found at its members' peer URLs.
+//!
+//! One of them may be of a cluster that supersedes this one. Until that is known, a node that has
+//! no leader must not help to elect one. `boot/enrolment/successor.rs` has the rules.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tidewater_wire::NodeId;
+
+/// A member's URL is dialled several times a second. A stranger not seen for this long has left.
+const GONE_AFTER: Duration = Duration::from_secs(2);
+/// A stranger that does not say what it is holds up elections for no longer than this.
+const LONGEST_HOLD: Duration = Duration::from_secs(10);
+/// A node that has had no leader for this long is treated as one that has just started. It is far
+/// longer than an election.
+const OUTAGE: Duration = Duration::from_secs(10);
+/// How often a stranger that has been cleared is asked again, so that the log repeats any warning.
+const REMINDER: Duration = Duration::from_secs(60);
+
+/// Times are those of the node's monotonic clock.
+#[derive(Default)]
+pub(crate) struct Strangers {
+    /// By the incarnation that was dialled.
+    found: BTreeMap<NodeId, Stranger>,
+    /// When this node last lost its leader. `None` if it has had none since it started.
+    lost_leader_at: Option<Duration>,
+}
+
+struct Stranger {
+    lineage: u64,
+    first_seen: Duration,
+    last_seen: Duration,
+    /// When it was last found to be no reason to stop.
+    cleared_at: Option<Duration>,
+}
+
+impl Strangers {
+    /// Records that a node of another `lineage` has answered in place of `dialled`.
+    pub fn note(&mut self, dialled: NodeId, lineage: u64, now: Duration) {
+        self.found.retain(|id, stranger| {
+            now < stranger.last_seen + GONE_AFTER && (*id != dialled || stranger.lineage == lineage)
+        });
+        let new = Stranger {
+            lineage,
+            first_seen: now,
+            last_seen: now,
+            cleared_at: None,
+        };
+        self.found.entry(dialled).or_insert(new).last_seen = now;
+    }
+
+    pub fn note_lost_leader(&mut self, now: Duration) {
+        self.lost_leader_at = Some(now);
+    }
+
+    /// For a node that has no leader: whether it has had none lately.
+    pub fn is_in_outage(&self, now: Duration) -> bool {
+        self.lost_leader_at.is_none_or(|at| now >= at + OUTAGE)
+    }
+
+    /// For a node that has no leader: whether it must ignore its peers' messages for now.
+    pub fn hold_elections(&self, now: Duration) -> bool {
+        let is_suspect = |(_, stranger): (_, &Stranger)| {
+            stranger.cleared_at.is_none() && now < stranger.first_seen + LONGEST_HOLD
+        };
+        self.is_in_outage(now) && self.present(now).any(is_suspect)
+    }
+
+    /// The incarnations at whose URLs a stranger should be asked what it is.
+    pub fn due(&self, now: Duration) -> Vec<NodeId> {
+        let is_due =
+            |stranger: &Stranger| stranger.cleared_at.is_none_or(|at| now >= at + REMINDER);
+        let due = self.present(now).filter(|(_, stranger)| is_due(stranger));
+        due.map(|(dialled, _)| *dialled).collect()
+    }
+
+    /// Records that the cluster of this `lineage` is no reason to stop.
+    pub fn clear(&mut self, lineage: u64, now: Duration) {
+        let same = self.found.values_mut().filter(|it| it.lineage == lineage);
+        same.for_each(|stranger| stranger.cleared_at = Some(now));
+    }
+
+    fn present(&self, now: Duration) -> impl Iterator<Item = (&NodeId, &Stranger)> {
+        (self.found.iter()).filter(move |(_, stranger)| now < stranger.last_seen + GONE_AFTER)
+    }
+}

@@ -1,0 +1,147 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tidewater/tests/internal/cluster"
+)
+
+// restoreAsCluster restores the backup on the nodes, as a cluster of only those. It does not start them.
+func (s *site) restoreAsCluster(backup string, nodes ...*cluster.Node) {
+	s.t.Helper()
+	var members []string
+	for _, node := range nodes {
+		members = append(members, node.Name+"="+node.PeerURL)
+	}
+	for _, node := range nodes {
+		node.SetFlag("--initial-cluster", strings.Join(members, ","))
+	}
+	s.restore(backup, time.Now(), nodes...)
+}
+
+func (s *site) clusterID(node *cluster.Node) (id string) {
+	s.insist(node, func(ctx context.Context, client *clientv3.Client) error {
+		reply, err := client.Get(ctx, "any")
+		if err == nil {
+			id = fmt.Sprintf("%x", reply.Header.ClusterId)
+		}
+		return err
+	})
+	return id
+}
+
+// refuseToStart starts the nodes. Each must exit without having answered, and give this reason.
+func (s *site) refuseToStart(reason string, nodes ...*cluster.Node) {
+	s.t.Helper()
+	s.start(nodes...)
+	for _, node := range nodes {
+		s.stops(node)
+		log := node.LogTail()
+		require.Contains(s.t, log[strings.LastIndex(log, "=== started")+1:], reason)
+	}
+}
+
+func TestLostSiteServesNothingWhenItReturns(t *testing.T) {
+	// The second restore is from a backup of the first one's cluster.
+	for name, restores := range map[string]int{"successor": 1, "successor's successor": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := openSite(t, 5)
+			lost, recovered := s.nodes[:3], s.nodes[3:]
+			s.write(lost[0], "shared", 10)
+			backup, shared := s.backUp(), s.keys
+			s.write(lost[0], "only in the old cluster", 5)
+			all := s.keys
+			s.serve(s.nodes...)
+			cluster.Kill(s.nodes...)
+			bringBack := s.setAside(recovered[0].DataDir)
+
+			s.keys = shared
+			for range restores {
+				s.restoreAsCluster(backup, recovered...)
+				s.start(recovered...)
+				s.serve(recovered...)
+				tidewater(t, "backup", backup, "--overwrite", "--endpoints="+recovered[0].ClientURL)
+			}
+			successor := s.clusterID(recovered[0])
+			s.refuseToStart("superseded by cluster "+successor, lost...)
+			s.serve(recovered...)
+
+			// They remember it while it is down, and have kept their data.
+			cluster.Kill(recovered...)
+			s.refuseToStart("superseded by cluster "+successor, lost...)
+			s.holds(lost[0], len(all))
+
+			// The operator goes back to the old cluster.
+			s.keys = all
+			bringBack()
+			for _, node := range lost {
+				node.SetFlag("--ignore-successor", successor)
+			}
+			s.start(s.nodes[:4]...)
+			s.serve(s.nodes[:4]...)
+		})
+	}
+}
+
+func TestRehearsalOnAMemberStopsNothing(t *testing.T) {
+	s := openSite(t, 5)
+	rest, rehearsal := s.nodes[:4], s.nodes[4]
+	s.write(rest[0], "before", 10)
+	backup := s.backUp()
+	s.Isolate(rehearsal)
+	s.restoreAsCluster(backup, rehearsal)
+	s.start(rehearsal)
+	s.serve(s.nodes...)
+
+	// One member is down as the others meet the rehearsal's cluster, and meets it as it starts.
+	rest[3].Kill()
+	s.serve(rest[:3]...)
+	s.Heal()
+	for _, node := range rest {
+		s.start(node)
+		s.eventually(node, func() error {
+			log, err := os.ReadFile(node.LogPath)
+			if err == nil && !strings.Contains(string(log), "restored from this one runs") {
+				err = errors.New("it has not reported the other cluster")
+			}
+			return err
+		})
+	}
+	s.serve(rest...)
+
+	cluster.Kill(rest...)
+	s.start(rest...)
+	s.write(rest[0], "after", 10)
+	s.serve(rest...)
+}
+
+func TestRestoreOnTheSoleFounderServesNothingBesideTheOthers(t *testing.T) {
+	s := openSite(t, 1)
+	founder := s.nodes[0]
+	second := s.addMember(s.nodes)
+	others := []*cluster.Node{second, s.addMember([]*cluster.Node{founder, second})}
+	backup := s.backUp()
+	s.write(second, "after the backup", 10)
+	s.restore(backup, time.Now(), founder)
+	reason := "member of cluster " + s.clusterID(second) + ", which was still running"
+	s.refuseToStart(reason, founder)
+	s.serve(others...)
+
+	// Nor does it found a successor by being the first to start after an outage.
+	cluster.Kill(others...)
+	s.refuseToStart(reason, founder)
+	s.wipe(founder)
+	s.start(others...)
+	s.serve(others...)
+	s.start(founder)
+	s.serve(founder)
+}
