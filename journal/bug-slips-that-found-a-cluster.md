@@ -12,4 +12,4 @@
 
 **Cost.** Whoever gives `existing` beside a file that says `new`, and means to found a cluster, must now give `new` in both. Empty founders that were started while the remains of their old cluster still ran need a restart.
 
-**Left.** A backup that is restored on a cluster's sole founder, with its old flags, serves the past beside the others. The guide's first step, to stop every node, prevents it.
+**Left.** A backup that is restored on a cluster's sole founder, with its old flags, serves the past beside the others. The guide's first step, to stop every node, prevents it. [Since fixed](bug-lost-site-returns.md).
