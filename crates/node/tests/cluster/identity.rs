@@ -125,6 +125,35 @@ fn empty_founders_that_have_heard_of_their_cluster_found_none_when_it_falls_sile
     assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
 }
 
+#[test]
+fn a_cluster_that_is_founded_again_has_a_new_id_that_its_flags_still_point_to() {
+    let mut founders = Founders::new();
+    let [first, second] = [(); 2].map(|()| {
+        founders.disks = [(); 3].map(|()| MemDisk::new());
+        assert!(founders.rounds(&[0, 1, 2]).iter().all(Result::is_ok));
+        founders.describe(&[1]).remove(0).identity
+    });
+    assert_ne!(first.cluster, second.cluster);
+    let mut config = Founders::config(0);
+    assert!(second.may_claim(&config));
+    config.cluster_token = "another".into();
+    assert!(!second.may_claim(&config));
+}
+
+#[test]
+fn founders_beside_one_of_format_3_keep_the_id_that_it_expects() {
+    let mut founders = Founders::new();
+    for number in [0, 1, 2].repeat(2) {
+        let mut answers = founders.describe(&[0, 1, 2]);
+        answers[(number + 1) % 3].identity.membership.format = 3;
+        hear(&mut founders.open(number), &answers, true, 100);
+    }
+    let founder = founders.open(0);
+    let of_flags = Identity::founder(&Founders::config(0), 0).unwrap().cluster;
+    assert_eq!(record_of(&founder), 100);
+    assert_eq!(founder.description().identity.cluster, of_flags);
+}
+
 fn record_of(founder: &Enrolment) -> u64 {
     founder.description().identity.membership.lineage
 }

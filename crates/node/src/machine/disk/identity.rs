@@ -1,7 +1,7 @@
 //! Which member of which cluster a data folder belongs to.
 //!
-//! Founders compute the members' ids and the cluster's from the flags that they share. Those are
-//! only labels: Raft goes by incarnations, and clusters are told apart by lineage.
+//! Founders compute the members' ids from the flags that they share. Those are only labels, since
+//! Raft goes by incarnations. Nodes tell clusters apart by lineage, and clients by the cluster's id.
 
 use std::sync::Arc;
 
@@ -79,7 +79,7 @@ impl Identity {
     /// that once had a member at this address dials it, so flags that name other members must point
     /// to this cluster: by giving its id or, for a node that must join, by a token that was chosen.
     pub fn may_claim(&self, config: &NodeConfig) -> bool {
-        let same_id = Self::founder(config, 0).is_ok_and(|own| own.cluster == self.cluster);
+        let same_id = Self::founder(config, 0).is_ok_and(|own| self.has_id_from(own.cluster));
         let same_chosen_token = self.token == token(config)
             && config.cluster_token != NodeConfig::default().cluster_token;
         let recognised = same_id || (config.must_join() && same_chosen_token);
@@ -139,6 +139,32 @@ impl Identity {
             .flat_map(|id| id.0.to_le_bytes())
             .collect();
         ClusterId(xxh3_64_with_seed(&ids, origin).max(1))
+    }
+
+    /// The id for a cluster that begins empty. `self` is its founding record, which still has the id
+    /// that the flags give. The lineage is mixed in, or a client would take a cluster that was founded
+    /// again from the same flags for the old one, and resume its watches there.
+    pub(crate) fn id_without_data(&self) -> ClusterId {
+        match self.membership.members.len() {
+            1 => self.mix_lineage_into(ClusterId(0)),
+            // A founder of format 3 would take any other id for that of a restore.
+            _ if self.membership.format < 4 => self.cluster,
+            _ => self.mix_lineage_into(self.cluster),
+        }
+    }
+
+    /// Whether the cluster's id comes from `of_flags`, which is what [`Self::founder`] gives.
+    pub(crate) fn has_id_from(&self, of_flags: ClusterId) -> bool {
+        [of_flags, self.mix_lineage_into(of_flags)].contains(&self.cluster)
+    }
+
+    /// Whether the cluster began without data: from flags that give the id `of_flags`, or on one node.
+    pub(crate) fn began_empty(&self, of_flags: ClusterId) -> bool {
+        self.has_id_from(of_flags) || self.has_id_from(ClusterId(0))
+    }
+
+    fn mix_lineage_into(&self, id: ClusterId) -> ClusterId {
+        ClusterId((id.0 ^ self.membership.lineage.rotate_left(32)).max(1))
     }
 
     /// Our identity in the cluster that this peer describes.

@@ -4,7 +4,6 @@
 //! address. It must stop once it learns so, but not for a mistyped `member add`, nor for the remains
 //! of a cluster, which have no leader.
 
-use super::founding::id_of_one;
 use crate::{
     Fatal, NodeConfig,
     machine::{
@@ -56,8 +55,7 @@ impl Identity {
     /// comes from its flags only if it was a founder.
     fn is_founded_again_beside(&self, peer: &Description, config: &NodeConfig) -> bool {
         let (ours, theirs) = (&self.membership, &peer.identity.membership);
-        let began_empty = self.cluster == id_of_one(ours)
-            || Self::founder(config, 0).is_ok_and(|new| new.cluster == self.cluster);
+        let began_empty = self.began_empty(Self::founder(config, 0).unwrap_or_default().cluster);
         let urls = |identity: &Self| {
             let mut seats = identity.membership.incarnations(self.id);
             seats.next().map(|(_, seat)| seat.peer_urls.clone())

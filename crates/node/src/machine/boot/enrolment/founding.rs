@@ -11,7 +11,7 @@
 //! imported, the empty ones begin as learners: they would otherwise elect a log without the data.
 //! Nobody serves until enough of them vote for a write to be on most of the founders' disks.
 
-use tidewater_consensus::{Member, Membership};
+use tidewater_consensus::Member;
 use tidewater_storage::{Log, Position, StorageError};
 use tidewater_wire::planted::Bug;
 use tidewater_wire::{ClusterId, NodeId};
@@ -193,7 +193,7 @@ impl Enrolment {
         record.membership.await_founders();
         record.membership.lineage = entropy.max(1);
         if !restored {
-            record.cluster = id_without_data(&record.membership, record.cluster);
+            record.cluster = record.id_without_data();
         }
         record
     }
@@ -218,7 +218,7 @@ impl Enrolment {
         let record = self.stamp.record.clone().expect("it has agreed");
         let members = &record.membership;
         // The record tells, since the restored folder may have been lost after it was drawn.
-        let is_restored = has_data || record.cluster != id_without_data(members, ClusterId(flags));
+        let is_restored = has_data || !record.began_empty(ClusterId(flags));
         if is_restored && members.is_voter(self.stamp.names.incarnation) {
             // Should the restored checkpoint be lost, an empty log would stand for an empty store.
             let mut log = Log::salvage(self.disks.log.clone(), self.log_options)?;
@@ -233,20 +233,6 @@ impl Enrolment {
         (self.goal, self.identity) = (Goal::Resume, record.clone());
         Ok(self.ready(record, Tenure::Kept, entropy))
     }
-}
-
-/// The id of a cluster that these founders begin empty. A restore or an import gives another.
-fn id_without_data(founders: &Membership, of_flags: ClusterId) -> ClusterId {
-    match founders.members.len() {
-        // The default flags would give every lone node the same id.
-        1 => id_of_one(founders),
-        _ => of_flags,
-    }
-}
-
-/// The id of this lineage, if one node began it empty.
-pub(super) fn id_of_one(membership: &Membership) -> ClusterId {
-    ClusterId(membership.lineage.rotate_left(32))
 }
 
 fn fingerprint(founders: &[&Description]) -> u64 {

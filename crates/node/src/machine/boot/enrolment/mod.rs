@@ -311,7 +311,7 @@ impl Enrolment {
         let named = (heard.contacts.iter()).filter(|Description { identity: peer, .. }| {
             config.must_join()
                 || is_same(peer)
-                || peer.cluster == self.identity.cluster
+                || peer.has_id_from(self.identity.cluster)
                 || (peer.token == self.identity.token && peer.find(config).is_some())
         });
         let dialling = (heard.diallers.iter())
