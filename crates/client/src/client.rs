@@ -4,10 +4,7 @@ use std::{fmt, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use prost::Message;
 use tidewater_wire::{Code, Method, Status, frame, pb};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, timeout, timeout_at},
-};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     Credentials, Error, Result, Revision,
@@ -26,10 +23,6 @@ const DEFAULT_STALE_AFTER: Duration = Duration::from_secs(10);
 const LEAST_STALE_AFTER: Duration = Duration::from_millis(300);
 /// Stands in for "never" without overflowing an [`Instant`].
 const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-const TOO_OLD: Status = Status::constant(
-    Code::Unimplemented,
-    "no endpoint that answered has this call: give one of a newer version",
-);
 pub(crate) const NO_ANSWER: Status = Status::constant(Code::Unavailable, "no answer in time");
 
 /// A handle to a cluster. Clones share one connection, made on first use.
@@ -209,34 +202,6 @@ impl Client {
         request: &impl Message,
     ) -> Result<Reply> {
         Ok(self.read_traced(method, request).await?.0)
-    }
-
-    /// As [`Client::read`], for a call that older versions lack. During a rolling upgrade it finds a
-    /// given endpoint that has it.
-    pub async fn read_from_newer<Reply: Message + Default + 'static>(
-        &self,
-        method: Method,
-        request: &(impl Message + Clone + 'static),
-    ) -> Result<Reply> {
-        let outcome = self.read(method, request).await;
-        let lacks_call = |error: &Error| matches!(error, Error::Rejected(status) if status.code == Code::Unimplemented);
-        if !outcome.as_ref().is_err_and(lacks_call) {
-            return outcome;
-        }
-        // All at once, since one of them may be down for its upgrade.
-        let mut answers = JoinSet::new();
-        for endpoint in self.router.dialler.given() {
-            let (client, request) = (self.clone(), request.clone());
-            answers.spawn(async move { client.ask(&endpoint, method, &request).await });
-        }
-        while let Some(answer) = answers.join_next().await {
-            match answer.expect("asking does not panic") {
-                Err(Error::Unavailable(_)) => {}
-                Err(error) if lacks_call(&error) => {}
-                answer => return answer,
-            }
-        }
-        Err(Error::Rejected(TOO_OLD))
     }
 
     pub(crate) async fn read_traced<Reply: Message + Default>(

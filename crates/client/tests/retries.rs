@@ -215,26 +215,6 @@ async fn a_write_that_was_only_refused_is_known_not_to_be_applied() {
 }
 
 #[tokio::test]
-async fn a_call_that_older_nodes_lack_finds_one_that_has_it() {
-    let lacking = || Answer::Fail(Status::constant(Code::Unimplemented, "unknown method"));
-    let read = async |answers: Vec<Answer>| {
-        let client = Client::new(nodes(3, answers).await.0).unwrap();
-        client.read_from_newer::<()>(Method::Locks, &()).await
-    };
-    assert_eq!(
-        read(vec![lacking(), lacking(), Answer::Silence]).await,
-        Ok(())
-    );
-    let denied = Answer::Fail(errors::PERMISSION_DENIED);
-    assert_eq!(
-        read(vec![lacking(), lacking(), lacking(), denied]).await,
-        Err(Error::Rejected(errors::PERMISSION_DENIED))
-    );
-    let none = read((0..4).map(|_| lacking()).collect()).await.unwrap_err();
-    assert!(none.to_string().contains("a newer version"), "{none}");
-}
-
-#[tokio::test]
 async fn a_rejection_is_final() {
     let (config, script) = nodes(2, [Answer::Fail(errors::NO_SPACE)]).await;
     let outcome = Client::new(config).unwrap().put("k", "v").await;

@@ -192,7 +192,7 @@ pub const HISTORY_TRANSFER: Target = Target {
     samples: || {
         vec![
             sealed_history(&MemDisk::new())
-                .export(whole_history(), usize::MAX)
+                .export_from(whole_history(), 0, &mut Default::default(), usize::MAX)
                 .unwrap(),
         ]
     },

@@ -93,12 +93,8 @@ impl Session {
                 let gap = span.gap();
                 let (history, segment) = (&store.history, store.tuning.history.segment_bytes);
                 let most = HISTORY_BYTES_PER_ANSWER.min(segment as usize / 4);
-                let exported = match span.taken {
-                    Some(taken) => {
-                        history.export_from(gap, taken as usize, &mut self.bookmark, most)
-                    }
-                    None => history.export(gap, most),
-                };
+                let taken = span.taken() as usize;
+                let exported = history.export_from(gap, taken, &mut self.bookmark, most);
                 exported.map(Bytes::from).map_err(|error| error.to_string())
             }
             Question::Remains(span) => {

@@ -340,9 +340,8 @@ async fn most_members_never_wait_for_history_and_none_waits_long_for_a_silent_on
 #[tokio::test]
 async fn a_member_does_not_wait_for_history_that_cannot_be_sent() {
     let holder = Manual::filled(3).await;
-    let (node, lacking) = (holder.without_history(), holder.without_history());
-    // Being too old to say what it holds, it is taken to hold everything.
-    let (peers, mut backfiller) = (OldPeer(lacking.store), Backfiller::default());
+    let node = holder.without_history();
+    let (peers, mut backfiller) = (Withholding(holder.store), Backfiller::default());
     let seconds = (0..10_000).find(|&second| !node.awaits_after(&mut backfiller, &peers, second));
     assert!(seconds >= Some(10) && !node.store.history.gaps().is_empty());
 }

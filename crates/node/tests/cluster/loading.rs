@@ -421,27 +421,6 @@ async fn a_borrowed_value_that_cannot_be_read_is_given_up_only_in_the_end() {
 }
 
 #[tokio::test]
-async fn values_are_repaired_from_peers_that_can_only_send_a_snapshot() {
-    let mut peer = Manual::filled(3).await;
-    let mut node = peer.restarted(0);
-    let before = node.store.state().revision();
-    for number in [10, 300] {
-        node.damage(number);
-    }
-    peer.overwrite(300..301);
-    node.overwrite(300..301);
-    assert!(node.load(&OldPeer(peer.store.clone())).unwrap());
-    node.assert_holds(|number| usize::from(number == 300));
-    // The value that the snapshot lacked comes with its history.
-    let mut backfiller = Backfiller::default();
-    for second in 0..20 {
-        let now = Duration::from_secs(second);
-        backfiller.step(&node.store, &peer.peer(), now).unwrap();
-    }
-    assert_eq!(node.replaced_after(before), originals(300..301));
-}
-
-#[tokio::test]
 async fn a_backup_from_the_folder_names_the_keys_whose_values_are_damaged() {
     let node = Manual::filled(1).await.restarted(0);
     node.damage(10);

@@ -75,12 +75,25 @@ impl Call for Direct {
     }
 }
 
-/// A peer of format 1, which cannot be asked for values.
-pub struct OldPeer(pub Arc<Store>);
+/// A peer that says what history it holds, but fails every request for it.
+pub struct Withholding(pub Arc<Store>);
 
-impl Peers for OldPeer {
+struct WithholdingCall(Session);
+
+impl Peers for Withholding {
     fn open(&self, _: NodeId) -> io::Result<Box<dyn Call>> {
-        Ok(Box::new(OldCall(Session::new(self.0.clone()))))
+        Ok(Box::new(WithholdingCall(Session::new(self.0.clone()))))
+    }
+}
+
+impl Call for WithholdingCall {
+    fn ask(&mut self, request: Request) -> io::Result<Response> {
+        const HISTORY_FIELD: u8 = 4;
+        let asks_for_history = prost::Message::encode_to_vec(&request)[0] >> 3 == HISTORY_FIELD;
+        Ok(self.0.answer(match asks_for_history {
+            true => Request::default(),
+            false => request,
+        }))
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_node::{
     Node,
-    machine::{self, Call, Disks, Enrolled, Identity, Mender, Mending, Session},
+    machine::{self, Call, Disks, Enrolled, Identity, Mender, Mending},
 };
 use tidewater_state::Op;
 use tidewater_storage::{Disk, Entry, Log, MemDisk, Position, read_small_file};
@@ -484,33 +484,6 @@ async fn a_log_that_could_not_be_read_is_used_once_it_can_be() {
     disk.make_readable();
     assert!(is_mended(&mender, &mut []));
     assert_eq!(keys_salvaged(disk), Some(KEYS));
-}
-
-#[tokio::test]
-async fn a_gap_is_closed_by_the_snapshot_of_a_peer_that_offers_no_entries() {
-    let mut cluster = filled(3, |member| {
-        if member.config.name != "n0" {
-            keep_whole_log(member);
-        }
-    })
-    .await;
-    // This leaves the first node's checkpoint past the damage, whichever frame that is in.
-    let applied = cluster.node(0).status().applied;
-    while cluster.node(0).status().checkpointed < applied {
-        put(cluster.node(0), "filler").await;
-    }
-    stop_all(&mut cluster).await;
-    let (disks, enrolled) = as_found(&cluster.members[0].disk);
-    let peer = machine::recover(disks, cluster.members[0].tuning.clone(), enrolled).unwrap();
-    peer.store.load_all().unwrap();
-
-    let member = &cluster.members[1];
-    damage_write(member, 10);
-    let (disks, enrolled) = as_found(&member.disk);
-    let mender = Mender::open(&disks, &member.tuning, &enrolled).unwrap();
-    assert!(!is_mended(&mender, &mut []));
-    let call = Box::new(OldCall(Session::new(peer.store)));
-    assert!(is_mended(&mender, &mut [call]));
 }
 
 #[tokio::test]

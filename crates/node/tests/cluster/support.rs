@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use tidewater_node::{
     Fatal, Node, NodeConfig, Role, StartError,
-    machine::{Call, Disks, Request, Response, Session, Tuning},
+    machine::{Disks, Tuning},
 };
 use tidewater_state::{Caller, Op, Proposal};
 use tidewater_storage::{Disk, HistoryOptions, LogOptions, MemDisk, Query, StorageError};
@@ -18,20 +18,6 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub members: Vec<Member>,
-}
-
-/// A node of format 1, which knows only the first few questions.
-pub struct OldCall(pub Session);
-
-impl Call for OldCall {
-    fn ask(&mut self, request: Request) -> std::io::Result<Response> {
-        let is_known = prost::Message::encode_to_vec(&request)[0] >> 3 <= 5;
-        Ok((self.0).answer(if is_known {
-            request
-        } else {
-            Request::default()
-        }))
-    }
 }
 
 pub struct Member {

@@ -42,8 +42,6 @@ const UNFINISHED: Format = Format {
     magic: *b"tidewater-hu",
     version: 1,
 };
-/// A caller that takes no parts is sent no longer revision.
-const LONGEST_WHOLE: Long = Long::from_bytes(64 << 20);
 const SOURCE: &str = "history from a peer";
 /// What a revision is taken to weigh, to make one backfill about one segment.
 const TYPICAL_REVISION_WEIGHT: u64 = 512;
@@ -150,14 +148,8 @@ impl History {
         }
     }
 
-    /// Encodes about `max_bytes` of changes from the start of `gap`, for the [`Backfill`] of a peer
-    /// that takes only whole revisions.
-    pub fn export(&self, gap: Gap, max_bytes: usize) -> Result<Vec<u8>, HistoryError> {
-        let page = self.whole_revisions(gap, max_bytes, LONGEST_WHOLE)?;
-        Ok(self.encode(gap.after, &page.ok_or(HistoryError::Missing)?, false))
-    }
-
-    /// The same for a peer that takes parts, and has [`taken`](Backfill::taken) so many changes.
+    /// Encodes about `max_bytes` of changes from the start of `gap`, for a peer's [`Backfill`] that
+    /// has [`taken`](Backfill::taken) so many changes. A long revision goes in parts.
     pub fn export_from(
         &self,
         gap: Gap,

@@ -220,14 +220,6 @@ impl Loading {
         !self.damaged.lock().is_empty()
     }
 
-    /// Every stub that a damaged block still lists, in key order.
-    pub fn all_damaged(&self) -> Vec<Record> {
-        let places = self.damaged.lock().clone().into_iter();
-        let mut stubs = Vec::from_iter(places.flat_map(|it| self.block(it).stubs.lock().clone()));
-        stubs.sort_unstable_by(|a, b| a.key().cmp(b.key()));
-        stubs
-    }
-
     /// Loads the next few blocks, and hands over their stubs for the state to settle. `None` once
     /// every block has been tried. Only one thread may call it.
     pub fn load_next(&self) -> Result<Option<Vec<Record>>> {

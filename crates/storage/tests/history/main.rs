@@ -46,7 +46,9 @@ fn sealed(model: &mut Model, count: usize) -> (MemDisk, History) {
 fn fill_gaps(history: &History, peer: &History) {
     while let Some(mut backfill) = history.backfill() {
         while let Some(gap) = backfill.wanted() {
-            let exported = peer.export(gap, 2000).unwrap();
+            let exported = peer
+                .export_from(gap, backfill.taken(), &mut Default::default(), 2000)
+                .unwrap();
             backfill.receive(history, &exported).unwrap();
         }
     }
@@ -437,14 +439,19 @@ fn a_backfill_refuses_damaged_or_misplaced_pages() {
     let (_, peer) = sealed(&mut model, 20);
     let history = open(&MemDisk::new(), OPTIONS, model.head);
     let gap = history.backfill().unwrap().wanted().unwrap();
-    let good = peer.export(gap, 1 << 20).unwrap();
+    let good = peer
+        .export_from(gap, 0, &mut Default::default(), 1 << 20)
+        .unwrap();
     let flipped = (0..good.len()).map(|at| {
         let mut bytes = good.clone();
         bytes[at] ^= 1;
         bytes
     });
     let after = gap.after.next();
-    for bad in flipped.chain([peer.export(Gap { after, ..gap }, 1 << 20).unwrap()]) {
+    for bad in flipped.chain([peer
+        .export_from(Gap { after, ..gap }, 0, &mut Default::default(), 1 << 20)
+        .unwrap()])
+    {
         assert!(history.backfill().unwrap().receive(&history, &bad).is_err());
     }
     assert_eq!(history.gaps(), [gap]);

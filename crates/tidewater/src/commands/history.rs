@@ -121,9 +121,7 @@ async fn print(client: &Client, events: &[Event], printer: &mut Printer) -> anyh
         let request = DateRevisionsRequest {
             revisions: numbers.collect(),
         };
-        let reply: DateRevisionsResponse = client
-            .read_from_newer(Method::DateRevisions, &request)
-            .await?;
+        let reply: DateRevisionsResponse = client.read(Method::DateRevisions, &request).await?;
         ensure!(reply.dates.len() == some.len(), "the reply lacks dates");
         for (events, date) in some.iter().zip(reply.dates) {
             for event in *events {

@@ -54,7 +54,7 @@ pub async fn run(args: LocksArgs) -> anyhow::Result<ExitCode> {
         limit: args.limit,
         waiters: args.waiters,
     };
-    let locks: LocksResponse = client.read_from_newer(Method::Locks, &request).await?;
+    let locks: LocksResponse = client.read(Method::Locks, &request).await?;
     let contenders = locks.queues.iter().flat_map(|queue| &queue.contenders);
     let leases = contenders.map(|contender| contender.lease).collect();
     let nodes = nodes::list(&client, &args.connect).await?;

@@ -67,7 +67,7 @@ impl Moment {
             is_age: self.is_age,
             at_end,
         };
-        let found = client.read_from_newer(Method::FindTime, &request);
+        let found = client.read(Method::FindTime, &request);
         found.await.map(Found)
     }
 }

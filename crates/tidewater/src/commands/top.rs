@@ -95,7 +95,7 @@ pub async fn run(args: TopArgs) -> anyhow::Result<ExitCode> {
         prefix: bytes(&args.prefix),
         limit: args.limit,
     };
-    // Not just any node: one of an older version lacks the call.
+    // Any node that has just answered will do.
     for (node, _) in &answers.replies {
         let one = std::slice::from_ref(*node);
         let space = nodes::ask(&client, one, Method::Space, &request).await?;

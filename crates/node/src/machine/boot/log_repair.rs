@@ -32,9 +32,7 @@ use crate::{
         checkpoint::{files::Shelf, image::Point},
         disk::{folders::Disks, identity::Identity, log_identity::Names},
         protocol::{
-            calls::{
-                Call, OTHER_LINEAGE, Question, Request, Response, UNKNOWN_QUESTION, ask, describe,
-            },
+            calls::{Call, OTHER_LINEAGE, Question, Request, Response, ask, describe},
             description::{Description, Stage},
             log_entries::{Offer, Wanted},
         },
@@ -160,15 +158,6 @@ impl Mender {
         answers.any(|peer| peer.stage == Stage::Led && !own.is_foreign_to(&peer.identity))
     }
 
-    /// A peer of format 1 offers no entries, but a snapshot of its says how far it has applied.
-    fn ask_old(&self, peer: &mut dyn Call) -> io::Result<Offer> {
-        let point = Point::decode(&ask(peer, Question::Snapshot(0))?).map_err(io::Error::other)?;
-        Ok(Offer {
-            entries: Vec::new(),
-            applied: is_ours(&self.description.identity, &point).then(|| position(&point).into()),
-        })
-    }
-
     /// Returns whether the gap has shrunk.
     fn close(&self, gap: LogGap, peers: &mut [Box<dyn Call>]) -> bool {
         let identity = &self.description.identity;
@@ -181,10 +170,8 @@ impl Mender {
         };
         let mut applied = Vec::new();
         for peer in peers {
-            let offer = match ask(&mut **peer, Question::Entries(wanted.clone())) {
-                Err(error) if error.to_string() == UNKNOWN_QUESTION => self.ask_old(&mut **peer),
-                answer => answer.and_then(|it| Offer::decode(it).map_err(io::Error::other)),
-            };
+            let answer = ask(&mut **peer, Question::Entries(wanted.clone()));
+            let offer = answer.and_then(|it| Offer::decode(it).map_err(io::Error::other));
             let Ok(offer) = offer else { continue };
             let mut log = self.log.write();
             if log.fill(offer.entries.into_iter().map(Entry::from).collect()) {

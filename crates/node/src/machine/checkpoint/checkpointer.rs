@@ -28,7 +28,7 @@ use crate::{
     Fatal,
     machine::{
         history::compaction::DateKeeper,
-        protocol::calls::{Call, Peers, Question, UNKNOWN_QUESTION, ask},
+        protocol::calls::{Call, Peers, Question, ask},
         store::Store,
     },
 };
@@ -680,10 +680,7 @@ impl Job {
     /// Asks the sender of a snapshot to seal its history, and returns whether it has yet to.
     fn awaits_sender(&mut self) -> io::Result<bool> {
         if let (Source::Peer(call), Some(through)) = (&mut self.source, self.unsealed_at_sender) {
-            let is_under_way = match ask(&mut **call, Question::Seal(through.0)) {
-                Err(error) if error.to_string() == UNKNOWN_QUESTION => false,
-                answer => !answer?.is_empty(),
-            };
+            let is_under_way = !ask(&mut **call, Question::Seal(through.0))?.is_empty();
             self.unsealed_at_sender.take_if(|_| !is_under_way);
         }
         Ok(self.unsealed_at_sender.is_some())

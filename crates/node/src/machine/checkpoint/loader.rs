@@ -14,17 +14,16 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 use prost::Message;
-use tidewater_state::{Chunk, Past, Record};
+use tidewater_state::{Past, Record};
 use tidewater_storage::{Fill, Io, Loading, Pace, Patience, StorageError};
 use tidewater_wire::{KeyRange, LogIndex, Revision};
 
-use super::image::Point;
 use crate::{
     Fatal,
     machine::{
         history::backfill::WARNING_INTERVAL,
         protocol::{
-            calls::{Call, OTHER_LINEAGE, Peers, Question, UNKNOWN_QUESTION, ask},
+            calls::{Call, OTHER_LINEAGE, Peers, Question, ask},
             values::{OfferedValues, Version, WantedValues},
         },
         store::Store,
@@ -166,17 +165,13 @@ impl Loader {
             .other_voters()
             .into_iter()
             .map(|peer| peers.open(peer));
-        let (mut compacted, mut old_peer) = (Vec::new(), None);
+        let mut compacted = Vec::new();
         let is_among = |keys: &[Bytes], stub: &Record| keys.iter().any(|key| key == stub.key());
         for call in self.call.take().map(Ok).into_iter().chain(others) {
             let asked =
                 call.map(|mut call| (fetch(store, loading.revision, &stubs, &mut *call), call));
             let (offer, call) = match asked {
                 Ok((Ok(offer), call)) => (offer, call),
-                Ok((Err(error), call)) if error.to_string() == UNKNOWN_QUESTION => {
-                    old_peer.get_or_insert(call);
-                    continue;
-                }
                 Ok((Err(error), _)) | Err(error) => {
                     tracing::debug!(%error, "a peer did not repair values");
                     self.last_error = Some(error);
@@ -191,40 +186,12 @@ impl Loader {
                 break;
             }
         }
-        if let Some(mut call) = old_peer.filter(|_| !stubs.is_empty()) {
-            // One snapshot serves every damaged block.
-            let mut all = loading.all_damaged();
-            match fill_from_snapshot(store, &all, &mut *call) {
-                Ok(()) => {
-                    store.finish_with(loading, &mut all, |_| true);
-                    stubs.retain(|stub| all.contains(stub));
-                    compacted.extend(stubs.iter().map(|stub| Bytes::copy_from_slice(stub.key())));
-                }
-                Err(error) => tracing::warn!(%error, "an older peer did not repair values"),
-            }
-        }
         let awaited = store.apply.awaited_value();
         if awaited.is_some_and(|stub| stubs.contains(&stub) && is_among(&compacted, &stub)) {
             store.apply.request_snapshot();
         }
         stubs
     }
-}
-
-/// A stub that this leaves cold has been replaced, by an entry that this node may have yet to apply.
-fn fill_from_snapshot(store: &Store, stubs: &[Record], call: &mut dyn Call) -> io::Result<()> {
-    let point = ask(call, Question::Snapshot(store.applied().0))?;
-    let point = Point::decode(&point).map_err(io::Error::other)?;
-    if store.membership().is_foreign(point.membership.lineage) {
-        return Err(io::Error::other(OTHER_LINEAGE));
-    }
-    while let bytes = ask(call, Question::NextChunk(()))?
-        && !bytes.is_empty()
-    {
-        let chunk = Chunk::decode(&bytes).map_err(io::Error::other)?;
-        Record::fill_all(stubs, chunk.records().map(Record::wire));
-    }
-    Ok(())
 }
 
 /// Watches would wait for ever at a change whose previous value was forgotten.

@@ -30,7 +30,7 @@ impl Usher {
         self.standstill = None;
     }
 
-    /// Whether what is offered does not arrive, as when an older build cannot send it.
+    /// Whether history that a peer offers keeps failing to arrive, as when that peer cannot read it.
     fn is_in_vain(&mut self, wanted: &[Gap], now: Duration) -> bool {
         self.standstill.take_if(|(before, ..)| before != wanted);
         let (_, since, rounds) = (self.standstill).get_or_insert_with(|| (wanted.to_vec(), now, 0));

@@ -13,7 +13,7 @@ use tidewater_wire::Revision;
 
 use crate::Retention;
 use crate::machine::{
-    protocol::calls::{Peers, Question, UNKNOWN_QUESTION, ask},
+    protocol::calls::{Peers, Question, ask},
     store::Store,
 };
 
@@ -113,12 +113,9 @@ impl Canvasser {
             let answer = (peers.open(voter))
                 .and_then(|mut call| ask(&mut *call, Question::Affordable(limit)));
             let affordable = &mut store.retention.answers.lock();
-            match answer {
-                Ok(mut from) => affordable.insert(voter, from.try_get_i64_le().ok().map(Revision)),
-                Err(error) if error.to_string() == UNKNOWN_QUESTION => {
-                    affordable.insert(voter, None)
-                }
-                Err(_) => affordable.remove(&voter),
+            match answer.ok().and_then(|mut from| from.try_get_i64_le().ok()) {
+                Some(from) => affordable.insert(voter, Revision(from)),
+                None => affordable.remove(&voter),
             };
         }
     }
@@ -178,17 +175,13 @@ impl Store {
         Ok(cut.max(floor).unwrap_or_default())
     }
 
-    /// The revision before which most voters cannot keep history. One that does not answer is no reason to compact, and one that is too old to say is
-    /// taken to be like this one.
+    /// The revision before which most voters cannot keep history. One that does not answer is no
+    /// reason to compact.
     fn affordable_to_majority(&self, limit: u64) -> Result<Option<Revision>, StorageError> {
         let (own, others) = (self.affordable_from(limit)?, self.other_voters());
         *self.retention.limit.lock() = Some(limit);
         let answers = self.retention.answers.lock();
-        let of = |voter| {
-            answers
-                .get(voter)
-                .map_or(Revision(0), |it| it.unwrap_or(own))
-        };
+        let of = |voter| answers.get(voter).copied().unwrap_or_default();
         let mut all = Vec::from_iter(others.iter().map(of).chain([own]));
         all.sort_unstable();
         Ok(Some(all[(all.len() - 1) / 2]).filter(|from| *from > Revision(0)))

@@ -7,7 +7,7 @@ use tidewater_storage::Gap;
 
 use super::transfers::Arrival;
 use crate::machine::{
-    protocol::calls::{Call, Question, Span, UNKNOWN_QUESTION, ask},
+    protocol::calls::{Call, Question, Span, ask},
     store::Store,
 };
 
@@ -45,18 +45,9 @@ impl Holdings {
         }
     }
 
-    /// A peer that is too old to know the question is taken to hold everything. So nothing is
-    /// given up on its account, and it is asked for whatever is missing.
     pub fn ask(store: &Store, call: &mut dyn Call) -> io::Result<Self> {
-        let answer = match ask(call, Question::Holdings(store.membership().lineage)) {
-            Err(error) if error.to_string() == UNKNOWN_QUESTION => {
-                return Ok(Self {
-                    held: vec![store.history.retained()],
-                    ..Self::default()
-                });
-            }
-            answer => Encoded::decode(answer?)?,
-        };
+        let question = Question::Holdings(store.membership().lineage);
+        let answer = Encoded::decode(ask(call, question)?)?;
         let gaps = |spans: Vec<Span>| spans.iter().map(Span::gap).collect();
         Ok(Self {
             held: gaps(answer.held),

@@ -6,13 +6,13 @@ use tidewater_storage::Gap;
 use tidewater_wire::NodeId;
 
 use crate::machine::{
-    protocol::calls::{Peers, Question, Span, UNKNOWN_QUESTION, ask},
+    protocol::calls::{Peers, Question, Span, ask},
     store::Store,
 };
 
 pub(crate) const NOT_LACKING: &str = "it may have those revisions whole";
 
-/// This node's remains, and those of each of `members` that is not too old to keep any.
+/// This node's remains, and those of each of `members`.
 pub(crate) fn gather_remains(
     store: &Store,
     peers: &dyn Peers,
@@ -30,11 +30,9 @@ pub(crate) fn gather_remains(
                 lineage: store.membership().lineage,
                 taken: Some(remains.len() as u64),
             });
-            match ask(&mut *call, question) {
-                Err(error) if error.to_string() == UNKNOWN_QUESTION => break,
-                Err(error) => return Err(error),
-                Ok(page) if page.is_empty() => break all.push(remains),
-                Ok(page) => remains.extend(page),
+            match ask(&mut *call, question)? {
+                page if page.is_empty() => break all.push(remains),
+                page => remains.extend(page),
             }
         }
     }

@@ -9,6 +9,6 @@ use tidewater_wire::{NodeId, Revision};
 pub(crate) struct RetentionPoll {
     /// The limit on history's size in bytes, which the poll asks about. It is set once this node leads.
     pub(super) limit: Mutex<Option<u64>>,
-    /// The oldest revision that each other voter can keep, or `None` if it is too old to say.
-    pub(super) answers: Mutex<BTreeMap<NodeId, Option<Revision>>>,
+    /// The oldest revision that each other voter can keep.
+    pub(super) answers: Mutex<BTreeMap<NodeId, Revision>>,
 }

@@ -77,8 +77,8 @@ pub(crate) struct Span {
     /// The caller's, since equal revisions mean nothing between clusters.
     #[prost(fixed64, tag = "3")]
     pub lineage: u64,
-    /// The caller takes a long revision in parts, and has so many changes of the first. Older builds
-    /// neither say nor heed this, and send only whole revisions. Of remains, it has so many bytes.
+    /// How many changes of the first revision the caller has already, or how many bytes of remains.
+    /// It is sent even when it is zero, or build d0e4c37 would refuse to split a long revision.
     #[prost(uint64, optional, tag = "4")]
     pub taken: Option<u64>,
 }

@@ -26,7 +26,7 @@ pub struct Description {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub enum Stage {
-    /// Part of a cluster that has a leader. A node of format 1 says no more than this.
+    /// Part of a cluster that has a leader.
     Led = 0,
     Leaderless = 1,
     /// It has never been part of a cluster, and its flags let it found one.
@@ -35,7 +35,7 @@ pub enum Stage {
     Searching = 3,
 }
 
-/// These follow the identity's fields, so that a node of format 1 reads the whole as an identity.
+/// The fields of a description that follow its identity's, in the same protobuf message.
 #[derive(Message)]
 struct Encoded {
     #[prost(fixed64, optional, tag = "100")]
@@ -95,7 +95,7 @@ impl Description {
         let encoded =
             Encoded::decode(bytes).map_err(|error| Fatal::unreadable("a description", error))?;
         Ok(Self {
-            incarnation: encoded.incarnation.map_or(identity.id, NodeId),
+            incarnation: NodeId(encoded.incarnation()),
             stage: Stage::try_from(encoded.stage).unwrap_or(Stage::Searching),
             copied: encoded.copied,
             flags: encoded.flags,
