@@ -2,7 +2,7 @@
 
 mod backup_role;
 
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, time::Duration};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
@@ -11,6 +11,7 @@ use tidewater_cluster::Spec;
 
 use crate::{
     calls::{Caller, password, under},
+    signals::metric,
     support::{TestCluster, eventually, fail, json_lines, spec, tidewater},
     web_client::{base64, get},
 };
@@ -199,32 +200,24 @@ async fn limits_what_they_refuse_and_kicks_are_recorded() {
 
 #[tokio::test]
 async fn a_write_whose_fate_is_open_is_recorded_as_unknown() {
-    let mut cluster = cluster(spec(2), &["--audit-writes=*", "--election-timeout=2000"]).await;
+    let mut cluster = cluster(spec(2), &["--audit-writes=*", "--election-timeout=20000"]).await;
     let caller = Caller::at(&cluster, 0).await;
     caller.ok(Method::Put, put("before")).await;
-    // A node that has noticed the loss refuses the write, which then has no record.
-    for attempt in 0.. {
-        cluster.pause(1).unwrap();
-        let call = caller.call(Method::Put, put(format!("open {attempt}")));
-        let is_open = tokio::time::timeout(Duration::from_millis(200), call)
-            .await
-            .is_err();
-        let writes = Stream::of(&cluster, 0, "writes");
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        cluster.resume(1).unwrap();
-        if let Some(record) = writes
-            .records()
-            .iter()
-            .find(|it| it["key"] == format!("open {attempt}"))
-            && is_open
-            && record["outcome"] != "failed"
-        {
-            assert_eq!(record["outcome"], "unknown");
-            return cluster.check_alive().unwrap();
-        }
-        assert!(attempt < 30, "{}", writes.text());
-        cluster.wait_for(0).await;
+    // The long election timeout keeps the node from noticing the loss, and refusing the write.
+    let pending = async || metric(cluster.client_address(0), "etcd_server_proposals_pending").await;
+    eventually(async || pending().await == 0.0).await;
+    cluster.pause(1).unwrap();
+    tokio::select! {
+        outcome = caller.call(Method::Put, put("open")) => assert!(outcome.is_err()),
+        () = eventually(async || pending().await > 0.0) => {}
     }
+    let writes = Stream::of(&cluster, 0, "writes");
+    assert_eq!(
+        writes.find(json!({"key": "open"})).await["outcome"],
+        "unknown"
+    );
+    cluster.resume(1).unwrap();
+    cluster.check_alive().unwrap();
 }
 
 #[tokio::test]

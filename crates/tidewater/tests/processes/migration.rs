@@ -637,10 +637,9 @@ async fn the_survivor_with_the_highest_term_has_the_acknowledged_writes() {
         }
     }
     let (deposed, others) = (nodes[0], &nodes[1..]);
-    let lonely = cluster
-        .client_of(&[deposed])
-        .with_timeout(Duration::from_secs(1));
+    let lonely = cluster.client_of(&[deposed]);
     lonely.get("before").await.unwrap();
+    let lonely = lonely.with_timeout(Duration::from_secs(1));
     cluster.kill_together(others).unwrap();
     let puts = (0..20).map(|n| lonely.put(format!("unanswered/{n}"), ""));
     assert!(join_all(puts).await.iter().all(Result::is_err));
