@@ -16,7 +16,7 @@ use prometheus_client::{
 };
 use tidewater_wire::NodeId;
 
-use crate::peer::Queueing;
+use crate::peer::queueing::Queueing;
 
 /// One label that names a peer.
 type ByPeer<M> = Family<[(&'static str, String); 1], M, fn() -> M>;

@@ -11,7 +11,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use super::{
-    Directory, frame,
+    directory::Directory,
+    frame,
     handshake::{Connection, Credentials, Lane, Stream},
 };
 use crate::machine::{Call, Description, Peers, Request, Response, describe};
@@ -84,7 +85,7 @@ pub fn answer_calls(
     let mut stream = Blocking::new(connection.stream, REQUEST_TIMEOUT)?;
     loop {
         let request = frame::read_message(&mut stream.0, MAX_REQUEST_BYTES)?;
-        connection.standing.check()?;
+        connection.trust.check()?;
         if is_stopping() {
             return Ok(());
         }

@@ -11,6 +11,7 @@ use std::{
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::ServerName;
 use tidewater_consensus::{FORMAT, Occupant};
 use tidewater_wire::{ClusterId, NodeId, Url, planted::Bug};
@@ -22,9 +23,9 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::{
+    certificate_trust::CertificateTrust,
     compatibility::{self, Format1Filter},
     frame, same_user,
-    standing::Standing,
 };
 use crate::PeerTls;
 
@@ -148,6 +149,13 @@ pub trait AsyncStream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> AsyncStream for S {}
 
 impl Stream {
+    fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
+        match self {
+            Self::Plain(_) => None,
+            Self::Tls(stream) => stream.get_ref().1.peer_certificates(),
+        }
+    }
+
     pub fn io(&mut self) -> &mut dyn AsyncStream {
         match self {
             Self::Plain(stream) => stream,
@@ -175,7 +183,7 @@ impl Stream {
 /// An open connection on which both ends know who the other is.
 pub struct Connection {
     pub stream: Stream,
-    pub standing: Standing,
+    pub trust: CertificateTrust,
     pub peer: NodeId,
     pub member: NodeId,
     /// Names the peer's run.
@@ -283,7 +291,7 @@ impl Credentials {
         lane: Lane,
     ) -> Connection {
         Connection {
-            standing: Standing::of(&stream, self),
+            trust: CertificateTrust::new(stream.peer_certificates(), self.tls.as_ref()),
             stream,
             peer: NodeId(peer),
             member: NodeId(names.unwrap_or_default().member),

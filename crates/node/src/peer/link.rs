@@ -3,12 +3,16 @@
 use std::{
     convert::Infallible,
     io,
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use parking_lot::Mutex;
+use tidewater_consensus::Occupant;
 use tidewater_flow::delay::Baseline;
 use tidewater_wire::NodeId;
 use tokio::{
@@ -21,7 +25,6 @@ use super::{
     compatibility::Format1Filter,
     frame::{self, Kind},
     handshake::{Lane, Stream},
-    mesh::Event,
     queueing::Queueing,
 };
 use crate::metrics::PeerMetrics;
@@ -217,4 +220,23 @@ impl Link {
             "the peer is silent",
         ))
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Slot {
+    pub peer: NodeId,
+    pub lane: Lane,
+    pub dialled: bool,
+}
+
+/// What the connections' tasks tell the mesh.
+pub enum Event {
+    Message(NodeId, Bytes),
+    Trickle(NodeId),
+    DialFailed(NodeId),
+    CallBack(NodeId),
+    Source(NodeId),
+    Occupied(NodeId, Occupant),
+    Opened(Slot, Arc<Link>),
+    Closed(Slot, Arc<Link>),
 }

@@ -14,10 +14,10 @@ use tokio::{
 };
 
 use super::{
-    Credentials, Listener, answer_calls,
-    handshake::{Dialler, Visitor},
+    call::answer_calls,
+    handshake::{Credentials, Dialler, Visitor},
+    listener::{Listener, new_runtime},
     mesh::SLOWEST_REDIAL,
-    new_runtime,
 };
 use crate::machine::{Request, Response};
 

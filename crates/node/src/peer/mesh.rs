@@ -24,10 +24,12 @@ use tokio::{
 };
 
 use super::{
-    Caller, Directory, Listener,
+    call::Caller,
+    directory::Directory,
     frame::Kind,
     handshake::{Connection, Credentials, Lane, Refusal},
-    link::{Link, PING_INTERVAL},
+    link::{Event, Link, PING_INTERVAL, Slot},
+    listener::Listener,
 };
 use crate::metrics::Metrics;
 
@@ -39,18 +41,6 @@ pub const SLOWEST_REDIAL: Duration = Duration::from_millis(250);
 /// A misconfigured peer calls several times a second, and one line says it all.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 const LANES: [Lane; 2] = [Lane::Control, Lane::Bulk];
-
-/// What the connections' tasks tell the mesh.
-pub enum Event {
-    Message(NodeId, Bytes),
-    Trickle(NodeId),
-    DialFailed(NodeId),
-    CallBack(NodeId),
-    Source(NodeId),
-    Occupied(NodeId, Occupant),
-    Opened(Slot, Arc<Link>),
-    Closed(Slot, Arc<Link>),
-}
 
 /// What the mesh tells its owner.
 #[derive(Debug, PartialEq, Eq)]
@@ -68,13 +58,6 @@ pub enum Arrival {
     Undialled(NodeId),
     /// Another node listens at this one's URL.
     Occupied(NodeId, Occupant),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Slot {
-    peer: NodeId,
-    lane: Lane,
-    dialled: bool,
 }
 
 pub struct Mesh {
@@ -419,7 +402,7 @@ impl Tasks {
             biased;
             error = running => error,
             error = self.watch_for_clone(peer, boot, &link) => error,
-            error = connection.standing.lost() => {
+            error = connection.trust.lost() => {
                 tracing::warn!(%peer, %error, "closed a link to a peer");
                 error
             }

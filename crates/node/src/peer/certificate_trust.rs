@@ -4,22 +4,17 @@ use std::{io, sync::Arc, time::Duration};
 
 use rustls::pki_types::CertificateDer;
 
-use super::handshake::{Credentials, Stream};
-use crate::config::TrustCheck;
+use crate::config::{PeerTls, TrustCheck};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The other end's certificates and their judge. A connection without any is always in good
-/// standing.
-pub struct Standing(Option<(Vec<CertificateDer<'static>>, Arc<TrustCheck>)>);
+/// The other end's certificates and their judge. A connection without any is always trusted.
+pub struct CertificateTrust(Option<(Vec<CertificateDer<'static>>, Arc<TrustCheck>)>);
 
-impl Standing {
-    pub fn of(stream: &Stream, credentials: &Credentials) -> Self {
-        let chain = match stream {
-            Stream::Plain(_) => None,
-            Stream::Tls(stream) => stream.get_ref().1.peer_certificates(),
-        };
-        let judge = credentials.tls.as_ref().map(|tls| tls.still_trusts.clone());
+impl CertificateTrust {
+    /// `chain` is what the other end presented at the TLS handshake.
+    pub fn new(chain: Option<&[CertificateDer<'static>]>, tls: Option<&PeerTls>) -> Self {
+        let judge = tls.map(|tls| tls.still_trusts.clone());
         Self(chain.map(<[_]>::to_vec).zip(judge))
     }
 
