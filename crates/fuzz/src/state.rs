@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use prost::Message;
 use tidewater_state::{
-    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Op, Past, Proposal, Record, State,
-    Undone,
+    AuthOp, Caller, Change, Chunk, Credentials, IndexEncoder, Join, Op, Past, Proposal, Record,
+    State, Undone, Withdraw, Withdrawal,
 };
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, authpb, errors, mvccpb,
@@ -117,7 +117,7 @@ fn apply(proposal: Proposal) -> (State, Vec<Change>) {
     let (mut state, mut changes, terms) = (State::default(), Vec::new(), proposal.terms());
     for command in proposal.commands {
         tidewater_state::validate(&command.op, &Default::default()).ok();
-        let is_txn = matches!(command.op, Op::Txn(_));
+        let is_txn = matches!(command.op, Op::Txn(_) | Op::Join(_));
         let before = state.hash();
         match state
             .apply(command, terms, true, &mut changes)
@@ -177,9 +177,38 @@ fn sample_proposal() -> Proposal {
         Request::RequestDeleteRange(delete),
     ]);
     let root = || "root".to_owned();
+    let join = |lease, names_token| {
+        Op::Join(Box::new(Join {
+            prefix: "l/".into(),
+            lease,
+            names_token,
+            ..Join::default()
+        }))
+    };
+    let takeover = pb::TxnRequest {
+        compare: vec![pb::Compare {
+            key: "l/2".into(),
+            ..Default::default()
+        }],
+        ..branch(vec![Request::RequestPut(put("l/2", 2))])
+    };
+    let withdraw = Withdraw {
+        withdrawal: Withdrawal {
+            prefix: "l/".into(),
+            key: "l/1.2".into(),
+            modified: 2,
+        },
+        may_be_granted: false,
+    };
     let ops = [
         Op::LeaseGrant(pb::LeaseGrantRequest { id: 1, ttl: 5 }),
         Op::LeaseGrant(pb::LeaseGrantRequest { id: 2, ttl: 5 }),
+        join(1, true),
+        Op::Withdraw(withdraw),
+        join(1, true),
+        join(1, false),
+        join(2, false),
+        Op::Txn(takeover),
         Op::Put(put("a", 0)),
         Op::Put(put("b", 1)),
         Op::Put(put("c", 2)),

@@ -77,6 +77,7 @@ impl State {
         let before = changes.len();
         let reply = self.carry_out(command, terms, want_reply, changes, sweep);
         self.usage.note(&changes[before..], sweep.as_ref());
+        self.forget_owners(&changes[before..], sweep.as_ref());
         reply
     }
 
@@ -109,35 +110,22 @@ impl State {
                 return Ok(Writer::new(self, want_reply, changes, sweep).delete(&delete));
             }
             Op::Txn(txn) => {
-                let mut compared = 0;
-                let plan = self.plan(&caller, &txn, &mut compared);
-                self.effort.keys += compared;
-                let plan = plan?;
-                let deletions = match terms.rules {
-                    Rules::Original => Deletions::default(),
-                    Rules::Format3 | Rules::Format4 => Deletions::of(plan.deleted_ranges()),
-                };
-                let puts = plan.puts();
-                let admitted = self.admit_puts(&caller, &puts, &deletions, terms);
-                self.effort.keys += deletions.looked_at.get();
-                admitted?;
-                self.check_no_lock_is_inherited(&txn, plan.succeeded)?;
-                self.move_charges(&puts, terms)?;
-                if caller == Caller::Server && plan.succeeded {
-                    self.note_withdrawal(&txn);
-                }
-                if !txn.compare.is_empty() {
-                    self.note_lock_ttls(&puts);
-                }
-                let may_take_over = !plan.succeeded && terms.rules >= Rules::Format3;
-                let takeover = may_take_over.then(|| self.takeover(&txn)).flatten();
-                let mut writer = Writer::new(self, want_reply, changes, sweep);
-                if let Some(put) = takeover {
-                    writer.put(put);
-                }
-                let reply = writer.txn(&plan);
-                self.note_use_of_leases(&caller, &puts, bytes_before, terms);
+                let reply = self.transact(&caller, &txn, terms, want_reply, changes, sweep)?;
+                self.note_takeovers(&txn, reply.succeeded(), terms.rules);
                 return Ok(reply);
+            }
+            Op::Join(join) => {
+                let (key, call) = join.choose_key(self);
+                let txn = join.txn(key.clone());
+                let reply = self.transact(&caller, &txn, terms, want_reply, changes, sweep)?;
+                self.set_owner(&key, call);
+                return Ok(reply);
+            }
+            Op::Withdraw(command) => {
+                self.auth.require_root(&caller)?;
+                if let Some(delete) = self.begin_withdrawal(&command) {
+                    return Ok(Writer::new(self, want_reply, changes, sweep).delete(&delete));
+                }
             }
             Op::Compact(request) => self.compact(&caller, Revision(request.revision))?,
             Op::LeaseGrant(request) => {
@@ -180,6 +168,47 @@ impl State {
             Op::PublishMember(member) => self.set_member(member),
         }
         Ok(Reply::ready(self.revision, body))
+    }
+
+    fn transact(
+        &mut self,
+        caller: &Caller,
+        txn: &pb::TxnRequest,
+        terms: Terms,
+        want_reply: bool,
+        changes: &mut Vec<Change>,
+        sweep: &mut Option<Sweep>,
+    ) -> Result<Reply, Status> {
+        let bytes_before = self.live_bytes();
+        let mut compared = 0;
+        let plan = self.plan(caller, txn, &mut compared);
+        self.effort.keys += compared;
+        let plan = plan?;
+        let deletions = match terms.rules {
+            Rules::Original => Deletions::default(),
+            Rules::Format3 | Rules::Format4 => Deletions::of(plan.deleted_ranges()),
+        };
+        let puts = plan.puts();
+        let admitted = self.admit_puts(caller, &puts, &deletions, terms);
+        self.effort.keys += deletions.looked_at.get();
+        admitted?;
+        self.check_no_lock_is_inherited(txn, plan.succeeded)?;
+        self.move_charges(&puts, terms)?;
+        if *caller == Caller::Server && plan.succeeded && !self.begin_format_3_withdrawal(txn) {
+            return Ok(Reply::ready(self.revision, Body::default()));
+        }
+        if !txn.compare.is_empty() {
+            self.note_lock_ttls(&puts);
+        }
+        let may_take_over = !plan.succeeded && terms.rules == Rules::Format3;
+        let takeover = may_take_over.then(|| self.format_3_takeover(txn)).flatten();
+        let mut writer = Writer::new(self, want_reply, changes, sweep);
+        if let Some(put) = takeover {
+            writer.put(put);
+        }
+        let reply = writer.txn(&plan);
+        self.note_use_of_leases(caller, &puts, bytes_before, terms);
+        Ok(reply)
     }
 
     fn compact(&mut self, caller: &Caller, revision: Revision) -> Result<(), Status> {

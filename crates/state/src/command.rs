@@ -109,6 +109,12 @@ pub enum Op {
     /// Build with [`crate::State::chosen_grant`]. A node of an older format than 3 cannot read it.
     #[prost(message, tag = "19")]
     ChosenGrant(crate::ChosenGrant),
+    /// A node of an older format than 4 can read neither this nor the next.
+    #[prost(message, tag = "21")]
+    Join(Box<crate::Join>),
+    /// Build with [`crate::Withdrawal::op`].
+    #[prost(message, tag = "22")]
+    Withdraw(crate::Withdraw),
 }
 
 impl Op {
@@ -215,6 +221,9 @@ const RULES_OF_FORMAT_3: u32 = 18;
 /// A variant of `Op` too.
 const CHOSEN_GRANT: u32 = 19;
 const RULES_OF_FORMAT_4: u32 = 20;
+/// These two are variants of `Op` too.
+const JOIN: u32 = 21;
+const WITHDRAW: u32 = 22;
 
 impl Proposal {
     /// One command of `caller`'s for each of `ops`, and nothing else.
@@ -279,7 +288,7 @@ impl Proposal {
             let (field, kind) = encoding::decode_key(input)?;
             let context = DecodeContext::default();
             match field {
-                1..=LAST_OP | CHOSEN_GRANT => {
+                1..=LAST_OP | CHOSEN_GRANT | JOIN | WITHDRAW => {
                     let mut op = None;
                     Op::merge(&mut op, field, kind, input, context)?;
                     match op {

@@ -34,6 +34,7 @@ impl State {
         let before = changes.len();
         self.delete_leased(ended, Cause::Expired, changes, sweep);
         self.usage.note(&changes[before..], sweep.as_ref());
+        self.forget_owners(&changes[before..], sweep.as_ref());
         count
     }
 

@@ -57,7 +57,6 @@ mod tenants;
 mod tree;
 mod txn;
 mod validate;
-mod withdrawal;
 mod write;
 mod zigzag;
 
@@ -74,6 +73,10 @@ pub use epoch::RevisionClock;
 pub use lease::{MAX_TTL, MIN_TTL};
 pub use list_cache::ListCache;
 pub use past::{Past, Undone};
+pub use queue::{
+    CallId, Join, NodeRun, Orphans, Place, Position, Release, Withdraw, Withdrawal, guarded, has,
+    still_there,
+};
 pub use record::{Change, MalformedRecord, Record};
 pub use reply::Reply;
 pub use state::{Effort, State};
@@ -83,4 +86,3 @@ pub use validate::{
     Limits, MAX_TXN_DEPTH, compared_ranges, has_deletion, is_read_only, is_serializable, may_grow,
     validate, validate_range, validate_txn,
 };
-pub use withdrawal::{Withdrawal, deletion, guarded, has, still_there};

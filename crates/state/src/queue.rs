@@ -1,6 +1,11 @@
 //! The keys under one name, as the line for a lock or an election.
 
+mod join;
 mod lapsed;
+mod orphans;
+mod owners;
+mod release;
+mod withdrawal;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -15,8 +20,16 @@ use tidewater_wire::{
     },
 };
 
+pub(crate) use self::owners::{KeyOwner, KeyOwners};
+pub use self::{
+    join::{Join, Place, Position},
+    orphans::Orphans,
+    owners::{CallId, NodeRun},
+    release::Release,
+    withdrawal::{Withdraw, Withdrawal, guarded, has, still_there},
+};
 use crate::{
-    Record, State, has, quota::SESSION_TTL, range::key_range, tree::Summary, validate::requests,
+    Record, State, quota::SESSION_TTL, range::key_range, tree::Summary, validate::requests,
 };
 
 /// How many withdrawals are remembered. A call that waits on the key looks within moments.
@@ -26,8 +39,8 @@ const KEPT_WITHDRAWALS: usize = 4096;
 /// gRPC's clients dial again at least every two minutes.
 const LOST_WAITERS_MS: u64 = 600_000;
 
-/// The create revisions of keys that several calls had put, and that a node took out of their line
-/// because one of those gave up. They are neither hashed nor saved, and no command depends on them.
+/// The tokens of keys that a node has withdrawn although a call may still have been waiting on them.
+/// They are neither hashed nor saved, and no command depends on them.
 pub(crate) type Withdrawals = Arc<VecDeque<Revision>>;
 
 /// Whether `key` is named as a candidate with this lease names it.
@@ -63,8 +76,11 @@ impl State {
 
     /// The put of a transaction that, like etcd's `Mutex`, has found its key there and takes it for
     /// its own, if a Lock call may have made that key and may yet withdraw it. Making the put all
-    /// the same disarms the withdrawal.
-    pub(crate) fn takeover<'a>(&self, txn: &'a pb::TxnRequest) -> Option<&'a pb::PutRequest> {
+    /// the same disarms the withdrawal. Only entries under the rules of format 3 do that.
+    pub(crate) fn format_3_takeover<'a>(
+        &self,
+        txn: &'a pb::TxnRequest,
+    ) -> Option<&'a pb::PutRequest> {
         let ([is_absent], [first, reads @ ..]) = (&txn.compare[..], &txn.success[..]) else {
             return None;
         };
@@ -140,16 +156,10 @@ impl State {
         self.withdrawals.contains(&token)
     }
 
-    /// Call it before a node's own transaction takes its first branch.
-    pub(crate) fn note_withdrawal(&mut self, txn: &pb::TxnRequest) {
-        if let Some(Request::RequestDeleteRange(delete)) = requests(&txn.success).next()
-            && let Some(record) = self.get(&delete.key).filter(|record| record.version() > 1)
-        {
-            let token = record.create_revision();
-            let withdrawals = Arc::make_mut(&mut self.withdrawals);
-            withdrawals.truncate(KEPT_WITHDRAWALS - 1);
-            withdrawals.push_front(token);
-        }
+    fn note_withdrawn(&mut self, token: Revision) {
+        let withdrawals = Arc::make_mut(&mut self.withdrawals);
+        withdrawals.truncate(KEPT_WITHDRAWALS - 1);
+        withdrawals.push_front(token);
     }
 
     fn in_queue(

@@ -1,8 +1,9 @@
 //! Finding the locks and elections among the keys.
 //!
 //! Nothing marks a key as a contender's. But etcd's recipes and the Lock and Election calls all put
-//! `<name>/<lease in hex>` under that lease, and our clients add `-<number>`, so a name is taken to
-//! be a queue if it has such a key. Its holder is the oldest key under it, of whatever shape.
+//! `<name>/<lease in hex>` under that lease. The Lock call adds `.<token>` and our clients add
+//! `-<number>`. So a name is taken to be a queue if it has such a key. Its holder is the oldest key
+//! under it, of whatever shape.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -96,7 +97,7 @@ pub(crate) fn queue_of(record: &Record) -> Option<&[u8]> {
     }
     let (under, last) = key.split_at(key.iter().rposition(|&byte| byte == b'/')? + 1);
     let last = str::from_utf8(last).ok()?;
-    let id = match last.rsplit_once('-') {
+    let id = match last.rsplit_once(['-', '.']) {
         Some((id, claim)) if !id.is_empty() && claim.parse::<u64>().is_ok() => id,
         _ => last,
     };

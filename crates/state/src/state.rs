@@ -53,6 +53,7 @@ pub struct State {
     pub(crate) members: Arc<Vec<pb::Member>>,
     pub(crate) alarms: Arc<Vec<pb::AlarmMember>>,
     pub(crate) chronicle: Chronicle,
+    pub(crate) key_owners: crate::queue::KeyOwners,
     pub(crate) withdrawals: crate::queue::Withdrawals,
     /// Neither hashed nor saved.
     pub(crate) effort: Effort,
@@ -86,6 +87,7 @@ impl Default for State {
             members: Arc::default(),
             alarms: Arc::default(),
             chronicle: Chronicle::default(),
+            key_owners: Default::default(),
             withdrawals: Arc::default(),
             effort: Effort::default(),
         }
@@ -368,6 +370,10 @@ impl State {
         if self.needs_format_3() {
             hasher.update(&self.epoch.0.to_le_bytes());
             hasher.update(&self.chosen.digest().to_le_bytes());
+        }
+        // A state of format 3 has no such records, and must keep its hash.
+        if !self.key_owners.is_empty() {
+            hasher.update(&self.key_owners.digest().to_le_bytes());
         }
         for member in self.members() {
             hasher.update(&member.encode_length_delimited_to_vec());

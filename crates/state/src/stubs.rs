@@ -16,6 +16,12 @@ impl State {
             match op {
                 Op::Put(put) => self.note_put(put, &mut spans),
                 Op::Txn(txn) => self.note_txn(txn, &mut spans),
+                Op::Join(join) => {
+                    spans.extend(
+                        join.possible_keys()
+                            .map(|range| self.keys.tree.span(&range)),
+                    );
+                }
                 _ => {}
             }
         }

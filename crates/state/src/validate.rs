@@ -94,7 +94,7 @@ pub fn may_grow(op: &Op) -> bool {
     }
     match op {
         Op::Txn(txn) => puts(txn),
-        op => matches!(op, Op::Put(_)) || op.is_grant(),
+        op => matches!(op, Op::Put(_) | Op::Join(_)) || op.is_grant(),
     }
 }
 

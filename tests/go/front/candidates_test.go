@@ -19,12 +19,14 @@ import (
 	"tidewater/tests/internal/cluster"
 )
 
+// keyOf returns the key of a lease's Campaign, which is also how the key of its Lock call starts.
 func keyOf(lease int64) string { return fmt.Sprintf("line/%x", lease) }
 
-// entry returns the zero value for a key that is absent.
-func (r *rig) entry(client *clientv3.Client, key string) *mvccpb.KeyValue {
-	reply, err := client.Get(r.ctx, key)
+// entry returns the one key with this prefix, or the zero value if there is none.
+func (r *rig) entry(client *clientv3.Client, prefix string) *mvccpb.KeyValue {
+	reply, err := client.Get(r.ctx, prefix, clientv3.WithPrefix())
 	r.must(err)
+	require.LessOrEqual(r.t, len(reply.Kvs), 1)
 	return append(reply.Kvs, &mvccpb.KeyValue{})[0]
 }
 
@@ -74,7 +76,7 @@ func TestWaiterOutlastsARepeatThatGivesUp(t *testing.T) {
 	earlier, cancel := r.waitTwice(client, lease)
 	cancel()
 	r.await("a new key", func() bool { return r.entry(client, keyOf(lease)).Version == 1 })
-	_, err := client.Delete(r.ctx, keyOf(holder))
+	_, err := client.Delete(r.ctx, keyOf(holder), clientv3.WithPrefix())
 	r.must(err)
 	r.must(<-earlier)
 }
@@ -94,10 +96,10 @@ func TestWaiterOnALaggingNodeDoesNotRetakeALockThatWasReleased(t *testing.T) {
 	r.await("the second put", func() bool { return r.entry(client, keyOf(lease)).Version == 2 })
 	cancel()
 	r.awaitLine(client, 1)
-	_, err := client.Delete(r.ctx, keyOf(holder))
+	_, err := client.Delete(r.ctx, keyOf(holder), clientv3.WithPrefix())
 	r.must(err)
 	r.must(<-r.lockAs(r.ctx, leader, lease))
-	_, err = client.Delete(r.ctx, keyOf(lease))
+	_, err = client.Delete(r.ctx, keyOf(lease), clientv3.WithPrefix())
 	r.must(err)
 	r.deliver(slow)
 	require.Error(t, <-earlier)
@@ -111,7 +113,7 @@ func TestWaiterDoesNotBringBackAKeyThatAClientDeleted(t *testing.T) {
 	r.must(<-r.lockAs(r.ctx, r.first, holder))
 	earlier, cancel := r.waitTwice(client, lease)
 	defer cancel()
-	_, err := client.Delete(r.ctx, keyOf(lease))
+	_, err := client.Delete(r.ctx, keyOf(lease), clientv3.WithPrefix())
 	r.must(err)
 	require.Error(t, <-earlier)
 	require.Zero(t, r.entry(client, keyOf(lease)).Version)

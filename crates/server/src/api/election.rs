@@ -1,7 +1,7 @@
 //! The Election service: a lock (see `queue`) whose holder publishes a value.
 
 use bytes::Bytes;
-use tidewater_state::{Body, Caller, Record, State};
+use tidewater_state::{Body, Caller, Record, Release, State};
 use tidewater_watch::Output;
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, electionpb, errors,
@@ -69,7 +69,8 @@ pub(super) async fn resign(
     request: electionpb::ResignRequest,
 ) -> Result<Answer, Status> {
     let leader = request.leader.ok_or(errors::ELECTION_MISSING_LEADER_KEY)?;
-    let header = call.header(queue::release(call, leader.key, Some(Revision(leader.rev))).await?);
+    let release = Release::resign(leader.key, Revision(leader.rev));
+    let header = call.header(queue::release(call, release).await?);
     Ok(electionpb::ResignResponse { header }.into())
 }
 

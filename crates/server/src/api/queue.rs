@@ -1,9 +1,9 @@
 //! Waiting in line under a name, which is what both a lock and an election are; and the Lock
 //! service.
 //!
-//! A candidate puts the key `<name>/<lease in hex>`. The oldest key under the name holds it, and
+//! A candidate puts a key under the name (see [`Join`]). The oldest key there holds the name, and
 //! that key's create revision is the fencing token. Each waiter watches only the key before its
-//! own, so a release wakes one of them.
+//! own, so a release wakes one of them. The state crate makes the decisions, and this module waits.
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
@@ -12,14 +12,12 @@ use futures_util::FutureExt;
 use tidewater_flow::credit;
 use tidewater_host::uptime;
 use tidewater_state::{
-    Caller, Command, Op, Record, Reply, State, Withdrawal, deletion, guarded, has, still_there,
+    CallId, Caller, Command, Join, Op, Place, Record, Release, Rules, State, Withdrawal,
+    still_there,
 };
 use tidewater_wire::{
     Code, KeyRange, LeaseId, Revision, Status, errors, lockpb,
-    pb::{
-        self, compare::TargetUnion, request_op::Request, response_op::Response,
-        watch_create_request::FilterType,
-    },
+    pb::{self, watch_create_request::FilterType},
 };
 use tokio::{sync::oneshot, task::spawn_local};
 
@@ -39,14 +37,9 @@ const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 /// What a grant takes besides its header, name and key, at the most.
 const GRANT_BYTES: usize = 48;
 
-const TIED: Status = Status::constant(
-    Code::FailedPrecondition,
-    "tidewater: this lease's key was created together with another's under that name, so they would share a fencing token; delete the key and call again",
-);
-
 const PLACE_LOST: Status = Status::constant(
     Code::Aborted,
-    "tidewater: another call with this lease gave up, and took this one's place in line with it; call again",
+    "tidewater: this call lost its place in line, because another call with its lease gave up or its node seemed to be down; call again",
 );
 
 /// A place at the head of a line.
@@ -74,35 +67,17 @@ pub(super) async fn lock(
 }
 
 pub(super) async fn unlock(call: &Call, request: lockpb::UnlockRequest) -> Result<Answer, Status> {
-    let header = call.header(release(call, request.key, None).await?);
+    let header = call.header(release(call, Release::unlock(request.key)).await?);
     Ok(lockpb::UnlockResponse { header }.into())
 }
 
-/// Deletes the key, if it has `token`, and only as this node has seen it during the call. A lease has
-/// the same key in every tenure, and a plain deletion that landed late would end the next one.
-pub(super) async fn release(
-    call: &Call,
-    key: Bytes,
-    token: Option<Revision>,
-) -> Result<Revision, Status> {
-    let began = uptime();
+/// Deletes the key, and returns a revision at which it is gone.
+pub(super) async fn release(call: &Call, mut release: Release) -> Result<Revision, Status> {
+    let (node, began) = (call.node(), uptime());
     loop {
-        let seen = last_seen(call, &key).await.unwrap_or_default();
-        let is_tenure = token.map(|token| TargetUnion::CreateRevision(token.0));
-        let conditions = is_tenure
-            .into_iter()
-            .chain([TargetUnion::ModRevision(seen.0)]);
-        let delete = Request::RequestDeleteRange(deletion(key.clone()));
-        let op = guarded(conditions.map(|it| has(key.clone(), it)).collect(), delete);
+        let op = node.read(|state| release.attempt(state)).await;
         let reply = call.write(op).await?.value;
-        if reply.succeeded() {
-            return Ok(reply.revision);
-        }
-        let created = call
-            .node()
-            .read(|state| state.get(&key).map(Record::create_revision))
-            .await;
-        if created.is_none() || token.is_some_and(|token| created != Some(token)) {
+        if release.has_deleted(&reply) || node.read(|state| release.is_done(&reply, state)).await {
             return Ok(reply.revision);
         }
         if !is_prompt(began) {
@@ -115,14 +90,6 @@ pub(super) async fn release(
 /// change may be the work of a client that has given up, though this node has yet to hear of that.
 fn is_prompt(began: Duration) -> bool {
     uptime() < began + REPEAT_WITHIN
-}
-
-/// The key's mod revision on this node.
-async fn last_seen(call: &Call, key: &[u8]) -> Option<Revision> {
-    (call
-        .node()
-        .read(|state| state.get(key).map(Record::mod_revision)))
-    .await
 }
 
 /// Joins the line, or keeps the place that the lease already has, and waits to reach its head.
@@ -145,18 +112,24 @@ pub(super) async fn acquire(
         0 => attendants.default_lease(call).await?,
         _ => lease,
     };
-    let key: Bytes = [&prefix, lease.to_string().as_bytes()].concat().into();
-    let line = Line { prefix, key };
+    let request = Join {
+        prefix,
+        lease: lease.0,
+        // Resign names its tenure's token, so only a Lock's key has to.
+        names_token: value.is_none(),
+        value: value.clone().unwrap_or_default(),
+        ..Join::default()
+    };
     let mut withdrawn = None;
     loop {
-        let place = attendants
-            .join(call, &line, lease, value.as_ref(), withdrawn)
+        let (place, is_fresh) = attendants
+            .join(call, &request, value.as_ref(), withdrawn)
             .await?;
         withdrawn = Some(place.token);
-        if let Some(revision) = reach_head(call, &line, place, outbound).await? {
+        if let Some(revision) = reach_head(call, &place, is_fresh, outbound).await? {
             attendants.dismiss();
             return Ok(Grant {
-                key: line.key,
+                key: place.key,
                 lease,
                 token: place.token,
                 revision,
@@ -165,29 +138,26 @@ pub(super) async fn acquire(
     }
 }
 
-/// Returns a revision at which the key holds the name. `None` if another call with the same lease
-/// gave up and took the key with it.
+/// Returns a revision at which the key holds the name. `None` if a node has withdrawn the key.
+/// `confirmed` says that the put is recent enough to show this node current.
 async fn reach_head(
     call: &Call,
-    line: &Line,
-    place: Place,
+    place: &Place,
+    mut confirmed: bool,
     outbound: &Outbound,
 ) -> Result<Option<Revision>, Status> {
     let rounds = &call.shard().rounds;
-    let grant_bytes = GRANT_BYTES + line.prefix.len() + line.key.len();
-    let mut confirmed = place.is_fresh;
+    let grant_bytes = GRANT_BYTES + place.prefix.len() + place.key.len();
     loop {
         let (caller, currency) = (call.caller()?, rounds.currency());
-        let position = call
-            .node()
-            .read(|state| line.position(state, &caller, place));
+        let position = call.node().read(|state| place.position(state, &caller));
         let Some(position) = position.await? else {
             return Ok(None);
         };
         // The key was put, so no failure from here on may say that nothing was done.
         match position.predecessor {
             Some(predecessor) => {
-                let keys = [Bytes::copy_from_slice(predecessor.key()), line.key.clone()];
+                let keys = [Bytes::copy_from_slice(predecessor.key()), place.key.clone()];
                 any_deleted(call, &caller, keys, position.revision).await?;
                 confirmed = false;
             }
@@ -261,26 +231,39 @@ impl Attendants {
     async fn join(
         &mut self,
         call: &Call,
-        line: &Line,
-        lease: LeaseId,
+        request: &Join,
         value: Option<&Bytes>,
         withdrawn: Option<Revision>,
-    ) -> Result<Place, Status> {
+    ) -> Result<(Place, bool), Status> {
+        let node = call.node();
         let (began, mut may_replace) = (uptime(), value.is_some() && withdrawn.is_none());
         loop {
-            let seen = match may_replace {
-                true => last_seen(call, &line.key).await,
-                false => None,
+            let mut join = Box::new(request.clone());
+            join.call = CallId {
+                run: node.run(),
+                number: rand::random(),
             };
-            let ahead = match withdrawn {
-                Some(token) => Some(line.ahead_of(call, token).await.ok_or(PLACE_LOST)?),
-                None => None,
+            if may_replace {
+                let seen = |state: &State| request.existing(state).map(Record::mod_revision);
+                join.seen = node.read(seen).await.unwrap_or_default().0;
+            }
+            if let Some(token) = withdrawn {
+                let ahead =
+                    |state: &State| state.newest_before(&request.prefix, token).map(still_there);
+                join.condition = Some(node.read(ahead).await.ok_or(PLACE_LOST)?);
+            }
+            // Limits, rights and pacing are those of the transaction that the command stands for.
+            // Before format 4 that transaction is also what is logged.
+            let txn = Op::Txn(join.txn(join.lease_key()));
+            let caller = call.admit_write(&txn).await?;
+            let audited = AuditedWrite::begin(call, &caller, &txn);
+            let (weight, (joined, place)) = (call.weigh(&txn), oneshot::channel());
+            let op = match node.rules() >= Rules::Format4 {
+                true => Op::Join(join.clone()),
+                false => txn,
             };
-            let op = line.entry(lease, value.cloned().unwrap_or_default(), seen, ahead);
-            let caller = call.admit_write(&op).await?;
-            let audited = AuditedWrite::begin(call, &caller, &op);
-            let (weight, (joined, place)) = (call.weigh(&op), oneshot::channel());
-            spawn_local(line.clone().attend(
+            spawn_local(attend(
+                join,
                 Rc::clone(&call.connection),
                 (Command { caller, op }, weight),
                 audited,
@@ -290,10 +273,12 @@ impl Attendants {
             let joined = place.await.unwrap_or(Err(errors::TIMED_OUT));
             may_replace &= is_prompt(began);
             match joined {
-                Ok((place, kept))
-                    if value.is_none() || kept.is_none() || kept.as_ref() == value =>
-                {
-                    return Ok(place);
+                Ok(Joined {
+                    place,
+                    kept,
+                    is_fresh,
+                }) if value.is_none() || kept.is_none() || kept.as_ref() == value => {
+                    return Ok((place, is_fresh));
                 }
                 // The key changed or went while the put was on its way.
                 Ok(_) if may_replace => {}
@@ -309,182 +294,104 @@ impl Attendants {
 }
 
 /// What one put of a candidate's key did.
-#[derive(Clone, Copy)]
-struct Place {
-    token: Revision,
-    modified: Revision,
+struct Joined {
+    place: Place,
+    /// The value that the key kept, if the put did not replace it.
+    kept: Option<Bytes>,
     /// The put is recent enough to show the node current.
     is_fresh: bool,
 }
 
-/// Where a candidate stands at one revision.
-struct Position {
-    revision: Revision,
-    /// The key that comes just before the candidate's.
-    predecessor: Option<Record>,
-    lease_left: Option<Duration>,
-}
-
-/// One candidate's key, and the prefix that it waits under.
-#[derive(Clone)]
-struct Line {
-    prefix: Bytes,
-    key: Bytes,
-}
-
-impl Line {
-    /// `None` if the key has been withdrawn.
-    fn position(
-        &self,
-        state: &State,
-        caller: &Caller,
-        place: Place,
-    ) -> Result<Option<Position>, Status> {
-        let own = (state.get(&self.key)).filter(|own| own.create_revision() == place.token);
-        let Some(own) = own else {
-            return match state.was_withdrawn(place.token) {
-                true => Ok(None),
-                false => Err(errors::SESSION_EXPIRED),
-            };
-        };
-        let auth = state.auth();
-        auth.may_read(caller, &KeyRange::prefix(self.prefix.clone()))?;
-        auth.may_write(caller, &KeyRange::Key(self.key.clone()))?;
-        if place.token != place.modified && state.is_tied(&self.prefix, own) {
-            return Err(TIED);
-        }
-        Ok(Some(Position {
-            revision: state.revision(),
-            predecessor: state.newest_before(&self.prefix, place.token).cloned(),
-            lease_left: state.lease_left(own.lease()),
-        }))
-    }
-
-    /// The condition that a key which is older than `token` is still in line.
-    async fn ahead_of(&self, call: &Call, token: Revision) -> Option<pb::Compare> {
-        let ahead = |state: &State| state.newest_before(&self.prefix, token).map(still_there);
-        call.node().read(ahead).await
-    }
-
-    /// Puts `value` if the key was last modified at `seen`, or is absent and was not seen, and if
-    /// `ahead` holds. A key that is there is written in any case, since only a new mod revision
-    /// disarms an earlier call's withdrawal.
-    fn entry(
-        &self,
-        lease: LeaseId,
-        value: Bytes,
-        seen: Option<Revision>,
-        ahead: Option<pb::Compare>,
-    ) -> Op {
-        let put = |value, ignore_value| {
-            let put = pb::PutRequest {
-                key: self.key.clone(),
-                value,
-                lease: lease.0,
-                ignore_value,
-                ..Default::default()
-            };
-            let read = pb::RangeRequest {
-                key: self.key.clone(),
-                keys_only: !ignore_value,
-                ..Default::default()
-            };
-            let requests = [Request::RequestPut(put), Request::RequestRange(read)];
-            Vec::from(requests.map(|request| pb::RequestOp {
-                request: Some(request),
-            }))
-        };
-        let is_as_seen = TargetUnion::ModRevision(seen.unwrap_or_default().0);
-        Op::Txn(pb::TxnRequest {
-            compare: [has(self.key.clone(), is_as_seen)]
-                .into_iter()
-                .chain(ahead)
-                .collect(),
-            success: put(value, false),
-            failure: put(Bytes::new(), true),
-        })
-    }
-
-    /// Puts the key, and takes it away again if the call ends without a grant. Otherwise a client
-    /// that gave up would block the line for as long as its session lives. This is a task of its
-    /// own because the call may be cancelled while the put is on its way.
-    ///
-    /// `joined` is also told the value that the key kept, if the put did not replace it.
-    async fn attend(
-        self,
-        connection: Rc<Connection>,
-        (entry, weight): (Command, u64),
-        audited: Option<Box<AuditedWrite>>,
-        joined: oneshot::Sender<Result<(Place, Option<Bytes>), Status>>,
-        granted: oneshot::Receiver<()>,
-    ) {
-        let shard = &connection.shard;
-        let _delays_stop = shard.server.stopping.subscribe();
-        let (late, applied_late) = oneshot::channel();
-        let place = |reply: Reply, is_fresh| {
-            let (modified, has_value) = (reply.revision, reply.succeeded());
-            let body = reply.into_body(&**shard.node().history())?;
-            let last = body.decode::<pb::TxnResponse>()?.responses.pop();
-            let Some(Response::ResponseRange(mut read)) = last.and_then(|last| last.response)
-            else {
-                return Err(errors::TIMED_OUT);
-            };
-            let own = read.kvs.pop().ok_or(errors::TIMED_OUT)?;
-            let place = Place {
-                token: Revision(own.create_revision),
-                modified,
+/// Puts the key, and takes it away again if the call ends without a grant. Otherwise a client
+/// that gave up would block the line for as long as its session lives. This is a task of its
+/// own because the call may be cancelled while the put is on its way.
+async fn attend(
+    join: Box<Join>,
+    connection: Rc<Connection>,
+    (command, weight): (Command, u64),
+    mut audited: Option<Box<AuditedWrite>>,
+    joined: oneshot::Sender<Result<Joined, Status>>,
+    granted: oneshot::Receiver<()>,
+) {
+    let (shard, node) = (&connection.shard, connection.shard.node());
+    let _delays_stop = shard.server.stopping.subscribe();
+    let (late, applied_late) = oneshot::channel();
+    let reply = shard
+        .rounds
+        .write(&connection.writes, command, weight, Some(late))
+        .await;
+    AuditedWrite::end(audited.take_if(|_| reply.is_err()), &reply);
+    let abandoned = match reply {
+        Ok(reply) => {
+            let is_fresh = shard.rounds.is_fresh(reply.window);
+            let outcome = join.place(reply.value, &**node.history());
+            let place = outcome.as_ref().ok().map(|(place, _)| place.clone());
+            if let Some((audited, place)) = audited.zip(place.as_ref()) {
+                audited.end_join(place, join.lease);
+            }
+            drop(join);
+            drop(joined.send(outcome.map(|(place, kept)| Joined {
+                place,
+                kept,
                 is_fresh,
-            };
-            Ok((place, (!has_value).then_some(own.value)))
-        };
-        let reply = shard
-            .rounds
-            .write(&connection.writes, entry, weight, Some(late))
-            .await;
-        AuditedWrite::end(audited, &reply);
-        let abandoned = match reply {
-            Ok(reply) => {
-                let place = place(reply.value, shard.rounds.is_fresh(reply.window));
-                let modified = place.as_ref().ok().map(|(place, _)| place.modified);
-                drop(joined.send(place));
-                granted.await.err().and(modified)
-            }
-            // A put that timed out may still land. Only its reply tells it from a repeat's.
-            Err(status) => {
-                drop(joined.send(Err(status)));
-                (applied_late.await.ok())
-                    .and_then(|reply| Some(place(reply, false).ok()?.0.modified))
-            }
-        };
-        if let Some(modified) = abandoned {
-            Box::pin(self.withdraw(&connection, modified)).await;
+            })));
+            granted.await.err().and(place)
         }
+        // A put that timed out may still land, and may do so inside a snapshot, without a reply.
+        Err(status) => {
+            let may_land = status.is(&errors::TIMED_OUT);
+            drop(joined.send(Err(status)));
+            match applied_late.await {
+                Ok(reply) => (join.place(reply, &**node.history()).ok()).map(|(place, _)| place),
+                Err(_) if may_land => Box::pin(find_place(&connection, &join)).await,
+                Err(_) => None,
+            }
+        }
+    };
+    if let Some(place) = abandoned {
+        Box::pin(withdraw(&connection, place.into_withdrawal())).await;
     }
+}
 
-    /// Tries for as long as the key is there: the overload or outage that made the client give up
-    /// is likely to fail a withdrawal too. The delete is guarded, and so safe to repeat.
-    async fn withdraw(self, connection: &Connection, modified: Revision) {
-        let (shard, node) = (&connection.shard, connection.shard.node());
-        let withdrawal = Withdrawal {
-            prefix: self.prefix,
-            key: self.key,
-            modified: modified.0,
+/// Looks for the key that `join` put, once this node has caught up. If the node stops first, the key
+/// is withdrawn as that of a call whose node is down.
+async fn find_place(connection: &Connection, join: &Join) -> Option<Place> {
+    let shard = &connection.shard;
+    let catch_up = async {
+        while shard.rounds.confirm().await.is_err() {
+            pause_before_retry().await;
+        }
+    };
+    let mut stopping = shard.server.stopping.subscribe();
+    tokio::select! {
+        () = catch_up => {}
+        _ = stopping.wait_for(|is_stopping| *is_stopping) => {}
+    }
+    shard.node().read(|state| join.place_in(state)).await
+}
+
+/// Tries for as long as the key is there: the overload or outage that made the client give up
+/// is likely to fail a withdrawal too. The delete is guarded, and so safe to repeat.
+async fn withdraw(connection: &Connection, withdrawal: Withdrawal) {
+    let (shard, node) = (&connection.shard, connection.shard.node());
+    node.note_withdrawal(&withdrawal, true);
+    loop {
+        shard
+            .service_becomes(|service| service != Service::NotCurrent)
+            .await;
+        let Some(op) = node.read(|state| withdrawal.op(state)).await else {
+            return node.note_withdrawal(&withdrawal, false);
         };
-        node.note_withdrawal(&withdrawal, true);
-        loop {
-            shard
-                .service_becomes(|service| service != Service::NotCurrent)
-                .await;
-            let Some(op) = node.read(|state| withdrawal.op(state)).await else {
-                return node.note_withdrawal(&withdrawal, false);
-            };
-            if let Err(error) = write_as_server(connection, op).await {
-                tracing::debug!(%error, "a candidate's withdrawal will be tried again");
-                let pause = Duration::from_millis(rand::random_range(WITHDRAWAL_RETRY_MS));
-                tokio::time::sleep(pause).await;
-            }
+        if let Err(error) = write_as_server(connection, op).await {
+            tracing::debug!(%error, "a candidate's withdrawal will be tried again");
+            pause_before_retry().await;
         }
     }
+}
+
+async fn pause_before_retry() {
+    let pause = Duration::from_millis(rand::random_range(WITHDRAWAL_RETRY_MS));
+    tokio::time::sleep(pause).await;
 }
 
 /// Returns when one of `keys` has been deleted after `revision`, or may have been.

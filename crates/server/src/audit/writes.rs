@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_state::{Caller, Op, Reply};
+use tidewater_state::{Caller, Op, Place, Reply};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status,
     pb::{self, request_op::Request},
@@ -57,6 +57,18 @@ impl AuditedWrite {
             },
             request: Some(request),
         }))
+    }
+
+    /// Records the put of a Lock or Campaign call, whose key is known only once it is applied.
+    pub fn end_join(mut self, place: &Place, lease: i64) {
+        self.request = None;
+        let put = pb::PutRequest {
+            key: place.key.clone(),
+            lease,
+            ..Default::default()
+        };
+        let details = |line: &mut Line| Change::Put(&put).describe(Some(place.modified), line);
+        self.audit.record(&self.event, Outcome::Ok, details);
     }
 
     #[inline]

@@ -26,12 +26,15 @@ impl Auth {
             Op::Put(put) => self.authorize_put(caller, put, lease),
             Op::DeleteRange(delete) => self.authorize_delete(caller, delete),
             Op::Txn(txn) => self.authorize_txn(caller, txn, lease),
+            Op::Join(join) => self.authorize_txn(caller, &join.txn(join.lease_key()), lease),
             Op::LeaseRevoke(request) => lease(LeaseId(request.id)),
             Op::LeaseGrant(_) | Op::ChosenGrant(_) => Ok(()),
             Op::Alarm(request) if request.action() == AlarmAction::Get => Ok(()),
-            Op::Alarm(_) | Op::Compact(_) | Op::Auth(_) | Op::PublishMember(_) => {
-                self.require_root(caller)
-            }
+            Op::Alarm(_)
+            | Op::Compact(_)
+            | Op::Auth(_)
+            | Op::PublishMember(_)
+            | Op::Withdraw(_) => self.require_root(caller),
         }
     }
 

@@ -7,6 +7,7 @@
 //! | 3 | records, in key order | each one's length as a varint, then its encoding |
 //! | 4 | changes, only in a delta of format 1 | the same, with tombstones |
 //! | 5 | keys, in order, only in an index | see [`index`] |
+//! | 6 | owners, only if there are any | protobuf: the Lock or Campaign call that owns each key |
 //!
 //! Decoding a chunk does all the work per record, down to packing the tree's leaves, so loading
 //! scales with cores. Checksums are the file's business. The hash in the head catches what they
@@ -28,21 +29,25 @@ use crate::{
     auth::{AuthSettings, User},
     chosen, chronicle,
     keys::Totals,
+    queue::KeyOwner,
     tenants::Grantee,
     tree::{Child, Tree},
 };
 
-/// Builds before format 3 read only version 1, which a state keeps for as long as it can.
-const FORMAT_VERSION: u32 = 2;
+/// Builds before format 3 read only version 1, and those of format 3 only up to 2. A state is saved in
+/// the oldest version that can hold it.
+const FORMAT_VERSION: u32 = 3;
 /// A chunk of records ends with the one that passes this size.
 const CHUNK_BYTES: usize = 1 << 20;
 const LEASES_PER_CHUNK: usize = 32 << 10;
+const OWNERS_PER_CHUNK: usize = 16 << 10;
 
 const HEAD: u8 = 1;
 const LEASES: u8 = 2;
 const RECORDS: u8 = 3;
 const CHANGES: u8 = 4;
 const KEYS: u8 = 5;
+const OWNERS: u8 = 6;
 
 /// One decoded chunk, for [`State::from_chunks`].
 pub struct Chunk(Decoded);
@@ -50,6 +55,7 @@ pub struct Chunk(Decoded);
 enum Decoded {
     Head(Box<Head>),
     Leases(LeaseList),
+    Owners(OwnerList),
     Records(Stretch),
     Changes(Vec<Record>),
 }
@@ -135,6 +141,12 @@ struct SavedLease {
     grantee: Option<Grantee>,
 }
 
+#[derive(Message)]
+struct OwnerList {
+    #[prost(message, repeated, tag = "1")]
+    owners: Vec<KeyOwner>,
+}
+
 /// Adjacent records.
 struct Stretch {
     first: Record,
@@ -186,7 +198,7 @@ impl State {
         preface.chain(std::iter::from_fn(move || fill_chunk(&mut records, |_| ())))
     }
 
-    /// The head and the leases, which come before the records or the keys.
+    /// The head, the leases and the owners, which come before the records or the keys.
     pub fn preface_chunks(&self) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
         let (head, leases) = (tagged(HEAD, &self.head()), self.leases.clone());
         let mut next_lease = Some(LeaseId(i64::MIN));
@@ -208,7 +220,15 @@ impl State {
             next_lease = rest.next().map(|(id, _)| id);
             Some(tagged(LEASES, &list))
         });
-        [head].into_iter().chain(lease_chunks)
+        let key_owners = self.key_owners.clone();
+        let mut next_token = (!key_owners.is_empty()).then_some(i64::MIN);
+        let owner_chunks = std::iter::from_fn(move || {
+            let mut rest = key_owners.starting_at(next_token?);
+            let owners = rest.by_ref().take(OWNERS_PER_CHUNK).copied().collect();
+            next_token = rest.next().map(|owner| owner.token);
+            Some(tagged(OWNERS, &OwnerList { owners }))
+        });
+        [head].into_iter().chain(lease_chunks).chain(owner_chunks)
     }
 
     /// Puts a state back together from its chunks, in the order in which they were made.
@@ -278,6 +298,9 @@ impl State {
                         }
                     }
                 }
+                Decoded::Owners(list) => {
+                    (list.owners.into_iter()).for_each(|owner| state.key_owners.insert(owner));
+                }
                 Decoded::Records(stretch) => {
                     if last.is_some_and(|last| last.key() >= stretch.first.key()) {
                         return Err(Malformed("chunks are out of order"));
@@ -302,8 +325,10 @@ impl State {
 
     fn head(&self) -> Head {
         Head {
-            version: if self.needs_format_3() {
+            version: if !self.key_owners.is_empty() {
                 FORMAT_VERSION
+            } else if self.needs_format_3() {
+                2
             } else {
                 1
             },
@@ -394,6 +419,9 @@ impl Chunk {
             }
             [LEASES, rest @ ..] => Decoded::Leases(
                 LeaseList::decode(rest).map_err(|_| Malformed("unreadable leases"))?,
+            ),
+            [OWNERS, rest @ ..] => Decoded::Owners(
+                OwnerList::decode(rest).map_err(|_| Malformed("unreadable owners"))?,
             ),
             [RECORDS, rest @ ..] => Decoded::Records(
                 (decode_records(rest).and_then(Stretch::new))

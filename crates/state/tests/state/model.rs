@@ -3,11 +3,17 @@
 //! A second state takes the same commands through the log's encoding, without replies, and is
 //! rebuilt from a checkpoint now and then. It must not drift from the first.
 
-use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, sample::select};
-use tidewater_state::{Caller, Command, Limits, Op, Proposal, is_read_only, validate};
+use tidewater_state::{
+    Caller, Command, Join, Limits, Op, Proposal, Rules, has, is_read_only, validate,
+};
 use tidewater_wire::{
     KeyRange, LeaseId, Revision, Status, errors,
     mvccpb::KeyValue,
@@ -22,6 +28,9 @@ use tidewater_wire::{
 
 use crate::store::{Store, reload, txn};
 
+/// The prefix of the Lock and Campaign calls, which random ranges also cover.
+const LINE: &str = "a/";
+
 type Keys = BTreeMap<Bytes, KeyValue>;
 
 #[derive(Clone)]
@@ -32,6 +41,8 @@ struct Model {
     /// TTL and deadline by id.
     leases: BTreeMap<i64, (i64, i64)>,
     clock_ms: i64,
+    /// The mod revisions of the keys that a call wrote as its own, and no client has taken over.
+    written_by_calls: BTreeSet<i64>,
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +54,12 @@ enum Action {
     Compact(i64),
     Pass(i64),
     Reload,
+    /// A Lock call with this lease, or else a Campaign call.
+    Join(i64, bool),
+    /// The withdrawal of one of the earlier calls lands.
+    Withdraw(usize),
+    /// etcd's `Mutex` joins the line with this lease.
+    Recipe(i64),
 }
 
 fn within<'a>(keys: &'a Keys, key: &Bytes, end: &Bytes) -> Vec<&'a KeyValue> {
@@ -242,6 +259,8 @@ struct Trio {
     model: Model,
     store: Store,
     replica: Store,
+    /// For each call, its key as it wrote it, and the withdrawal that its node would have sent then.
+    withdrawals: Vec<(KeyValue, Op)>,
 }
 
 impl Trio {
@@ -327,6 +346,67 @@ impl Trio {
         assert_eq!(actual, expected);
     }
 
+    fn join(&mut self, lease: i64, names_token: bool) {
+        let model = &mut self.model;
+        let mut draft = model.live().clone();
+        let is_own = |kv: &&KeyValue| kv.key.starts_with(LINE.as_bytes()) && kv.lease == lease;
+        let old = draft
+            .values()
+            .filter(is_own)
+            .min_by_key(|kv| kv.create_revision)
+            .cloned();
+        let key = match &old {
+            Some(old) => old.key.clone(),
+            None if names_token => format!("{LINE}{lease}.{}", model.revision() + 1).into(),
+            None => format!("{LINE}{lease}").into(),
+        };
+        let put = pb::PutRequest {
+            key: key.clone(),
+            lease,
+            ..Default::default()
+        };
+        let expected = model.put(&put, &mut draft).map(|_| draft[&key].clone());
+        model.commit(draft);
+
+        let join = Join {
+            prefix: LINE.into(),
+            lease,
+            names_token,
+            ..Join::default()
+        };
+        let op = Op::Join(Box::new(join.clone()));
+        self.replicate(&op);
+        let (reply, written) = match (self.store.apply(op), expected) {
+            (Ok(reply), Ok(written)) => (reply, written),
+            (actual, expected) => return assert_eq!(actual.err(), expected.err()),
+        };
+        let (place, _) = join.place(reply, &self.store).unwrap();
+        assert_eq!((&place.key, place.token.0), (&key, written.create_revision));
+        let by_calls = &mut self.model.written_by_calls;
+        if old.is_none_or(|old| by_calls.contains(&old.mod_revision)) {
+            by_calls.insert(written.mod_revision);
+        }
+        let withdrawal = place.into_withdrawal().op(&self.store.state);
+        self.withdrawals.extend(withdrawal.map(|op| (written, op)));
+    }
+
+    fn withdraw(&mut self, back: usize) {
+        let Some((written, op)) = self.withdrawals.iter().nth_back(back).cloned() else {
+            return;
+        };
+        let mut draft = self.model.live().clone();
+        let is_ahead = |kv: &KeyValue| {
+            kv.key.starts_with(LINE.as_bytes()) && kv.create_revision < written.create_revision
+        };
+        if self.model.written_by_calls.contains(&written.mod_revision)
+            && (written.version == 1 || draft.values().any(is_ahead))
+        {
+            draft.retain(|_, kv| *kv != written);
+        }
+        self.model.commit(draft);
+        self.both(op).unwrap();
+    }
+
     fn act(&mut self, action: Action) {
         match action {
             Action::Request(request) => self.request(request),
@@ -366,6 +446,19 @@ impl Trio {
                 self.model.pass(millis);
                 self.store.pass(millis as u64);
                 self.replica.pass(millis as u64);
+            }
+            Action::Join(lease, is_lock) => self.join(lease, is_lock),
+            Action::Withdraw(back) => self.withdraw(back),
+            Action::Recipe(lease) => {
+                self.request(recipe(lease));
+                if let Some(own) = self
+                    .model
+                    .live()
+                    .get(format!("{LINE}{lease}").as_bytes())
+                    .cloned()
+                {
+                    self.model.written_by_calls.remove(&own.mod_revision);
+                }
             }
             Action::Reload => self.replica.state = reload(&self.replica.state),
         }
@@ -473,6 +566,15 @@ fn request() -> impl Strategy<Value = Request> {
     prop_oneof![plain, nested]
 }
 
+/// The transaction by which etcd's `Mutex` joins the line.
+fn recipe(lease: i64) -> Request {
+    let put = crate::store::put(&format!("{LINE}{lease}"), "", lease);
+    Request::RequestTxn(pb::TxnRequest {
+        compare: vec![has(put.key.clone(), TargetUnion::CreateRevision(0))],
+        ..txn([Request::RequestPut(put)], [])
+    })
+}
+
 fn action() -> impl Strategy<Value = Action> {
     prop_oneof![
         40 => request().prop_map(Action::Request),
@@ -482,19 +584,28 @@ fn action() -> impl Strategy<Value = Action> {
         1 => (0..20i64).prop_map(Action::Compact),
         2 => (1..4i64).prop_map(|halves| Action::Pass(halves * 500)),
         1 => Just(Action::Reload),
+        4 => (1..4i64, any::<bool>()).prop_map(|(lease, is_lock)| Action::Join(lease, is_lock)),
+        3 => (0..3usize).prop_map(Action::Withdraw),
+        2 => (1..4i64).prop_map(Action::Recipe),
     ]
 }
 
 proptest! {
     #[test]
-    fn every_answer_matches_the_model(actions in vec(action(), 1..200)) {
+    fn every_answer_matches_the_model(
+        actions in vec(action(), 1..240),
+        rules in select(&[Rules::Original, Rules::Format4][..]),
+    ) {
         let model = Model {
             versions: vec![Keys::new(); 2],
             compacted: -1,
             leases: BTreeMap::new(),
             clock_ms: 0,
+            written_by_calls: BTreeSet::new(),
         };
-        let mut trio = Trio { model, store: Store::default(), replica: Store::default() };
+        let mut store = Store::default();
+        store.terms.rules = rules;
+        let mut trio = Trio { model, replica: store.clone(), store, withdrawals: Vec::new() };
         actions.into_iter().for_each(|action| trio.act(action));
         prop_assert_eq!(trio.store.history, trio.replica.history);
     }

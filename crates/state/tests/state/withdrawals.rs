@@ -1,33 +1,241 @@
-//! A withdrawal that lands late.
+//! The keys of Lock and Campaign calls: who owns them, and which late commands may delete them.
 
-use tidewater_state::{Op, Rules, Withdrawal, has};
-use tidewater_wire::pb::{self, compare::TargetUnion, request_op::Request};
+use std::time::Duration;
 
-use crate::store::{Store, put, range, txn};
+use tidewater_state::{
+    Builder, CallId, Join, NodeRun, Op, Orphans, Place, Release, Rules, Withdrawal, has,
+};
+use tidewater_wire::{
+    KeyRange,
+    pb::{self, compare::TargetUnion, request_op::Request},
+};
+
+use crate::store::{Store, delete, put, range, reload, txn};
+
+const GRACE: Duration = Duration::from_secs(3);
+
+/// A store with the leases 1 to 4.
+fn store(rules: Rules) -> Store {
+    let mut store = Store::default();
+    store.terms.rules = rules;
+    (1..=4).for_each(|id| drop(store.grant(id, 60).unwrap()));
+    store
+}
+
+fn lock(lease: i64, boot: u64) -> Join {
+    Join {
+        prefix: "job/".into(),
+        lease,
+        names_token: true,
+        call: CallId {
+            run: NodeRun { member: 1, boot },
+            number: 0,
+        },
+        ..Join::default()
+    }
+}
+
+fn campaign(lease: i64, boot: u64) -> Join {
+    Join {
+        value: "up".into(),
+        names_token: false,
+        ..lock(lease, boot)
+    }
+}
+
+/// The transaction by which etcd's `Mutex` and `Election` join a line.
+fn recipe(lease: i64, value: &str) -> Op {
+    let put = put(&format!("job/{lease:x}"), value, lease);
+    Op::Txn(pb::TxnRequest {
+        compare: vec![has(put.key.clone(), TargetUnion::CreateRevision(0))],
+        ..txn(
+            [Request::RequestPut(put)],
+            [Request::RequestRange(range("job/", "job0"))],
+        )
+    })
+}
+
+impl Store {
+    fn join(&mut self, join: Join) -> Place {
+        let reply = self.apply(Op::Join(Box::new(join.clone()))).unwrap();
+        join.place(reply, self).unwrap().0
+    }
+
+    fn withdrawal(&self, place: &Place) -> Option<Op> {
+        place.clone().into_withdrawal().op(&self.state)
+    }
+
+    fn unlock(&mut self, key: &[u8]) {
+        let op = Release::unlock(key.to_vec().into()).attempt(&self.state);
+        self.apply(op).unwrap();
+    }
+
+    /// The lease of each key in the line, in key order.
+    fn line(&self) -> Vec<i64> {
+        let keys = self.state.records(&KeyRange::prefix("job/".into()));
+        keys.map(|key| key.lease().0).collect()
+    }
+}
 
 #[test]
-fn it_spares_a_key_that_a_mutex_has_taken_over() {
-    let is_kept = [Rules::Original, Rules::Format3].map(|rules| {
-        let mut store = Store::default();
-        store.terms.rules = rules;
-        store.grant(0x12, 60).unwrap();
-        let key = put("lock/12", "", 0x12);
+fn a_late_withdrawal_of_format_3_spares_a_key_that_a_mutex_has_taken_over() {
+    let is_kept = [Rules::Original, Rules::Format3, Rules::Format4].map(|rules| {
+        let mut store = store(rules.min(Rules::Format3));
         let withdrawal = Withdrawal {
-            prefix: "lock/".into(),
-            key: key.key.clone(),
-            modified: store.apply(Op::Put(key.clone())).unwrap().revision.0,
+            prefix: "job/".into(),
+            key: "job/1".into(),
+            modified: store
+                .apply(Op::Put(put("job/1", "", 1)))
+                .unwrap()
+                .revision
+                .0,
         };
-        let late = withdrawal.op(&store.state).unwrap();
-        let owner = || Request::RequestRange(range("lock/", "lock0"));
-        let lock = Op::Txn(pb::TxnRequest {
-            compare: vec![has(key.key.clone(), TargetUnion::CreateRevision(0))],
-            ..txn([Request::RequestPut(key), owner()], [owner()])
-        });
-        let first = store.apply(lock.clone()).unwrap();
+        let (late, terms) = (withdrawal.op(&store.state).unwrap(), store.terms);
+        store.terms.rules = rules;
+        let first = store.apply(recipe(1, "")).unwrap();
         assert!(!first.succeeded());
-        assert_eq!(store.apply(lock).unwrap().revision, first.revision);
+        assert_eq!(first.took_over(), rules == Rules::Format3);
+        assert_eq!(store.apply(recipe(1, "")).unwrap().revision, first.revision);
+        store.terms = terms;
         store.apply(late).unwrap();
-        store.state.get(b"lock/12").is_some()
+        store.line() == [1]
     });
-    assert_eq!(is_kept, [false, true]);
+    assert_eq!(is_kept, [false, true, true]);
+}
+
+#[test]
+fn a_takeover_writes_no_key_and_disarms_a_late_withdrawal_after_a_reload() {
+    for takes_over in [false, true] {
+        let mut store = store(Rules::Format4);
+        let place = store.join(campaign(1, 1));
+        let late = store.withdrawal(&place).unwrap();
+        if takes_over {
+            assert_eq!(
+                store.apply(recipe(1, "up")).unwrap().revision,
+                place.modified
+            );
+            assert!(store.withdrawal(&place).is_none());
+        }
+        store.state = reload(&store.state);
+        store.apply(late).unwrap();
+        assert_eq!(store.line() == [1], takes_over);
+    }
+}
+
+#[test]
+fn a_call_does_not_withdraw_a_key_that_a_recipe_made() {
+    let mut store = store(Rules::Format4);
+    store.join(lock(1, 1));
+    store.apply(recipe(2, "")).unwrap();
+    let place = store.join(lock(2, 1));
+    assert_eq!(place.key, "job/2");
+    assert!(store.withdrawal(&place).is_none());
+}
+
+#[test]
+fn a_repeat_finds_its_key_and_the_next_tenure_has_another() {
+    let mut store = store(Rules::Format4);
+    let first = store.join(lock(1, 1));
+    assert_eq!(first.key, format!("job/1.{}", first.token));
+    for repeat in [lock(1, 2), campaign(1, 2)] {
+        let place = store.join(repeat);
+        assert_eq!((&place.key, place.token), (&first.key, first.token));
+    }
+    store.unlock(&first.key);
+    let second = store.join(lock(1, 1));
+    store.unlock(&first.key);
+    assert!(second.token > first.token && store.line() == [1]);
+}
+
+#[test]
+fn an_unlock_by_etcds_name_takes_effect_from_a_node_that_lags() {
+    let mut store = store(Rules::Format4);
+    let lagging = store.state.clone();
+    store.join(lock(1, 1));
+    let mut release = Release::unlock("job/1".into());
+    for (seen, is_done) in [(lagging, false), (store.state.clone(), true)] {
+        let reply = store.apply(release.attempt(&seen)).unwrap();
+        assert_eq!(release.is_done(&reply, &store.state), is_done);
+        assert_eq!(store.line().is_empty(), is_done);
+    }
+}
+
+#[test]
+fn a_call_finds_its_own_put_in_a_snapshot_and_not_a_repeats() {
+    let mut store = store(Rules::Format4);
+    let place = store.join(lock(1, 1));
+    assert_eq!(lock(1, 1).place_in(&reload(&store.state)), Some(place));
+    store.join(lock(1, 2));
+    assert_eq!(lock(1, 1).place_in(&store.state), None);
+}
+
+#[test]
+fn only_waiters_of_an_ended_run_are_withdrawn_and_only_after_the_grace() {
+    let mut store = store(Rules::Format4);
+    (1..=4).for_each(|lease| drop(store.join(lock(lease, 1))));
+    let mut orphans = Orphans::default();
+    let mut line_at = |store: &mut Store, now| {
+        for op in orphans.due(&store.state, |run| run.boot == 1, now, GRACE, 1) {
+            store.apply(op).unwrap();
+        }
+        store.line()
+    };
+    assert_eq!(line_at(&mut store, GRACE), [1, 2, 3, 4]);
+    store.join(lock(2, 2));
+    assert_eq!(line_at(&mut store, 2 * GRACE), [1, 2, 4]);
+    assert_eq!(line_at(&mut store, 2 * GRACE), [1, 2]);
+    assert_eq!(line_at(&mut store, 9 * GRACE), [1, 2]);
+}
+
+#[test]
+fn a_waiter_that_wins_while_it_is_taken_for_an_orphan_keeps_the_lock() {
+    let mut store = store(Rules::Format4);
+    let holder = store.join(lock(1, 1));
+    store.join(lock(2, 1));
+    let mut due = Orphans::default().due(&store.state, |_| true, GRACE, Duration::ZERO, 9);
+    store.unlock(&holder.key);
+    store.apply(due.remove(0)).unwrap();
+    assert_eq!(store.line(), [2]);
+}
+
+#[test]
+fn no_record_of_an_owner_outlives_its_key() {
+    let endings: [fn(&mut Store); 3] = [
+        |store| drop(store.apply(Op::DeleteRange(delete("a", "z")))),
+        |store| drop(store.apply(Op::LeaseRevoke(pb::LeaseRevokeRequest { id: 1 }))),
+        |store| _ = store.pass(61_000),
+    ];
+    // A range or a lease with many keys is deleted by a sweep.
+    for (end, other_keys) in endings.into_iter().flat_map(|end| [(end, 0), (end, 200)]) {
+        let [by_call, by_recipe] = [Op::Join(campaign(1, 1).into()), recipe(1, "up")].map(|op| {
+            let mut store = store(Rules::Format4);
+            store.apply(op).unwrap();
+            for number in 0..other_keys {
+                store
+                    .apply(Op::Put(put(&format!("k{number}"), "", 1)))
+                    .unwrap();
+            }
+            let before = store.state.hash();
+            end(&mut store);
+            (before, store.state.hash())
+        });
+        assert_ne!(by_call.0, by_recipe.0);
+        assert_eq!(by_call.1, by_recipe.1);
+    }
+}
+
+#[test]
+fn owners_fill_several_chunks_and_a_restore_drops_them() {
+    let mut store = store(Rules::Format4);
+    for lease in 5..17_000 {
+        store.grant(lease, 60).unwrap();
+        store.join(lock(lease, 1));
+    }
+    let backup = reload(&store.state);
+    assert!(lock(16_999, 1).place_in(&backup).is_some());
+    assert!(
+        lock(16_999, 1)
+            .place_in(&Builder::from(backup).finish())
+            .is_none()
+    );
 }
