@@ -78,6 +78,11 @@ impl Listing {
         self.is_serving && !self.is_slow
     }
 
+    /// Whether `roster` has been made and had room for every node, so that any other was silent.
+    pub fn is_exhaustive(roster: &[Self]) -> bool {
+        (1..MAX_LISTINGS).contains(&roster.len())
+    }
+
     pub fn find(roster: &[Self], id: NodeId) -> Option<&Self> {
         let at = roster.binary_search_by_key(&id.0, |listing| listing.id);
         at.ok().map(|at| &roster[at])

@@ -1,8 +1,10 @@
 //! The loops of the background jobs. Each has a thread of its own, because each can block.
 
+mod orphans;
+
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tidewater_state::{Caller, Op, Proposal};
+use tidewater_state::{Caller, Op, Orphans, Proposal};
 use tidewater_storage::{LogKeeper, StorageError};
 use tidewater_wire::pb;
 use tokio::sync::oneshot;
@@ -184,8 +186,8 @@ pub fn diagnose(shared: &Shared) -> Result<(), Fatal> {
     Ok(())
 }
 
-/// Proposes the node's own commands: its name and client URLs, the withdrawals that it has inherited,
-/// and the leader's compactions.
+/// Proposes the node's own commands: its name and client URLs, the withdrawals of calls that a
+/// stop or a crash ended, and the leader's compactions.
 pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     let (store, config) = (&shared.store, &shared.config);
     let own = pb::Member {
@@ -197,10 +199,10 @@ pub async fn propose(shared: &Shared) -> Result<(), Fatal> {
     if let Err(error) = store.load_withdrawals() {
         tracing::warn!(%error, "the keys of Lock calls that the last stop ended may stay in line");
     }
-    let mut health = shared.health.subscribe();
+    let (mut health, mut orphans) = (shared.health.subscribe(), Orphans::default());
     while !shared.is_stopping() {
         let current = *health.borrow_and_update();
-        let mut ops = Vec::new();
+        let mut ops = orphans::due(shared, &mut orphans, current);
         if current.serving
             && current.role != Role::Replica
             && store.state().member(store.member) != Some(&own)

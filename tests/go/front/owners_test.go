@@ -1,0 +1,106 @@
+package front
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"tidewater/tests/internal/cluster"
+)
+
+func TestUnlockOfAnEarlierTenureSparesTheNext(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client, locks := r.client(r.first), v3lockpb.NewLockClient(r.connect(r.first))
+	lease := r.grant(client)
+	lock := func() []byte {
+		reply, err := locks.Lock(r.ctx, &v3lockpb.LockRequest{Name: []byte("line"), Lease: lease})
+		r.must(err)
+		return reply.Key
+	}
+	keysAfterUnlock := func(key []byte) int64 {
+		_, err := locks.Unlock(r.ctx, &v3lockpb.UnlockRequest{Key: key})
+		r.must(err)
+		return r.count(client, "line/")
+	}
+	first := lock()
+	require.Equal(t, first, lock())
+	require.Zero(t, keysAfterUnlock(first))
+	lock()
+	require.EqualValues(t, 1, keysAfterUnlock(first))
+	require.Zero(t, keysAfterUnlock([]byte(keyOf(lease))))
+}
+
+func TestFailedCreateOfAKeyNamedAfterItsLeaseWritesNothing(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 1})
+	client := r.client(r.first)
+	lease := r.grant(client)
+	for _, succeeds := range []bool{true, false} {
+		reply, err := client.Txn(r.ctx).
+			If(clientv3.Compare(clientv3.CreateRevision(keyOf(lease)), "=", 0)).
+			Then(clientv3.OpPut(keyOf(lease), "", clientv3.WithLease(clientv3.LeaseID(lease)))).Commit()
+		r.must(err)
+		require.Equal(t, succeeds, reply.Succeeded)
+		require.EqualValues(t, 1, r.entry(client, keyOf(lease)).Version)
+	}
+}
+
+func TestLateWithdrawalSparesAKeyThatAnElectionHasTakenOver(t *testing.T) {
+	r := newRig(t, cluster.Config{Size: 3})
+	leader, followers := r.roles()
+	client, slow := r.client(leader), followers[0]
+	first, second := r.session(client, r.grant(client)), r.session(client, r.grant(client))
+	r.campaign(leader, int64(first.Lease()), "up")
+	ctx, cancel := context.WithCancel(r.ctx)
+	request := &v3electionpb.CampaignRequest{Name: []byte("line"), Lease: int64(second.Lease()), Value: []byte("up")}
+	go v3electionpb.NewElectionClient(r.connect(slow)).Campaign(ctx, request)
+	r.awaitLine(r.client(slow), 2)
+	r.SetLinks(followers[:1], cluster.Except(r.Nodes(), slow), cluster.Link{Cut: true})
+	cancel()
+	r.await("the call to end", func() bool {
+		watches, err := slow.Metric("tidewater_watches")
+		return err == nil && watches == 0
+	})
+	r.must(first.Close())
+	election := concurrency.NewElection(second, "line")
+	r.must(election.Campaign(r.ctx, "up"))
+	r.deliver(slow)
+	require.Equal(t, election.Rev(), r.entry(client, election.Key()).CreateRevision)
+}
+
+func TestCrashTakesItsNodesWaitersOutOfLineAndLeavesItsHolder(t *testing.T) {
+	for name, restarts := range map[string]bool{"the node restarts": true, "the node stays down": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, cluster.Config{Size: 3})
+			leader, followers := r.roles()
+			client, doomed := r.client(leader), followers[0]
+			holder, quitter, repeater, bystander := r.grant(client), r.grant(client), r.grant(client), r.grant(client)
+			r.must(<-r.lockAs(r.ctx, doomed, holder))
+			r.lockAs(r.ctx, followers[1], bystander)
+			interrupted := r.lockAs(r.ctx, doomed, repeater)
+			r.awaitLine(client, 3)
+			r.lockAs(r.ctx, doomed, quitter)
+			r.awaitLine(client, 4)
+			tokens := func() (tokens []int64) {
+				for _, lease := range []int64{holder, repeater, bystander} {
+					tokens = append(tokens, r.entry(client, keyOf(lease)).CreateRevision)
+				}
+				return tokens
+			}
+			before := tokens()
+
+			doomed.Kill()
+			require.Error(t, <-interrupted)
+			r.lockAs(r.ctx, leader, repeater)
+			if restarts {
+				r.must(doomed.Start())
+			}
+			r.awaitLine(client, 3)
+			require.Equal(t, before, tokens())
+		})
+	}
+}
