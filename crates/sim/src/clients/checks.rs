@@ -97,6 +97,11 @@ impl World {
                 self.clients.last_fenced = self.clients.last_fenced.max((at, token));
             }
             Intent::Fenced(_) => self.count("client: fenced write turned away"),
+            Intent::LockCall(step) => {
+                if let Some(Ok(reply)) = applied.replies.into_iter().next() {
+                    self.answer_lock_call(machine, step, reply);
+                }
+            }
             Intent::Renew(..) | Intent::Other => {}
         }
     }

@@ -1,6 +1,7 @@
 //! The load: puts, reads and compactions, and sessions that queue for one lock.
 
 mod checks;
+mod lock_calls;
 mod tenant;
 
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub struct Clients {
     /// The last holder of the lock that a fenced write has proved: its revision and token.
     last_fenced: (Revision, Revision),
     lost_sessions: u64,
+    lock_calls: lock_calls::LockCalls,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,6 +58,7 @@ enum Intent {
     Grant(usize, LeaseId),
     Renew(usize, LeaseId),
     Fenced(Revision),
+    LockCall(lock_calls::Step),
     Other,
 }
 
@@ -137,6 +140,7 @@ impl World {
         let Some(machine) = self.pick_server() else {
             return;
         };
+        self.run_lock_calls(machine);
         let seen = self.oracle.seen();
         let old = Revision((seen.0 - self.dice.size(1..=200) as i64).max(1));
         match self.dice.below(100) {
