@@ -142,10 +142,11 @@ async fn writes_under_a_prefix_are_recorded_however_they_come() {
     caller.ok(Method::DeleteRange, json!({"key": base64("/l"), "range_end": base64("/pay/")})).await;
     caller.ok(Method::DeleteRange, json!({"key": base64("/l"), "range_end": base64("/z")})).await;
     caller.ok(Method::LeaseGrant, json!({"TTL": 600, "ID": 1})).await;
-    caller.ok(Method::Lock, json!({"name": base64("/pay/lock"), "lease": 1})).await;
+    let grant = caller.ok(Method::Lock, json!({"name": base64("/pay/lock"), "lease": 1})).await;
+    let lock_key = format!("/pay/lock/1.{}", grant["fencing_token"].as_str().unwrap());
     let own = base64("/pay/lock/1");
     let mutex = json!({"compare": [{"key": own, "target": "CREATE", "create_revision": 0}], "success": [{"request_put": {"key": own, "lease": 1}}]});
-    // Only the first takes the Lock call's key over, and so writes.
+    // Only the first creates its key, and so writes.
     caller.ok(Method::Txn, mutex.clone()).await;
     caller.ok(Method::Txn, mutex).await;
     caller.call(Method::Put, json!({"key": base64("/pay/last"), "lease": 2})).await.unwrap_err();
@@ -158,7 +159,7 @@ async fn writes_under_a_prefix_are_recorded_however_they_come() {
         ["Put", "put", null, base64(b"/keys/\xff"), null, "ok"],
         ["Txn", "put", "/pay/taken", null, null, "ok"],
         ["DeleteRange", "delete", "/l", null, "/z", "ok"],
-        ["Lock", "put", "/pay/lock/1", null, null, "ok"],
+        ["Lock", "put", lock_key, null, null, "ok"],
         ["Txn", "put", "/pay/lock/1", null, null, "ok"],
         ["Put", "put", "/pay/last", null, null, "failed"],
     ]));
