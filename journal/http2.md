@@ -44,7 +44,7 @@ measure. Calls stay in the connection's task because a reply can then go straigh
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| HPACK | h2's decoder, through its `unstable` feature, at one exact version. Replies need only literals and two table entries | By reading: loona-hpack builds its Huffman table for every string, and httlib-hpack allocates every field |
+| HPACK | h2's decoder, through its `unstable` feature, at one exact version ([since replaced](hpack.md)). Replies need only literals and two table entries | By reading: loona-hpack builds its Huffman table for every string, and httlib-hpack allocates every field |
 | Uploads | A window of 16 KiB that is never changed, 65,535 bytes tolerated, and one update for a granted upload's whole length | Widening every stream for a while, which spared later uploads a round trip but needs settings that shrink |
 | Running calls | A slab of futures with a waker for each slot | `FuturesUnordered`, by reading: it wakes its owner again whenever it has polled every future once, which is always when there is one |
 | h2spec | Against a small server on the crate: 146 of 146, 30 times | Against a node: 140 of 146. Five cases send their fault after the head, which a page has already answered. The sixth expects a hang-up on a bad preface, and gets HTTP/1's 400 |

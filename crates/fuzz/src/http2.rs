@@ -25,8 +25,9 @@ pub const HTTP2: Target = Target {
             (4, 0, 0, &[0, 4, 0, 0, 0, 9, 0, 1, 0, 0, 0, 0]),
             (1, 4, 1, b"\x83\x86\x84\x40\x01n\x01v"),
             (0, 8, 1, b"\x01more than the window\0"),
-            (1, 0, 3, &[0x83, 0x86]),
-            (9, 4, 3, &[0x84, 0xbe]),
+            // A table size update, and an authority of "a{" in Huffman code.
+            (1, 0, 3, b"\x3f\x61\x83\x86\x41\x83\x1f\xff\xef"),
+            (9, 4, 3, &[0x84, 0xbf]),
             (8, 0, 1, &[0, 0, 0, 40]),
             (6, 0, 0, &[0; 8]),
             (0, 1, 1, b"end"),

@@ -24,6 +24,7 @@
 mod bandwidth_probe;
 mod frame;
 mod handles;
+mod hpack;
 mod received;
 mod request;
 mod response;

@@ -1,14 +1,20 @@
-//! Decodes header blocks with h2's HPACK, and checks that they make a request.
+//! Decodes header blocks, and checks that they make a request.
 
 use std::rc::Rc;
 
-use bytes::BytesMut;
-use h2::frame::{BytesStr, Error, Head, Headers, Kind, Pseudo};
-use http::{HeaderMap, Method, header::CONTENT_LENGTH};
+use http::{
+    HeaderMap, HeaderName, HeaderValue, Method,
+    header::{CONNECTION, CONTENT_LENGTH, TE, TRANSFER_ENCODING, UPGRADE},
+};
 
-use crate::ErrorCode;
+use crate::{
+    ErrorCode,
+    hpack::{self, Field},
+};
 
 pub(crate) const MAX_HEADER_BYTES: usize = 16 << 10;
+/// A block that decodes to more bytes than this is not read to its end, and ends the connection.
+const MAX_DECODED_BYTES: usize = 4 * MAX_HEADER_BYTES;
 /// As many as a gRPC call brings, so that the map is allocated once.
 const USUAL_FIELDS: usize = 6;
 const REMEMBERED_BYTES: usize = 64;
@@ -18,8 +24,8 @@ const REMEMBERED_BYTES: usize = 64;
 pub struct Request {
     pub method: Method,
     pub headers: HeaderMap,
-    path: BytesStr,
-    authority: Option<BytesStr>,
+    path: Rc<str>,
+    authority: Option<Rc<str>>,
 }
 
 impl Request {
@@ -43,11 +49,9 @@ pub(crate) enum Block {
     Malformed,
 }
 
-type Load = dyn FnMut(&mut Headers, &mut BytesMut) -> Result<(), Error>;
-
 /// Must see every block of a connection in order, those of refused streams too.
 pub(crate) struct Decoder {
-    load: Box<Load>,
+    hpack: hpack::Decoder,
     /// A client's calls of one method mostly have the same few bytes for their head. This is the
     /// last block, if it left the table alone and so would mean the same again.
     last_block: Vec<u8>,
@@ -56,12 +60,8 @@ pub(crate) struct Decoder {
 
 impl Decoder {
     pub fn new() -> Self {
-        // h2 takes its table as an argument but does not export the type, so a closure keeps it.
-        let mut table = Default::default();
         Self {
-            load: Box::new(move |headers, block| {
-                headers.load_hpack(block, MAX_HEADER_BYTES, &mut table)
-            }),
+            hpack: hpack::Decoder::new(),
             last_block: Vec::new(),
             last_meaning: None,
         }
@@ -73,7 +73,7 @@ impl Decoder {
         {
             return Ok(meaning.clone());
         }
-        let meaning = self.decode_anew(block.into())?;
+        let meaning = self.decode_anew(block)?;
         self.last_meaning = None;
         if block.len() <= REMEMBERED_BYTES && leaves_table_alone(block) {
             block.clone_into(&mut self.last_block);
@@ -82,20 +82,30 @@ impl Decoder {
         Ok(meaning)
     }
 
-    fn decode_anew(&mut self, block: BytesMut) -> Result<Block, ErrorCode> {
-        let plain = Head::new(Kind::Headers, 0, 1.into());
-        let (mut headers, mut block) = Headers::load(plain, block, USUAL_FIELDS)
-            .expect("a frame with no padding or priority has nothing to be wrong");
-        match (self.load)(&mut headers, &mut block) {
-            Ok(()) if headers.is_over_size() => Ok(Block::TooLarge),
-            Ok(()) => Ok(match headers.into_parts() {
-                (pseudo, _) if pseudo == Pseudo::default() => Block::Trailers,
-                (pseudo, fields) => request(pseudo, fields).unwrap_or(Block::Malformed),
-            }),
-            Err(Error::MalformedMessage) => Ok(Block::Malformed),
-            Err(Error::HeaderListWayTooLarge) => Err(ErrorCode::EnhanceYourCalm),
-            Err(_) => Err(ErrorCode::Compression),
+    fn decode_anew(&mut self, mut block: &[u8]) -> Result<Block, ErrorCode> {
+        let invalid = |_| ErrorCode::Compression;
+        self.hpack.start_block(&mut block).map_err(invalid)?;
+        let (mut head, mut bytes) = (Head::default(), 0);
+        head.headers.reserve(USUAL_FIELDS);
+        // A block that is malformed or too large is still read, since it may change the table.
+        while !block.is_empty() {
+            let field = self.hpack.next_field(&mut block).map_err(invalid)?;
+            bytes += field.size();
+            match bytes {
+                ..MAX_HEADER_BYTES => head.add(field),
+                MAX_HEADER_BYTES..=MAX_DECODED_BYTES => {}
+                _ => return Err(ErrorCode::EnhanceYourCalm),
+            }
         }
+        Ok(if head.is_malformed {
+            Block::Malformed
+        } else if bytes >= MAX_HEADER_BYTES {
+            Block::TooLarge
+        } else if head.has_pseudo_headers() {
+            head.into_request().unwrap_or(Block::Malformed)
+        } else {
+            Block::Trailers
+        })
     }
 }
 
@@ -114,23 +124,62 @@ fn leaves_table_alone(mut block: &[u8]) -> bool {
     }
 }
 
-fn request(pseudo: Pseudo, headers: HeaderMap) -> Option<Block> {
-    if pseudo.scheme.is_none() || pseudo.status.is_some() || pseudo.protocol.is_some() {
-        return None;
+/// The fields of one block, gathered by the rules of RFC 9113, sections 8.2 and 8.3.
+#[derive(Default)]
+struct Head {
+    method: Option<Method>,
+    path: Option<Rc<str>>,
+    authority: Option<Rc<str>>,
+    has_scheme: bool,
+    headers: HeaderMap,
+    is_malformed: bool,
+}
+
+impl Head {
+    fn add(&mut self, field: Field) {
+        let is_late = !self.headers.is_empty();
+        self.is_malformed |= match field {
+            Field::Regular(name, value) => {
+                is_connection_specific(&name, &value)
+                    || self.headers.try_append(name, value).is_err()
+            }
+            Field::Method(method) => is_late || self.method.replace(method).is_some(),
+            Field::Path(path) => is_late || self.path.replace(path).is_some(),
+            Field::Authority(authority) => is_late || self.authority.replace(authority).is_some(),
+            Field::Scheme(_) => is_late || std::mem::replace(&mut self.has_scheme, true),
+            Field::Protocol(_) | Field::Status => true,
+        };
     }
-    let mut promised = None;
-    for value in headers.get_all(CONTENT_LENGTH) {
-        let digits = value.to_str().ok().filter(|it| !it.starts_with('+'))?;
-        let len: u64 = digits.parse().ok()?;
-        if promised.replace(len).is_some_and(|other| other != len) {
-            return None;
+
+    fn has_pseudo_headers(&self) -> bool {
+        self.has_scheme || self.method.is_some() || self.path.is_some() || self.authority.is_some()
+    }
+
+    fn into_request(self) -> Option<Block> {
+        let mut promised = None;
+        for value in self.headers.get_all(CONTENT_LENGTH) {
+            let digits = value.to_str().ok().filter(|it| !it.starts_with('+'))?;
+            let len: u64 = digits.parse().ok()?;
+            if promised.replace(len).is_some_and(|other| other != len) {
+                return None;
+            }
         }
+        let request = Request {
+            method: self.method.filter(|method| method != Method::CONNECT)?,
+            headers: self.headers,
+            path: self.path.filter(|path| !path.is_empty())?,
+            authority: self.authority,
+        };
+        self.has_scheme
+            .then(|| Block::Request(Rc::new(request), promised))
     }
-    let request = Request {
-        method: pseudo.method.filter(|method| method != Method::CONNECT)?,
-        headers,
-        path: pseudo.path.filter(|path| !path.is_empty())?,
-        authority: pseudo.authority,
-    };
-    Some(Block::Request(Rc::new(request), promised))
+}
+
+/// HTTP/2 forbids the headers with which HTTP/1.1 manages its connection.
+fn is_connection_specific(name: &HeaderName, value: &HeaderValue) -> bool {
+    match *name {
+        CONNECTION | TRANSFER_ENCODING | UPGRADE => true,
+        TE => value != "trailers",
+        _ => matches!(name.as_str(), "keep-alive" | "proxy-connection"),
+    }
 }

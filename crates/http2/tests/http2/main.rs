@@ -1,6 +1,7 @@
 mod differential;
 mod echo;
 mod floods;
+mod hpack;
 mod wire;
 
 use rand::{SeedableRng, rngs::StdRng};

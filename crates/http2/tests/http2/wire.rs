@@ -47,8 +47,11 @@ pub fn opened(now: Instant) -> Connection<Bytes> {
 /// The kind, stream and payload of each frame that is due.
 pub fn written(connection: &Connection<Bytes>) -> Vec<(u8, u32, Vec<u8>)> {
     connection.lend(Vec::new(), usize::MAX);
-    let out = connection.take(Instant::now());
-    let (mut rest, mut frames) = (&out[..], Vec::new());
+    frames_in(&connection.take(Instant::now()))
+}
+
+pub fn frames_in(mut rest: &[u8]) -> Vec<(u8, u32, Vec<u8>)> {
+    let mut frames = Vec::new();
     while let &[a, b, c, kind, _, d, e, f, g, ..] = rest {
         let payload;
         (payload, rest) = rest[9..].split_at(u32::from_be_bytes([0, a, b, c]) as usize);
