@@ -2,6 +2,7 @@
 
 use std::{process::Command, time::Duration};
 
+use serde_json::json;
 use tidewater_client::{
     Client, Error, Revision, WatchOptions,
     wire::{Method, errors, pb},
@@ -9,7 +10,7 @@ use tidewater_client::{
 use tidewater_cluster::{Process, Spec};
 use tokio::{sync::oneshot, time::sleep};
 
-use crate::{shortcuts::*, support::*};
+use crate::{calls::Caller, shortcuts::*, support::*};
 
 async fn members(client: &Client) -> Vec<pb::Member> {
     let request = pb::MemberListRequest { linearizable: true };
@@ -99,13 +100,16 @@ async fn a_change_that_would_lose_the_majority_is_refused() {
     let client = cluster.client_of(&[0]);
     let alive = member_id(&cluster.client_of(&[1])).await;
     cluster.kill(2).unwrap();
-    // Long enough for the leader to have missed it.
-    sleep(Duration::from_secs(3)).await;
-    client.get("k").await.unwrap();
+    client.put("k", "two are left").await.unwrap();
     let unstarted = TestCluster::stopped(spec(1)).peer_url(0);
-    let at_once = client.with_timeout(Duration::from_secs(3));
-    assert!(add(&at_once, unstarted, false).await.is_err());
-    assert!(remove(&at_once, alive).await.is_err());
+    let caller = Caller::at(&cluster, 0).await;
+    for (method, request) in [
+        (Method::MemberAdd, json!({"peerURLs": [unstarted]})),
+        (Method::MemberRemove, json!({"ID": alive.to_string()})),
+    ] {
+        let outcome = caller.call(method, request).await;
+        assert_eq!(outcome, Err(errors::MEMBER_NOT_ENOUGH_STARTED));
+    }
     assert_eq!(members(&client).await.len(), 3);
     client.put("k", "still writable").await.unwrap();
 }
